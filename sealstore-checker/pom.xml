@@ -1,0 +1,20 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.sealstore</groupId>
+    <artifactId>sealstore-parent</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+
+  <artifactId>sealstore-checker</artifactId>
+  <description>Consistency checks of recorded client histories.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.sealstore</groupId>
+      <artifactId>sealstore-client</artifactId>
+    </dependency>
+  </dependencies>
+</project>
