@@ -1,0 +1,60 @@
+package io.sealstore.log;
+
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.message.LayoutMessage.NewLayout;
+import io.sealstore.protocol.runtime.Environment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The newest decided layout that a node knows, shared by its roles. */
+public final class LayoutTracker {
+  private static final long MAX_DEFERRED_BYTES = 32 << 20;
+  private static final int DEFERRED_TASK_BYTES = 1024;
+
+  private final List<Consumer<Layout>> listeners = new ArrayList<>();
+  private List<Runnable> deferredTasks = new ArrayList<>();
+  private long deferredBytes;
+  private Layout layout = Layout.NONE;
+
+  public LayoutTracker(Environment environment) {
+    environment.addMessageHandler(NewLayout.class, (_, message) -> adoptLayout(message.layout()));
+    environment.getMetrics().setGauge("epoch", "Newest known epoch", () -> layout.epoch());
+  }
+
+  public Layout getLayout() {
+    return layout;
+  }
+
+  /** Calls {@code listener} with each newer layout. Epochs may be skipped. */
+  public void addListener(Consumer<Layout> listener) {
+    listeners.add(listener);
+  }
+
+  /** Adopts the decided layout {@code candidate} if it is newer than the known one. */
+  public void adoptLayout(Layout candidate) {
+    if (candidate.epoch() <= layout.epoch()) {
+      return;
+    }
+    layout = candidate;
+    for (int index = 0; index < listeners.size(); index++) {
+      listeners.get(index).accept(candidate);
+    }
+    List<Runnable> tasks = deferredTasks;
+    deferredTasks = new ArrayList<>();
+    deferredBytes = 0;
+    tasks.forEach(Runnable::run);
+  }
+
+  /**
+   * Runs {@code task} after the next layout arrives. A new layout reaches the nodes at different
+   * times, and dropping the first messages of its epoch would add a timeout to every failover. If
+   * too much is deferred, the task is dropped like a lost message.
+   */
+  public void deferUntilNextLayout(int payloadBytes, Runnable task) {
+    if (deferredBytes < MAX_DEFERRED_BYTES) {
+      deferredBytes += DEFERRED_TASK_BYTES + payloadBytes;
+      deferredTasks.add(task);
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package io.sealstore.log.disk;
+
+import java.io.IOException;
+import java.util.List;
+
+/** A node's data directory. Creation, renaming and deletion are durable after {@link #sync}. */
+public interface Directory {
+  /** Returns the file names in ascending order. */
+  List<String> listFiles() throws IOException;
+
+  /** Opens the file {@code name}, which is created empty if it does not exist. */
+  DiskFile openFile(String name) throws IOException;
+
+  /** Atomically replaces {@code targetName}. Open handles of either file stay valid. */
+  void renameFile(String sourceName, String targetName) throws IOException;
+
+  /** Deletes the file {@code name} if it exists. Open handles stay valid. */
+  void deleteFile(String name) throws IOException;
+
+  void sync() throws IOException;
+
+  /** Returns how many more bytes the file system can hold. */
+  long getFreeBytes() throws IOException;
+}

@@ -1,0 +1,31 @@
+package io.sealstore.log.disk;
+
+import java.io.IOException;
+import java.util.function.Consumer;
+
+/** Runs blocking file operations away from the state machine's thread. */
+public interface Disk {
+  /** The tasks of one queue run one at a time and complete in order. Queues run concurrently. */
+  enum Queue {
+    /** Appends and fsyncs of the log, on which commits wait. */
+    LOG,
+    /** Reads of stored entries. */
+    READ,
+    /** The layout server's state, which must not wait for the log. */
+    LAYOUT,
+    /** Preallocation, deletion and scrubbing. */
+    BACKGROUND
+  }
+
+  /** File operations. A task touches no state that the state machine uses while it runs. */
+  @FunctionalInterface
+  interface Task<T> {
+    T run(Directory directory) throws IOException;
+  }
+
+  /**
+   * Runs {@code task} and then passes its result to {@code onCompletion} as an event of the state
+   * machine. An exception that escapes the task ends the incarnation (rule 3).
+   */
+  <T> void submit(Queue queue, Task<T> task, Consumer<T> onCompletion);
+}

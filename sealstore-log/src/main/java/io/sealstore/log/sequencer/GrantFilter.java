@@ -1,0 +1,18 @@
+package io.sealstore.log.sequencer;
+
+/** Lets the layer above keep records that are certain to abort out of the log. It is advisory. */
+public interface GrantFilter {
+  /**
+   * What a filter decided about one request.
+   *
+   * @param needsOffset false if nothing is left to append
+   * @param output returned to the grantee
+   */
+  record Decision(boolean needsOffset, byte[] output) {}
+
+  /** Examines the non-empty {@code input} of a request that is about to get {@code offset}. */
+  Decision filterRequest(long offset, byte[] input);
+
+  /** The sequencer has issued a marker for {@code offset}, so that request will not be applied. */
+  void handleHole(long offset);
+}

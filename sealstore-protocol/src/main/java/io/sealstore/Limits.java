@@ -1,0 +1,38 @@
+package io.sealstore;
+
+/** Size limits of keys, values and transactions. Clients check them and servers enforce them. */
+public final class Limits {
+  /** Maximum UTF-8 size of a table name. */
+  public static final int MAX_TABLE_BYTES = 64;
+
+  /** Maximum size of a partition key. */
+  public static final int MAX_PARTITION_KEY_BYTES = 1024;
+
+  /** Maximum size of a sort key. */
+  public static final int MAX_SORT_KEY_BYTES = 1024;
+
+  /** Maximum size of a value. */
+  public static final int MAX_VALUE_BYTES = 1 << 20;
+
+  /** Maximum size of everything that one transaction writes, including its keys. */
+  public static final int MAX_TRANSACTION_BYTES = 8 << 20;
+
+  /** Maximum number of keys and ranges that one transaction reads, and of keys that it writes. */
+  public static final int MAX_TRANSACTION_KEYS = 20_000;
+
+  /** Maximum size of one message on the wire. */
+  public static final int MAX_FRAME_BYTES = 24 << 20;
+
+  private Limits() {}
+
+  /**
+   * Checks {@code value} against {@code limit}.
+   *
+   * @throws IllegalArgumentException naming {@code name} and both numbers if it is exceeded
+   */
+  public static void checkLimit(String name, long value, long limit) {
+    if (value > limit) {
+      throw new IllegalArgumentException(name + "=" + value + " exceeds the limit of " + limit);
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package io.sealstore.protocol;
+
+/** The buckets {@code [from, to)}. Each partition hashes to one bucket, and a shard is a range. */
+public record BucketRange(int from, int to) {
+  private static final int BUCKET_BITS = 12;
+  public static final int BUCKET_COUNT = 1 << BUCKET_BITS;
+  public static final BucketRange ALL = new BucketRange(0, BUCKET_COUNT);
+
+  public BucketRange {
+    if (from < 0 || from > to || to > BUCKET_COUNT) {
+      throw new IllegalArgumentException("from=" + from + ", to=" + to + " is no bucket range");
+    }
+  }
+
+  public static int getBucket(long partitionHash) {
+    return (int) (partitionHash >>> (Long.SIZE - BUCKET_BITS));
+  }
+
+  /** Returns the shard whose {@link #ofShard} range contains {@code bucket}. */
+  public static int getShard(int bucket, int shardCount) {
+    return bucket * shardCount / BUCKET_COUNT;
+  }
+
+  public static BucketRange ofShard(int shard, int shardCount) {
+    return new BucketRange(
+        getFirstBucket(shard, shardCount), getFirstBucket(shard + 1, shardCount));
+  }
+
+  public boolean contains(int bucket) {
+    return from <= bucket && bucket < to;
+  }
+
+  private static int getFirstBucket(int shard, int shardCount) {
+    return (shard * BUCKET_COUNT + shardCount - 1) / shardCount;
+  }
+}

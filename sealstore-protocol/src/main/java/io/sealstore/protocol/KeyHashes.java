@@ -1,0 +1,25 @@
+package io.sealstore.protocol;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+
+/** The hash functions of keys. They are part of the log format (rule 8). */
+public final class KeyHashes {
+  private static final Hasher64 HASHER = Hashing.xxh3_64();
+
+  /** Odd, so that multiplication is a bijection. */
+  private static final long PARTITION_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  private KeyHashes() {}
+
+  /** Hashes the part of an encoded key that precedes its sort key. */
+  public static long hashPartition(byte[] encodedKey, int sortKeyOffset) {
+    return HASHER.hashBytesToLong(encodedKey, 0, sortKeyOffset);
+  }
+
+  /** Hashes the key whose sort key is the given part of {@code bytes}. */
+  public static long hashKey(long partitionHash, byte[] bytes, int sortKeyOffset, int sortKeySize) {
+    return partitionHash * PARTITION_MULTIPLIER
+        + HASHER.hashBytesToLong(bytes, sortKeyOffset, sortKeySize);
+  }
+}

@@ -1,0 +1,140 @@
+package io.sealstore.protocol.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.sealstore.Key;
+import java.lang.invoke.MethodHandle;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Reads and writes the field types of {@link RecordCodec}. Numbers are little-endian and sizes are
+ * unsigned LEB128. A size is checked against the remaining input before anything is allocated.
+ */
+final class FieldCodecs {
+  /** Bounds the heap that a list of empty elements can claim. */
+  private static final int MAX_LIST_SIZE = 1 << 18;
+
+  private FieldCodecs() {}
+
+  static boolean readBoolean(ByteBuf input) {
+    return input.readBoolean();
+  }
+
+  static void writeBoolean(ByteBuf output, boolean value) {
+    output.writeBoolean(value);
+  }
+
+  static int readInt(ByteBuf input) {
+    return input.readIntLE();
+  }
+
+  static void writeInt(ByteBuf output, int value) {
+    output.writeIntLE(value);
+  }
+
+  static long readLong(ByteBuf input) {
+    return input.readLongLE();
+  }
+
+  static void writeLong(ByteBuf output, long value) {
+    output.writeLongLE(value);
+  }
+
+  static byte[] readBytes(ByteBuf input) {
+    byte[] bytes = new byte[readSize(input, Byte.BYTES)];
+    input.readBytes(bytes);
+    return bytes;
+  }
+
+  static void writeBytes(ByteBuf output, byte[] bytes) {
+    writeSize(output, bytes.length);
+    output.writeBytes(bytes);
+  }
+
+  static long[] readLongs(ByteBuf input) {
+    long[] values = new long[readSize(input, Long.BYTES)];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = input.readLongLE();
+    }
+    return values;
+  }
+
+  static void writeLongs(ByteBuf output, long[] values) {
+    writeSize(output, values.length);
+    for (long value : values) {
+      output.writeLongLE(value);
+    }
+  }
+
+  static String readString(ByteBuf input) {
+    return new String(readBytes(input), UTF_8);
+  }
+
+  static void writeString(ByteBuf output, String text) {
+    writeBytes(output, text.getBytes(UTF_8));
+  }
+
+  static Key readKey(ByteBuf input) {
+    return Key.wrapEncoded(readBytes(input));
+  }
+
+  static void writeKey(ByteBuf output, Key key) {
+    writeBytes(output, key.getEncoded());
+  }
+
+  static Object readEnum(Object[] constants, ByteBuf input) {
+    return constants[input.readUnsignedByte()];
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The order of the constants is part of the wire format.
+  static void writeEnum(ByteBuf output, Enum<?> constant) {
+    output.writeByte(constant.ordinal());
+  }
+
+  static List<Object> readList(MethodHandle elementReader, ByteBuf input) throws Throwable {
+    int size = readSize(input, Byte.BYTES);
+    if (size > MAX_LIST_SIZE) {
+      throw new MalformedDataException("listSize=" + size + " exceeds " + MAX_LIST_SIZE);
+    }
+    List<Object> elements = new ArrayList<>(size);
+    for (int index = 0; index < size; index++) {
+      elements.add((Object) elementReader.invokeExact(input));
+    }
+    return elements;
+  }
+
+  static void writeList(MethodHandle elementWriter, ByteBuf output, List<Object> elements)
+      throws Throwable {
+    writeSize(output, elements.size());
+    for (Object element : elements) {
+      elementWriter.invokeExact(output, element);
+    }
+  }
+
+  private static int readSize(ByteBuf input, int minimumElementBytes) {
+    long size = 0;
+    int shift = 0;
+    byte group;
+    do {
+      group = input.readByte();
+      size |= (long) (group & 0x7F) << shift;
+      shift += 7;
+    } while (group < 0 && shift < Integer.SIZE);
+    if (group < 0 || size * minimumElementBytes > input.readableBytes()) {
+      throw new MalformedDataException(
+          "size=" + size + " exceeds remainingBytes=" + input.readableBytes());
+    }
+    return (int) size;
+  }
+
+  private static void writeSize(ByteBuf output, int size) {
+    int remainder = size;
+    while (remainder >= 0x80) {
+      output.writeByte(remainder | 0x80);
+      remainder >>>= 7;
+    }
+    output.writeByte(remainder);
+  }
+}

@@ -1,0 +1,67 @@
+package io.sealstore.protocol.log;
+
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/**
+ * The format of a log entry, as far as the log layer knows it: a header section that every reader
+ * receives, then tagged fragments that a reader receives only if it selects their tag.
+ *
+ * <pre>
+ * entry    = u32 headerSize, header, fragment*
+ * fragment = u16 tag, u32 size, bytes            (little-endian)
+ * </pre>
+ */
+public final class Entries {
+  /** The index of the header section in an entry. */
+  public static final int HEADER_OFFSET = Integer.BYTES;
+
+  /** The size of a fragment's tag and size fields. */
+  public static final int FRAGMENT_PREFIX_BYTES = Short.BYTES + Integer.BYTES;
+
+  private Entries() {}
+
+  /** Allocates an entry and returns a buffer that is positioned at its header section. */
+  public static ByteBuffer allocateEntry(int headerSize, int fragmentBytesWithPrefixes) {
+    return wrap(new byte[HEADER_OFFSET + headerSize + fragmentBytesWithPrefixes])
+        .putInt(headerSize);
+  }
+
+  /** Writes the prefix of a fragment, after which the caller writes {@code size} bytes. */
+  public static void beginFragment(ByteBuffer entry, int tag, int size) {
+    entry.putShort((short) tag).putInt(size);
+  }
+
+  /** Returns a buffer over {@code entry} whose position and limit enclose the header section. */
+  public static ByteBuffer getHeader(byte[] entry) {
+    ByteBuffer buffer = wrap(entry);
+    return buffer.limit(HEADER_OFFSET + buffer.getInt());
+  }
+
+  /** Returns {@code entry} without the fragments whose tag is outside {@code tags}. */
+  public static byte[] selectFragments(byte[] entry, TagRange tags) {
+    int size = getHeader(entry).limit();
+    for (var cursor = new FragmentCursor(entry); cursor.advance(); ) {
+      size += tags.contains(cursor.getTag()) ? FRAGMENT_PREFIX_BYTES + cursor.getSize() : 0;
+    }
+    if (size == entry.length) {
+      return entry;
+    }
+    ByteBuffer result = wrap(Arrays.copyOf(entry, size)).position(getHeader(entry).limit());
+    for (var cursor = new FragmentCursor(entry); cursor.advance(); ) {
+      if (tags.contains(cursor.getTag())) {
+        result.put(
+            entry,
+            cursor.getOffset() - FRAGMENT_PREFIX_BYTES,
+            FRAGMENT_PREFIX_BYTES + cursor.getSize());
+      }
+    }
+    return result.array();
+  }
+
+  /** Returns a little-endian buffer over {@code bytes}. */
+  public static ByteBuffer wrap(byte[] bytes) {
+    return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+  }
+}

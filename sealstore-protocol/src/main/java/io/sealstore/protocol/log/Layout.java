@@ -1,0 +1,80 @@
+package io.sealstore.protocol.log;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The members of one epoch and the decided contents of all earlier epochs.
+ *
+ * @param startOffset the first offset of this epoch
+ * @param trimOffset lower offsets are trimmed, and {@code sealedSegments} says nothing about them
+ * @param layoutServers the acceptors that decide the next layout
+ * @param sealedSegments in order, covering every offset from {@code trimOffset} to {@code
+ *     startOffset}
+ */
+public record Layout(
+    long epoch,
+    int tolerance,
+    long startOffset,
+    long trimOffset,
+    Member sequencer,
+    Group layoutServers,
+    List<Group> stripes,
+    List<Segment> sealedSegments) {
+
+  /** The first offset of the log. */
+  public static final long FIRST_OFFSET = 1;
+
+  /** Epoch 0: the state of a node that knows no layout. It names nobody. */
+  public static final Layout NONE =
+      new Layout(
+          0,
+          0,
+          FIRST_OFFSET,
+          FIRST_OFFSET,
+          new Member("", 0),
+          new Group(List.of()),
+          List.of(),
+          List.of());
+
+  public static int getStripeIndex(long offset, int stripeCount) {
+    return (int) (offset % stripeCount);
+  }
+
+  /** Returns whether a sequencer and stripes exist, which is so in every epoch but 0. */
+  public boolean isBootstrapped() {
+    return epoch > 0;
+  }
+
+  /** Returns f+1. */
+  public int getQuorumSize() {
+    return tolerance + 1;
+  }
+
+  /** Returns the replicas of an offset of this epoch. */
+  public Group getStripe(long offset) {
+    return stripes.get(getStripeIndex(offset, stripes.size()));
+  }
+
+  /** Returns the index of the stripe that names exactly this incarnation, or -1. */
+  public int findStripeIndex(Member member) {
+    for (int index = 0; index < stripes.size(); index++) {
+      if (stripes.get(index).isNamed(member)) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  /** Returns the sealed segment that contains {@code offset}, if any. */
+  public @Nullable Segment findSegment(long offset) {
+    if (offset < startOffset) {
+      for (Segment segment : sealedSegments) {
+        if (segment.startOffset() <= offset && offset < segment.endOffset()) {
+          return segment;
+        }
+      }
+    }
+    return null;
+  }
+}

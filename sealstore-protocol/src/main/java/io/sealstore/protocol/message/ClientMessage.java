@@ -1,0 +1,123 @@
+package io.sealstore.protocol.message;
+
+import io.sealstore.Key;
+import io.sealstore.Limits;
+import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.Priority;
+import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.Row;
+import io.sealstore.protocol.transaction.SnapshotSelector;
+import io.sealstore.protocol.transaction.SortKeyRange;
+import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.protocol.transaction.VersionedValue;
+import java.util.List;
+
+/**
+ * Between a client and a gateway. Request ids increase on a connection, and every request gets its
+ * reply or a {@link Refusal}. Wire ids 1 to 39.
+ */
+public sealed interface ClientMessage extends Message {
+  /** Returns the id that pairs a request with its reply. */
+  long requestId();
+
+  /** Reads {@code keys} at one snapshot. With no keys, it only selects a snapshot. */
+  @WireId(1)
+  record ReadRequest(long requestId, Priority priority, SnapshotSelector selector, List<Key> keys)
+      implements ClientMessage {
+    public ReadRequest {
+      Limits.checkLimit("keyCount", keys.size(), Limits.MAX_TRANSACTION_KEYS);
+    }
+  }
+
+  /** Has one value per requested key, of which at least one is not omitted. */
+  @WireId(2)
+  record ReadReply(long requestId, long snapshot, List<VersionedValue> values)
+      implements ClientMessage {}
+
+  /** Reads up to {@code limit} records of the partition of the key {@code partition}. */
+  @WireId(3)
+  record ScanRequest(
+      long requestId,
+      Priority priority,
+      SnapshotSelector selector,
+      Key partition,
+      SortKeyRange range,
+      int limit,
+      boolean isReverse)
+      implements ClientMessage {
+    public ScanRequest {
+      if (limit <= 0) {
+        throw new IllegalArgumentException("limit=" + limit + " is not positive");
+      }
+    }
+  }
+
+  /** If {@code hasMore}, then {@code rows} is not empty and the range may continue after it. */
+  @WireId(4)
+  record ScanReply(long requestId, long snapshot, List<Row> rows, boolean hasMore)
+      implements ClientMessage {}
+
+  /**
+   * Appends a record.
+   *
+   * @param isResubmission whether a copy may already be in the log (rule 9)
+   * @param conditions if any, the transaction has no reads: the gateway checks these at a snapshot
+   *     of its own, and the verdict is {@code CANCELLED} if one does not hold
+   */
+  @WireId(5)
+  record CommitRequest(
+      long requestId,
+      Priority priority,
+      boolean isResubmission,
+      TransactionRecord transaction,
+      List<Condition> conditions)
+      implements ClientMessage {
+    public CommitRequest {
+      Limits.checkLimit("conditionCount", conditions.size(), Limits.MAX_TRANSACTION_KEYS);
+    }
+  }
+
+  /**
+   * The verdict of the log or, if not {@code isFromLog}, a conflict or a failed condition that kept
+   * this copy out of the log. Only then can the outcome's position be unreleased.
+   */
+  @WireId(6)
+  record CommitReply(long requestId, Outcome outcome, boolean isFromLog) implements ClientMessage {}
+
+  /** Checks after a read barrier that {@code reads} are unchanged since {@code snapshot}. */
+  @WireId(7)
+  record ValidateRequest(long requestId, Priority priority, long snapshot, ReadSet reads)
+      implements ClientMessage {}
+
+  /**
+   * The verdict that a record with these reads would get at {@code snapshot}, which includes the
+   * barrier's watermark: a retry at or after it needs no further barrier (rule 10).
+   */
+  @WireId(8)
+  record ValidateReply(long requestId, long snapshot, Outcome outcome) implements ClientMessage {}
+
+  /** This copy of the request had no effect. */
+  @WireId(9)
+  record Refusal(long requestId, Reason reason, String detail) implements ClientMessage {
+    /** Why a request was refused. */
+    public enum Reason {
+      /** A queue is full. Retry after a backoff. */
+      OVERLOADED,
+      /** The node cannot serve now. Retry, preferably elsewhere. */
+      UNAVAILABLE,
+      /** The versions of the snapshot have been discarded. Restart the transaction. */
+      SNAPSHOT_TOO_OLD,
+      /** The request can never succeed. */
+      INVALID_REQUEST
+    }
+  }
+
+  /** Tests whether the gateway runs and can reach the log. */
+  @WireId(10)
+  record Ping(long requestId) implements ClientMessage {}
+
+  /** If not {@code isHealthy}, requests are stalled at this gateway and another may do better. */
+  @WireId(11)
+  record Pong(long requestId, boolean isHealthy) implements ClientMessage {}
+}

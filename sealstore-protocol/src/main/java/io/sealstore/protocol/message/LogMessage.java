@@ -1,0 +1,113 @@
+package io.sealstore.protocol.message;
+
+import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.log.TagRange;
+import java.util.List;
+
+/** The log's data path, between its clients, the sequencer and storage. Wire ids 70 to 119. */
+public sealed interface LogMessage extends Message {
+  /** Asks for one offset. Only the sequencer's filter interprets {@code filterInput}. */
+  @WireId(70)
+  record GrantRequest(long epoch, long incarnation, long requestId, byte[] filterInput)
+      implements LogMessage {}
+
+  /** Grants {@code offset} to one request of one incarnation (rule 1). */
+  @WireId(71)
+  record Grant(long epoch, long incarnation, long requestId, long offset, byte[] filterOutput)
+      implements LogMessage {
+    /** The {@code offset} when the filter refused everything. */
+    public static final long NO_OFFSET = 0;
+  }
+
+  /** Stores the grantee's entry. A replica acknowledges to the sequencer, not to the sender. */
+  @WireId(72)
+  record Write(long epoch, long offset, byte[] entry) implements LogMessage {}
+
+  /** Stores no-op markers, which override entries (rule 2). */
+  @WireId(73)
+  record WriteMarkers(long epoch, long[] offsets) implements LogMessage {}
+
+  /** These entries and markers are durable on {@code replica}. */
+  @WireId(74)
+  record Acknowledge(long epoch, Member replica, long[] entryOffsets, long[] markerOffsets)
+      implements LogMessage {}
+
+  /** Tells a grantee early that the sequencer has issued a marker for {@code offset}. */
+  @WireId(75)
+  record Filled(long epoch, long offset) implements LogMessage {}
+
+  /**
+   * Is answered with one {@link Release} from {@code fromOffset}. If {@code isContinuous}, every
+   * later release of the epoch follows on this connection.
+   */
+  @WireId(76)
+  record SubscribeReleases(long epoch, long fromOffset, boolean isContinuous)
+      implements LogMessage {}
+
+  /**
+   * The offsets {@code [fromOffset, toOffset)} are final, and entries unless they are in {@code
+   * noOpOffsets} or below {@code trimOffset}.
+   */
+  @WireId(77)
+  record Release(long epoch, long fromOffset, long toOffset, long[] noOpOffsets, long trimOffset)
+      implements LogMessage {}
+
+  /** The sequencer's half of a read barrier (rule 7). */
+  @WireId(78)
+  record WatermarkRequest(long epoch, long requestId) implements LogMessage {}
+
+  /** {@code watermark} is the lowest unreleased offset. */
+  @WireId(79)
+  record Watermark(long requestId, long watermark) implements LogMessage {}
+
+  /** A stripe's half of a read barrier. Only a named, unsealed replica answers. */
+  @WireId(80)
+  record ConfirmRequest(long epoch, long requestId) implements LogMessage {}
+
+  /** The requested epoch was not sealed on {@code replica}. */
+  @WireId(81)
+  record Confirm(long requestId, Member replica) implements LogMessage {}
+
+  /**
+   * Starts, renews or stops {@link PushEntry} on this connection for every later {@link Write}.
+   * Pushes are best effort: a replica drops them while the connection is congested.
+   */
+  @WireId(82)
+  record SubscribeEntries(long subscriptionId, boolean isActive, TagRange tags)
+      implements LogMessage {}
+
+  /** The candidate entry of a position, which may be neither durable nor released. */
+  @WireId(83)
+  record PushEntry(long subscriptionId, long epoch, long offset, byte[] entry)
+      implements LogMessage {}
+
+  /** Reads the entries at the ascending {@code offsets} from any storage node. */
+  @WireId(84)
+  record ReadEntries(long requestId, long epoch, long[] offsets, TagRange tags)
+      implements LogMessage {}
+
+  /**
+   * One entry for each offset of a non-empty prefix of the request, cut to bound the reply's size.
+   * An empty entry means that this node lacks it, which proves nothing (rule 6).
+   */
+  @WireId(85)
+  record StoredEntries(long requestId, long trimOffset, List<byte[]> entries)
+      implements LogMessage {}
+
+  /**
+   * Discards the offsets below {@code trimOffset}. A storage node keeps the highest {@code
+   * trimOffset}, and the {@code anchor} with the highest {@code anchorOffset}: bytes that tell a
+   * reader where to restore from (rule 11).
+   */
+  @WireId(86)
+  record Trim(long trimOffset, long anchorOffset, byte[] anchor) implements LogMessage {}
+
+  /** Asks a storage node what it has kept of {@link Trim}. */
+  @WireId(87)
+  record AnchorRequest(long requestId) implements LogMessage {}
+
+  /** {@code anchorOffset} is 0 if the node has no anchor. */
+  @WireId(88)
+  record Anchor(long requestId, long trimOffset, long anchorOffset, byte[] anchor)
+      implements LogMessage {}
+}

@@ -1,0 +1,41 @@
+package io.sealstore.protocol.message;
+
+import io.sealstore.protocol.message.ClientMessage.ReadRequest;
+import io.sealstore.protocol.message.ClientMessage.ScanRequest;
+import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
+import io.sealstore.protocol.transaction.Outcome;
+import java.util.List;
+
+/**
+ * Between a gateway and a reader. The gateway has run any read barrier, so no selector is {@code
+ * FRESH}. The reader answers a request with the {@link ClientMessage} reply or refusal. Wire ids 40
+ * to 69.
+ */
+public sealed interface ReaderMessage extends Message {
+  /** Reads keys that all belong to the reader's shard. */
+  @WireId(40)
+  record ShardRead(ReadRequest request) implements ReaderMessage {}
+
+  /** Scans a partition of the reader's shard. */
+  @WireId(41)
+  record ShardScan(ScanRequest request) implements ReaderMessage {}
+
+  /** Validates reads of any shard once the reader has applied {@code barrierSnapshot}. */
+  @WireId(42)
+  record ShardValidate(long barrierSnapshot, ValidateRequest request) implements ReaderMessage {}
+
+  /**
+   * Sent periodically, and answered with {@link ReaderProgress}. Starts or stops {@link Verdicts}
+   * on this connection for the entries of the gateway with {@code gatewayIncarnation}.
+   */
+  @WireId(43)
+  record PollReader(long gatewayIncarnation, boolean wantsVerdicts) implements ReaderMessage {}
+
+  /** The reader has applied the log through {@code snapshot}. */
+  @WireId(44)
+  record ReaderProgress(long snapshot, boolean isServing) implements ReaderMessage {}
+
+  /** One outcome per record of the batch, whose entry the reader has applied at {@code offset}. */
+  @WireId(45)
+  record Verdicts(long batchId, long offset, List<Outcome> outcomes) implements ReaderMessage {}
+}

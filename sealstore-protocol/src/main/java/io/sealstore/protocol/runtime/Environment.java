@@ -1,0 +1,134 @@
+package io.sealstore.protocol.runtime;
+
+import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.message.Message;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * One incarnation of a node or a client, as its state machines see it. They register handlers here
+ * and use no other network, clock or random source, so the same classes run on sockets and in the
+ * simulator.
+ *
+ * <p>The host calls the {@code deliver} methods and runs timers on a single thread, and calls
+ * {@link #flush} after each batch of events. An exception that escapes a handler ends the
+ * incarnation.
+ */
+public final class Environment {
+  private final Member self;
+  private final Scheduler scheduler;
+  private final Network network;
+  private final RandomGenerator random;
+  private final Metrics metrics = new Metrics();
+  private final Map<Class<?>, BiConsumer<Peer, Message>> messageHandlers = new IdentityHashMap<>();
+  private final List<Consumer<Peer>> disconnectHandlers = new ArrayList<>();
+  private final List<Runnable> flushHandlers = new ArrayList<>();
+  private final List<Runnable> shutdownHandlers = new ArrayList<>();
+  private long lastRequestId;
+
+  public Environment(String nodeId, Scheduler scheduler, Network network, RandomGenerator random) {
+    this.self = new Member(nodeId, random.nextLong(1, Long.MAX_VALUE));
+    this.scheduler = scheduler;
+    this.network = network;
+    this.random = random;
+    this.lastRequestId = random.nextLong(Long.MAX_VALUE / 2);
+  }
+
+  public Member getSelf() {
+    return self;
+  }
+
+  public Peer getPeer(String nodeId) {
+    return network.getPeer(nodeId);
+  }
+
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  public Metrics getMetrics() {
+    return metrics;
+  }
+
+  public long getNanoTime() {
+    return scheduler.getNanoTime();
+  }
+
+  /**
+   * Returns increasing ids from a random start, so a reply to an earlier incarnation matches none.
+   */
+  public long createRequestId() {
+    return ++lastRequestId;
+  }
+
+  public void schedule(long delayNanos, Runnable task) {
+    scheduler.schedule(delayNanos, task);
+  }
+
+  /** Runs {@code task} every {@code intervalNanos} until the incarnation ends. */
+  public void scheduleRepeatedly(long intervalNanos, Runnable task) {
+    schedule(
+        intervalNanos,
+        () -> {
+          task.run();
+          scheduleRepeatedly(intervalNanos, task);
+        });
+  }
+
+  /** Passes each message of {@code type}, with its sender, to every handler added for it. */
+  public <M extends Message> void addMessageHandler(Class<M> type, BiConsumer<Peer, M> handler) {
+    @SuppressWarnings("unchecked") // deliverMessage selects the handler by the message's class.
+    var erasedHandler = (BiConsumer<Peer, Message>) handler;
+    messageHandlers.merge(type, erasedHandler, BiConsumer::andThen);
+  }
+
+  /** Calls {@code handler} when a connection has closed or could not be opened. */
+  public void addDisconnectHandler(Consumer<Peer> handler) {
+    disconnectHandlers.add(handler);
+  }
+
+  /**
+   * Calls {@code handler} after each batch of events, to send what the batch has accumulated.
+   * Handlers run in reverse order of registration, so a component runs before those it is built on.
+   */
+  public void addFlushHandler(Runnable handler) {
+    flushHandlers.add(handler);
+  }
+
+  /** Calls {@code handler} after the last event, to free memory outside the heap. */
+  public void addShutdownHandler(Runnable handler) {
+    shutdownHandlers.add(handler);
+  }
+
+  /** For the host. Ignores a message that has no handler. */
+  public void deliverMessage(Peer sender, Message message) {
+    BiConsumer<Peer, Message> handler = messageHandlers.get(message.getClass());
+    if (handler != null) {
+      handler.accept(sender, message);
+    }
+  }
+
+  /** For the host, as an event of its own and never from within {@link Peer#send}. */
+  public void deliverDisconnect(Peer peer) {
+    for (int index = 0; index < disconnectHandlers.size(); index++) {
+      disconnectHandlers.get(index).accept(peer);
+    }
+  }
+
+  /** For the host, which then transmits the queued messages. */
+  public void flush() {
+    for (int index = flushHandlers.size() - 1; index >= 0; index--) {
+      flushHandlers.get(index).run();
+    }
+  }
+
+  /** For the host, which delivers no event afterwards. */
+  public void shutDown() {
+    shutdownHandlers.forEach(Runnable::run);
+  }
+}

@@ -1,0 +1,11 @@
+package io.sealstore.protocol.transaction;
+
+/**
+ * A verdict with its evidence.
+ *
+ * @param position the commit's position; for {@link Verdict#CONFLICT}, that of the conflicting
+ *     write; otherwise the record's
+ * @param causeHash the hash of the conflicting key, of the partition of the conflicting range or of
+ *     the counter; otherwise 0
+ */
+public record Outcome(Verdict verdict, long position, long causeHash) {}

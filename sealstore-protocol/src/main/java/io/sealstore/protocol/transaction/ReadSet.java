@@ -1,0 +1,17 @@
+package io.sealstore.protocol.transaction;
+
+import io.sealstore.Limits;
+import java.util.List;
+
+/** What a transaction read: the hashes of single keys, present or absent, and scanned ranges. */
+public record ReadSet(long[] keyHashes, List<RangeRead> ranges) {
+  public static final ReadSet EMPTY = new ReadSet(new long[0], List.of());
+
+  public ReadSet {
+    Limits.checkLimit("readCount", keyHashes.length + ranges.size(), Limits.MAX_TRANSACTION_KEYS);
+  }
+
+  public boolean isEmpty() {
+    return keyHashes.length == 0 && ranges.isEmpty();
+  }
+}

@@ -1,0 +1,61 @@
+package io.sealstore.protocol.transaction;
+
+import io.sealstore.Limits;
+import java.util.List;
+
+/**
+ * One commit attempt: what it read at {@code snapshot} and what it writes if that still holds. A
+ * record that writes nothing is a cancellation: it returns the verdict of an earlier copy, or else
+ * keeps any later copy from taking effect.
+ *
+ * @param originPosition a released position that the client knew before it first sent the record.
+ *     It is the same in every copy, so every copy lies above it (rule 9). It equals {@code
+ *     snapshot} unless a gateway chose the snapshot to check conditions.
+ */
+public record TransactionRecord(
+    TransactionId id,
+    long originPosition,
+    long snapshot,
+    ReadSet reads,
+    List<Mutation> mutations,
+    List<CounterUpdate> counterUpdates) {
+
+  public TransactionRecord {
+    Limits.checkLimit(
+        "writeCount", mutations.size() + counterUpdates.size(), Limits.MAX_TRANSACTION_KEYS);
+    Limits.checkLimit(
+        "transactionBytes",
+        sumSizeBytes(reads, mutations, counterUpdates),
+        Limits.MAX_TRANSACTION_BYTES);
+  }
+
+  /** Returns the cancellation of the attempt {@code id}. */
+  public static TransactionRecord ofCancellation(TransactionId id, long originPosition) {
+    return new TransactionRecord(
+        id, originPosition, originPosition, ReadSet.EMPTY, List.of(), List.of());
+  }
+
+  public boolean isCancellation() {
+    return mutations.isEmpty() && counterUpdates.isEmpty();
+  }
+
+  /** Returns the size that {@link Limits#MAX_TRANSACTION_BYTES} limits. */
+  public long getSizeBytes() {
+    return sumSizeBytes(reads, mutations, counterUpdates);
+  }
+
+  private static long sumSizeBytes(
+      ReadSet reads, List<Mutation> mutations, List<CounterUpdate> counterUpdates) {
+    long sizeBytes = (long) reads.keyHashes().length * Long.BYTES;
+    for (RangeRead read : reads.ranges()) {
+      sizeBytes += Long.BYTES + read.range().from().length + read.range().to().length;
+    }
+    for (Mutation mutation : mutations) {
+      sizeBytes += mutation.getSizeBytes();
+    }
+    for (CounterUpdate update : counterUpdates) {
+      sizeBytes += update.key().getEncoded().length + 2L * Long.BYTES;
+    }
+    return sizeBytes;
+  }
+}
