@@ -1,5 +1,6 @@
 package io.sealstore.protocol.message;
 
+import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.runtime.Metrics;
 import java.util.List;
@@ -21,4 +22,47 @@ public sealed interface AdminMessage extends Message {
   /** The request failed for the reason in {@code detail}. */
   @WireId(162)
   record AdminFailure(long requestId, String detail) implements AdminMessage {}
+
+  /** Asks a layout server to create epoch 1 of an empty cluster. It can be repeated safely. */
+  @WireId(170)
+  record BootstrapRequest(long requestId) implements AdminMessage {}
+
+  /** The immediate answer to a {@link BootstrapRequest}, which {@code detail} explains. */
+  @WireId(171)
+  record BootstrapReply(long requestId, State state, String detail) implements AdminMessage {
+    /** How far the bootstrap is. */
+    public enum State {
+      /** Not finished, for example because a node is not up yet: repeat the request. */
+      PENDING,
+      /** A layout exists, from this request or an earlier one, and stays unchanged. */
+      BOOTSTRAPPED,
+      /** A storage node holds data of a cluster whose layout is lost. */
+      REFUSED
+    }
+  }
+
+  /** Asks any node with the layout role for the state of the cluster. */
+  @WireId(172)
+  record StatusRequest(long requestId) implements AdminMessage {}
+
+  /** Among the replies of several layout servers, the one with the highest epoch is the newest. */
+  @WireId(173)
+  record StatusReply(long requestId, ClusterStatus status) implements AdminMessage {}
+
+  /**
+   * Asks a layout server for a layout that avoids the running incarnation of {@code nodeId}, before
+   * a shutdown. Send it to every node with the layout role.
+   *
+   * @param isSequencerOnly whether the node only hands over the sequencer and stays in its groups
+   */
+  @WireId(174)
+  record DrainRequest(long requestId, String nodeId, boolean isSequencerOnly)
+      implements AdminMessage {}
+
+  /**
+   * The immediate answer to a {@link DrainRequest}: repeat the request until {@code isDrained}. If
+   * no other node can take over, the answer is an {@link AdminFailure}.
+   */
+  @WireId(175)
+  record DrainReply(long requestId, boolean isDrained, long epoch) implements AdminMessage {}
 }

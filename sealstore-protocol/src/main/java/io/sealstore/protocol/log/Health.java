@@ -1,0 +1,28 @@
+package io.sealstore.protocol.log;
+
+/**
+ * What the roles of one node report in a heartbeat. The fields of roles that it lacks are unset.
+ *
+ * @param nextOffset sequencer: the lowest offset that has not been granted
+ * @param watermark sequencer: the lowest offset that has not been released
+ * @param isStorageReady storage: whether the disk has been opened
+ * @param sealedEpoch storage: the highest sealed epoch, or -1
+ * @param repairedEpoch storage: the epoch in which it holds everything released of its stripe
+ * @param isDiskFull storage: whether it refuses writes for lack of disk space
+ * @param trimOffset storage: lower offsets are trimmed
+ * @param appliedOffset reader: the last applied offset
+ * @param isReaderServing reader: whether it answers reads
+ */
+public record Health(
+    long nextOffset,
+    long watermark,
+    boolean isStorageReady,
+    long sealedEpoch,
+    long repairedEpoch,
+    boolean isDiskFull,
+    long trimOffset,
+    long appliedOffset,
+    boolean isReaderServing) {
+  /** The health of a node that has sent no heartbeat. */
+  public static final Health UNKNOWN = new Health(0, 0, false, -1, 0, false, 0, 0, false);
+}
