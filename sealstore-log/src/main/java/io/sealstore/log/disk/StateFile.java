@@ -1,0 +1,59 @@
+package io.sealstore.log.disk;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A small file that holds one public record in an {@link Envelope} and is replaced atomically. Its
+ * methods block, so they run in the tasks of one {@link Disk.Queue}.
+ */
+public final class StateFile<T extends Record> {
+  private static final Logger LOG = LoggerFactory.getLogger(StateFile.class);
+
+  private final String name;
+  private final Envelope<T> envelope;
+
+  /** {@code version} must change whenever the components of {@code type} do. */
+  public StateFile(String name, Class<T> type, int version, DiskOwner owner) {
+    this.name = name;
+    this.envelope = new Envelope<>(type, version, owner);
+  }
+
+  /**
+   * Returns the stored value, which is durable, or empty if the file is missing or damaged. The
+   * caller treats both like an empty disk (rule 3).
+   *
+   * @throws IncompatibleDiskException if the file has another version or owner
+   */
+  public Optional<T> read(Directory directory) throws IOException {
+    if (!directory.listFiles().contains(name)) {
+      return Optional.empty();
+    }
+    // The previous incarnation may have ended between its rename and its sync.
+    directory.sync();
+    try (DiskFile file = directory.openFile(name)) {
+      ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(file.getSize()));
+      file.read(contents, 0);
+      Optional<T> value = envelope.decode(name, contents.array());
+      if (value.isEmpty()) {
+        LOG.warn("file={} fails its checksum and is treated as missing", name);
+      }
+      return value;
+    }
+  }
+
+  /** Durably replaces the value. A crash leaves either the previous value or {@code value}. */
+  public void write(Directory directory, T value) throws IOException {
+    String temporaryName = name + ".tmp";
+    directory.deleteFile(temporaryName);
+    try (DiskFile file = directory.openFile(temporaryName)) {
+      file.write(ByteBuffer.wrap(envelope.encode(value)), 0);
+      file.sync();
+    }
+    directory.renameFile(temporaryName, name);
+    directory.sync();
+  }
+}
