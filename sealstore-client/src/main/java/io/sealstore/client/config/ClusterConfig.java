@@ -1,0 +1,199 @@
+package io.sealstore.client.config;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.cfg.EnumFeature;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.dataformat.toml.TomlMapper;
+
+/**
+ * The TOML file that describes a cluster to its servers, clients and tools. Keys are the snake_case
+ * names of the components.
+ *
+ * @param tolerance the number of failures per group that the cluster survives
+ * @param stripes the number of storage groups that the log is striped over
+ * @param shards the number of parts that readers divide the records into
+ */
+public record ClusterConfig(
+    @JsonProperty(required = true) String clusterId,
+    @JsonProperty(required = true) int tolerance,
+    @JsonProperty(required = true) int stripes,
+    @JsonProperty(required = true) int shards,
+    @JsonProperty(required = true) List<NodeConfig> nodes) {
+  private static final Pattern IDENTIFIER = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+  private static final int MAX_TOLERANCE = 7;
+  private static final int MAX_STRIPES = 1024;
+
+  /** Rejects a cluster whose nodes do not suffice for its tolerance, stripes and shards. */
+  public ClusterConfig {
+    checkIdentifier("cluster_id", clusterId);
+    checkRange("tolerance", tolerance, 0, MAX_TOLERANCE);
+    checkRange("stripes", stripes, 1, MAX_STRIPES);
+    checkRange("shards", shards, 1, BucketRange.BUCKET_COUNT);
+    nodes = List.copyOf(nodes);
+    checkDistinct("id", nodes.stream().map(NodeConfig::id));
+    checkDistinct(
+        "address", nodes.stream().flatMap(node -> Stream.of(node.address(), node.httpAddress())));
+    checkTopology(createTopology(clusterId, tolerance, stripes, shards, nodes));
+  }
+
+  /**
+   * Reads and validates {@code file}.
+   *
+   * @throws IllegalArgumentException naming an unknown key, a missing key or a bad value
+   * @throws UncheckedIOException if the file cannot be read
+   */
+  public static ClusterConfig load(Path file) {
+    try {
+      return createMapper().readValue(Files.readString(file), ClusterConfig.class);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read cluster file=" + file + ": " + e, e);
+    } catch (JacksonException e) {
+      throw new IllegalArgumentException(
+          "invalid cluster file=" + file + ": " + describeError(e), e);
+    }
+  }
+
+  /** Writes this configuration to {@code file} in the format of {@link #load}. */
+  public void save(Path file) {
+    // The library writes an array of tables on a single line, which an operator cannot edit.
+    TomlMapper mapper = createMapper();
+    var text =
+        new StringBuilder(
+            mapper.writeValueAsString(mapper.<ObjectNode>valueToTree(this).without("nodes")));
+    nodes.forEach(node -> text.append("\n[[nodes]]\n").append(mapper.writeValueAsString(node)));
+    try {
+      Files.writeString(file, text);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write cluster file=" + file + ": " + e, e);
+    }
+  }
+
+  /** Returns the part of this configuration that the protocol depends on. */
+  public Topology toTopology() {
+    return createTopology(clusterId, tolerance, stripes, shards, nodes);
+  }
+
+  /** Returns the node with {@code nodeId}, or throws {@link IllegalArgumentException}. */
+  public NodeConfig getNode(String nodeId) {
+    return nodes.stream()
+        .filter(node -> node.id().equals(nodeId))
+        .findFirst()
+        .orElseThrow(() -> new IllegalArgumentException("nodeId=" + nodeId + " is not configured"));
+  }
+
+  /** Returns the unresolved address of each node by its id. */
+  public Map<String, InetSocketAddress> toSocketAddresses() {
+    var addresses = new LinkedHashMap<String, InetSocketAddress>();
+    nodes.forEach(node -> addresses.put(node.id(), node.address().toSocketAddress()));
+    return addresses;
+  }
+
+  static void checkIdentifier(String key, String value) {
+    if (!IDENTIFIER.matcher(value).matches()) {
+      throw new IllegalArgumentException(key + "=\"" + value + "\" does not match " + IDENTIFIER);
+    }
+  }
+
+  private static Topology createTopology(
+      String clusterId, int tolerance, int stripes, int shards, List<NodeConfig> nodes) {
+    List<Topology.Node> topologyNodes = nodes.stream().map(NodeConfig::toTopologyNode).toList();
+    return new Topology(clusterId, tolerance, stripes, shards, topologyNodes);
+  }
+
+  private static void checkTopology(Topology topology) {
+    int groupSize = 2 * topology.tolerance() + 1;
+    checkGroups(topology, Role.LAYOUT, 1, groupSize);
+    checkGroups(topology, Role.STORAGE, topology.stripeCount(), groupSize);
+    checkGroups(topology, Role.SEQUENCER, 1, 1);
+    checkGroups(topology, Role.GATEWAY, 1, 1);
+    Set<Integer> servedShards = new HashSet<>();
+    for (Topology.Node reader : topology.getNodes(Role.READER)) {
+      checkRange(
+          "node id=" + reader.id() + ": shard", reader.shard(), 0, topology.shardCount() - 1);
+      servedShards.add(reader.shard());
+    }
+    for (int shard = 0; shard < topology.shardCount(); shard++) {
+      if (!servedShards.contains(shard)) {
+        throw new IllegalArgumentException("no node has role=READER and shard=" + shard);
+      }
+    }
+  }
+
+  /** A failure domain can contribute at most one node to each group. */
+  private static void checkGroups(Topology topology, Role role, int groupCount, int groupSize) {
+    var countsByDomain = new LinkedHashMap<String, Integer>();
+    topology
+        .getNodes(role)
+        .forEach(node -> countsByDomain.merge(node.failureDomain(), 1, Integer::sum));
+    int usableCount =
+        countsByDomain.values().stream().mapToInt(count -> Math.min(count, groupCount)).sum();
+    if (usableCount < groupCount * groupSize) {
+      throw new IllegalArgumentException(
+          "role=%s needs %d group(s) of %d node(s) in distinct failure domains, but its node counts by domain are %s"
+              .formatted(role, groupCount, groupSize, countsByDomain));
+    }
+  }
+
+  private static void checkRange(String key, int value, int minimum, int maximum) {
+    if (value < minimum || value > maximum) {
+      throw new IllegalArgumentException(
+          key + "=" + value + " is not in " + minimum + ".." + maximum);
+    }
+  }
+
+  private static void checkDistinct(String key, Stream<?> values) {
+    Set<Object> seenValues = new HashSet<>();
+    for (Object value : values.filter(Objects::nonNull).toList()) {
+      if (!seenValues.add(value)) {
+        throw new IllegalArgumentException(key + "=" + value + " is used more than once");
+      }
+    }
+  }
+
+  private static String describeError(JacksonException error) {
+    var path = new StringBuilder();
+    for (JacksonException.Reference reference : error.getPath()) {
+      String name = reference.getPropertyName();
+      path.append(
+          name == null ? "[" + reference.getIndex() + "]" : (path.isEmpty() ? "" : ".") + name);
+    }
+    String message =
+        error.getCause() instanceof IllegalArgumentException cause
+            ? cause.getMessage()
+            : path.isEmpty() ? error.getMessage() : error.getOriginalMessage();
+    return (path.isEmpty() ? "" : path + ": ") + message;
+  }
+
+  private static TomlMapper createMapper() {
+    return TomlMapper.builder()
+        .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+        .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+        .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+        .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
+        .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE, EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+        .changeDefaultPropertyInclusion(
+            inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))
+        .build();
+  }
+}

@@ -1,0 +1,62 @@
+package io.sealstore.client.config;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One {@code [[nodes]]} table of the cluster file.
+ *
+ * @param dataDirectory an absolute path, or one relative to the cluster file
+ * @param failureDomain shared by nodes that can fail together; by default the node's own id
+ * @param shard the shard that the node's reader serves; by default 0
+ * @param httpAddress where the node serves HTTP; by default nowhere
+ */
+public record NodeConfig(
+    @JsonProperty(required = true) String id,
+    @JsonProperty(required = true) Address address,
+    @JsonProperty(required = true) List<Role> roles,
+    @JsonProperty(required = true) String dataDirectory,
+    @Nullable String failureDomain,
+    @Nullable Integer shard,
+    @Nullable Address httpAddress) {
+
+  /** Rejects values that are wrong regardless of the other nodes. */
+  public NodeConfig {
+    ClusterConfig.checkIdentifier("id", id);
+    roles = List.copyOf(roles);
+    if (roles.isEmpty() || roles.stream().distinct().count() < roles.size()) {
+      throw new IllegalArgumentException(
+          "roles=" + roles + " of node id=" + id + " is empty or repeats a role");
+    }
+    if (dataDirectory.isBlank()) {
+      throw new IllegalArgumentException("data_directory of node id=" + id + " is empty");
+    }
+    if (shard != null && !roles.contains(Role.READER)) {
+      throw new IllegalArgumentException(
+          "node id=" + id + " has shard=" + shard + " but not the reader role");
+    }
+  }
+
+  /** Returns whether the node hosts {@code role}. */
+  public boolean hasRole(Role role) {
+    return roles.contains(role);
+  }
+
+  /** Returns the absolute data directory, given the file that this node was loaded from. */
+  public Path resolveDataDirectory(Path clusterFile) {
+    return clusterFile.toAbsolutePath().resolveSibling(dataDirectory).normalize();
+  }
+
+  Topology.Node toTopologyNode() {
+    return new Topology.Node(
+        id,
+        roles,
+        Objects.requireNonNullElse(failureDomain, id),
+        Objects.requireNonNullElse(shard, 0));
+  }
+}
