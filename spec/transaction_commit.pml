@@ -2,6 +2,7 @@
  * Rule 9: the path of a record from the client through a gateway, the sequencer's filter and replay,
  * and back. A Message is one copy of a request in flight; each handler turns it into the next
  * message of the path. The including model defines the observe_* inlines and GET_VERSION.
+ * Refusal stands for every reply that is not from the log: a CommitReply without isFromLog too.
  */
 mtype = { CommitRequest, GrantRequest, Grant, Refusal, Verdicts, CommitReply };
 
@@ -23,8 +24,8 @@ hidden Message emptyMessage;
 /* Client: one slot, with one request at a time. */
 Message pendingRequest;
 byte lastSequence;
-byte knownPosition; /* the highest released position that the client has seen */
-byte readHint;      /* the conflicting position of the last Refusal; it may never be released */
+byte knownPosition;     /* the highest released position that the client has seen */
+byte preferredPosition; /* the conflicting position of the last Refusal; it may never be released */
 
 /* Sequencer. */
 ConflictTable filter;
@@ -66,7 +67,7 @@ inline send_reply(message, replyType, replyVerdict, replyPosition) {
 /* The caller has set the reads, the writes and the comparison of pendingRequest. */
 inline send_CommitRequest(message) {
   lastSequence++;
-  readHint = 0;
+  preferredPosition = 0;
   pendingRequest.type = CommitRequest;
   pendingRequest.body.sequence = lastSequence;
   pendingRequest.body.originPosition = knownPosition;
@@ -77,6 +78,12 @@ inline send_CommitRequest(message) {
 inline resubmit_CommitRequest(message) {
   pendingRequest.isResubmission = true;
   copy_message(message, pendingRequest)
+}
+
+inline send_cancellation(message) {
+  resubmit_CommitRequest(message);
+  convert_to_cancellation(message.body);
+  message.isConditional = false
 }
 
 inline complete_request(outcome, position) {
@@ -117,9 +124,9 @@ inline handle_Refusal(message) {
 #else
   :: IS_AWAITED(message) && !pendingRequest.isResubmission ->
 #endif
-    readHint = message.messagePosition;
+    preferredPosition = message.messagePosition;
 #ifdef MUTANT_RULE_9_ORIGIN_FROM_REFUSAL
-    knownPosition = MAX(knownPosition, readHint);
+    knownPosition = MAX(knownPosition, preferredPosition);
 #endif
     complete_request(CONFLICT, 0)
   :: else
@@ -134,6 +141,18 @@ inline refuse_CommitRequest(message) {
   send_reply(message, Refusal, 0, 0)
 }
 
+/* The comparison of a resubmission may have failed because an earlier copy committed. */
+inline handle_failed_comparison(message) {
+  if
+  :: !message.isResubmission -> send_reply(message, Refusal, 0, 0)
+#ifdef MUTANT_RULE_9_FAILED_COMPARISON_SKIPS_LOG
+  :: else -> send_reply(message, CommitReply, CANCELLED, 0)
+#else
+  :: else -> convert_to_cancellation(message.body)
+#endif
+  fi
+}
+
 /* A conditional request is compared at a snapshot taken after a barrier, and becomes a normal record. */
 inline handle_CommitRequest(message) {
   message.type = GrantRequest;
@@ -146,15 +165,10 @@ inline handle_CommitRequest(message) {
 #ifndef MUTANT_RULE_8_COMPARISON_NOT_IN_READS
     message.body.readKeys = BIT(COMPARED_KEY);
 #endif
-    message.body.comparisonFailed = (GET_VERSION(COMPARED_KEY) != message.expectedVersion)
-  :: else
-  fi;
-  /* The comparison of a resubmission may have failed because an earlier copy committed. */
-  if
-  :: message.body.comparisonFailed && !message.isResubmission -> send_reply(message, Refusal, 0, 0)
-#ifdef MUTANT_RULE_9_FAILED_COMPARISON_SKIPS_LOG
-  :: message.body.comparisonFailed && message.isResubmission -> send_reply(message, CommitReply, CONFLICT, 0)
-#endif
+    if
+    :: GET_VERSION(COMPARED_KEY) != message.expectedVersion -> handle_failed_comparison(message)
+    :: else
+    fi
   :: else
   fi
 }

@@ -84,7 +84,7 @@ inline choose_transaction() {
   :: pendingRequest.body.delta = -(COUNTER_INITIAL_VALUE + 1) /* out of bounds until the other client adds */
 #endif
   :: pendingRequest.body.writeKeys = BIT(0)
-  :: readHint <= releasedPosition ->
+  :: preferredPosition <= releasedPosition ->
     knownPosition = releasedPosition;
     pendingRequest.expectedVersion = GET_VERSION(0);
     if :: pendingRequest.body.readKeys = BIT(0) :: pendingRequest.isConditional = true fi;
@@ -116,7 +116,7 @@ inline discard_writes(first, last) {
   skip
 }
 
-/* One process for each index of the network. */
+/* One process for each index of the network. The last option loses the message. */
 active [MESSAGE_COUNT] proctype deliver_message() {
 #define current network[_pid]
   do
@@ -161,9 +161,17 @@ active proctype client() {
       freeIndex = FREE_INDEX;
       resubmit_CommitRequest(network[freeIndex])
     }
+#ifdef WITH_CANCELLATION
+  :: d_step {
+      pendingRequest.type != 0 && resubmissionCount < RESUBMISSION_COUNT && HAS_FREE_INDEX ->
+      resubmissionCount++;
+      freeIndex = FREE_INDEX;
+      send_cancellation(network[freeIndex])
+    }
+#endif
   :: d_step { pendingRequest.type != 0 -> handle_deadline() }
-#ifndef MUTANT_RULE_9_READ_HINT_WITHOUT_TIMEOUT
-  :: d_step { readHint > releasedPosition -> readHint = 0 }
+#ifndef MUTANT_RULE_9_PREFERRED_POSITION_WITHOUT_TIMEOUT
+  :: d_step { preferredPosition > releasedPosition -> preferredPosition = 0 }
 #endif
   od
 }
@@ -190,4 +198,4 @@ active proctype environment() {
 }
 
 /* A retry never waits forever for a conflicting position that a failover discarded. */
-ltl retry_progress { [] <> (readHint <= releasedPosition) }
+ltl retry_progress { [] <> (preferredPosition <= releasedPosition) }

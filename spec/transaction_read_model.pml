@@ -152,7 +152,9 @@ active [KEY_COUNT] proctype replay_log() {
       self.shardKeys = BIT(_pid - 1);
       handle_Release(self)
     }
+#ifndef KEEP_ALL_VERSIONS
   :: d_step { phase != DONE && self.oldestSnapshot < self.appliedPosition -> discard_old_versions(self) }
+#endif
 #ifdef MUTANT_RULE_8_EVICTION_BY_TIMER
   :: d_step { evict_write_generation(self.tables.conflicts) }
 #endif

@@ -29,8 +29,9 @@
 #define CONTAINS(mask, index) (((mask) & BIT(index)) != 0)
 #define MAX(left, right) ((left) > (right) -> (left) : (right))
 #define MODIFIED_KEYS(source) (source.writeKeys | (source.delta != 0 -> BIT(COUNTER_KEY) : 0))
+#define IS_CANCELLATION(source) (source.writeKeys == 0 && source.delta == 0)
 
-mtype = { COMMITTED, CONFLICT, SNAPSHOT_TOO_OLD, OUT_OF_BOUNDS, UNKNOWN };
+mtype = { COMMITTED, CONFLICT, SNAPSHOT_TOO_OLD, OUT_OF_BOUNDS, CANCELLED, UNKNOWN };
 
 /* One transaction in the conflict section. */
 typedef Record {
@@ -41,7 +42,6 @@ typedef Record {
   byte readKeys;       /* point reads, absent keys included */
   byte scanKeys;       /* the sort keys inside a scanned range, present or not */
   byte writeKeys;
-  bit comparisonFailed;
   short delta          /* add(delta, COUNTER_MINIMUM) */
 }
 
@@ -93,8 +93,15 @@ inline copy_record(toRecord, fromRecord) {
   toRecord.readKeys = fromRecord.readKeys;
   toRecord.scanKeys = fromRecord.scanKeys;
   toRecord.writeKeys = fromRecord.writeKeys;
-  toRecord.comparisonFailed = fromRecord.comparisonFailed;
   toRecord.delta = fromRecord.delta
+}
+
+/* A cancellation returns the verdict of an earlier copy, or keeps later copies from taking effect. */
+inline convert_to_cancellation(target) {
+  target.readKeys = 0;
+  target.scanKeys = 0;
+  target.writeKeys = 0;
+  target.delta = 0
 }
 
 inline copy_write_generation(toGeneration, fromGeneration) {
@@ -140,7 +147,8 @@ inline copy_tables(toTables, fromTables) {
 
 inline evict_write_generation(conflictTable) {
 #ifndef MUTANT_RULE_8_EVICTION_NOT_RECORDED
-  conflictTable.evictedPosition = MAX(conflictTable.evictedPosition, conflictTable.generations[OLDEST].highestPosition);
+  conflictTable.evictedPosition =
+    MAX(conflictTable.evictedPosition, conflictTable.generations[OLDEST].highestPosition);
 #endif
   copy_write_generation(conflictTable.generations[OLDEST], conflictTable.generations[NEWEST]);
   copy_write_generation(conflictTable.generations[NEWEST], emptyTables.conflicts.generations[NEWEST])
@@ -152,7 +160,8 @@ inline insert_writes(conflictTable, keys, position) {
     if
     :: CONTAINS(keys, keyIndex) ->
       if
-      :: conflictTable.generations[NEWEST].rowCount == WRITE_GENERATION_SIZE -> evict_write_generation(conflictTable)
+      :: conflictTable.generations[NEWEST].rowCount == WRITE_GENERATION_SIZE ->
+        evict_write_generation(conflictTable)
       :: else
       fi;
       conflictTable.generations[NEWEST].positionByHash[HASH(keyIndex)] = position;
@@ -213,7 +222,7 @@ inline check_reads(conflictTable, record) {
 inline decide_record(state, record, position) {
   check_reads(state.conflicts, record);
   if
-  :: record.comparisonFailed -> resultVerdict = CONFLICT
+  :: IS_CANCELLATION(record) -> resultVerdict = CANCELLED
   :: else
   fi;
 #ifdef MUTANT_RULE_8_ABORT_CHANGES_COUNTER

@@ -55,6 +55,7 @@ inline check_verdict() {
     CHECK(no_spurious_abort, dependencyKeys != 0 && staleKeys != 0)
   :: resultVerdict == OUT_OF_BOUNDS ->
     CHECK(no_spurious_abort, expectedCounter + proposal.delta < COUNTER_MINIMUM)
+  :: else -> CHECK(no_spurious_abort, resultVerdict == CANCELLED && IS_CANCELLATION(proposal))
   fi;
   CHECK(counter_bound, tables.counter == expectedCounter && tables.counter >= COUNTER_MINIMUM)
 }
