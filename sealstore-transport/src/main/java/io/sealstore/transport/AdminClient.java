@@ -1,0 +1,96 @@
+package io.sealstore.transport;
+
+import io.netty.channel.EventLoopGroup;
+import io.sealstore.protocol.codec.MessageCodec;
+import io.sealstore.protocol.message.AdminMessage;
+import io.sealstore.protocol.message.AdminMessage.AdminFailure;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Peer;
+import java.io.IOException;
+import java.net.SocketTimeoutException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+
+/** Sends {@link AdminMessage} requests to single nodes. Thread-safe. */
+public final class AdminClient implements AutoCloseable {
+  private record Call(String nodeId, Peer peer, CompletableFuture<AdminMessage> reply) {}
+
+  private final EventLoopGroup eventLoops = EventLoops.createGroup("sealstore-admin", 1);
+  private final NetworkHost host;
+  private final Environment environment;
+  private final Map<Long, Call> callsByRequestId = new HashMap<>();
+
+  public AdminClient(ClusterAddresses cluster) {
+    host = new NetworkHost(eventLoops.next(), "(admin)", cluster);
+    environment = host.getEnvironment();
+    for (Class<?> type : MessageCodec.getMessageTypes()) {
+      if (AdminMessage.class.isAssignableFrom(type)) {
+        environment.addMessageHandler(type.asSubclass(AdminMessage.class), this::handleReply);
+      }
+    }
+    environment.addDisconnectHandler(this::handleDisconnect);
+  }
+
+  /**
+   * Sends the request once. The result fails with an {@link IOException} if the connection fails,
+   * {@code timeout} passes, or the node answers with an {@link AdminFailure}.
+   *
+   * @param requestFactory creates the request from its request id
+   */
+  public <R extends AdminMessage> CompletableFuture<R> sendRequest(
+      String nodeId,
+      LongFunction<AdminMessage> requestFactory,
+      Class<R> replyType,
+      Duration timeout) {
+    var reply = new CompletableFuture<AdminMessage>();
+    host.execute(() -> {
+      long requestId = environment.createRequestId();
+      Peer peer = environment.getPeer(nodeId);
+      callsByRequestId.put(requestId, new Call(nodeId, peer, reply));
+      peer.send(requestFactory.apply(requestId));
+      String detail = peer + " did not reply within timeoutMillis=" + timeout.toMillis();
+      environment.schedule(
+          timeout.toNanos(), () -> failCall(requestId, new SocketTimeoutException(detail)));
+    });
+    return reply.thenApply(replyType::cast);
+  }
+
+  @Override
+  public void close() {
+    host.close();
+    EventLoops.shutDownGroup(eventLoops).awaitUninterruptibly();
+  }
+
+  private void handleReply(Peer sender, AdminMessage reply) {
+    if (reply instanceof AdminFailure failure) {
+      failCall(reply.requestId(), new IOException(sender + ": " + failure.detail()));
+      return;
+    }
+    Call call = callsByRequestId.remove(reply.requestId());
+    if (call != null) {
+      call.reply().complete(reply);
+    }
+  }
+
+  private void handleDisconnect(Peer peer) {
+    for (long requestId : List.copyOf(callsByRequestId.keySet())) {
+      Call call = callsByRequestId.get(requestId);
+      if (call != null && call.peer().equals(peer)) {
+        Throwable cause = host.getConnectionFailure(call.nodeId());
+        String detail = cause == null ? "connection closed" : cause.getMessage();
+        failCall(requestId, new IOException(peer + ": " + detail, cause));
+      }
+    }
+  }
+
+  private void failCall(long requestId, IOException failure) {
+    Call call = callsByRequestId.remove(requestId);
+    if (call != null) {
+      call.reply().completeExceptionally(failure);
+    }
+  }
+}

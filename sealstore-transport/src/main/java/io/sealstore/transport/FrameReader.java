@@ -1,0 +1,107 @@
+package io.sealstore.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.sealstore.Limits;
+import io.sealstore.protocol.codec.MalformedDataException;
+import io.sealstore.protocol.codec.MessageCodec;
+import io.sealstore.protocol.message.Message;
+import java.io.EOFException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes the messages and state changes of one channel to its peer. Frames are decoded in the read
+ * buffer; only a frame that spans reads is copied.
+ */
+final class FrameReader extends ChannelInboundHandlerAdapter {
+  /** A frame starts with the size of its message. */
+  static final int HEADER_BYTES = Integer.BYTES;
+
+  private final SocketPeer peer;
+
+  /** The start of a frame. It grows with the bytes received, not with the size that they claim. */
+  private @Nullable ByteBuf partialFrame;
+
+  FrameReader(SocketPeer peer) {
+    this.peer = peer;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    peer.handleConnect(context.channel());
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) {
+    ByteBuf input = (ByteBuf) bytes;
+    try {
+      // A handler can close the channel, after which its peer may already use the next one.
+      while (input.isReadable() && peer.usesChannel(context.channel())) {
+        if (partialFrame == null && getMissingBytes(input) <= 0) {
+          peer.receiveMessage(readFrame(input));
+        } else {
+          extendPartialFrame(input);
+        }
+      }
+    } finally {
+      input.release();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    peer.handleFailure(context.channel(), new EOFException("connection closed by the other end"));
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    peer.handleFailure(context.channel(), cause);
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    releasePartialFrame();
+  }
+
+  private void extendPartialFrame(ByteBuf input) {
+    if (partialFrame == null) {
+      partialFrame = Sockets.ALLOCATOR.directBuffer(2 * input.readableBytes());
+    }
+    partialFrame.writeBytes(input, Math.min(input.readableBytes(), getMissingBytes(partialFrame)));
+    if (getMissingBytes(partialFrame) == 0) {
+      Message message = readFrame(partialFrame);
+      releasePartialFrame();
+      peer.receiveMessage(message);
+    }
+  }
+
+  private void releasePartialFrame() {
+    if (partialFrame != null) {
+      partialFrame.release();
+      partialFrame = null;
+    }
+  }
+
+  /** Returns how many bytes the first frame lacks, as far as its header is known. */
+  private static int getMissingBytes(ByteBuf input) {
+    if (input.readableBytes() < HEADER_BYTES) {
+      return HEADER_BYTES - input.readableBytes();
+    }
+    long frameBytes = input.getUnsignedIntLE(input.readerIndex());
+    if (frameBytes > Limits.MAX_FRAME_BYTES) {
+      throw new MalformedDataException(
+          "frameBytes=" + frameBytes + " exceeds the limit of " + Limits.MAX_FRAME_BYTES);
+    }
+    return HEADER_BYTES + (int) frameBytes - input.readableBytes();
+  }
+
+  private static Message readFrame(ByteBuf input) {
+    int frameBytes = input.readIntLE();
+    int endIndex = input.writerIndex();
+    input.writerIndex(input.readerIndex() + frameBytes);
+    Message message = MessageCodec.readMessage(input);
+    input.writerIndex(endIndex);
+    return message;
+  }
+}

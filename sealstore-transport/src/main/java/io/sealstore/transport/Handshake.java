@@ -1,0 +1,112 @@
+package io.sealstore.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.sealstore.protocol.codec.MessageCodec;
+import java.net.SocketTimeoutException;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends this end's preamble, verifies the other end's, and then leaves the pipeline. Neither end
+ * waits for the other before it sends frames.
+ */
+final class Handshake extends ByteToMessageDecoder {
+  static final long TIMEOUT_SECONDS = 5;
+
+  /** "SEAL" in ASCII. */
+  private static final int MAGIC = 0x5345414C;
+
+  private static final int HEADER_BYTES = 2 * Integer.BYTES + 2 * Short.BYTES;
+
+  private final String clusterId;
+  private final String localNodeId;
+  private final SocketPeer peer;
+  private @Nullable Future<?> timeout;
+
+  Handshake(String clusterId, String localNodeId, SocketPeer peer) {
+    this.clusterId = clusterId;
+    this.localNodeId = localNodeId;
+    this.peer = peer;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    byte[] clusterIdBytes = clusterId.getBytes(UTF_8);
+    byte[] nodeIdBytes = localNodeId.getBytes(UTF_8);
+    context.write(
+        context
+            .alloc()
+            .directBuffer()
+            .writeInt(MAGIC)
+            .writeIntLE(MessageCodec.WIRE_VERSION)
+            .writeShortLE(clusterIdBytes.length)
+            .writeShortLE(nodeIdBytes.length)
+            .writeBytes(clusterIdBytes)
+            .writeBytes(nodeIdBytes),
+        context.voidPromise());
+    timeout =
+        context
+            .executor()
+            .schedule(() -> reportTimeout(context), TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    context.fireChannelActive();
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+    try {
+      if (readPreamble(input)) {
+        context.pipeline().remove(this);
+      }
+    } catch (HandshakeException e) {
+      input.skipBytes(input.readableBytes());
+      context.fireExceptionCaught(e);
+    }
+  }
+
+  @Override
+  protected void handlerRemoved0(ChannelHandlerContext context) {
+    if (timeout != null) {
+      timeout.cancel(false);
+    }
+  }
+
+  /** Returns false, and consumes nothing, if the preamble is incomplete. */
+  private boolean readPreamble(ByteBuf input) throws HandshakeException {
+    if (input.readableBytes() < HEADER_BYTES) {
+      return false;
+    }
+    input.markReaderIndex();
+    int magic = input.readInt();
+    if (magic != MAGIC) {
+      throw new HandshakeException(String.format("magic=0x%08x is not Sealstore's", magic));
+    }
+    checkField("wireVersion", input.readIntLE(), MessageCodec.WIRE_VERSION);
+    int clusterIdBytes = input.readUnsignedShortLE();
+    int nodeIdBytes = input.readUnsignedShortLE();
+    if (input.readableBytes() < clusterIdBytes + nodeIdBytes) {
+      input.resetReaderIndex();
+      return false;
+    }
+    checkField("clusterId", input.readString(clusterIdBytes, UTF_8), clusterId);
+    peer.acceptIdentity(input.readString(nodeIdBytes, UTF_8));
+    return true;
+  }
+
+  static void checkField(String name, Object actual, Object expected) throws HandshakeException {
+    if (!actual.equals(expected)) {
+      throw new HandshakeException(
+          String.format("the other end has %s=%.100s, expected %s", name, actual, expected));
+    }
+  }
+
+  private static void reportTimeout(ChannelHandlerContext context) {
+    context.fireExceptionCaught(
+        new SocketTimeoutException("no handshake within timeoutSeconds=" + TIMEOUT_SECONDS));
+  }
+}

@@ -1,0 +1,12 @@
+package io.sealstore.transport;
+
+import java.io.IOException;
+
+/** The other end is not the expected program, wire version, cluster or node. */
+public final class HandshakeException extends IOException {
+  private static final long serialVersionUID = 1;
+
+  HandshakeException(String message) {
+    super(message);
+  }
+}

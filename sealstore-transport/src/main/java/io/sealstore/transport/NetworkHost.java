@@ -1,0 +1,301 @@
+package io.sealstore.transport;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SingleThreadEventLoop;
+import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.runtime.Network;
+import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Scheduler;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one {@link Environment} on a Netty event loop, which other hosts may share. All events of
+ * one loop iteration form a batch, after which the environment is flushed and each connection is
+ * written once.
+ *
+ * <p>Any thread may call {@link #execute}, {@link #listen}, {@link #close} and {@link
+ * #getTermination}. Everything else, the environment included, belongs to the event loop once the
+ * first event has been submitted.
+ */
+public final class NetworkHost implements Scheduler, Network, Executor, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(NetworkHost.class);
+  private static final SecureRandom SEEDS = new SecureRandom();
+  private static final long WARNING_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  /** Keeps roles that exchange messages within the node from starving the sockets. */
+  private static final int MAX_FLUSH_ROUNDS = 8;
+
+  final Metrics.Counter sentMessages;
+  final Metrics.Counter sentBytes;
+  final Metrics.Counter outputOverflows;
+  private final Metrics.Counter receivedMessages;
+  private final Metrics.Counter protocolErrors;
+  private final Metrics.Counter eventBatches;
+
+  private final SingleThreadEventLoop eventLoop;
+  private final ClusterAddresses cluster;
+  private final Environment environment;
+  private final long originNanos = System.nanoTime();
+  private final Map<String, Peer> peersByNodeId = new HashMap<>();
+  private final Set<InboundPeer> inboundPeers = new HashSet<>();
+  private final Queue<SocketPeer> unflushedPeers = new ArrayDeque<>();
+  private final Queue<Runnable> deferredEvents = new ArrayDeque<>();
+  private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
+  private final Runnable flushTask = this::finishBatch;
+  private volatile @Nullable Channel listener;
+  private boolean isRunning = true;
+  private boolean isFlushScheduled;
+  private long nextWarningNanos;
+
+  /**
+   * Creates a new incarnation of {@code nodeId}.
+   *
+   * @param eventLoop one of {@link EventLoops#createGroup}
+   * @param nodeId a configured node, or any other name for a client
+   */
+  public NetworkHost(EventLoop eventLoop, String nodeId, ClusterAddresses cluster) {
+    this.eventLoop = (SingleThreadEventLoop) eventLoop;
+    this.cluster = cluster;
+    this.environment = new Environment(nodeId, this, this, new SplittableRandom(SEEDS.nextLong()));
+    Metrics metrics = environment.getMetrics();
+    sentMessages = metrics.getCounter("transport_sent_messages", "Messages queued for a socket");
+    sentBytes = metrics.getCounter("transport_sent_bytes", "Bytes passed to sockets");
+    outputOverflows =
+        metrics.getCounter("transport_output_overflows", "Connections closed at an output limit");
+    receivedMessages = metrics.getCounter("transport_received_messages", "Messages delivered");
+    protocolErrors =
+        metrics.getCounter("transport_protocol_errors", "Connections closed for invalid input");
+    eventBatches = metrics.getCounter("transport_event_batches", "Batches of events");
+    metrics.setGauge("transport_inbound_connections", "Accepted connections", inboundPeers::size);
+    peersByNodeId.put(nodeId, new LocalPeer(this));
+  }
+
+  public Environment getEnvironment() {
+    return environment;
+  }
+
+  /**
+   * Completes on the event loop after the last event and the environment's shutdown handlers:
+   * normally after {@link #close}, and otherwise with the exception that escaped an event.
+   */
+  public CompletableFuture<@Nullable Void> getTermination() {
+    return termination;
+  }
+
+  /** Accepts connections on {@code address} and returns the bound one. Not for the event loop. */
+  public InetSocketAddress listen(InetSocketAddress address) throws IOException {
+    ChannelFuture binding =
+        Sockets.createServerBootstrap()
+            .group(eventLoop)
+            .childHandler(
+                new ChannelInitializer<Channel>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    acceptChannel(channel);
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "cannot listen on address=" + address + ": " + binding.cause().getMessage(),
+          binding.cause());
+    }
+    listener = binding.channel();
+    return (InetSocketAddress) binding.channel().localAddress();
+  }
+
+  /** Runs {@code task} as an event, unless the host has terminated by then. */
+  @Override
+  public void execute(Runnable task) {
+    try {
+      eventLoop.execute(() -> runEvent(task));
+    } catch (RejectedExecutionException e) {
+      LOG.debug("Dropping a task for a stopped event loop", e);
+    }
+  }
+
+  /** Terminates the host after the tasks submitted so far. Does not wait for that. */
+  @Override
+  public void close() {
+    execute(() -> terminate(null));
+  }
+
+  @Override
+  public long getNanoTime() {
+    return System.nanoTime() - originNanos;
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    if (isRunning) {
+      eventLoop.schedule(() -> runEvent(task), delayNanos, NANOSECONDS);
+    }
+  }
+
+  @Override
+  public Peer getPeer(String nodeId) {
+    Peer peer = peersByNodeId.get(nodeId);
+    if (peer == null) {
+      peer = new OutboundPeer(this, nodeId, cluster.addressesByNodeId().get(nodeId));
+      peersByNodeId.put(nodeId, peer);
+    }
+    return peer;
+  }
+
+  /**
+   * Returns why the last connection to {@code nodeId} ended, or null if a handshake has succeeded
+   * since. A {@link HandshakeException} indicates a wrong configuration.
+   */
+  public @Nullable Throwable getConnectionFailure(String nodeId) {
+    return getPeer(nodeId) instanceof OutboundPeer peer ? peer.getLastFailure() : null;
+  }
+
+  EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  boolean isRunning() {
+    return isRunning;
+  }
+
+  Handshake createHandshake(SocketPeer peer) {
+    return new Handshake(cluster.clusterId(), environment.getSelf().nodeId(), peer);
+  }
+
+  void deliverMessage(Peer sender, Message message) {
+    receivedMessages.increment();
+    scheduleFlush();
+    try {
+      environment.deliverMessage(sender, message);
+    } catch (RuntimeException | Error e) {
+      terminate(e);
+    }
+  }
+
+  /** Runs {@code event} after the current one, in the same batch if possible. */
+  void deferEvent(Runnable event) {
+    deferredEvents.add(event);
+    scheduleFlush();
+  }
+
+  void reportDisconnect(Peer peer) {
+    deferEvent(() -> environment.deliverDisconnect(peer));
+  }
+
+  void requestPeerFlush(SocketPeer peer) {
+    unflushedPeers.add(peer);
+    scheduleFlush();
+  }
+
+  void removeInboundPeer(InboundPeer peer) {
+    inboundPeers.remove(peer);
+  }
+
+  /** The warning is rate-limited because a misconfigured peer reconnects continually. */
+  void recordProtocolError(SocketPeer peer, Throwable cause) {
+    protocolErrors.increment();
+    if (getNanoTime() >= nextWarningNanos) {
+      nextWarningNanos = getNanoTime() + WARNING_INTERVAL_NANOS;
+      LOG.warn("Closing the connection to {}: {}", peer, cause.getMessage());
+    }
+  }
+
+  private void acceptChannel(Channel channel) {
+    if (!isRunning) {
+      channel.close();
+      return;
+    }
+    var peer = new InboundPeer(this, channel.remoteAddress());
+    inboundPeers.add(peer);
+    peer.attachChannel(channel);
+  }
+
+  private void runEvent(Runnable event) {
+    if (isRunning) {
+      scheduleFlush();
+      try {
+        event.run();
+      } catch (RuntimeException | Error e) {
+        terminate(e);
+      }
+    }
+  }
+
+  private void scheduleFlush() {
+    if (!isFlushScheduled && isRunning && !eventLoop.isShutdown()) {
+      isFlushScheduled = true;
+      eventLoop.executeAfterEventLoopIteration(flushTask);
+    }
+  }
+
+  private void finishBatch() {
+    eventBatches.increment();
+    int roundCount = 0;
+    do {
+      for (int count = deferredEvents.size(); count > 0; count--) {
+        runEvent(deferredEvents.remove());
+      }
+      runEvent(environment::flush);
+    } while (!deferredEvents.isEmpty() && ++roundCount < MAX_FLUSH_ROUNDS);
+    while (!unflushedPeers.isEmpty()) {
+      unflushedPeers.remove().flushOutput();
+    }
+    if (deferredEvents.isEmpty()) {
+      isFlushScheduled = false;
+    } else {
+      // Unlike a task, a timer runs only after the loop has polled its sockets again.
+      schedule(0, () -> eventLoop.executeAfterEventLoopIteration(flushTask));
+    }
+  }
+
+  /** Drops all unsent messages: after a failure they may reflect a violated invariant. */
+  private void terminate(@Nullable Throwable failure) {
+    if (!isRunning) {
+      return;
+    }
+    isRunning = false;
+    Channel boundChannel = listener;
+    if (boundChannel != null) {
+      boundChannel.close();
+    }
+    List<Peer> peers = new ArrayList<>(inboundPeers);
+    peers.addAll(peersByNodeId.values());
+    peers.forEach(Peer::disconnect);
+    try {
+      environment.shutDown();
+    } catch (RuntimeException e) {
+      LOG.error("A shutdown handler failed", e);
+    }
+    if (failure == null) {
+      termination.complete(null);
+    } else {
+      termination.completeExceptionally(failure);
+    }
+  }
+}

@@ -1,0 +1,175 @@
+package io.sealstore.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.sealstore.Limits;
+import io.sealstore.protocol.codec.MalformedDataException;
+import io.sealstore.protocol.codec.MessageCodec;
+import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.runtime.Peer;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A peer on a TCP connection. The messages of one event batch share a buffer and a write. */
+abstract class SocketPeer implements Peer {
+  private static final Logger LOG = LoggerFactory.getLogger(SocketPeer.class);
+  private static final int MIN_BUFFER_BYTES = 256;
+
+  /** Beyond this size, starting another buffer is cheaper than copying to grow this one. */
+  private static final int FULL_BUFFER_BYTES = 128 << 10;
+
+  final NetworkHost host;
+  private @Nullable Channel channel;
+  private boolean isConnected;
+  private @Nullable ByteBuf output;
+  private int nextBufferBytes = MIN_BUFFER_BYTES;
+  private boolean isFlushRequested;
+
+  SocketPeer(NetworkHost host) {
+    this.host = host;
+  }
+
+  /** Called before a message is queued without a connection. Returns whether one will follow. */
+  abstract boolean requestConnection();
+
+  /** Called with the node id in the other end's preamble. */
+  abstract void acceptIdentity(String remoteNodeId) throws HandshakeException;
+
+  /** Called once for each connection, or attempt at one, that has ended. */
+  abstract void recordDisconnect(Throwable cause);
+
+  @Override
+  public final void send(Message message) {
+    if (!isConnected && !(host.isRunning() && requestConnection())) {
+      return;
+    }
+    if (output == null) {
+      output = Sockets.ALLOCATOR.directBuffer(nextBufferBytes);
+    }
+    int frameBytes = writeFrame(output, message);
+    host.sentMessages.increment();
+    if (frameBytes > Limits.MAX_FRAME_BYTES) {
+      closeForLimit("frameBytes", frameBytes, Limits.MAX_FRAME_BYTES);
+    } else if (output.writerIndex() >= FULL_BUFFER_BYTES) {
+      writeOutput();
+    }
+    if (!isFlushRequested) {
+      isFlushRequested = true;
+      host.requestPeerFlush(this);
+    }
+  }
+
+  @Override
+  public final long getQueuedBytes() {
+    return (output == null ? 0 : output.writerIndex())
+        + (isConnected && channel != null && channel.isActive()
+            ? Sockets.getUnsentBytes(channel)
+            : 0);
+  }
+
+  @Override
+  public final void disconnect() {
+    closeConnection(new IOException("connection closed by this end"));
+  }
+
+  /** Builds the pipeline of every connection, inbound and outbound. */
+  final void attachChannel(Channel newChannel) {
+    channel = newChannel;
+    Sockets.configureChannel(newChannel);
+    newChannel.pipeline().addLast(host.createHandshake(this), new FrameReader(this));
+  }
+
+  final boolean usesChannel(Channel candidate) {
+    return channel == candidate;
+  }
+
+  final boolean hasChannel() {
+    return channel != null;
+  }
+
+  /** Every message from the network passes through here. */
+  final void receiveMessage(Message message) {
+    host.deliverMessage(this, message);
+  }
+
+  final void handleConnect(Channel source) {
+    if (usesChannel(source)) {
+      isConnected = true;
+      flushOutput();
+    }
+  }
+
+  final void handleFailure(Channel source, Throwable cause) {
+    if (!usesChannel(source)) {
+      return;
+    }
+    if (cause instanceof MalformedDataException || cause instanceof HandshakeException) {
+      host.recordProtocolError(this, cause);
+    } else if (!(cause instanceof IOException)) {
+      LOG.error("Closing the connection to {}", this, cause);
+    }
+    closeConnection(cause);
+  }
+
+  final void flushOutput() {
+    isFlushRequested = false;
+    writeOutput();
+    if (isConnected && channel != null) {
+      channel.flush();
+    }
+  }
+
+  final void closeConnection(Throwable cause) {
+    if (channel == null && output == null) {
+      return;
+    }
+    Channel closedChannel = channel;
+    channel = null;
+    isConnected = false;
+    if (output != null) {
+      output.release();
+      output = null;
+    }
+    if (closedChannel != null) {
+      closedChannel.close(closedChannel.newPromise());
+    }
+    recordDisconnect(cause);
+    host.reportDisconnect(this);
+  }
+
+  private void writeOutput() {
+    if (output == null) {
+      return;
+    }
+    long queuedBytes = getQueuedBytes();
+    if (queuedBytes > Sockets.MAX_QUEUED_BYTES) {
+      closeForLimit("queuedBytes", queuedBytes, Sockets.MAX_QUEUED_BYTES);
+    } else if (isConnected && channel != null) {
+      ByteBuf buffer = output;
+      output = null;
+      int sizeBytes = buffer.writerIndex();
+      nextBufferBytes = MIN_BUFFER_BYTES + 2 * Math.min(sizeBytes, FULL_BUFFER_BYTES);
+      host.sentBytes.add(sizeBytes);
+      channel.write(buffer, channel.voidPromise());
+    }
+  }
+
+  private void closeForLimit(String name, long value, long limit) {
+    var cause =
+        new IOException("outbound " + name + "=" + value + " exceeds the limit of " + limit);
+    LOG.warn("Closing the connection to {}: {}", this, cause.getMessage());
+    host.outputOverflows.increment();
+    closeConnection(cause);
+  }
+
+  private static int writeFrame(ByteBuf buffer, Message message) {
+    int headerIndex = buffer.writerIndex();
+    buffer.writeIntLE(0);
+    MessageCodec.writeMessage(buffer, message);
+    int frameBytes = buffer.writerIndex() - headerIndex - FrameReader.HEADER_BYTES;
+    buffer.setIntLE(headerIndex, frameBytes);
+    return frameBytes;
+  }
+}

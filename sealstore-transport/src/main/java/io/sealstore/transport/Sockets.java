@@ -1,0 +1,76 @@
+package io.sealstore.transport;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+
+/** Creates sockets and sets their options. */
+final class Sockets {
+  static final ByteBufAllocator ALLOCATOR = PooledByteBufAllocator.DEFAULT;
+
+  /** A peer with more unsent bytes than this is disconnected. It exceeds two maximal frames. */
+  static final int MAX_QUEUED_BYTES = 64 << 20;
+
+  /** A new attempt replaces TCP's exponentially spaced retransmissions of the SYN. */
+  private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+
+  /**
+   * Closes a connection whose data stays unacknowledged. Otherwise the retransmission interval
+   * doubles during a partition, and the connection is silent for as long again after it heals.
+   */
+  private static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 2000;
+
+  private static final int KEEPALIVE_IDLE_SECONDS = 10;
+
+  /** Reading at most 1 MiB from a connection per iteration bounds the delay of all others. */
+  private static final RecvByteBufAllocator READ_SIZES =
+      new AdaptiveRecvByteBufAllocator(1024, 2048, 256 << 10).maxMessagesPerRead(4);
+
+  private static final WriteBufferWaterMark WATER_MARK =
+      new WriteBufferWaterMark(MAX_QUEUED_BYTES, MAX_QUEUED_BYTES);
+
+  private Sockets() {}
+
+  static Channel createChannel() {
+    return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+  }
+
+  static ServerBootstrap createServerBootstrap() {
+    return new ServerBootstrap()
+        .channel(
+            Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+        .option(ChannelOption.SO_REUSEADDR, true);
+  }
+
+  static void configureChannel(Channel channel) {
+    var config = channel.config();
+    config
+        .setAllocator(ALLOCATOR)
+        .setRecvByteBufAllocator(READ_SIZES)
+        .setWriteBufferWaterMark(WATER_MARK)
+        .setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
+    config.setOption(ChannelOption.TCP_NODELAY, true);
+    config.setOption(ChannelOption.SO_KEEPALIVE, true);
+    if (Epoll.isAvailable()) {
+      config.setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS);
+      config.setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
+      config.setOption(EpollChannelOption.TCP_KEEPINTVL, 1);
+    }
+  }
+
+  /** Returns the size of what was written to {@code channel} but not yet to its socket. */
+  static long getUnsentBytes(Channel channel) {
+    return MAX_QUEUED_BYTES + 1 - channel.bytesBeforeUnwritable();
+  }
+}
