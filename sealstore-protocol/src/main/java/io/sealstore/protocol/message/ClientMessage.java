@@ -3,6 +3,7 @@ package io.sealstore.protocol.message;
 import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.ReadSet;
@@ -71,10 +72,21 @@ public sealed interface ClientMessage extends Message {
       Priority priority,
       boolean isResubmission,
       TransactionRecord transaction,
-      List<Condition> conditions)
+      List<Condition> conditions,
+      Contention contention)
       implements ClientMessage {
     public CommitRequest {
       Limits.checkLimit("conditionCount", conditions.size(), Limits.MAX_TRANSACTION_KEYS);
+    }
+
+    /** Creates the request of a first attempt. */
+    public CommitRequest(
+        long requestId,
+        Priority priority,
+        boolean isResubmission,
+        TransactionRecord transaction,
+        List<Condition> conditions) {
+      this(requestId, priority, isResubmission, transaction, conditions, Contention.NONE);
     }
   }
 

@@ -1,0 +1,166 @@
+package io.sealstore.transaction.format;
+
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.codec.MalformedDataException;
+import io.sealstore.protocol.log.Entries;
+import io.sealstore.protocol.log.FragmentCursor;
+import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.transaction.format.ConflictSection.RecordView;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The entry that holds one batch of a gateway. An instance is a reusable decoder for one shard.
+ *
+ * <pre>
+ * header   = u8 version, u8 kind, i64 gatewayIncarnation, i64 batchId, conflict section
+ * fragment = u16 recordIndex, u16 mutationIndex, u16 keySize, u8 isDelete, key, value
+ * </pre>
+ *
+ * <p>There is one fragment per mutation, in order, and its tag is the key's bucket.
+ */
+public final class BatchEntry {
+  private static final int MUTATION_INDEX_OFFSET = 2;
+  private static final int KEY_SIZE_OFFSET = 4;
+  private static final int IS_DELETE_OFFSET = 6;
+  private static final int KEY_OFFSET = 7;
+  private static final int NO_FRAGMENT = 0;
+
+  private final BucketRange buckets;
+  private final ConflictSection section = new ConflictSection();
+  private long gatewayIncarnation;
+  private long batchId;
+
+  /** For each write, the offset of its fragment, or {@link #NO_FRAGMENT} for another shard's. */
+  private int[] fragmentOffsets = {};
+
+  public BatchEntry(BucketRange buckets) {
+    this.buckets = buckets;
+  }
+
+  public static byte[] encode(
+      long gatewayIncarnation, long batchId, List<TransactionRecord> records) {
+    int payloadBytes = 0;
+    for (TransactionRecord record : records) {
+      for (Mutation mutation : record.mutations()) {
+        payloadBytes += Entries.FRAGMENT_PREFIX_BYTES + KEY_OFFSET + mutation.getSizeBytes();
+      }
+    }
+    int headerBytes = 2 * Long.BYTES + ConflictSectionWriter.computeSizeBytes(records);
+    ByteBuffer output = EntryKind.BATCH.allocateEntry(headerBytes, payloadBytes);
+    ConflictSectionWriter.writeSection(
+        output.putLong(gatewayIncarnation).putLong(batchId), records);
+    for (int recordIndex = 0; recordIndex < records.size(); recordIndex++) {
+      List<Mutation> mutations = records.get(recordIndex).mutations();
+      for (int mutationIndex = 0; mutationIndex < mutations.size(); mutationIndex++) {
+        writeFragment(output, recordIndex, mutationIndex, mutations.get(mutationIndex));
+      }
+    }
+    return output.array();
+  }
+
+  /**
+   * Decodes and validates all of {@code entry}, which may lack the fragments of other shards.
+   *
+   * @throws MalformedDataException if it is invalid or lacks a fragment of this shard
+   */
+  public void decodeEntry(byte[] entry) {
+    ByteBuffer header = EntryKind.BATCH.getHeaderBody(entry);
+    int sectionEnd = section.decodeSection(entry, header.position() + 2 * Long.BYTES);
+    if (sectionEnd != header.limit()) {
+      throw new MalformedDataException(
+          "sectionEnd=" + sectionEnd + " differs from headerEnd=" + header.limit());
+    }
+    gatewayIncarnation = header.getLong();
+    batchId = header.getLong();
+    try {
+      indexFragments(entry);
+    } catch (IndexOutOfBoundsException e) {
+      throw new MalformedDataException("invalid payload: " + e.getMessage(), e);
+    }
+    for (int writeIndex = 0; writeIndex < section.getWriteCount(); writeIndex++) {
+      int bucket = BucketRange.getBucket(section.getPartitionHash(writeIndex));
+      if (buckets.contains(bucket) != (fragmentOffsets[writeIndex] != NO_FRAGMENT)) {
+        throw new MalformedDataException(
+            "writeIndex=" + writeIndex + " has no fragment with tag=" + bucket);
+      }
+    }
+  }
+
+  public long getGatewayIncarnation() {
+    return gatewayIncarnation;
+  }
+
+  public long getBatchId() {
+    return batchId;
+  }
+
+  public ConflictSection getSection() {
+    return section;
+  }
+
+  /** Passes this shard's mutations of {@code record} to {@code sink}. */
+  public void emitMutations(RecordView record, long position, MutationSink sink) {
+    byte[] entry = section.getBytes();
+    for (int writeIndex = record.getWriteStart(); writeIndex < record.getWriteEnd(); writeIndex++) {
+      int offset = fragmentOffsets[writeIndex];
+      if (offset != NO_FRAGMENT) {
+        int keySize = Bytes.getUnsignedShort(entry, offset + KEY_SIZE_OFFSET);
+        int fragmentSize = Bytes.getInt(entry, offset - Integer.BYTES);
+        boolean isDelete = entry[offset + IS_DELETE_OFFSET] != 0;
+        sink.applyMutation(
+            position,
+            section.getPartitionHash(writeIndex),
+            entry,
+            offset + KEY_OFFSET,
+            keySize,
+            offset + KEY_OFFSET + keySize,
+            isDelete ? MutationSink.DELETE : fragmentSize - KEY_OFFSET - keySize);
+      }
+    }
+  }
+
+  private void indexFragments(byte[] entry) {
+    if (fragmentOffsets.length < section.getWriteCount()) {
+      fragmentOffsets = new int[2 * section.getWriteCount()];
+    }
+    Arrays.fill(fragmentOffsets, 0, section.getWriteCount(), NO_FRAGMENT);
+    for (var cursor = new FragmentCursor(entry); cursor.advance(); ) {
+      if (buckets.contains(cursor.getTag())) {
+        fragmentOffsets[findWriteIndex(entry, cursor.getOffset(), cursor.getSize())] =
+            cursor.getOffset();
+      }
+    }
+  }
+
+  private int findWriteIndex(byte[] entry, int offset, int size) {
+    int recordIndex = Bytes.getUnsignedShort(entry, offset);
+    int mutationIndex = Bytes.getUnsignedShort(entry, offset + MUTATION_INDEX_OFFSET);
+    int keySize = Bytes.getUnsignedShort(entry, offset + KEY_SIZE_OFFSET);
+    if (recordIndex < section.getRecordCount() && KEY_OFFSET + keySize <= size) {
+      RecordView record = section.getRecord(recordIndex);
+      if (record.getWriteStart() + mutationIndex < record.getWriteEnd()) {
+        return record.getWriteStart() + mutationIndex;
+      }
+    }
+    throw new MalformedDataException(
+        "invalid fragment with recordIndex=%d, mutationIndex=%d, keySize=%d, size=%d"
+            .formatted(recordIndex, mutationIndex, keySize, size));
+  }
+
+  private static void writeFragment(
+      ByteBuffer output, int recordIndex, int mutationIndex, Mutation mutation) {
+    int bucket = BucketRange.getBucket(mutation.key().getPartitionHash());
+    byte[] key = mutation.key().getEncoded();
+    Entries.beginFragment(output, bucket, KEY_OFFSET + mutation.getSizeBytes());
+    output
+        .putShort((short) recordIndex)
+        .putShort((short) mutationIndex)
+        .putShort((short) key.length)
+        .put((byte) (mutation.isDelete() ? 1 : 0))
+        .put(key)
+        .put(mutation.value());
+  }
+}

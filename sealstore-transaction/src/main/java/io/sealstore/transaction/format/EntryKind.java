@@ -1,0 +1,63 @@
+package io.sealstore.transaction.format;
+
+import io.sealstore.protocol.codec.MalformedDataException;
+import io.sealstore.protocol.log.Entries;
+import java.nio.ByteBuffer;
+
+/** What a log entry holds. Every header section starts with the format version and the kind. */
+public enum EntryKind {
+  /** Transaction records, see {@link BatchEntry}. */
+  BATCH,
+  /** A part of a checkpoint. */
+  CHECKPOINT_CHUNK,
+  /** Completes a checkpoint. */
+  CHECKPOINT_MANIFEST;
+
+  /** The size of the version and kind fields. */
+  public static final int PREFIX_BYTES = 2;
+
+  static final byte FORMAT_VERSION = 1;
+  private static final EntryKind[] KINDS = values();
+
+  /**
+   * Returns the kind of {@code entry}.
+   *
+   * @throws MalformedDataException if its version or kind is unknown
+   */
+  public static EntryKind of(byte[] entry) {
+    int headerSize = entry.length < Entries.HEADER_OFFSET ? 0 : Entries.wrap(entry).getInt(0);
+    if (headerSize < PREFIX_BYTES || headerSize > entry.length - Entries.HEADER_OFFSET) {
+      throw new MalformedDataException(
+          "headerSize=" + headerSize + " is invalid for entryBytes=" + entry.length);
+    }
+    checkVersion(entry[Entries.HEADER_OFFSET]);
+    int kind = entry[Entries.HEADER_OFFSET + 1];
+    if (kind < 0 || kind >= KINDS.length) {
+      throw new MalformedDataException("entryKind=" + kind + " is unknown");
+    }
+    return KINDS[kind];
+  }
+
+  /** Allocates an entry of this kind and returns a buffer that is positioned after the kind. */
+  @SuppressWarnings("EnumOrdinal") // The order of the constants is part of the log format.
+  public ByteBuffer allocateEntry(int headerBodyBytes, int fragmentBytesWithPrefixes) {
+    return Entries.allocateEntry(PREFIX_BYTES + headerBodyBytes, fragmentBytesWithPrefixes)
+        .put(FORMAT_VERSION)
+        .put((byte) ordinal());
+  }
+
+  /** Returns the header section of {@code entry}, which must be of this kind, after the kind. */
+  public ByteBuffer getHeaderBody(byte[] entry) {
+    if (of(entry) != this) {
+      throw new MalformedDataException("entryKind=" + of(entry) + " is not " + this);
+    }
+    return Entries.getHeader(entry).position(Entries.HEADER_OFFSET + PREFIX_BYTES);
+  }
+
+  static void checkVersion(byte version) {
+    if (version != FORMAT_VERSION) {
+      throw new MalformedDataException(
+          "formatVersion=" + version + " is not the supported version " + FORMAT_VERSION);
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package io.sealstore.transaction.format;
+
+import io.sealstore.protocol.codec.MalformedDataException;
+import io.sealstore.protocol.codec.RecordCodec;
+import io.sealstore.protocol.log.Entries;
+import io.sealstore.protocol.transaction.Contention;
+import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.TransactionRecord;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The input and output of the sequencer's filter. An instance is a reusable decoder of inputs.
+ *
+ * <pre>
+ * input      = u8 version, conflict section, submission*
+ * submission = u8 isResubmission, u8 priority, i32 conflictCount, i64 firstSnapshot,
+ *              i32 attemptMicros
+ * output     = nothing if every record passed, otherwise Refusals
+ * </pre>
+ */
+public final class FilterFormat {
+  private static final int PRIORITY_OFFSET = 1;
+  private static final int CONFLICT_COUNT_OFFSET = 2;
+  private static final int FIRST_SNAPSHOT_OFFSET = 6;
+  private static final int ATTEMPT_MICROS_OFFSET = 14;
+  private static final int SUBMISSION_BYTES = 18;
+  private static final byte[] NO_REFUSALS = {};
+
+  /** The filter keeps the record at {@code recordIndex} of its input out of the log. */
+  public record Refusal(int recordIndex, Outcome outcome) {}
+
+  /** A non-empty output of the filter. */
+  public record Refusals(List<Refusal> refusals) {}
+
+  private final ConflictSection section = new ConflictSection();
+  private int submissionsOffset;
+
+  @SuppressWarnings("EnumOrdinal") // The order of the constants is part of the wire format.
+  public static byte[] encodeInput(List<Submission> submissions) {
+    List<TransactionRecord> records = new ArrayList<>(submissions.size());
+    for (Submission submission : submissions) {
+      records.add(submission.transaction());
+    }
+    int sectionBytes = ConflictSectionWriter.computeSizeBytes(records);
+    ByteBuffer output =
+        Entries.wrap(new byte[1 + sectionBytes + submissions.size() * SUBMISSION_BYTES]);
+    ConflictSectionWriter.writeSection(output.put(EntryKind.FORMAT_VERSION), records);
+    for (Submission submission : submissions) {
+      output
+          .put((byte) (submission.isResubmission() ? 1 : 0))
+          .put((byte) submission.priority().ordinal())
+          .putInt(submission.contention().conflictCount())
+          .putLong(submission.contention().firstSnapshot())
+          .putInt(submission.contention().attemptMicros());
+    }
+    return output.array();
+  }
+
+  public static byte[] encodeOutput(List<Refusal> refusals) {
+    return refusals.isEmpty() ? NO_REFUSALS : RecordCodec.encode(new Refusals(refusals));
+  }
+
+  /** Returns for each record of the input its refusal, or null if it passed. */
+  public static @Nullable Outcome[] decodeRefusals(byte[] output, int recordCount) {
+    @Nullable Outcome[] outcomes = new Outcome[recordCount];
+    if (output.length > 0) {
+      for (Refusal refusal : RecordCodec.decode(Refusals.class, output).refusals()) {
+        outcomes[refusal.recordIndex()] = refusal.outcome();
+      }
+    }
+    return outcomes;
+  }
+
+  /**
+   * Decodes the non-empty {@code input} and returns its conflict section.
+   *
+   * @throws MalformedDataException if it is invalid
+   */
+  public ConflictSection decodeInput(byte[] input) {
+    EntryKind.checkVersion(input[0]);
+    submissionsOffset = section.decodeSection(input, 1);
+    int expectedBytes = getSubmissionOffset(section.getRecordCount());
+    if (input.length != expectedBytes) {
+      throw new MalformedDataException(
+          "inputBytes=" + input.length + " differs from expectedBytes=" + expectedBytes);
+    }
+    return section;
+  }
+
+  public boolean isResubmission(int recordIndex) {
+    return section.getBytes()[getSubmissionOffset(recordIndex)] != 0;
+  }
+
+  /** Returns the record's priority as a number that is higher for a higher priority. */
+  public int getPriorityLevel(int recordIndex) {
+    return section.getBytes()[getSubmissionOffset(recordIndex) + PRIORITY_OFFSET];
+  }
+
+  public Contention getContention(int recordIndex) {
+    byte[] input = section.getBytes();
+    int offset = getSubmissionOffset(recordIndex);
+    return new Contention(
+        Bytes.getInt(input, offset + CONFLICT_COUNT_OFFSET),
+        Bytes.getLong(input, offset + FIRST_SNAPSHOT_OFFSET),
+        Bytes.getInt(input, offset + ATTEMPT_MICROS_OFFSET));
+  }
+
+  private int getSubmissionOffset(int recordIndex) {
+    return submissionsOffset + recordIndex * SUBMISSION_BYTES;
+  }
+}

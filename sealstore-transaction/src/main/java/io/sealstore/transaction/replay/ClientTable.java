@@ -1,0 +1,129 @@
+package io.sealstore.transaction.replay;
+
+import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.TransactionId;
+import io.sealstore.protocol.transaction.Verdict;
+import io.sealstore.transaction.format.ConflictSection;
+import io.sealstore.transaction.format.ConflictSection.RecordView;
+import org.jspecify.annotations.Nullable;
+
+/** The last sequence and outcome of each recently used {@code (clientId, slot)} (rule 9). */
+final class ClientTable {
+  private static final int OUTCOME_COLUMN = 1;
+  private static final int SEQUENCE_COLUMN = 2;
+  private static final int CAUSE_HASH_COLUMN = 3;
+  private static final int ROW_WIDTH = 4;
+  private static final int VERDICT_BITS = 3;
+  private static final Verdict[] VERDICTS = Verdict.values();
+
+  /** Odd, so the slots of one client have distinct keys. Client ids are random. */
+  private static final long SLOT_MULTIPLIER = 0xD6E8FEB86659FD93L;
+
+  private final Generations<HashGeneration> rows;
+
+  /** Keeps the JIT compiler from eliminating the loads of {@link #prefetchRows}. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchSum;
+
+  ClientTable(ReplayFormat format) {
+    this.rows =
+        new Generations<>(
+            format.generationCount(),
+            () -> new HashGeneration(ROW_WIDTH, format.clientsPerGeneration()));
+  }
+
+  /** Returns the generations, for checkpoints. */
+  Generations<?> getTable() {
+    return rows;
+  }
+
+  /** Loads the rows of a whole section first, so that their cache misses overlap. */
+  void prefetchRows(ConflictSection section) {
+    if (rows.getCount() > 0) {
+      HashGeneration newest = rows.getGeneration(0);
+      long sum = 0;
+      for (int index = 0; index < section.getRecordCount(); index++) {
+        RecordView record = section.getRecord(index);
+        sum += newest.loadHomeRow(getKey(record.getClientId(), record.getSlot()));
+      }
+      prefetchSum = sum;
+    }
+  }
+
+  /**
+   * Returns null if {@code record}, at {@code position}, is certainly the first copy. Otherwise it
+   * must have no effect, and the result is the first copy's outcome or {@code UNKNOWN}.
+   */
+  @Nullable Outcome findEarlierOutcome(RecordView record, long position) {
+    long originPosition = record.getOriginPosition();
+    // A later copy would skip the row of a copy at or below the origin position, so such a copy
+    // cannot decide anything.
+    if (originPosition >= position) {
+      return createUnknownOutcome(position);
+    }
+    long key = getKey(record.getClientId(), record.getSlot());
+    HashGeneration generation = findGeneration(key, originPosition);
+    if (generation == null) {
+      return originPosition < rows.getEvictedPosition() ? createUnknownOutcome(position) : null;
+    }
+    int row = generation.findRow(key);
+    long sequence = generation.getValue(row, SEQUENCE_COLUMN);
+    if (sequence < record.getSequence()) {
+      return null;
+    }
+    return sequence == record.getSequence()
+        ? readOutcome(generation, row)
+        : createUnknownOutcome(position);
+  }
+
+  /** Returns the outcome of {@code id} if it is the last of its slot and is not evicted. */
+  @Nullable Outcome findOutcome(TransactionId id) {
+    long key = getKey(id.clientId(), id.slot());
+    HashGeneration generation = findGeneration(key, 0);
+    if (generation == null) {
+      return null;
+    }
+    int row = generation.findRow(key);
+    return generation.getValue(row, SEQUENCE_COLUMN) == id.sequence()
+        ? readOutcome(generation, row)
+        : null;
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The order of the constants is part of the log format.
+  void insertRow(
+      RecordView record, long position, Verdict verdict, long outcomePosition, long causeHash) {
+    HashGeneration generation = rows.prepareInsert(position);
+    int row =
+        generation.putRow(
+            getKey(record.getClientId(), record.getSlot()),
+            outcomePosition << VERDICT_BITS | verdict.ordinal());
+    generation.setValue(row, SEQUENCE_COLUMN, record.getSequence());
+    generation.setValue(row, CAUSE_HASH_COLUMN, causeHash);
+  }
+
+  private @Nullable HashGeneration findGeneration(long key, long originPosition) {
+    for (int age = 0; rows.hasRowsAbove(age, originPosition); age++) {
+      HashGeneration generation = rows.getGeneration(age);
+      if (generation.getValue(generation.findRow(key), OUTCOME_COLUMN) != 0) {
+        return generation;
+      }
+    }
+    return null;
+  }
+
+  private static Outcome readOutcome(HashGeneration generation, int row) {
+    long packedOutcome = generation.getValue(row, OUTCOME_COLUMN);
+    return new Outcome(
+        VERDICTS[(int) packedOutcome & ((1 << VERDICT_BITS) - 1)],
+        packedOutcome >>> VERDICT_BITS,
+        generation.getValue(row, CAUSE_HASH_COLUMN));
+  }
+
+  private static Outcome createUnknownOutcome(long position) {
+    return new Outcome(Verdict.UNKNOWN, position, 0);
+  }
+
+  private static long getKey(long clientId, int slot) {
+    return clientId + slot * SLOT_MULTIPLIER;
+  }
+}

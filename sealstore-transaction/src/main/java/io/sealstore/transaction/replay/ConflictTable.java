@@ -1,0 +1,154 @@
+package io.sealstore.transaction.replay;
+
+import io.sealstore.protocol.KeyHashes;
+import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.RangeRead;
+import io.sealstore.protocol.transaction.Verdict;
+import io.sealstore.transaction.format.ConflictSection;
+import io.sealstore.transaction.format.ConflictSection.RecordView;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The recent writes, against which replay and the sequencer's filter check reads (rule 8). */
+final class ConflictTable {
+  private static final int POSITION_COLUMN = 1;
+  private static final int ROW_WIDTH = 2;
+  private static final long NO_WRITE = 0;
+  private static final byte[] EMPTY_SORT_KEY = {};
+
+  private final Generations<HashGeneration> writes;
+
+  /** Holds no empty sort keys: a partition has only one, which {@link #writes} finds. */
+  private final Generations<SortKeyGeneration> sortKeys;
+
+  private final int maxRangeSteps;
+  private int remainingRangeSteps;
+
+  /** Keeps the JIT compiler from eliminating the loads of {@link #prefetchRows}. */
+  @SuppressWarnings("UnusedVariable")
+  private long prefetchSum;
+
+  ConflictTable(ReplayFormat format, int generationCount) {
+    this.writes =
+        new Generations<>(
+            generationCount, () -> new HashGeneration(ROW_WIDTH, format.writesPerGeneration()));
+    this.sortKeys =
+        new Generations<>(
+            generationCount, () -> new SortKeyGeneration(format.sortKeyBytesPerGeneration()));
+    this.maxRangeSteps = format.maxRangeSteps();
+  }
+
+  /** Returns the generations, for checkpoints. */
+  List<Generations<?>> getTables() {
+    return List.of(writes, sortKeys);
+  }
+
+  /** Loads the rows of a whole section first, so that their cache misses overlap. */
+  void prefetchRows(ConflictSection section) {
+    if (writes.getCount() > 0) {
+      HashGeneration newest = writes.getGeneration(0);
+      long[] hashes = section.getWriteHashes();
+      long sum = 0;
+      for (int index = 0; index < section.getWriteCount(); index++) {
+        sum += newest.loadHomeRow(hashes[index]);
+      }
+      prefetchSum = sum;
+    }
+  }
+
+  /** Returns whether writes that these reads may conflict with have been evicted. */
+  boolean isSnapshotTooOld(long snapshot, boolean hasKeyReads, boolean hasRangeReads) {
+    return ((hasKeyReads || hasRangeReads) && snapshot < writes.getEvictedPosition())
+        || (hasRangeReads && snapshot < sortKeys.getEvictedPosition());
+  }
+
+  /**
+   * Checks {@code hashes[start, end)} and {@code ranges} against the writes that are not evicted.
+   *
+   * @return null if none above {@code snapshot} conflicts; a conflict; or {@code SNAPSHOT_TOO_OLD}
+   *     with position 0 if the ranges need more than {@link ReplayFormat#maxRangeSteps}
+   */
+  @Nullable Outcome findConflict(
+      long snapshot, long[] hashes, int start, int end, List<RangeRead> ranges) {
+    for (int index = start; index < end; index++) {
+      long position = findWrite(hashes[index], snapshot);
+      if (position != NO_WRITE) {
+        return new Outcome(Verdict.CONFLICT, position, hashes[index]);
+      }
+    }
+    return ranges.isEmpty() ? null : findRangeConflict(snapshot, ranges);
+  }
+
+  void insertWrites(ConflictSection section, RecordView record, long position) {
+    for (int index = record.getWriteStart(); index < record.getWriteEnd(); index++) {
+      insertWrite(
+          position,
+          section.getWriteHashes()[index],
+          section.getPartitionHash(index),
+          section.getBytes(),
+          section.getSortKeyOffset(index),
+          section.getSortKeySize(index));
+    }
+  }
+
+  void insertWrite(
+      long position,
+      long hash,
+      long partitionHash,
+      byte[] bytes,
+      int sortKeyOffset,
+      int sortKeySize) {
+    writes.prepareInsert(position).putRow(hash, position);
+    if (sortKeySize > 0) {
+      sortKeys
+          .prepareInsert(position)
+          .appendSortKey(position, partitionHash, bytes, sortKeyOffset, sortKeySize);
+    }
+  }
+
+  /** Returns the position of the last write of {@code hash} if it is above {@code snapshot}. */
+  private long findWrite(long hash, long snapshot) {
+    for (int age = 0; writes.hasRowsAbove(age, snapshot); age++) {
+      HashGeneration generation = writes.getGeneration(age);
+      long position = generation.getValue(generation.findRow(hash), POSITION_COLUMN);
+      if (position != NO_WRITE) {
+        return position > snapshot ? position : NO_WRITE;
+      }
+    }
+    return NO_WRITE;
+  }
+
+  private @Nullable Outcome findRangeConflict(long snapshot, List<RangeRead> ranges) {
+    remainingRangeSteps = maxRangeSteps;
+    for (RangeRead read : ranges) {
+      long position = findSortKeyWrite(read, snapshot);
+      if (position == NO_WRITE && read.range().contains(EMPTY_SORT_KEY, 0, 0)) {
+        position =
+            findWrite(KeyHashes.hashKey(read.partitionHash(), EMPTY_SORT_KEY, 0, 0), snapshot);
+      }
+      if (position != NO_WRITE) {
+        return new Outcome(Verdict.CONFLICT, position, read.partitionHash());
+      }
+      if (remainingRangeSteps < 0) {
+        return new Outcome(Verdict.SNAPSHOT_TOO_OLD, 0, read.partitionHash());
+      }
+    }
+    return null;
+  }
+
+  private long findSortKeyWrite(RangeRead read, long snapshot) {
+    for (int age = 0; sortKeys.hasRowsAbove(age, snapshot); age++) {
+      SortKeyGeneration generation = sortKeys.getGeneration(age);
+      int node = generation.getNewestNode(read.partitionHash());
+      for (; node != SortKeyGeneration.NO_NODE; node = generation.getPreviousNode(node)) {
+        if (generation.getPosition(node) <= snapshot || --remainingRangeSteps < 0) {
+          return NO_WRITE;
+        }
+        if (generation.isInRange(node, read)) {
+          return generation.getPosition(node);
+        }
+      }
+    }
+    return NO_WRITE;
+  }
+}

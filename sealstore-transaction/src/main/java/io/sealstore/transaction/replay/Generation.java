@@ -1,0 +1,26 @@
+package io.sealstore.transaction.replay;
+
+import java.nio.ByteBuffer;
+
+/** The rows that a table received during one interval of the log. It is immutable once full. */
+abstract class Generation<G extends Generation<G>> {
+  /** The highest position of any row, or 0. */
+  long highestPosition;
+
+  abstract boolean isFull();
+
+  abstract G copyGeneration();
+
+  /**
+   * Writes about {@code maxBytes} of whole rows from {@code cursor}, which starts at 0.
+   *
+   * @return the next cursor, or -1 after the last row
+   */
+  abstract int exportRows(int cursor, int maxBytes, ByteBuffer output);
+
+  /** Adds the rows in the remaining bytes of {@code input}, in the order of their export. */
+  abstract void importRows(ByteBuffer input);
+
+  /** Returns the total size of the exported rows. */
+  abstract int getExportBytes();
+}

@@ -1,0 +1,37 @@
+package io.sealstore.transaction.replay;
+
+/**
+ * The sizes that verdicts depend on. They are part of the log format (rule 8): a cluster always
+ * uses {@link #DEFAULT}, and only tests use smaller ones.
+ *
+ * @param generationCount the generations that each table keeps, including the current one
+ * @param writesPerGeneration the distinct key hashes in a generation of the conflict table
+ * @param sortKeyBytesPerGeneration the size at which a generation of sort keys is full
+ * @param clientsPerGeneration the distinct slots in a generation of the client table
+ * @param maxRangeSteps the recent sort keys that the range reads of one record may visit
+ * @param maxCounterCount the counters whose value is not 0
+ */
+public record ReplayFormat(
+    int generationCount,
+    int writesPerGeneration,
+    int sortKeyBytesPerGeneration,
+    int clientsPerGeneration,
+    int maxRangeSteps,
+    int maxCounterCount) {
+  /** Every generation is just under 4 MiB, and the conflict table holds five million writes. */
+  public static final ReplayFormat DEFAULT =
+      new ReplayFormat(40, 130_000, 4_000_000, 65_000, 1 << 16, 1 << 18);
+
+  public ReplayFormat {
+    checkMinimum("generationCount", generationCount, 2);
+    checkMinimum("writesPerGeneration", writesPerGeneration, 1);
+    checkMinimum("sortKeyBytesPerGeneration", sortKeyBytesPerGeneration, 1);
+    checkMinimum("clientsPerGeneration", clientsPerGeneration, 1);
+  }
+
+  private static void checkMinimum(String name, int value, int minimum) {
+    if (value < minimum) {
+      throw new IllegalArgumentException(name + "=" + value + " is below minimum=" + minimum);
+    }
+  }
+}

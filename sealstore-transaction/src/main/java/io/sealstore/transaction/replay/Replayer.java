@@ -1,0 +1,234 @@
+package io.sealstore.transaction.replay;
+
+import io.sealstore.Key;
+import io.sealstore.Position;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.codec.MalformedDataException;
+import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.RangeRead;
+import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.TransactionId;
+import io.sealstore.protocol.transaction.Verdict;
+import io.sealstore.transaction.format.BatchEntry;
+import io.sealstore.transaction.format.ConflictSection;
+import io.sealstore.transaction.format.ConflictSection.RecordView;
+import io.sealstore.transaction.format.MutationSink;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Decides every record of the log, in order, and emits one shard's committed mutations. */
+public final class Replayer {
+  private static final long DIGEST_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+  private final BucketRange buckets;
+  private final BatchEntry batch;
+  private final ConflictSection section;
+  private final ConflictTable conflicts;
+  private final ClientTable clients;
+  private final CounterTable counters;
+  private final Map<Verdict, Metrics.Counter> verdictCounters = new EnumMap<>(Verdict.class);
+  private final Metrics.Counter recordCounter;
+  private final Metrics.Counter duplicateCounter;
+
+  /** For each record of the last batch, its outcome, or null if that copy committed. */
+  private final List<@Nullable Outcome> outcomes = new ArrayList<>();
+
+  private long batchOffset;
+  private long digest;
+
+  public Replayer(ReplayFormat format, BucketRange buckets, Metrics metrics) {
+    this.buckets = buckets;
+    this.batch = new BatchEntry(buckets);
+    this.section = batch.getSection();
+    this.conflicts = new ConflictTable(format, format.generationCount());
+    this.clients = new ClientTable(format);
+    this.counters = new CounterTable(format.maxCounterCount());
+    for (Verdict verdict : Verdict.values()) {
+      String name = "replay_" + verdict.name().toLowerCase(Locale.ROOT);
+      verdictCounters.put(verdict, metrics.getCounter(name, "Records decided as " + verdict));
+    }
+    this.recordCounter = metrics.getCounter("replay_records", "Records replayed");
+    this.duplicateCounter =
+        metrics.getCounter("replay_duplicates", "Records answered with an earlier copy's outcome");
+    metrics.setGauge("replay_counters", "Counters whose value is not 0", counters::getCounterCount);
+  }
+
+  /**
+   * Decides the records of the batch {@code entry} at {@code offset} and returns their count.
+   *
+   * @throws MalformedDataException before any effect, if {@code entry} is invalid
+   */
+  public int applyBatch(long offset, byte[] entry, MutationSink sink) {
+    if (offset <= batchOffset) {
+      throw new IllegalArgumentException(
+          "offset=" + offset + " is not above the last batchOffset=" + batchOffset);
+    }
+    batch.decodeEntry(entry);
+    batchOffset = offset;
+    conflicts.prefetchRows(section);
+    clients.prefetchRows(section);
+    outcomes.clear();
+    for (int index = 0; index < section.getRecordCount(); index++) {
+      long position = Position.pack(offset, index);
+      Outcome outcome = applyRecord(section.getRecord(index), position, sink);
+      outcomes.add(outcome);
+      updateDigest(position, outcome);
+    }
+    recordCounter.add(outcomes.size());
+    return outcomes.size();
+  }
+
+  /** Returns the incarnation of the gateway that appended the last batch. */
+  public long getGatewayIncarnation() {
+    return batch.getGatewayIncarnation();
+  }
+
+  /** Returns the gateway's id of the last batch. */
+  public long getBatchId() {
+    return batch.getBatchId();
+  }
+
+  /** Returns the outcome of each record of the last batch. */
+  public List<Outcome> collectOutcomes() {
+    List<Outcome> result = new ArrayList<>(outcomes.size());
+    for (int index = 0; index < outcomes.size(); index++) {
+      Outcome outcome = outcomes.get(index);
+      result.add(
+          outcome != null
+              ? outcome
+              : new Outcome(Verdict.COMMITTED, Position.pack(batchOffset, index), 0));
+    }
+    return result;
+  }
+
+  /** Returns the id of the record at {@code index} of the last batch. */
+  public TransactionId getTransactionId(int index) {
+    return section.getRecord(index).getId();
+  }
+
+  /** Returns the verdict that the next record would get. Only a conflict has a position. */
+  public Outcome validateReads(long snapshot, ReadSet reads) {
+    long[] hashes = reads.keyHashes();
+    Outcome failure = checkReads(snapshot, hashes, 0, hashes.length, reads.ranges());
+    return failure != null ? failure : new Outcome(Verdict.COMMITTED, 0, 0);
+  }
+
+  /** Returns the outcome of {@code id}, or null if there is none or replay has discarded it. */
+  public @Nullable Outcome findOutcome(TransactionId id) {
+    return clients.findOutcome(id);
+  }
+
+  /** Returns a hash of all positions and outcomes so far. It is the same on every shard. */
+  public long getDigest() {
+    return digest;
+  }
+
+  /** Returns null if this copy of {@code record} commits. */
+  private @Nullable Outcome applyRecord(RecordView record, long position, MutationSink sink) {
+    Outcome earlier = clients.findEarlierOutcome(record, position);
+    if (earlier != null) {
+      (earlier.verdict() == Verdict.UNKNOWN ? getCounter(Verdict.UNKNOWN) : duplicateCounter)
+          .increment();
+      return earlier;
+    }
+    Outcome abort = checkRecord(record, position);
+    if (abort == null && !record.getCounterUpdates().isEmpty()) {
+      abort = applyCounterUpdates(record, position, sink);
+    }
+    if (abort != null) {
+      clients.insertRow(record, position, abort.verdict(), abort.position(), abort.causeHash());
+      getCounter(abort.verdict()).increment();
+      return abort;
+    }
+    conflicts.insertWrites(section, record, position);
+    clients.insertRow(record, position, Verdict.COMMITTED, position, 0);
+    batch.emitMutations(record, position, sink);
+    getCounter(Verdict.COMMITTED).increment();
+    return null;
+  }
+
+  private @Nullable Outcome checkRecord(RecordView record, long position) {
+    if (record.isCancellation()) {
+      return new Outcome(Verdict.CANCELLED, position, 0);
+    }
+    if (record.getSnapshot() >= position) {
+      // No reader of this log can have served that snapshot, so the reads prove nothing.
+      return new Outcome(Verdict.SNAPSHOT_TOO_OLD, position, 0);
+    }
+    Outcome failure =
+        checkReads(
+            record.getSnapshot(),
+            section.getReadHashes(),
+            record.getReadStart(),
+            record.getReadEnd(),
+            record.getRanges());
+    return failure == null || failure.verdict() == Verdict.CONFLICT
+        ? failure
+        : new Outcome(failure.verdict(), position, 0);
+  }
+
+  private @Nullable Outcome checkReads(
+      long snapshot, long[] hashes, int start, int end, List<RangeRead> ranges) {
+    return conflicts.isSnapshotTooOld(snapshot, start < end, !ranges.isEmpty())
+        ? new Outcome(Verdict.SNAPSHOT_TOO_OLD, 0, 0)
+        : conflicts.findConflict(snapshot, hashes, start, end, ranges);
+  }
+
+  /** Applies all of the record's counter updates and returns null, or applies none. */
+  private @Nullable Outcome applyCounterUpdates(
+      RecordView record, long position, MutationSink sink) {
+    Map<Key, Long> newValues = new LinkedHashMap<>();
+    Key failedKey = counters.evaluateUpdates(record.getCounterUpdates(), newValues);
+    if (failedKey != null) {
+      return new Outcome(Verdict.OUT_OF_BOUNDS, position, failedKey.getHash());
+    }
+    newValues.forEach((key, value) -> writeCounter(key, value, position, sink));
+    return null;
+  }
+
+  private void writeCounter(Key key, long value, long position, MutationSink sink) {
+    byte[] encodedKey = key.getEncoded();
+    long partitionHash = key.getPartitionHash();
+    counters.setValue(key, value);
+    conflicts.insertWrite(
+        position,
+        key.getHash(),
+        partitionHash,
+        encodedKey,
+        key.getSortKeyOffset(),
+        key.getSortKeySize());
+    if (buckets.contains(BucketRange.getBucket(partitionHash))) {
+      int keySize = encodedKey.length;
+      byte[] bytes =
+          ByteBuffer.allocate(keySize + Long.BYTES).put(encodedKey).putLong(value).array();
+      int valueSize = value == 0 ? MutationSink.DELETE : Long.BYTES;
+      sink.applyMutation(position, partitionHash, bytes, 0, keySize, keySize, valueSize);
+    }
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The order of the constants is part of the log format.
+  private void updateDigest(long position, @Nullable Outcome outcome) {
+    mixIntoDigest(position);
+    if (outcome != null) {
+      mixIntoDigest(outcome.verdict().ordinal());
+      mixIntoDigest(outcome.position());
+    }
+  }
+
+  /** A bijection of the digest for each {@code value}, so a difference never disappears alone. */
+  private void mixIntoDigest(long value) {
+    digest = Long.rotateLeft((digest ^ value) * DIGEST_MULTIPLIER, Integer.SIZE - 1);
+  }
+
+  private Metrics.Counter getCounter(Verdict verdict) {
+    return Objects.requireNonNull(verdictCounters.get(verdict));
+  }
+}
