@@ -33,9 +33,9 @@ public final class Key implements Comparable<Key> {
     if (encoded.length < HEADER_BYTES || encoded[0] <= 0) {
       throw new IllegalArgumentException("key has no table name");
     }
-    int partitionKeyBytes = (encoded[1] & 0xFF) << 8 | (encoded[2] & 0xFF);
     this.encoded = encoded;
-    this.sortKeyOffset = HEADER_BYTES + encoded[0] + partitionKeyBytes;
+    this.sortKeyOffset = readPrefixSize(encoded, 0);
+    int partitionKeyBytes = sortKeyOffset - HEADER_BYTES - encoded[0];
     checkLimit("sortKeyOffset", sortKeyOffset, encoded.length);
     checkSizes(encoded[0] - (isCounter() ? 1 : 0), partitionKeyBytes, getSortKeySize());
     this.partitionHash = KeyHashes.hashPartition(encoded, sortKeyOffset);
@@ -80,6 +80,18 @@ public final class Key implements Comparable<Key> {
   /** Internal. Validates and takes ownership of the result of {@link #getEncoded}. */
   public static Key wrapEncoded(byte[] encoded) {
     return new Key(encoded);
+  }
+
+  /** Internal. Returns the {@link #getSortKeyOffset} of the encoded key at {@code keyOffset}. */
+  public static int readPrefixSize(byte[] bytes, int keyOffset) {
+    int partitionKeyBytes = (bytes[keyOffset + 1] & 0xFF) << 8 | (bytes[keyOffset + 2] & 0xFF);
+    return HEADER_BYTES + bytes[keyOffset] + partitionKeyBytes;
+  }
+
+  /** Internal. Returns whether the encoded key at the start of {@code bytes} has this table. */
+  public boolean hasSameTable(byte[] bytes) {
+    return Arrays.equals(
+        encoded, HEADER_BYTES, HEADER_BYTES + encoded[0], bytes, HEADER_BYTES, HEADER_BYTES + bytes[0]);
   }
 
   /** Returns the table name. */

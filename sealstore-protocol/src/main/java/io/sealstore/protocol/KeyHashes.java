@@ -14,7 +14,12 @@ public final class KeyHashes {
 
   /** Hashes the part of an encoded key that precedes its sort key. */
   public static long hashPartition(byte[] encodedKey, int sortKeyOffset) {
-    return HASHER.hashBytesToLong(encodedKey, 0, sortKeyOffset);
+    return hashPartition(encodedKey, 0, sortKeyOffset);
+  }
+
+  /** Hashes the first {@code prefixSize} bytes of the encoded key at {@code keyOffset}. */
+  public static long hashPartition(byte[] bytes, int keyOffset, int prefixSize) {
+    return HASHER.hashBytesToLong(bytes, keyOffset, prefixSize);
   }
 
   /** Hashes the key whose sort key is the given part of {@code bytes}. */

@@ -1,0 +1,197 @@
+package io.sealstore.transaction.store;
+
+import static io.sealstore.transaction.store.NativeMemory.ADDRESS_BITS;
+import static io.sealstore.transaction.store.NativeMemory.NULL;
+import static io.sealstore.transaction.store.NativeMemory.getLong;
+import static io.sealstore.transaction.store.NativeMemory.setLong;
+
+/**
+ * A multimap from hashes to block addresses. The top bits of a hash select one of many small
+ * tables, so a resize moves few entries. The next bits are the tag, which a slot holds beside the
+ * address, so a resize reads no block.
+ *
+ * <p>A table uses linear probing without wraparound and keeps its slots sorted by tag. The home slot
+ * is monotonic in the tag, so a miss ends early, and the index can be traversed in hash order
+ * whatever its size. The last slot of a table is always empty. Methods that return a slot return
+ * its address, which is valid until the next insertion or removal.
+ */
+final class HashIndex {
+  private static final int ALIGNMENT_BITS = 3;
+  private static final int TAG_SHIFT = ADDRESS_BITS - ALIGNMENT_BITS;
+  private static final int TAG_BITS = Long.SIZE - TAG_SHIFT;
+  private static final long ADDRESS_MASK = (1L << TAG_SHIFT) - 1;
+  private static final int MIN_SLOT_COUNT = 8;
+
+  private final SlabAllocator allocator;
+  private final int tableBits;
+
+  /** Per table, in one cache line: its address, and its slot count in the next element. */
+  private final long[] tables;
+
+  private final int[] entryCounts;
+
+  HashIndex(SlabAllocator allocator, int tableBits) {
+    this.allocator = allocator;
+    this.tableBits = tableBits;
+    this.tables = new long[2 << tableBits];
+    this.entryCounts = new int[1 << tableBits];
+    // Until its first insertion, every table is this one empty slot.
+    long emptyTable = allocator.allocate(Long.BYTES);
+    setLong(emptyTable, 0);
+    for (int table = 0; table < entryCounts.length; table++) {
+      tables[2 * table] = emptyTable;
+    }
+  }
+
+  static long getBlock(long slot) {
+    return (getLong(slot) & ADDRESS_MASK) << ALIGNMENT_BITS;
+  }
+
+  static void setBlock(long slot, long block) {
+    setLong(slot, (getLong(slot) & ~ADDRESS_MASK) | block >>> ALIGNMENT_BITS);
+  }
+
+  /** Returns the slot at which the search for {@code hash} starts, without reading it. */
+  long getHomeSlot(long hash) {
+    int table = getTable(hash);
+    return tables[2 * table] + getHomeOffset(getTag(hash), getSlotCount(table));
+  }
+
+  /** Returns the first slot whose block may have {@code hash}, or {@code NULL}. */
+  long findFirstSlot(long hash) {
+    long tag = getTag(hash);
+    long slot = findLowerBound(getHomeSlot(hash), tag);
+    return hasTag(slot, tag) ? slot : NULL;
+  }
+
+  /** Returns the slot after {@code slot} if it has the same tag, or {@code NULL}. */
+  static long findNextSlot(long slot) {
+    return hasTag(slot + Long.BYTES, getLong(slot) >>> TAG_SHIFT) ? slot + Long.BYTES : NULL;
+  }
+
+  void insertBlock(long hash, long block) {
+    int table = getTable(hash);
+    long tag = getTag(hash);
+    while (!tryInsert(table, hash, tag << TAG_SHIFT | block >>> ALIGNMENT_BITS)) {
+      growTable(table);
+    }
+    entryCounts[table]++;
+  }
+
+  /** Empties {@code slot}, which was found for {@code hash}. */
+  void removeSlot(long hash, long slot) {
+    int table = getTable(hash);
+    int slotCount = getSlotCount(table);
+    long gap = slot;
+    for (long entry = getLong(gap + Long.BYTES);
+        entry != 0 && tables[2 * table] + getHomeOffset(entry >>> TAG_SHIFT, slotCount) <= gap;
+        entry = getLong(gap + Long.BYTES)) {
+      setLong(gap, entry);
+      gap += Long.BYTES;
+    }
+    setLong(gap, 0);
+    entryCounts[table]--;
+  }
+
+  /**
+   * Adds about {@code blockCount} blocks to {@code blocks}: all whose hash lies between {@code
+   * fromHash} and the returned hash, inclusive, and possibly some with a slightly lower hash. Hashes
+   * are unsigned.
+   */
+  long collectBlocks(long fromHash, int blockCount, LongList blocks) {
+    int table = getTable(fromHash);
+    long tableHash = (long) table << (Long.SIZE - tableBits);
+    long end = tables[2 * table] + (long) getSlotCount(table) * Long.BYTES;
+    long previousTag = -1;
+    long slot = findLowerBound(getHomeSlot(fromHash), getTag(fromHash));
+    for (; slot < end; slot += Long.BYTES) {
+      long entry = getLong(slot);
+      if (entry != 0) {
+        long tag = entry >>> TAG_SHIFT;
+        if (blocks.size >= blockCount && tag != previousTag) {
+          return (tableHash | tag << (TAG_SHIFT - tableBits)) - 1;
+        }
+        blocks.add(getBlock(slot));
+        previousTag = tag;
+      }
+    }
+    return tableHash | -1L >>> tableBits;
+  }
+
+  private boolean tryInsert(int table, long hash, long entry) {
+    int slotCount = getSlotCount(table);
+    if (entryCounts[table] >= slotCount * 3L / 4) {
+      return false;
+    }
+    long slot = findLowerBound(getHomeSlot(hash), entry >>> TAG_SHIFT);
+    long gap = slot;
+    while (getLong(gap) != 0) {
+      gap += Long.BYTES;
+    }
+    if (gap == tables[2 * table] + (slotCount - 1L) * Long.BYTES) {
+      return false;
+    }
+    for (; gap > slot; gap -= Long.BYTES) {
+      setLong(gap, getLong(gap - Long.BYTES));
+    }
+    setLong(slot, entry);
+    return true;
+  }
+
+  /** No home slot moves closer to the table's end, so the last slot stays empty. */
+  private void growTable(int table) {
+    long oldAddress = tables[2 * table];
+    int oldSlotCount = getSlotCount(table);
+    int sizeBytes =
+        SlabAllocator.roundUpSize(Math.max(MIN_SLOT_COUNT, oldSlotCount * 3 / 2) * Long.BYTES);
+    int slotCount = sizeBytes / Long.BYTES;
+    long address = allocator.allocate(sizeBytes);
+    NativeMemory.clear(address, sizeBytes);
+    long nextOffset = 0;
+    for (int index = 0; index < oldSlotCount; index++) {
+      long entry = getLong(oldAddress + (long) index * Long.BYTES);
+      if (entry != 0) {
+        long offset = Math.max(nextOffset, getHomeOffset(entry >>> TAG_SHIFT, slotCount));
+        setLong(address + offset, entry);
+        nextOffset = offset + Long.BYTES;
+      }
+    }
+    if (oldSlotCount > 0) {
+      allocator.free(oldAddress, oldSlotCount * Long.BYTES);
+    }
+    tables[2 * table] = address;
+    tables[2 * table + 1] = slotCount;
+  }
+
+  /** The last sixteenth of a table has no home slots and takes the overflow. */
+  private static long getHomeOffset(long tag, int slotCount) {
+    long homeCount = Math.max(0, slotCount - slotCount / 16 - 2);
+    return (tag * homeCount >>> TAG_BITS) * Long.BYTES;
+  }
+
+  private static long findLowerBound(long homeSlot, long tag) {
+    long slot = homeSlot;
+    for (long entry = getLong(slot); entry != 0 && entry >>> TAG_SHIFT < tag; ) {
+      slot += Long.BYTES;
+      entry = getLong(slot);
+    }
+    return slot;
+  }
+
+  private static boolean hasTag(long slot, long tag) {
+    long entry = getLong(slot);
+    return entry != 0 && entry >>> TAG_SHIFT == tag;
+  }
+
+  private int getTable(long hash) {
+    return (int) (hash >>> (Long.SIZE - tableBits));
+  }
+
+  private long getTag(long hash) {
+    return hash << tableBits >>> TAG_SHIFT;
+  }
+
+  private int getSlotCount(int table) {
+    return (int) tables[2 * table + 1];
+  }
+}

@@ -1,0 +1,180 @@
+package io.sealstore.transaction.store;
+
+import static io.sealstore.transaction.store.NativeMemory.NULL;
+import static io.sealstore.transaction.store.TreeNodes.allocateNode;
+import static io.sealstore.transaction.store.TreeNodes.findFloor;
+import static io.sealstore.transaction.store.TreeNodes.getCapacity;
+import static io.sealstore.transaction.store.TreeNodes.getChild;
+import static io.sealstore.transaction.store.TreeNodes.getCount;
+import static io.sealstore.transaction.store.TreeNodes.getHeight;
+import static io.sealstore.transaction.store.TreeNodes.getRecord;
+import static io.sealstore.transaction.store.TreeNodes.getSizeBytes;
+import static io.sealstore.transaction.store.TreeNodes.insertEntry;
+import static io.sealstore.transaction.store.TreeNodes.moveEntries;
+import static io.sealstore.transaction.store.TreeNodes.removeEntry;
+import static io.sealstore.transaction.store.TreeNodes.setRecord;
+
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operations on B+ trees of record addresses, one tree per partition, in sort key order. No
+ * node is empty: the root of an empty tree is {@code NULL}. A root leaf starts small and doubles.
+ */
+final class OrderedIndex {
+  private static final int MIN_LEAF_BYTES = 16;
+
+  private final SlabAllocator allocator;
+  private final int nodeBytes;
+
+  OrderedIndex(SlabAllocator allocator, int nodeBytes) {
+    this.allocator = allocator;
+    this.nodeBytes = nodeBytes;
+  }
+
+  /** Inserts {@code record}, whose {@code key} is not in the tree, and returns the new root. */
+  long insertRecord(long oldRoot, KeySlice key, long record) {
+    if (oldRoot == NULL) {
+      long leaf = allocateNode(allocator, MIN_LEAF_BYTES, 0);
+      insertEntry(leaf, 0, record, NULL);
+      return leaf;
+    }
+    long root = oldRoot;
+    if (getSizeBytes(root) < nodeBytes && getCount(root) == getCapacity(root)) {
+      root = allocateNode(allocator, 2 * getSizeBytes(oldRoot), 0);
+      moveEntries(oldRoot, 0, root);
+      freeNode(oldRoot);
+    }
+    long sibling = insertBelow(root, key, record, /* isRightmost= */ true);
+    if (sibling == NULL) {
+      return root;
+    }
+    long parent = allocateNode(allocator, nodeBytes, getHeight(root) + 1);
+    insertEntry(parent, 0, getRecord(root, 0), root);
+    insertEntry(parent, 1, getRecord(sibling, 0), sibling);
+    return parent;
+  }
+
+  /** Replaces the record of {@code key}, which must still be readable, with {@code record}. */
+  static void replaceRecord(long node, KeySlice key, long record) {
+    int index = findFloor(node, key);
+    if (getHeight(node) == 0) {
+      setRecord(node, index, record);
+    } else {
+      long child = getChild(node, index);
+      replaceRecord(child, key, record);
+      setRecord(node, index, getRecord(child, 0));
+    }
+  }
+
+  /** Removes the record of {@code key}, which must still be readable, and returns the new root. */
+  long removeRecord(long oldRoot, KeySlice key) {
+    long root = oldRoot;
+    removeBelow(root, key);
+    while (getHeight(root) > 0 && getCount(root) == 1) {
+      long child = getChild(root, 0);
+      freeNode(root);
+      root = child;
+    }
+    if (getCount(root) == 0) {
+      freeNode(root);
+      return NULL;
+    }
+    return root;
+  }
+
+  /**
+   * Visits the records in ascending order from the last one at or below {@code start}, or with
+   * {@code isReverse} in descending order from it. A null {@code start} visits all records.
+   *
+   * @return false if {@code visitor} returned false, which ends the traversal
+   */
+  static boolean visitRecords(
+      long node, @Nullable KeySlice start, boolean isReverse, LongPredicate visitor) {
+    int count = getCount(node);
+    int endIndex = isReverse ? count - 1 : 0;
+    int startIndex = start == null ? endIndex : findFloor(node, start);
+    int step = isReverse ? -1 : 1;
+    boolean isLeaf = getHeight(node) == 0;
+    for (int index = isReverse ? startIndex : Math.max(startIndex, 0);
+        index >= 0 && index < count;
+        index += step) {
+      boolean shouldContinue =
+          isLeaf
+              ? visitor.test(getRecord(node, index))
+              : visitRecords(
+                  getChild(node, index), index == startIndex ? start : null, isReverse, visitor);
+      if (!shouldContinue) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns the new right sibling of {@code node} if it was split, or {@code NULL}. */
+  private long insertBelow(long node, KeySlice key, long record, boolean isRightmost) {
+    int floor = findFloor(node, key);
+    if (getHeight(node) == 0) {
+      return insertOrSplit(node, floor + 1, record, NULL, isRightmost);
+    }
+    int index = Math.max(floor, 0);
+    long child = getChild(node, index);
+    long sibling = insertBelow(child, key, record, isRightmost && index == getCount(node) - 1);
+    setRecord(node, index, getRecord(child, 0));
+    return sibling == NULL
+        ? NULL
+        : insertOrSplit(node, index + 1, getRecord(sibling, 0), sibling, isRightmost);
+  }
+
+  private long insertOrSplit(long node, int index, long record, long child, boolean isRightmost) {
+    int count = getCount(node);
+    if (count < getCapacity(node)) {
+      insertEntry(node, index, record, child);
+      return NULL;
+    }
+    // An append to the tree leaves the node full, so ascending insertion wastes no memory.
+    int splitIndex = isRightmost && index == count ? count : (count + 1) / 2;
+    long sibling = allocateNode(allocator, nodeBytes, getHeight(node));
+    moveEntries(node, splitIndex, sibling);
+    if (index < splitIndex) {
+      insertEntry(node, index, record, child);
+    } else {
+      insertEntry(sibling, index - splitIndex, record, child);
+    }
+    return sibling;
+  }
+
+  private void removeBelow(long node, KeySlice key) {
+    int index = findFloor(node, key);
+    if (getHeight(node) == 0) {
+      removeEntry(node, index);
+      return;
+    }
+    long child = getChild(node, index);
+    removeBelow(child, key);
+    if (getCount(child) == 0) {
+      freeNode(child);
+      removeEntry(node, index);
+    } else {
+      setRecord(node, index, getRecord(child, 0));
+      mergeIfSparse(node, Math.max(index - 1, 0));
+    }
+  }
+
+  /** Merges the children at {@code leftIndex} and after it if the result has free entries. */
+  private void mergeIfSparse(long node, int leftIndex) {
+    if (leftIndex + 1 < getCount(node)) {
+      long left = getChild(node, leftIndex);
+      long right = getChild(node, leftIndex + 1);
+      if (getCount(left) + getCount(right) <= getCapacity(left) * 3 / 4) {
+        moveEntries(right, 0, left);
+        freeNode(right);
+        removeEntry(node, leftIndex + 1);
+      }
+    }
+  }
+
+  private void freeNode(long node) {
+    allocator.free(node, getSizeBytes(node));
+  }
+}

@@ -1,0 +1,178 @@
+package io.sealstore.transaction.store;
+
+import static io.sealstore.transaction.store.NativeMemory.NULL;
+
+import io.sealstore.Key;
+import io.sealstore.protocol.BucketRange;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A resumable traversal of records in the order of partition hash, and so of bucket, and then of
+ * encoded key. Between calls it holds only its position in that order, which is independent of the
+ * store's history and settings. So no write makes it skip or repeat a key, and any replica can resume
+ * it.
+ */
+public final class RecordCursor {
+  /** A block of the partition index, with its key. */
+  private record Head(long block, KeySlice key) {}
+
+  private static final int HEAD_BATCH_SIZE = 32;
+  private static final int BUCKET_SHIFT =
+      Long.SIZE - Integer.numberOfTrailingZeros(BucketRange.BUCKET_COUNT);
+  private static final Comparator<Head> HEAD_ORDER =
+      Comparator.comparing(Head::key, RecordCursor::comparePartitions)
+          .thenComparing(head -> RecordIndex.isPartitionHeader(head.block()));
+
+  private final RecordStore store;
+  private final long lastHash;
+  private final long snapshot;
+  private final @Nullable Key table;
+  private final LongList blocks = new LongList();
+  private byte[] buffer = KeySlice.NO_BYTES;
+  private int remainingVisitCount;
+  private boolean isFinished;
+
+  /** Partitions with a lower hash have been visited. */
+  private long nextHash;
+
+  /** If not null, a key with {@code nextHash} up to which records have been visited. */
+  private @Nullable KeySlice lastKey;
+
+  RecordCursor(
+      RecordStore store, BucketRange buckets, long snapshot, @Nullable Key table, byte[] resumeToken) {
+    this.store = store;
+    this.snapshot = snapshot;
+    this.table = table;
+    this.nextHash = (long) buckets.from() << BUCKET_SHIFT;
+    this.lastHash = ((long) buckets.to() << BUCKET_SHIFT) - 1;
+    this.isFinished = buckets.from() == buckets.to();
+    if (resumeToken.length > 0) {
+      readResumeToken(resumeToken, buckets);
+    }
+  }
+
+  /**
+   * Continues until {@code visitor} returns false or about {@code maxVisitCount} records have been
+   * examined, including those that are deleted or belong to another table.
+   *
+   * @return whether records may remain
+   */
+  public boolean visitRecords(int maxVisitCount, RecordVisitor visitor) {
+    store.prepareRead(snapshot);
+    remainingVisitCount = maxVisitCount;
+    while (!isFinished && remainingVisitCount > 0) {
+      visitBatch(visitor);
+    }
+    return !isFinished;
+  }
+
+  /** Returns the position for {@link RecordStore#openTableCursor}, which is empty at the end. */
+  public byte[] getResumeToken() {
+    if (isFinished) {
+      return KeySlice.NO_BYTES;
+    }
+    byte[] key = lastKey == null ? KeySlice.NO_BYTES : lastKey.bytes;
+    return ByteBuffer.allocate(Long.BYTES + key.length).putLong(nextHash).put(key).array();
+  }
+
+  private void readResumeToken(byte[] token, BucketRange buckets) {
+    if (token.length < Long.BYTES) {
+      throw new IllegalArgumentException("resumeTokenBytes=" + token.length + " is below 8");
+    }
+    nextHash = ByteBuffer.wrap(token).getLong();
+    if (token.length > Long.BYTES) {
+      Key key = Key.wrapEncoded(Arrays.copyOfRange(token, Long.BYTES, token.length));
+      lastKey = new KeySlice().wrapKey(key);
+      nextHash = key.getPartitionHash();
+    }
+    int bucket = BucketRange.getBucket(nextHash);
+    if (!buckets.contains(bucket)) {
+      throw new IllegalArgumentException("resumeToken has bucket=" + bucket + " outside " + buckets);
+    }
+  }
+
+  private void visitBatch(RecordVisitor visitor) {
+    blocks.size = 0;
+    long coveredHash = store.getIndex().getPartitionIndex().collectBlocks(nextHash, HEAD_BATCH_SIZE, blocks);
+    blocks.prefetchBlocks();
+    for (Head head : sortRemainingHeads()) {
+      if (table != null && !table.hasSameTable(head.key().bytes)) {
+        continue;
+      }
+      if (!visitHead(head, visitor)) {
+        remainingVisitCount = 0;
+        return;
+      }
+    }
+    // Charged per batch, so a resume token never contains a key of another table.
+    remainingVisitCount -= table == null ? 1 : blocks.size + 1;
+    isFinished = Long.compareUnsigned(coveredHash, lastHash) >= 0;
+    nextHash = coveredHash + 1;
+    lastKey = null;
+  }
+
+  private List<Head> sortRemainingHeads() {
+    List<Head> heads = new ArrayList<>(blocks.size);
+    for (int index = 0; index < blocks.size; index++) {
+      KeySlice key = new KeySlice().wrapRecord(blocks.values[index]);
+      if (Long.compareUnsigned(key.partitionHash, nextHash) >= 0
+          && Long.compareUnsigned(key.partitionHash, lastHash) <= 0) {
+        heads.add(new Head(blocks.values[index], key));
+      }
+    }
+    heads.sort(HEAD_ORDER);
+    return heads;
+  }
+
+  private boolean visitHead(Head head, RecordVisitor visitor) {
+    int order = lastKey == null ? 1 : comparePartitions(head.key(), lastKey);
+    int bucket = BucketRange.getBucket(head.key().partitionHash);
+    if (!RecordIndex.isPartitionHeader(head.block())) {
+      return order <= 0 || visitRecord(head.block(), bucket, visitor);
+    }
+    KeySlice start = order == 0 ? lastKey : null;
+    return order < 0
+        || OrderedIndex.visitRecords(
+            RecordIndex.getRoot(head.block()),
+            start,
+            /* isReverse= */ false,
+            record ->
+                (start != null && start.compareSortKey(record) >= 0)
+                    || visitRecord(record, bucket, visitor));
+  }
+
+  /** Returns whether to continue, and otherwise saves the position. */
+  private boolean visitRecord(long record, int bucket, RecordVisitor visitor) {
+    boolean shouldContinue = --remainingVisitCount > 0;
+    long version = store.getUndoLog().findVersion(record, snapshot);
+    if (version != NULL) {
+      int keySize = Records.getKeySize(record);
+      int valueSize = Records.getValueSize(version);
+      if (buffer.length < keySize + valueSize) {
+        buffer = new byte[SlabAllocator.roundUpSize(keySize + valueSize)];
+      }
+      NativeMemory.copyToArray(Records.getKeyAddress(record), buffer, 0, keySize);
+      NativeMemory.copyToArray(Records.getValueAddress(version), buffer, keySize, valueSize);
+      shouldContinue &=
+          visitor.visitRecord(bucket, buffer, keySize, valueSize, Records.getVersion(version));
+    }
+    if (!shouldContinue) {
+      lastKey = new KeySlice().wrapRecord(record);
+      nextHash = lastKey.partitionHash;
+    }
+    return shouldContinue;
+  }
+
+  /** Both keys must start at index 0 of their arrays. */
+  private static int comparePartitions(KeySlice left, KeySlice right) {
+    int order = Long.compareUnsigned(left.partitionHash, right.partitionHash);
+    return order != 0
+        ? order
+        : Arrays.compareUnsigned(left.bytes, 0, left.prefixSize, right.bytes, 0, right.prefixSize);
+  }
+}

@@ -1,0 +1,176 @@
+package io.sealstore.transaction.store;
+
+import static io.sealstore.transaction.store.HashIndex.findNextSlot;
+import static io.sealstore.transaction.store.HashIndex.getBlock;
+import static io.sealstore.transaction.store.NativeMemory.NULL;
+
+/**
+ * Finds the newest version of a record by key, and the records of a partition in order.
+ *
+ * <p>The partition index, keyed by partition hash, holds the records without a sort key and one
+ * partition header for each partition that has other records. A header has the layout of a record
+ * whose value is the root of the partition's {@link OrderedIndex}. The key index holds the records
+ * with a sort key, so neither a point read nor an overwrite visits a tree.
+ */
+final class RecordIndex {
+  private static final long HEADER_VERSION = -1;
+
+  private final SlabAllocator allocator;
+  private final HashIndex partitionIndex;
+  private final HashIndex keyIndex;
+  private final OrderedIndex orderedIndex;
+  private final KeySlice purgedKey = new KeySlice();
+  private final LongList addresses = new LongList();
+
+  RecordIndex(SlabAllocator allocator, StoreSettings settings) {
+    this.allocator = allocator;
+    this.partitionIndex = new HashIndex(allocator, settings.hashTableBits());
+    this.keyIndex = new HashIndex(allocator, settings.hashTableBits());
+    this.orderedIndex = new OrderedIndex(allocator, settings.treeNodeBytes());
+  }
+
+  static boolean isPartitionHeader(long block) {
+    return Records.getVersion(block) == HEADER_VERSION;
+  }
+
+  static long getRoot(long partitionHeader) {
+    return NativeMemory.getLong(Records.getValueAddress(partitionHeader));
+  }
+
+  /**
+   * Returns the part of a key's hash that the indexes use, with the choice of index in the lowest
+   * bit. It locates a record without the key.
+   */
+  static long getLocator(KeySlice key) {
+    return (key.indexHash & ~1L) | (key.hasSortKey() ? 1 : 0);
+  }
+
+  HashIndex getPartitionIndex() {
+    return partitionIndex;
+  }
+
+  /** Loads the slots and then the records of {@code locators} into the CPU cache. */
+  void prefetchRecords(LongList locators) {
+    addresses.size = 0;
+    for (int index = 0; index < locators.size; index++) {
+      long locator = locators.values[index];
+      addresses.add(selectIndex(locator).getHomeSlot(locator));
+    }
+    addresses.prefetchSlots();
+    addresses.size = 0;
+    for (int index = 0; index < locators.size; index++) {
+      long locator = locators.values[index];
+      long slot = selectIndex(locator).findFirstSlot(locator);
+      if (slot != NULL) {
+        addresses.add(getBlock(slot));
+      }
+    }
+    addresses.prefetchBlocks();
+  }
+
+  /** Returns the record or tombstone of {@code key}, or {@code NULL}. */
+  long findRecord(KeySlice key) {
+    long slot = findRecordSlot(key);
+    return slot == NULL ? NULL : getBlock(slot);
+  }
+
+  /** Returns the root of the ordered index of the partition of {@code key}, or {@code NULL}. */
+  long findRoot(KeySlice key) {
+    long slot = findHeaderSlot(key);
+    return slot == NULL ? NULL : getRoot(getBlock(slot));
+  }
+
+  void insertRecord(KeySlice key, long record) {
+    selectIndex(getLocator(key)).insertBlock(key.indexHash, record);
+    if (key.hasSortKey()) {
+      long slot = findHeaderSlot(key);
+      long header = slot == NULL ? insertHeader(key) : getBlock(slot);
+      setRoot(header, orderedIndex.insertRecord(getRoot(header), key, record));
+    }
+  }
+
+  /** Replaces the block of {@code key} with {@code record} and frees it. */
+  void replaceRecord(KeySlice key, long record) {
+    long slot = findRecordSlot(key);
+    long oldRecord = getBlock(slot);
+    HashIndex.setBlock(slot, record);
+    if (key.hasSortKey()) {
+      OrderedIndex.replaceRecord(findRoot(key), key, record);
+    }
+    freeBlock(oldRecord);
+  }
+
+  /** Removes and frees one tombstone at {@code locator} that is not newer than {@code horizon}. */
+  void purgeTombstone(long locator, long horizon) {
+    HashIndex index = selectIndex(locator);
+    for (long slot = index.findFirstSlot(locator); slot != NULL; slot = findNextSlot(slot)) {
+      long record = getBlock(slot);
+      if (Records.isTombstone(record) && Records.getVersion(record) <= horizon) {
+        index.removeSlot(locator, slot);
+        if (hasSortKey(locator)) {
+          removeFromPartition(purgedKey.wrapRecord(record));
+        }
+        freeBlock(record);
+        return;
+      }
+    }
+  }
+
+  private static boolean hasSortKey(long locator) {
+    return (locator & 1) != 0;
+  }
+
+  private HashIndex selectIndex(long locator) {
+    return hasSortKey(locator) ? keyIndex : partitionIndex;
+  }
+
+  private long findRecordSlot(KeySlice key) {
+    long firstSlot = selectIndex(getLocator(key)).findFirstSlot(key.indexHash);
+    return findMatch(firstSlot, key, key.size, /* isHeader= */ false);
+  }
+
+  private long findHeaderSlot(KeySlice key) {
+    long firstSlot = partitionIndex.findFirstSlot(key.partitionHash);
+    return findMatch(firstSlot, key, key.prefixSize, /* isHeader= */ true);
+  }
+
+  private static long findMatch(long firstSlot, KeySlice key, int keySize, boolean isHeader) {
+    for (long slot = firstSlot; slot != NULL; slot = findNextSlot(slot)) {
+      long block = getBlock(slot);
+      if (isPartitionHeader(block) == isHeader && key.matchesRecord(block, keySize)) {
+        return slot;
+      }
+    }
+    return NULL;
+  }
+
+  private long insertHeader(KeySlice key) {
+    long header = allocator.allocate(Records.HEADER_BYTES + key.prefixSize + Long.BYTES);
+    Records.writeHeader(
+        header, HEADER_VERSION, Records.NO_UNDO, /* isTombstone= */ false, key.prefixSize, Long.BYTES);
+    NativeMemory.copyFromArray(key.bytes, key.offset, Records.getKeyAddress(header), key.prefixSize);
+    setRoot(header, NULL);
+    partitionIndex.insertBlock(key.partitionHash, header);
+    return header;
+  }
+
+  private void removeFromPartition(KeySlice key) {
+    long slot = findHeaderSlot(key);
+    long header = getBlock(slot);
+    long root = orderedIndex.removeRecord(getRoot(header), key);
+    if (root == NULL) {
+      partitionIndex.removeSlot(key.partitionHash, slot);
+      freeBlock(header);
+    } else {
+      setRoot(header, root);
+    }
+  }
+
+  private static void setRoot(long partitionHeader, long root) {
+    NativeMemory.setLong(Records.getValueAddress(partitionHeader), root);
+  }
+
+  private void freeBlock(long block) {
+    allocator.free(block, Records.getSizeBytes(block));
+  }
+}

@@ -1,0 +1,217 @@
+package io.sealstore.transaction.store;
+
+import static io.sealstore.transaction.store.NativeMemory.NULL;
+
+import io.sealstore.Key;
+import io.sealstore.Limits;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.transaction.SortKeyRange;
+import io.sealstore.protocol.transaction.VersionedValue;
+import io.sealstore.transaction.store.RecordWriter.Operation;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * A single-threaded multi-version map from keys to values, outside the heap. A write overwrites the
+ * record in place and moves the old version to a bounded undo log. Every snapshot at or above the
+ * {@linkplain #getHorizon horizon} is readable, and a read below it throws.
+ *
+ * <p>A write takes an {@linkplain Key#getEncoded encoded key} and a value as parts of {@code
+ * source}, which must not change until {@link #flushWrites} or a read. The positions of puts and
+ * deletes must not decrease, but they may be below the versions of restored records.
+ */
+public final class RecordStore implements AutoCloseable {
+  /** What a row counts towards a reply's size beyond its key and value. */
+  public static final int ROW_OVERHEAD_BYTES = 32;
+
+  private static final int MAX_ENCODED_KEY_BYTES = 4095;
+
+  /** Bounds the pause of one {@link #discardSnapshotsBelow} to about a millisecond. */
+  private static final int MAX_DISCARDED_SEGMENT_COUNT = 128;
+
+  private static final long LATEST_SNAPSHOT = Long.MAX_VALUE;
+
+  private final SlabAllocator allocator;
+  private final RecordIndex index;
+  private final UndoLog undoLog;
+  private final RecordTotals totals = new RecordTotals();
+  private final RecordWriter writer;
+  private final KeySlice readKey = new KeySlice();
+  private final LongList readLocators = new LongList();
+  private long lastPosition = 1;
+  private boolean isClosed;
+
+  public RecordStore(StoreSettings settings) {
+    allocator = new SlabAllocator(settings.pageBytes());
+    index = new RecordIndex(allocator, settings);
+    undoLog = new UndoLog(allocator, index, settings.maxUndoBytes());
+    writer = new RecordWriter(allocator, index, undoLog, totals);
+  }
+
+  public void put(
+      byte[] source, int keyOffset, int keySize, int valueOffset, int valueSize, long position) {
+    advancePosition(position);
+    addWrite(Operation.PUT, source, keyOffset, keySize, valueOffset, valueSize, position);
+  }
+
+  public void delete(byte[] source, int keyOffset, int keySize, long position) {
+    advancePosition(position);
+    addWrite(Operation.DELETE, source, keyOffset, keySize, 0, 0, position);
+  }
+
+  /**
+   * Stores a record of a checkpoint, without history. Before any read, the caller {@linkplain
+   * #discardSnapshotsBelow discards} the snapshots below the highest restored version.
+   */
+  public void restore(
+      byte[] source, int keyOffset, int keySize, int valueOffset, int valueSize, long version) {
+    if (version <= 0) {
+      throw new IllegalArgumentException("version=" + version + " is not positive");
+    }
+    addWrite(Operation.RESTORE, source, keyOffset, keySize, valueOffset, valueSize, version);
+  }
+
+  /** Applies the buffered writes. */
+  public void flushWrites() {
+    checkOpen();
+    writer.flushWrites();
+  }
+
+  /** Returns the lowest readable snapshot. */
+  public long getHorizon() {
+    flushWrites();
+    return undoLog.getHorizon();
+  }
+
+  /** Raises the horizon. Each call frees a bounded part of the versions that are below it. */
+  public void discardSnapshotsBelow(long snapshot) {
+    flushWrites();
+    undoLog.raiseHorizon(snapshot, MAX_DISCARDED_SEGMENT_COUNT);
+  }
+
+  /** Loads the records of {@code keys} into the CPU cache. Best with 16 to 256 keys. */
+  public void prefetchRecords(List<Key> keys) {
+    checkOpen();
+    readLocators.size = 0;
+    for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
+      readLocators.add(RecordIndex.getLocator(readKey.wrapKey(keys.get(keyIndex))));
+    }
+    index.prefetchRecords(readLocators);
+  }
+
+  /** Returns the value of {@code key} at {@code snapshot}, or {@link VersionedValue#ABSENT}. */
+  public VersionedValue get(Key key, long snapshot) {
+    prepareRead(snapshot);
+    long record = index.findRecord(readKey.wrapKey(key));
+    long version = record == NULL ? NULL : undoLog.findVersion(record, snapshot);
+    return version == NULL
+        ? VersionedValue.ABSENT
+        : new VersionedValue(Records.getVersion(version), Records.copyValue(version));
+  }
+
+  /**
+   * Returns up to {@code limit} rows of the partition of the key {@code partition}. The row that
+   * reaches {@code maxBytes} is the last.
+   */
+  public ScanResult scan(
+      Key partition, SortKeyRange range, boolean isReverse, long snapshot, int limit, int maxBytes) {
+    prepareRead(snapshot);
+    return new PartitionScan(undoLog, snapshot, partition, range, isReverse)
+        .collectRows(index, limit, maxBytes);
+  }
+
+  /** Returns a cursor that yields each record as it is when the cursor reaches it. */
+  public RecordCursor openCursor(BucketRange buckets) {
+    return new RecordCursor(this, buckets, LATEST_SNAPSHOT, null, KeySlice.NO_BYTES);
+  }
+
+  /**
+   * Returns a cursor over the records of the table of the key {@code table} at {@code snapshot}.
+   *
+   * @param resumeToken empty, or a {@link RecordCursor#getResumeToken} of any replica
+   * @throws IllegalArgumentException if {@code resumeToken} is malformed or outside {@code buckets}
+   */
+  public RecordCursor openTableCursor(
+      BucketRange buckets, Key table, long snapshot, byte[] resumeToken) {
+    return new RecordCursor(this, buckets, snapshot, table, resumeToken);
+  }
+
+  /** Returns a digest of the keys, versions and values of the live records in {@code buckets}. */
+  public long getDigest(BucketRange buckets) {
+    flushWrites();
+    return totals.getDigest(buckets);
+  }
+
+  /** Returns the number of live records, without the buffered writes. */
+  public long getRecordCount() {
+    return totals.getRecordCount();
+  }
+
+  /** Returns the size of the live records' keys and values, without the buffered writes. */
+  public long getDataBytes() {
+    return totals.getDataBytes();
+  }
+
+  /** Returns the size of the overwritten versions that are retained. */
+  public long getUndoBytes() {
+    return undoLog.getSizeBytes();
+  }
+
+  /** Returns the native memory in use, including indexes, undo log and free blocks. */
+  public long getMemoryBytes() {
+    return allocator.getMemoryBytes();
+  }
+
+  /** Frees the native memory. Later reads and writes throw. */
+  @Override
+  public void close() {
+    isClosed = true;
+    allocator.close();
+  }
+
+  RecordIndex getIndex() {
+    return index;
+  }
+
+  UndoLog getUndoLog() {
+    return undoLog;
+  }
+
+  void prepareRead(long snapshot) {
+    long horizon = getHorizon();
+    if (snapshot < horizon) {
+      throw new IllegalStateException("snapshot=" + snapshot + " is below horizon=" + horizon);
+    }
+  }
+
+  private void addWrite(
+      Operation operation,
+      byte[] source,
+      int keyOffset,
+      int keySize,
+      int valueOffset,
+      int valueSize,
+      long position) {
+    checkOpen();
+    Limits.checkLimit("keySize", keySize, MAX_ENCODED_KEY_BYTES);
+    Limits.checkLimit("prefixSize", Key.readPrefixSize(source, keyOffset), keySize);
+    Limits.checkLimit("valueSize", valueSize, Limits.MAX_VALUE_BYTES);
+    Objects.checkFromIndexSize(keyOffset, keySize, source.length);
+    Objects.checkFromIndexSize(valueOffset, valueSize, source.length);
+    writer.addWrite(operation, source, keyOffset, keySize, valueOffset, valueSize, position);
+  }
+
+  private void advancePosition(long position) {
+    if (position < lastPosition) {
+      throw new IllegalArgumentException(
+          "position=" + position + " is below lastPosition=" + lastPosition);
+    }
+    lastPosition = position;
+  }
+
+  private void checkOpen() {
+    if (isClosed) {
+      throw new IllegalStateException("the record store is closed");
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package io.sealstore.transaction.store;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.sealstore.protocol.BucketRange;
+import java.util.Arrays;
+
+/**
+ * The count, size and digest of the live records. A digest is the sum of the hashes of each record's
+ * key, version and value, so it does not depend on the order of the writes.
+ */
+final class RecordTotals {
+  private static final Hasher64 HASHER = Hashing.xxh3_64();
+
+  private final long[] bucketDigests = new long[BucketRange.BUCKET_COUNT];
+  private byte[] valueBuffer = KeySlice.NO_BYTES;
+  private long recordCount;
+  private long dataBytes;
+
+  void addRecord(KeySlice key, long version, int valueOffset, int valueSize) {
+    updateTotals(1, key, version, key.bytes, valueOffset, valueSize);
+  }
+
+  /** Hashes the stored value, so a value that was corrupted in memory changes the digest. */
+  void removeRecord(KeySlice key, long record) {
+    int valueSize = Records.getValueSize(record);
+    if (valueBuffer.length < valueSize) {
+      valueBuffer = new byte[SlabAllocator.roundUpSize(valueSize)];
+    }
+    NativeMemory.copyToArray(Records.getValueAddress(record), valueBuffer, 0, valueSize);
+    updateTotals(-1, key, Records.getVersion(record), valueBuffer, 0, valueSize);
+  }
+
+  long getDigest(BucketRange buckets) {
+    return Arrays.stream(bucketDigests, buckets.from(), buckets.to()).sum();
+  }
+
+  long getRecordCount() {
+    return recordCount;
+  }
+
+  long getDataBytes() {
+    return dataBytes;
+  }
+
+  private void updateTotals(
+      long sign, KeySlice key, long version, byte[] source, int valueOffset, int valueSize) {
+    long valueHash = HASHER.hashBytesToLong(source, valueOffset, valueSize);
+    bucketDigests[BucketRange.getBucket(key.partitionHash)] +=
+        sign * HASHER.hashLongLongLongToLong(key.indexHash, version, valueHash);
+    recordCount += sign;
+    dataBytes += sign * (key.size + valueSize);
+  }
+}

@@ -1,0 +1,119 @@
+package io.sealstore.transaction.store;
+
+import static io.sealstore.transaction.store.NativeMemory.getInt;
+import static io.sealstore.transaction.store.NativeMemory.getLong;
+import static io.sealstore.transaction.store.NativeMemory.setInt;
+import static io.sealstore.transaction.store.NativeMemory.setLong;
+
+/**
+ * The memory layout of a node of an {@link OrderedIndex}. Nodes hold no keys: an inner entry refers
+ * to the lowest record below its child.
+ *
+ * <pre>
+ * leaf  = i32 count, u32 (sizeBytes:24, height:8), record*
+ * inner = i32 count, u32 (sizeBytes:24, height:8), (record, child)*
+ * </pre>
+ */
+final class TreeNodes {
+  private static final int HEADER_BYTES = 8;
+  private static final int SHAPE = 4;
+
+  private TreeNodes() {}
+
+  static long allocateNode(SlabAllocator allocator, int sizeBytes, int height) {
+    long node = allocator.allocate(sizeBytes);
+    setCount(node, 0);
+    setInt(node + SHAPE, sizeBytes << Byte.SIZE | height);
+    return node;
+  }
+
+  static int getCount(long node) {
+    return getInt(node);
+  }
+
+  static int getSizeBytes(long node) {
+    return getInt(node + SHAPE) >>> Byte.SIZE;
+  }
+
+  /** Returns 0 for a leaf. */
+  static int getHeight(long node) {
+    return getInt(node + SHAPE) & 0xFF;
+  }
+
+  static int getCapacity(long node) {
+    return (getSizeBytes(node) - HEADER_BYTES) / getEntryBytes(node);
+  }
+
+  static long getRecord(long node, int index) {
+    return getLong(getEntry(node, index));
+  }
+
+  static void setRecord(long node, int index, long record) {
+    setLong(getEntry(node, index), record);
+  }
+
+  static long getChild(long node, int index) {
+    return getLong(getEntry(node, index) + Long.BYTES);
+  }
+
+  /** Returns the index of the last entry at or below {@code key}, or -1. */
+  static int findFloor(long node, KeySlice key) {
+    int low = -1;
+    int high = getCount(node) - 1;
+    // Restores and most loads insert in ascending order.
+    if (key.compareSortKey(getRecord(node, high)) >= 0) {
+      return high;
+    }
+    while (high - low > 1) {
+      int middle = (low + high) >>> 1;
+      if (key.compareSortKey(getRecord(node, middle)) >= 0) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** The node must have a free entry. A leaf ignores {@code child}. */
+  static void insertEntry(long node, int index, long record, long child) {
+    int count = getCount(node);
+    long entry = getEntry(node, index);
+    NativeMemory.copy(entry, getEntry(node, index + 1), getEntry(node, count) - entry);
+    setLong(entry, record);
+    if (getHeight(node) > 0) {
+      setLong(entry + Long.BYTES, child);
+    }
+    setCount(node, count + 1);
+  }
+
+  static void removeEntry(long node, int index) {
+    int count = getCount(node);
+    long next = getEntry(node, index + 1);
+    NativeMemory.copy(next, getEntry(node, index), getEntry(node, count) - next);
+    setCount(node, count - 1);
+  }
+
+  /** Moves the entries of {@code source} from {@code fromIndex} to the end of {@code target}. */
+  static void moveEntries(long source, int fromIndex, long target) {
+    int movedCount = getCount(source) - fromIndex;
+    NativeMemory.copy(
+        getEntry(source, fromIndex),
+        getEntry(target, getCount(target)),
+        (long) movedCount * getEntryBytes(source));
+    setCount(source, fromIndex);
+    setCount(target, getCount(target) + movedCount);
+  }
+
+  private static void setCount(long node, int count) {
+    setInt(node, count);
+  }
+
+  private static int getEntryBytes(long node) {
+    return getHeight(node) == 0 ? Long.BYTES : 2 * Long.BYTES;
+  }
+
+  private static long getEntry(long node, int index) {
+    return node + HEADER_BYTES + (long) index * getEntryBytes(node);
+  }
+}

@@ -1,0 +1,157 @@
+package io.sealstore.transaction.store;
+
+import static io.sealstore.transaction.store.NativeMemory.NULL;
+
+import java.util.Arrays;
+
+/**
+ * The overwritten versions, in a ring of segments that is bounded in bytes.
+ *
+ * <p>The horizon is the highest position at which a discarded version was overwritten. A reader at
+ * a snapshot at or above it follows only references to versions that were overwritten after the
+ * snapshot. Those are all still here, so a stale reference is never followed and needs no check.
+ *
+ * <p>Versions fill a segment from its start. The locators of the tombstones that were written
+ * meanwhile fill it from its end, and those tombstones are purged with the segment.
+ */
+final class UndoLog {
+  private static final class Segment {
+    long address;
+    int sizeBytes;
+    int versionsEnd;
+    int locatorsStart;
+    long lastPosition;
+  }
+
+  private static final int ALIGNMENT_BITS = 3;
+
+  private final SlabAllocator allocator;
+  private final RecordIndex index;
+  private final long maxBytes;
+  private final int segmentBytes;
+  private final int offsetBits;
+  private final Segment[] segments;
+  private final LongList purgedLocators = new LongList();
+  private int oldestIndex;
+  private int newestIndex;
+  private int segmentCount;
+  private long sizeBytes;
+  private long horizon;
+
+  UndoLog(SlabAllocator allocator, RecordIndex index, long maxBytes) {
+    this.allocator = allocator;
+    this.index = index;
+    this.maxBytes = maxBytes;
+    // Fifteen of these fill a page; its header would displace one of eight larger ones.
+    this.segmentBytes = allocator.getMaxSlabBlockBytes() / 2;
+    this.offsetBits = Integer.numberOfTrailingZeros(segmentBytes) - ALIGNMENT_BITS;
+    long maxSegmentCount = maxBytes / segmentBytes + 1;
+    if (maxSegmentCount << offsetBits >= Records.NO_UNDO) {
+      throw new IllegalArgumentException("maxUndoBytes=" + maxBytes + " is not below 8 GiB");
+    }
+    this.segments = new Segment[(int) maxSegmentCount];
+    Arrays.setAll(segments, _ -> new Segment());
+    this.newestIndex = segments.length - 1;
+  }
+
+  /** Returns the lowest readable snapshot. */
+  long getHorizon() {
+    return horizon;
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Returns the version of {@code record} at {@code snapshot}, or {@code NULL} if it is absent. */
+  long findVersion(long record, long snapshot) {
+    long version = record;
+    while (Records.getVersion(version) > snapshot) {
+      int reference = Records.getUndoReference(version);
+      if (reference == Records.NO_UNDO) {
+        return NULL;
+      }
+      long offset = (long) (reference & ((1 << offsetBits) - 1)) << ALIGNMENT_BITS;
+      version = segments[reference >>> offsetBits].address + offset;
+    }
+    return Records.isTombstone(version) ? NULL : version;
+  }
+
+  /**
+   * Copies the version in {@code record}, which is overwritten at {@code position}, and returns its
+   * reference. Leaves space for one call of {@link #addTombstone}.
+   */
+  int saveVersion(long record, long position) {
+    boolean isTombstone = Records.isTombstone(record);
+    int valueSize = isTombstone ? 0 : Records.getValueSize(record);
+    int versionBytes = (Records.HEADER_BYTES + valueSize + Long.BYTES - 1) & -Long.BYTES;
+    Segment segment = segments[newestIndex];
+    if (segmentCount == 0 || segment.locatorsStart - segment.versionsEnd < versionBytes + Long.BYTES) {
+      segment = addSegment(Math.max(segmentBytes, versionBytes + Long.BYTES));
+    }
+    int offset = segment.versionsEnd;
+    long copy = segment.address + offset;
+    Records.writeHeader(
+        copy, Records.getVersion(record), Records.getUndoReference(record), isTombstone, 0, valueSize);
+    NativeMemory.copy(Records.getValueAddress(record), copy + Records.HEADER_BYTES, valueSize);
+    segment.versionsEnd += versionBytes;
+    segment.lastPosition = position;
+    return newestIndex << offsetBits | offset >>> ALIGNMENT_BITS;
+  }
+
+  /** Schedules the purge of the tombstone that replaced the last saved version. */
+  void addTombstone(long locator) {
+    Segment segment = segments[newestIndex];
+    segment.locatorsStart -= Long.BYTES;
+    NativeMemory.setLong(segment.address + segment.locatorsStart, locator);
+  }
+
+  /**
+   * Discards segments until the size is within its bound, which also frees an element of the ring
+   * for the next {@link #saveVersion}. May free any tombstone.
+   */
+  void enforceSizeBound() {
+    while (sizeBytes > maxBytes) {
+      discardOldestSegment();
+    }
+  }
+
+  /** Raises the horizon, and discards up to {@code maxSegmentCount} segments at or below it. */
+  void raiseHorizon(long snapshot, int maxSegmentCount) {
+    horizon = Math.max(horizon, snapshot);
+    for (int count = 0;
+        count < maxSegmentCount && segmentCount > 0 && segments[oldestIndex].lastPosition <= horizon;
+        count++) {
+      discardOldestSegment();
+    }
+  }
+
+  private Segment addSegment(int newSegmentBytes) {
+    newestIndex = (newestIndex + 1) % segments.length;
+    segmentCount++;
+    sizeBytes += newSegmentBytes;
+    Segment segment = segments[newestIndex];
+    segment.address = allocator.allocate(newSegmentBytes);
+    segment.sizeBytes = newSegmentBytes;
+    segment.versionsEnd = 0;
+    segment.locatorsStart = newSegmentBytes;
+    return segment;
+  }
+
+  private void discardOldestSegment() {
+    Segment segment = segments[oldestIndex];
+    horizon = Math.max(horizon, segment.lastPosition);
+    purgedLocators.size = 0;
+    for (int offset = segment.locatorsStart; offset < segment.sizeBytes; offset += Long.BYTES) {
+      purgedLocators.add(NativeMemory.getLong(segment.address + offset));
+    }
+    index.prefetchRecords(purgedLocators);
+    for (int locatorIndex = 0; locatorIndex < purgedLocators.size; locatorIndex++) {
+      index.purgeTombstone(purgedLocators.values[locatorIndex], horizon);
+    }
+    allocator.free(segment.address, segment.sizeBytes);
+    sizeBytes -= segment.sizeBytes;
+    segmentCount--;
+    oldestIndex = (oldestIndex + 1) % segments.length;
+  }
+}
