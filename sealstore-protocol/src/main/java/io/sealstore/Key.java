@@ -91,7 +91,12 @@ public final class Key implements Comparable<Key> {
   /** Internal. Returns whether the encoded key at the start of {@code bytes} has this table. */
   public boolean hasSameTable(byte[] bytes) {
     return Arrays.equals(
-        encoded, HEADER_BYTES, HEADER_BYTES + encoded[0], bytes, HEADER_BYTES, HEADER_BYTES + bytes[0]);
+        encoded,
+        HEADER_BYTES,
+        HEADER_BYTES + encoded[0],
+        bytes,
+        HEADER_BYTES,
+        HEADER_BYTES + bytes[0]);
   }
 
   /** Returns the table name. */

@@ -10,8 +10,8 @@ import static io.sealstore.transaction.store.NativeMemory.setLong;
  * tables, so a resize moves few entries. The next bits are the tag, which a slot holds beside the
  * address, so a resize reads no block.
  *
- * <p>A table uses linear probing without wraparound and keeps its slots sorted by tag. The home slot
- * is monotonic in the tag, so a miss ends early, and the index can be traversed in hash order
+ * <p>A table uses linear probing without wraparound and keeps its slots sorted by tag. The home
+ * slot is monotonic in the tag, so a miss ends early, and the index can be traversed in hash order
  * whatever its size. The last slot of a table is always empty. Methods that return a slot return
  * its address, which is valid until the next insertion or removal.
  */
@@ -95,8 +95,8 @@ final class HashIndex {
 
   /**
    * Adds about {@code blockCount} blocks to {@code blocks}: all whose hash lies between {@code
-   * fromHash} and the returned hash, inclusive, and possibly some with a slightly lower hash. Hashes
-   * are unsigned.
+   * fromHash} and the returned hash, inclusive, and possibly some with a slightly lower hash.
+   * Hashes are unsigned.
    */
   long collectBlocks(long fromHash, int blockCount, LongList blocks) {
     int table = getTable(fromHash);

@@ -37,7 +37,10 @@ final class LongList {
     long bits = 0;
     for (int index = 0; index < size; index++) {
       long block = values[index];
-      bits ^= getLong(block) ^ getLong(block + 64) ^ getLong(block + SlabAllocator.READABLE_BYTES - Long.BYTES);
+      bits ^=
+          getLong(block)
+              ^ getLong(block + 64)
+              ^ getLong(block + SlabAllocator.READABLE_BYTES - Long.BYTES);
     }
     loadedBits = bits;
   }

@@ -101,7 +101,8 @@ final class NativeMemory {
   static int compareBytes(byte[] bytes, int offset, long address, int sizeBytes) {
     if (sizeBytes < Long.BYTES) {
       for (int index = 0; index < sizeBytes; index++) {
-        int order = Byte.compareUnsigned(bytes[offset + index], ALL.get(JAVA_BYTE, address + index));
+        int order =
+            Byte.compareUnsigned(bytes[offset + index], ALL.get(JAVA_BYTE, address + index));
         if (order != 0) {
           return order;
         }

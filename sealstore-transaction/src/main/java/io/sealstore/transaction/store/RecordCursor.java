@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A resumable traversal of records in the order of partition hash, and so of bucket, and then of
  * encoded key. Between calls it holds only its position in that order, which is independent of the
- * store's history and settings. So no write makes it skip or repeat a key, and any replica can resume
- * it.
+ * store's history and settings. So no write makes it skip or repeat a key, and any replica can
+ * resume it.
  */
 public final class RecordCursor {
   /** A block of the partition index, with its key. */
@@ -44,7 +44,11 @@ public final class RecordCursor {
   private @Nullable KeySlice lastKey;
 
   RecordCursor(
-      RecordStore store, BucketRange buckets, long snapshot, @Nullable Key table, byte[] resumeToken) {
+      RecordStore store,
+      BucketRange buckets,
+      long snapshot,
+      @Nullable Key table,
+      byte[] resumeToken) {
     this.store = store;
     this.snapshot = snapshot;
     this.table = table;
@@ -92,13 +96,15 @@ public final class RecordCursor {
     }
     int bucket = BucketRange.getBucket(nextHash);
     if (!buckets.contains(bucket)) {
-      throw new IllegalArgumentException("resumeToken has bucket=" + bucket + " outside " + buckets);
+      throw new IllegalArgumentException(
+          "resumeToken has bucket=" + bucket + " outside " + buckets);
     }
   }
 
   private void visitBatch(RecordVisitor visitor) {
     blocks.size = 0;
-    long coveredHash = store.getIndex().getPartitionIndex().collectBlocks(nextHash, HEAD_BATCH_SIZE, blocks);
+    long coveredHash =
+        store.getIndex().getPartitionIndex().collectBlocks(nextHash, HEAD_BATCH_SIZE, blocks);
     blocks.prefetchBlocks();
     for (Head head : sortRemainingHeads()) {
       if (table != null && !table.hasSameTable(head.key().bytes)) {

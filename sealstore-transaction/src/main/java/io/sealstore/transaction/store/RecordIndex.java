@@ -147,8 +147,14 @@ final class RecordIndex {
   private long insertHeader(KeySlice key) {
     long header = allocator.allocate(Records.HEADER_BYTES + key.prefixSize + Long.BYTES);
     Records.writeHeader(
-        header, HEADER_VERSION, Records.NO_UNDO, /* isTombstone= */ false, key.prefixSize, Long.BYTES);
-    NativeMemory.copyFromArray(key.bytes, key.offset, Records.getKeyAddress(header), key.prefixSize);
+        header,
+        HEADER_VERSION,
+        Records.NO_UNDO,
+        /* isTombstone= */ false,
+        key.prefixSize,
+        Long.BYTES);
+    NativeMemory.copyFromArray(
+        key.bytes, key.offset, Records.getKeyAddress(header), key.prefixSize);
     setRoot(header, NULL);
     partitionIndex.insertBlock(key.partitionHash, header);
     return header;

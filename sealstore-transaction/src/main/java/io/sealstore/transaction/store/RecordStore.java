@@ -114,7 +114,12 @@ public final class RecordStore implements AutoCloseable {
    * reaches {@code maxBytes} is the last.
    */
   public ScanResult scan(
-      Key partition, SortKeyRange range, boolean isReverse, long snapshot, int limit, int maxBytes) {
+      Key partition,
+      SortKeyRange range,
+      boolean isReverse,
+      long snapshot,
+      int limit,
+      int maxBytes) {
     prepareRead(snapshot);
     return new PartitionScan(undoLog, snapshot, partition, range, isReverse)
         .collectRows(index, limit, maxBytes);

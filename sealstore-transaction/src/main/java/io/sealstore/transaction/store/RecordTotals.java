@@ -6,8 +6,8 @@ import io.sealstore.protocol.BucketRange;
 import java.util.Arrays;
 
 /**
- * The count, size and digest of the live records. A digest is the sum of the hashes of each record's
- * key, version and value, so it does not depend on the order of the writes.
+ * The count, size and digest of the live records. A digest is the sum of the hashes of each
+ * record's key, version and value, so it does not depend on the order of the writes.
  */
 final class RecordTotals {
   private static final Hasher64 HASHER = Hashing.xxh3_64();

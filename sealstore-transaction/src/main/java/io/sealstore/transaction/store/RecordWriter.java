@@ -4,7 +4,9 @@ import static io.sealstore.transaction.store.NativeMemory.NULL;
 
 import java.util.Arrays;
 
-/** Buffers writes and applies them in order, a batch at a time so that their cache misses overlap. */
+/**
+ * Buffers writes and applies them in order, a batch at a time so that their cache misses overlap.
+ */
 final class RecordWriter {
   /** What a write does. */
   enum Operation {
@@ -116,7 +118,8 @@ final class RecordWriter {
     long keyAddress = Records.getKeyAddress(record);
     Records.writeHeader(
         record, write.position, undoReference, /* isTombstone= */ false, key.size, write.valueSize);
-    NativeMemory.copyFromArray(key.bytes, write.valueOffset, keyAddress + key.size, write.valueSize);
+    NativeMemory.copyFromArray(
+        key.bytes, write.valueOffset, keyAddress + key.size, write.valueSize);
     totals.addRecord(key, write.position, write.valueOffset, write.valueSize);
     if (!isInPlace) {
       NativeMemory.copyFromArray(key.bytes, key.offset, keyAddress, key.size);

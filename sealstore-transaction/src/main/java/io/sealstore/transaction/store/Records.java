@@ -30,7 +30,12 @@ final class Records {
   private Records() {}
 
   static void writeHeader(
-      long record, long version, int undoReference, boolean isTombstone, int keySize, int valueSize) {
+      long record,
+      long version,
+      int undoReference,
+      boolean isTombstone,
+      int keySize,
+      int valueSize) {
     setLong(record, version);
     setLong(
         record + FIELDS,

@@ -131,7 +131,9 @@ final class SlabAllocator implements AutoCloseable {
     }
     int powerOfTwo = Integer.highestOneBit(blockBytes);
     int doublingCount = Integer.numberOfTrailingZeros(powerOfTwo / LINEAR_BYTES);
-    return LINEAR_BYTES / Long.BYTES + doublingCount * 8 + (blockBytes - powerOfTwo) * 8 / powerOfTwo;
+    return LINEAR_BYTES / Long.BYTES
+        + doublingCount * 8
+        + (blockBytes - powerOfTwo) * 8 / powerOfTwo;
   }
 
   private boolean isFull(long page, int blockBytes) {

@@ -86,13 +86,19 @@ final class UndoLog {
     int valueSize = isTombstone ? 0 : Records.getValueSize(record);
     int versionBytes = (Records.HEADER_BYTES + valueSize + Long.BYTES - 1) & -Long.BYTES;
     Segment segment = segments[newestIndex];
-    if (segmentCount == 0 || segment.locatorsStart - segment.versionsEnd < versionBytes + Long.BYTES) {
+    if (segmentCount == 0
+        || segment.locatorsStart - segment.versionsEnd < versionBytes + Long.BYTES) {
       segment = addSegment(Math.max(segmentBytes, versionBytes + Long.BYTES));
     }
     int offset = segment.versionsEnd;
     long copy = segment.address + offset;
     Records.writeHeader(
-        copy, Records.getVersion(record), Records.getUndoReference(record), isTombstone, 0, valueSize);
+        copy,
+        Records.getVersion(record),
+        Records.getUndoReference(record),
+        isTombstone,
+        0,
+        valueSize);
     NativeMemory.copy(Records.getValueAddress(record), copy + Records.HEADER_BYTES, valueSize);
     segment.versionsEnd += versionBytes;
     segment.lastPosition = position;
@@ -120,7 +126,9 @@ final class UndoLog {
   void raiseHorizon(long snapshot, int maxSegmentCount) {
     horizon = Math.max(horizon, snapshot);
     for (int count = 0;
-        count < maxSegmentCount && segmentCount > 0 && segments[oldestIndex].lastPosition <= horizon;
+        count < maxSegmentCount
+            && segmentCount > 0
+            && segments[oldestIndex].lastPosition <= horizon;
         count++) {
       discardOldestSegment();
     }

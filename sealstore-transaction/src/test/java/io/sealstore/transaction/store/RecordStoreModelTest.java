@@ -144,7 +144,8 @@ class RecordStoreModelTest {
     int limit = 1 << random.nextInt(10);
     List<Row> rows = model.scanRows(partition, range, snapshot);
     List<String> expected =
-        (isReverse ? rows.reversed() : rows).stream().limit(limit).map(StoreModel::formatRow).toList();
+        (isReverse ? rows.reversed() : rows)
+            .stream().limit(limit).map(StoreModel::formatRow).toList();
 
     ScanResult result = store.scan(partition, range, isReverse, snapshot, limit, Integer.MAX_VALUE);
 
