@@ -1,0 +1,277 @@
+/*
+ * The actions of layout Paxos (docs/protocol.md, rules 3 and 4) for f = 1, without a driver. Instance e is run by
+ * the layout servers of epoch e and decides the layout of epoch e + 1. The conventions are those of log_actions.pml.
+ */
+#include "promises.pml"
+#include "quorum.pml"
+
+#ifndef INSTANCE_COUNT
+#define INSTANCE_COUNT 1
+#endif
+#ifndef NODE_COUNT
+#define NODE_COUNT 3         /* nodes beyond the first three start as spares */
+#endif
+#ifndef ATTEMPT_COUNT
+#define ATTEMPT_COUNT 2      /* one attempt is one ballot of one controller, in any instance */
+#endif
+
+typedef Layout {
+    byte origin = NONE;                    /* the attempt that made it; stands for the rest of its content */
+    byte servers;
+    byte named_incarnation[NODE_COUNT] = NONE
+}
+
+typedef Disk {
+    byte layout_epoch = NONE;              /* the newest stored layout; the votes belong to its instance */
+    byte promised_ballot;
+    byte accepted_ballot;
+    byte accepted_origin;
+    byte start_records = 1                 /* the set of incarnations that have run on this disk */
+}
+
+typedef LayoutServer {
+    byte incarnation;
+    bool has_finished_query;               /* for the instance of disk.layout_epoch */
+    byte reported;                         /* sets of nodes */
+    byte reported_as_named;
+    byte without_start_record;
+    Disk disk
+}
+
+mtype = { IDLE, PREPARING, ACCEPTING, FINISHED };
+
+typedef Attempt {
+    mtype phase = IDLE;
+    byte instance;
+    byte replied;                          /* sets of nodes, for the current phase */
+    byte replied_as_named;
+    byte highest_accepted_ballot;
+    byte proposed_origin
+}
+
+LayoutServer layout_servers[NODE_COUNT];
+Attempt attempts[ATTEMPT_COUNT];
+Layout proposals[ATTEMPT_COUNT];           /* by origin */
+Layout layouts[INSTANCE_COUNT + 1];        /* decided */
+byte current_epoch;
+bool has_unrepaired_disk_fault;
+
+hidden byte each_node, is_repaired;
+
+#define DISK(node) layout_servers[node].disk
+#define INSTANCE_OF(attempt) attempts[attempt].instance
+#define IS_NAMED(node, epoch) (layouts[epoch].named_incarnation[node] == layout_servers[node].incarnation)
+#define HAS_LATER_LAYOUT(node, epoch) (DISK(node).layout_epoch != NONE && DISK(node).layout_epoch > epoch)
+
+/* A controller that restarts on an old disk repeats its round number, and only the incarnation differs. */
+#ifdef MUTANT_RULE_3_BALLOT_WITHOUT_INCARNATION
+#define BALLOT_OF(attempt) 1
+#else
+#define BALLOT_OF(attempt) (attempt + 1)
+#endif
+
+#ifdef MUTANT_RULE_3_VOTE_WITHOUT_QUERY
+#define MAY_VOTE(node, epoch) true
+#else
+#define MAY_VOTE(node, epoch) (IS_NAMED(node, epoch) || layout_servers[node].has_finished_query)
+#endif
+/* A server with a later layout answers with NewLayout instead of a vote. */
+#define VOTES(node, attempt) (DISK(node).layout_epoch == INSTANCE_OF(attempt) && \
+    CONTAINS(layouts[INSTANCE_OF(attempt)].servers, node) && MAY_VOTE(node, INSTANCE_OF(attempt)) && \
+    BALLOT_OF(attempt) >= DISK(node).promised_ballot)
+#define HAS_QUORUM(attempt) \
+    IS_RECOVERY_QUORUM(layouts[INSTANCE_OF(attempt)].servers, attempts[attempt].replied, attempts[attempt].replied_as_named)
+
+inline bootstrap_cluster() {
+    for (each_node : 0 .. 2) {
+        ADD(layouts[0].servers, each_node);
+        layouts[0].named_incarnation[each_node] = 0;
+        DISK(each_node).layout_epoch = 0
+    }
+}
+
+/* Layout servers. */
+
+inline reset_query(node) {
+    layout_servers[node].has_finished_query = false;
+    layout_servers[node].reported = 0;
+    layout_servers[node].reported_as_named = 0;
+    layout_servers[node].without_start_record = 0
+}
+
+inline store_layout(node, epoch) {
+    DISK(node).layout_epoch = epoch;
+    DISK(node).promised_ballot = 0;
+    DISK(node).accepted_ballot = 0;
+    DISK(node).accepted_origin = 0;
+    reset_query(node)
+}
+
+/* Any decided layout may arrive, a stale one too. */
+inline handle_NewLayout(node, epoch) {
+    epoch <= current_epoch && (DISK(node).layout_epoch == NONE || DISK(node).layout_epoch < epoch) ->
+    store_layout(node, epoch)
+}
+
+inline handle_Prepare(node, attempt) {
+    attempts[attempt].phase != IDLE && VOTES(node, attempt) ->
+    DISK(node).promised_ballot = BALLOT_OF(attempt)
+}
+
+inline handle_Accept(node, attempt) {
+    (attempts[attempt].phase == ACCEPTING || attempts[attempt].phase == FINISHED) && VOTES(node, attempt) ->
+    DISK(node).promised_ballot = BALLOT_OF(attempt);
+    DISK(node).accepted_ballot = BALLOT_OF(attempt);
+    DISK(node).accepted_origin = attempts[attempt].proposed_origin
+}
+
+#define QUERIED_EPOCH(node) DISK(node).layout_epoch
+#define IS_QUERYING(node) (QUERIED_EPOCH(node) < INSTANCE_COUNT && CONTAINS(layouts[QUERIED_EPOCH(node)].servers, node) && \
+    !IS_NAMED(node, QUERIED_EPOCH(node)) && !layout_servers[node].has_finished_query)
+
+/* `peer`, which may be `node`, answers LayoutQuery with no later layout. A later one is a handle_NewLayout step. */
+inline handle_LayoutReport(node, peer) {
+    IS_QUERYING(node) && CONTAINS(layouts[QUERIED_EPOCH(node)].servers, peer) &&
+    !CONTAINS(layout_servers[node].reported, peer) && !HAS_LATER_LAYOUT(peer, QUERIED_EPOCH(node)) ->
+    ADD(layout_servers[node].reported, peer);
+    if
+    :: IS_NAMED(peer, QUERIED_EPOCH(node)) -> ADD(layout_servers[node].reported_as_named, peer)
+    :: !CONTAINS(DISK(peer).start_records, layouts[QUERIED_EPOCH(node)].named_incarnation[peer]) ->
+        ADD(layout_servers[node].without_start_record, peer)
+    :: else
+    fi;
+    if
+    :: IS_RECOVERY_QUORUM(layouts[QUERIED_EPOCH(node)].servers, layout_servers[node].reported, layout_servers[node].reported_as_named) &&
+        !IS_REFUSED(layouts[QUERIED_EPOCH(node)].servers, layout_servers[node].without_start_record) ->
+        reset_query(node);
+        layout_servers[node].has_finished_query = true
+    :: else
+    fi
+}
+
+/* Controllers. */
+
+inline send_Prepare(attempt, epoch) {
+    attempts[attempt].phase == IDLE && epoch <= current_epoch ->
+    attempts[attempt].phase = PREPARING;
+    INSTANCE_OF(attempt) = epoch
+}
+
+inline count_reply(attempt, node) {
+    ADD(attempts[attempt].replied, node);
+    attempts[attempt].replied_as_named = attempts[attempt].replied_as_named | (IS_NAMED(node, INSTANCE_OF(attempt)) << node)
+}
+
+inline enter_phase(attempt, next_phase) {
+    attempts[attempt].phase = next_phase;
+    attempts[attempt].replied = 0;
+    attempts[attempt].replied_as_named = 0;
+    attempts[attempt].highest_accepted_ballot = 0
+}
+
+inline handle_Promise(attempt, node) {
+    attempts[attempt].phase == PREPARING && !CONTAINS(attempts[attempt].replied, node) && VOTES(node, attempt) ->
+    handle_Prepare(node, attempt);
+    count_reply(attempt, node);
+    if
+    :: DISK(node).accepted_ballot > attempts[attempt].highest_accepted_ballot ->
+        attempts[attempt].highest_accepted_ballot = DISK(node).accepted_ballot;
+        attempts[attempt].proposed_origin = DISK(node).accepted_origin
+    :: else
+    fi
+}
+
+/* Unless a Promise reported a layout, the controller makes one that names the running incarnations of `next_servers`. */
+inline send_Accept(attempt, next_servers) {
+    attempts[attempt].phase == PREPARING && HAS_QUORUM(attempt) ->
+    if
+    :: attempts[attempt].highest_accepted_ballot == 0 ->
+        attempts[attempt].proposed_origin = attempt;
+        proposals[attempt].servers = next_servers;
+        for (each_node : 0 .. NODE_COUNT - 1) {
+            proposals[attempt].named_incarnation[each_node] =
+                (CONTAINS(next_servers, each_node) -> layout_servers[each_node].incarnation : NONE)
+        }
+    :: else
+    fi;
+    enter_phase(attempt, ACCEPTING)
+}
+
+inline handle_Accepted(attempt, node) {
+    attempts[attempt].phase == ACCEPTING && !CONTAINS(attempts[attempt].replied, node) && VOTES(node, attempt) ->
+    handle_Accept(node, attempt);
+    count_reply(attempt, node)
+}
+
+#define PROPOSAL_OF(attempt) proposals[attempts[attempt].proposed_origin]
+
+inline send_NewLayout(attempt) {
+    attempts[attempt].phase == ACCEPTING && HAS_QUORUM(attempt) ->
+    if
+    :: INSTANCE_OF(attempt) == current_epoch ->
+        current_epoch++;
+        layouts[current_epoch].origin = attempts[attempt].proposed_origin;
+        layouts[current_epoch].servers = PROPOSAL_OF(attempt).servers;
+        for (each_node : 0 .. NODE_COUNT - 1) {
+            layouts[current_epoch].named_incarnation[each_node] = PROPOSAL_OF(attempt).named_incarnation[each_node]
+        }
+    :: else
+    fi;
+    /* Two layouts for one epoch would let two sequencers grant the same positions. */
+    CHECK(promise4_write_once, layouts[INSTANCE_OF(attempt) + 1].origin == attempts[attempt].proposed_origin);
+    enter_phase(attempt, FINISHED)
+}
+
+/* Faults. The tolerance is one unrepaired disk fault. */
+
+inline restart_server(node) {
+    layout_servers[node].incarnation++;
+    ADD(DISK(node).start_records, layout_servers[node].incarnation);
+    reset_query(node)
+}
+
+#ifdef WITH_EXCESS_DISK_FAULTS
+#define TOLERATES_DISK_FAULT true
+#else
+#define TOLERATES_DISK_FAULT (!has_unrepaired_disk_fault)
+#endif
+
+inline restart_with_empty_disk(node) {
+    TOLERATES_DISK_FAULT && DISK(node).layout_epoch != NONE ->
+    has_unrepaired_disk_fault = true;
+    store_layout(node, NONE);
+    DISK(node).start_records = 0;
+    restart_server(node)
+}
+
+/* The worst old disk keeps its start records, so that nothing reveals its age. */
+inline restart_with_old_layout(node, epoch) {
+    TOLERATES_DISK_FAULT && DISK(node).layout_epoch != NONE && epoch <= DISK(node).layout_epoch ->
+    has_unrepaired_disk_fault = true;
+    store_layout(node, epoch);
+    restart_server(node)
+}
+
+inline restart_with_old_vote(node, attempt) {
+    TOLERATES_DISK_FAULT && DISK(node).layout_epoch != NONE && INSTANCE_OF(attempt) <= DISK(node).layout_epoch &&
+    (attempts[attempt].phase == ACCEPTING || attempts[attempt].phase == FINISHED) ->
+    restart_with_old_layout(node, INSTANCE_OF(attempt));
+    DISK(node).promised_ballot = BALLOT_OF(attempt);
+    DISK(node).accepted_ballot = BALLOT_OF(attempt);
+    DISK(node).accepted_origin = attempts[attempt].proposed_origin
+}
+
+#ifdef MUTANT_RULE_3_REJOIN_WITHOUT_LAYOUT
+#define HAS_REJOINED(node) IS_NAMED(node, current_epoch)
+#else
+#define HAS_REJOINED(node) (IS_NAMED(node, current_epoch) && DISK(node).layout_epoch == current_epoch)
+#endif
+
+inline complete_repair() {
+    has_unrepaired_disk_fault ->
+    is_repaired = true;
+    for (each_node : 0 .. NODE_COUNT - 1) {
+        is_repaired = is_repaired && (!CONTAINS(layouts[current_epoch].servers, each_node) || HAS_REJOINED(each_node))
+    }
+    has_unrepaired_disk_fault = !is_repaired
+}

@@ -1,0 +1,23 @@
+/* Sets of up to eight nodes or incarnations, and the quorums of rule 4 for f = 1. */
+#define NONE 255
+
+#define SET_OF(element) (1 << (element))
+#define CONTAINS(set, element) (((set) & SET_OF(element)) != 0)
+#define ADD(set, element) set = (set) | SET_OF(element)
+#define WITHOUT(set, element) ((set) & ~SET_OF(element))
+#define IS_SUBSET(subset, set) (((subset) & ~(set)) == 0)
+#define HAS_MORE_THAN_F(set) (((set) & ((set) - 1)) != 0)
+
+/* `replied` are the nodes that replied, and `named` those that did so as the named incarnation. */
+#ifdef MUTANT_RULE_4_PLAIN_MAJORITY
+#define IS_RECOVERY_QUORUM(group, replied, named) HAS_MORE_THAN_F((replied) & (group))
+#else
+#define IS_RECOVERY_QUORUM(group, replied, named) \
+    (HAS_MORE_THAN_F((named) & (group)) || IS_SUBSET(group, replied))
+#endif
+
+#ifdef MUTANT_RULE_4_NO_REFUSAL
+#define IS_REFUSED(group, without_start_record) false
+#else
+#define IS_REFUSED(group, without_start_record) HAS_MORE_THAN_F((without_start_record) & (group))
+#endif
