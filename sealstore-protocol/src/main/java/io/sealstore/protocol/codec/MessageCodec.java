@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.message.WireId;
 import java.util.Arrays;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,7 +18,7 @@ public final class MessageCodec {
 
   private static final List<Class<?>> TYPES = findRecordTypes(Message.class).toList();
   private static final @Nullable Class<?>[] TYPES_BY_ID = new Class<?>[256];
-  private static final Map<Class<?>, Integer> IDS_BY_TYPE = new IdentityHashMap<>();
+  private static final Map<Class<?>, Integer> IDS_BY_TYPE = new HashMap<>();
 
   static {
     for (Class<?> type : TYPES) {

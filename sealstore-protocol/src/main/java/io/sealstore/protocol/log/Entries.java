@@ -2,7 +2,6 @@ package io.sealstore.protocol.log;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 
 /**
  * The format of a log entry, as far as the log layer knows it: a header section that every reader
@@ -48,7 +47,8 @@ public final class Entries {
     if (size == entry.length) {
       return entry;
     }
-    ByteBuffer result = wrap(Arrays.copyOf(entry, size)).position(getHeader(entry).limit());
+    byte[] selected = new byte[size];
+    ByteBuffer result = wrap(selected).put(entry, 0, getHeader(entry).limit());
     for (var cursor = new FragmentCursor(entry); cursor.advance(); ) {
       if (tags.contains(cursor.getTag())) {
         result.put(
@@ -57,7 +57,7 @@ public final class Entries {
             FRAGMENT_PREFIX_BYTES + cursor.getSize());
       }
     }
-    return result.array();
+    return selected;
   }
 
   /** Returns a little-endian buffer over {@code bytes}. */

@@ -6,9 +6,13 @@ import java.util.List;
 
 /** The log's data path, between its clients, the sequencer and storage. Wire ids 70 to 119. */
 public sealed interface LogMessage extends Message {
-  /** Asks for one offset. Only the sequencer's filter interprets {@code filterInput}. */
+  /**
+   * Asks for one offset for an entry of about {@code entryBytes}. Only the sequencer's filter
+   * interprets {@code filterInput}.
+   */
   @WireId(70)
-  record GrantRequest(long epoch, long incarnation, long requestId, byte[] filterInput)
+  record GrantRequest(
+      long epoch, long incarnation, long requestId, int entryBytes, byte[] filterInput)
       implements LogMessage {}
 
   /** Grants {@code offset} to one request of one incarnation (rule 1). */

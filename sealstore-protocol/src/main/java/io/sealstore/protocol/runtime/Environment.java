@@ -3,7 +3,7 @@ package io.sealstore.protocol.runtime;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.Message;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -25,7 +25,7 @@ public final class Environment {
   private final Network network;
   private final RandomGenerator random;
   private final Metrics metrics = new Metrics();
-  private final Map<Class<?>, BiConsumer<Peer, Message>> messageHandlers = new IdentityHashMap<>();
+  private final Map<Class<?>, BiConsumer<Peer, Message>> messageHandlers = new HashMap<>();
   private final List<Consumer<Peer>> disconnectHandlers = new ArrayList<>();
   private final List<Runnable> flushHandlers = new ArrayList<>();
   private final List<Runnable> shutdownHandlers = new ArrayList<>();

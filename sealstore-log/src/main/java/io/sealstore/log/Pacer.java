@@ -1,0 +1,31 @@
+package io.sealstore.log;
+
+import io.sealstore.protocol.runtime.Environment;
+
+/**
+ * Spaces out the batches that a flush handler sends. A message costs far more CPU than a record, so
+ * a busy sender waits briefly for a larger batch, while an idle one does not wait at all.
+ */
+public final class Pacer {
+  private final Environment environment;
+  private final long intervalNanos;
+  private final OnDemandTimer wakeUpTimer;
+  private long nextBatchNanos;
+
+  public Pacer(Environment environment, long intervalNanos) {
+    this.environment = environment;
+    this.intervalNanos = intervalNanos;
+    this.wakeUpTimer = new OnDemandTimer(environment, () -> {});
+  }
+
+  /** Returns whether a batch may start now. If not, the flush handlers run again when it may. */
+  public boolean tryStartBatch() {
+    long nowNanos = environment.getNanoTime();
+    if (nowNanos < nextBatchNanos) {
+      wakeUpTimer.arm(nextBatchNanos - nowNanos);
+      return false;
+    }
+    nextBatchNanos = nowNanos + intervalNanos;
+    return true;
+  }
+}

@@ -1,0 +1,207 @@
+package io.sealstore.log.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.sealstore.log.AdaptiveTimeout;
+import io.sealstore.log.NodeContext;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.Group;
+import io.sealstore.protocol.log.TagRange;
+import io.sealstore.protocol.message.LogMessage.ReadEntries;
+import io.sealstore.protocol.message.LogMessage.StoredEntries;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Metrics.Counter;
+import io.sealstore.protocol.runtime.Peer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+
+/**
+ * Reads entries that are known to be in the log from whichever storage node has them. A node that
+ * lacks an entry proves nothing (rule 6), so a fetch tries the stripe's members, then every other
+ * storage node, and starts over until it succeeds or is cancelled.
+ */
+public final class EntryFetcher {
+  private static final long MIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(25);
+  private static final long MAX_TIMEOUT_NANOS = MILLISECONDS.toNanos(2000);
+  private static final long ROUND_DELAY_NANOS = MILLISECONDS.toNanos(20);
+
+  /** Bounds the requests of one fetch whose late replies are still accepted. */
+  private static final int MAX_OPEN_REQUESTS = 16;
+
+  /**
+   * What to fetch.
+   *
+   * @param stripeIndex the stripe whose members are asked first
+   * @param offsets ascending offsets of entries of {@code epoch}
+   */
+  public record Query(long epoch, int stripeIndex, long[] offsets, TagRange tags) {}
+
+  /** An entry with the fragments that the query selected. */
+  public record FetchedEntry(long offset, byte[] entry) {}
+
+  /** Receives the single result of a fetch. */
+  public interface Listener {
+    /**
+     * Receives what one reply held: at least one entry, in order. The caller fetches the rest when
+     * it has room for them.
+     */
+    void handleEntries(String sourceNodeId, List<FetchedEntry> entries);
+
+    /** The first offset is below {@code trimOffset}. */
+    void handleTrimmed(long trimOffset);
+  }
+
+  /** A fetch in progress. */
+  public final class Fetch {
+    private final Query query;
+    private final Listener listener;
+    private final String avoidedNodeId;
+    private final Queue<String> candidateNodeIds = new ArrayDeque<>();
+    private final Queue<Long> requestIds = new ArrayDeque<>();
+    private long currentRequestId;
+    private boolean isDone;
+
+    private Fetch(Query query, String avoidedNodeId, Listener listener) {
+      this.query = query;
+      this.avoidedNodeId = avoidedNodeId;
+      this.listener = listener;
+    }
+
+    /** Ends this fetch with no call of its listener. */
+    public void cancel() {
+      isDone = true;
+      requestIds.forEach(requests::remove);
+    }
+  }
+
+  private record Request(long requestId, Fetch fetch, String nodeId, long sendNanos) {}
+
+  private final NodeContext context;
+  private final Environment environment;
+  private final Map<Long, Request> requests = new LinkedHashMap<>();
+  private final Set<Peer> unresponsivePeers = new HashSet<>();
+  private final AdaptiveTimeout timeout = new AdaptiveTimeout(MIN_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS);
+  private final Counter retryCount;
+
+  public EntryFetcher(NodeContext context) {
+    this.context = context;
+    this.environment = context.environment();
+    this.retryCount =
+        environment.getMetrics().getCounter("fetch_retries", "Entry reads sent to another node");
+    environment.addMessageHandler(StoredEntries.class, this::handleStoredEntries);
+    environment.addDisconnectHandler(this::handleDisconnect);
+    context.layouts().addListener(_ -> unresponsivePeers.clear());
+  }
+
+  /** Starts a fetch that asks {@code avoidedNodeId}, which may be empty, late. */
+  public Fetch startFetch(Query query, String avoidedNodeId, Listener listener) {
+    var fetch = new Fetch(query, avoidedNodeId, listener);
+    startRound(fetch);
+    return fetch;
+  }
+
+  private void startRound(Fetch fetch) {
+    if (fetch.isDone) {
+      return;
+    }
+    List<Group> stripes = context.layouts().getLayout().stripes();
+    int stripeIndex = fetch.query.stripeIndex();
+    List<String> memberIds =
+        stripeIndex < stripes.size() ? stripes.get(stripeIndex).getNodeIds() : List.of();
+    List<String> nodeIds = new ArrayList<>(context.topology().getNodeIds(Role.STORAGE));
+    Collections.shuffle(nodeIds, environment.getRandom());
+    nodeIds.sort(
+        Comparator.comparing((String nodeId) -> !memberIds.contains(nodeId))
+            .thenComparing(nodeId -> unresponsivePeers.contains(environment.getPeer(nodeId)))
+            .thenComparing(fetch.avoidedNodeId::equals));
+    fetch.candidateNodeIds.addAll(nodeIds);
+    sendRequest(fetch);
+  }
+
+  private void sendRequest(Fetch fetch) {
+    Query query = fetch.query;
+    var request =
+        new Request(
+            environment.createRequestId(),
+            fetch,
+            fetch.candidateNodeIds.remove(),
+            environment.getNanoTime());
+    if (fetch.requestIds.size() == MAX_OPEN_REQUESTS) {
+      requests.remove(fetch.requestIds.remove());
+    }
+    fetch.requestIds.add(request.requestId());
+    fetch.currentRequestId = request.requestId();
+    requests.put(request.requestId(), request);
+    environment
+        .getPeer(request.nodeId())
+        .send(new ReadEntries(request.requestId(), query.epoch(), query.offsets(), query.tags()));
+    environment.schedule(timeout.getTimeoutNanos(), () -> handleTimeout(request));
+  }
+
+  private void handleTimeout(Request request) {
+    if (isCurrent(request)) {
+      unresponsivePeers.add(environment.getPeer(request.nodeId()));
+      tryNextNode(request.fetch());
+      timeout.backOff();
+    }
+  }
+
+  private void handleDisconnect(Peer peer) {
+    for (Request request : List.copyOf(requests.values())) {
+      if (isCurrent(request) && environment.getPeer(request.nodeId()).equals(peer)) {
+        unresponsivePeers.add(peer);
+        tryNextNode(request.fetch());
+      }
+    }
+  }
+
+  private void handleStoredEntries(Peer sender, StoredEntries reply) {
+    unresponsivePeers.remove(sender);
+    Request request = requests.remove(reply.requestId());
+    if (request == null) {
+      return;
+    }
+    timeout.recordLatency(environment.getNanoTime() - request.sendNanos());
+    Fetch fetch = request.fetch();
+    long[] offsets = fetch.query.offsets();
+    // Only a reply with the first entry counts, so that one missing entry cannot be skipped
+    // forever.
+    if (!reply.entries().isEmpty() && reply.entries().getFirst().length > 0) {
+      List<FetchedEntry> entries = new ArrayList<>();
+      for (int index = 0; index < reply.entries().size(); index++) {
+        if (reply.entries().get(index).length > 0) {
+          entries.add(new FetchedEntry(offsets[index], reply.entries().get(index)));
+        }
+      }
+      fetch.cancel();
+      fetch.listener.handleEntries(request.nodeId(), entries);
+    } else if (offsets[0] < reply.trimOffset()) {
+      fetch.cancel();
+      fetch.listener.handleTrimmed(reply.trimOffset());
+    } else if (isCurrent(request)) {
+      tryNextNode(fetch);
+    }
+  }
+
+  private void tryNextNode(Fetch fetch) {
+    retryCount.increment();
+    if (fetch.candidateNodeIds.isEmpty()) {
+      fetch.currentRequestId = 0;
+      environment.schedule(ROUND_DELAY_NANOS, () -> startRound(fetch));
+    } else {
+      sendRequest(fetch);
+    }
+  }
+
+  private static boolean isCurrent(Request request) {
+    return !request.fetch().isDone && request.fetch().currentRequestId == request.requestId();
+  }
+}

@@ -1,0 +1,177 @@
+package io.sealstore.log.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.OnDemandTimer;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.log.Segment;
+import io.sealstore.protocol.message.LogMessage.Filled;
+import io.sealstore.protocol.message.LogMessage.Grant;
+import io.sealstore.protocol.message.LogMessage.GrantRequest;
+import io.sealstore.protocol.message.LogMessage.Write;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Metrics.Counter;
+import io.sealstore.protocol.runtime.Peer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * Appends entries: gets an offset from the sequencer, then writes to all replicas of its stripe in
+ * parallel. The caller learns of success from whoever replays the entry, and then calls {@link
+ * #completeAppend}. Every other append ends in {@link Append#handleLoss}, so none is lost silently.
+ */
+public final class LogAppender {
+  private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+  private static final long MIN_GRANT_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
+  private static final long MAX_GRANT_TIMEOUT_NANOS = MILLISECONDS.toNanos(1600);
+
+  /** One entry to append. Appends are compared by identity. */
+  public interface Append {
+    /** Returns the input of the sequencer's filter, or no bytes to bypass it. */
+    byte[] getFilterInput();
+
+    /** Returns the approximate size of the entry. */
+    int getEntryBytes();
+
+    /**
+     * Returns the entry for the position in {@code grant}. It is called at most once. If the offset
+     * is {@link Grant#NO_OFFSET}, the append ends and the result is ignored.
+     */
+    byte[] createEntry(Grant grant);
+
+    /** The entry was written, but is probably not in the log. It still may be. */
+    void handleLoss();
+  }
+
+  private record AwaitingGrant(Append append, long deadlineNanos, long timeoutNanos) {}
+
+  private record Written(long epoch, long offset) {}
+
+  private final NodeContext context;
+  private final Environment environment;
+  private final Map<Long, AwaitingGrant> requests = new LinkedHashMap<>();
+  private final Map<Append, Written> writes = new LinkedHashMap<>();
+  private final OnDemandTimer timer;
+  private final Counter lossCount;
+  private long appliedOffset;
+  private long appliedOffsetAtLastCheck;
+
+  public LogAppender(NodeContext context) {
+    this.context = context;
+    this.environment = context.environment();
+    this.timer = new OnDemandTimer(environment, this::checkTimeouts);
+    this.lossCount =
+        environment.getMetrics().getCounter("append_losses", "Entries that were appended again");
+    environment.addMessageHandler(Grant.class, this::handleGrant);
+    environment.addMessageHandler(
+        Filled.class,
+        (_, filled) -> reportLosses(new Written(filled.epoch(), filled.offset())::equals));
+    context.layouts().addListener(this::handleLayout);
+  }
+
+  public void startAppend(Append append) {
+    requestGrant(append, MIN_GRANT_TIMEOUT_NANOS);
+  }
+
+  /** Forgets {@code append}, because it has been applied or is no longer needed. */
+  public void completeAppend(Append append) {
+    if (writes.remove(append) == null) {
+      requests.values().removeIf(request -> request.append().equals(append));
+    }
+  }
+
+  /** Returns the number of appends that have no offset yet. */
+  public int getAwaitingGrantCount() {
+    return requests.size();
+  }
+
+  /** The caller would by now have completed any append at or below {@code offset}. */
+  public void recordAppliedOffset(long offset) {
+    appliedOffset = Math.max(appliedOffset, offset);
+  }
+
+  /** Each request has a new id, so that at most one grant is used per append (rule 1). */
+  private void requestGrant(Append append, long timeoutNanos) {
+    long requestId = environment.createRequestId();
+    requests.put(
+        requestId,
+        new AwaitingGrant(append, environment.getNanoTime() + timeoutNanos, timeoutNanos));
+    timer.arm(CHECK_INTERVAL_NANOS);
+    Layout layout = context.layouts().getLayout();
+    if (layout.isBootstrapped()) {
+      environment
+          .getPeer(layout.sequencer().nodeId())
+          .send(
+              new GrantRequest(
+                  layout.epoch(),
+                  environment.getSelf().incarnation(),
+                  requestId,
+                  append.getEntryBytes(),
+                  append.getFilterInput()));
+    }
+  }
+
+  private void handleGrant(Peer unusedSender, Grant grant) {
+    if (grant.incarnation() != environment.getSelf().incarnation()) {
+      return;
+    }
+    // A new layout replaces every request, so a known request is of the current epoch.
+    AwaitingGrant request = requests.remove(grant.requestId());
+    if (request == null) {
+      return;
+    }
+    byte[] entry = request.append().createEntry(grant);
+    if (grant.offset() != Grant.NO_OFFSET) {
+      writes.put(request.append(), new Written(grant.epoch(), grant.offset()));
+      var write = new Write(grant.epoch(), grant.offset(), entry);
+      for (Member replica : context.layouts().getLayout().getStripe(grant.offset()).members()) {
+        environment.getPeer(replica.nodeId()).send(write);
+      }
+    }
+  }
+
+  private void handleLayout(Layout layout) {
+    for (AwaitingGrant request : removeRequests(_ -> true)) {
+      startAppend(request.append());
+    }
+    reportLosses(written -> {
+      Segment segment = layout.findSegment(written.offset());
+      return written.epoch() < layout.epoch()
+          && (segment == null
+              || segment.epoch() != written.epoch()
+              || segment.isNoOp(written.offset()));
+    });
+  }
+
+  private void checkTimeouts() {
+    long nowNanos = environment.getNanoTime();
+    for (AwaitingGrant request : removeRequests(request -> request.deadlineNanos() <= nowNanos)) {
+      requestGrant(request.append(), Math.min(2 * request.timeoutNanos(), MAX_GRANT_TIMEOUT_NANOS));
+    }
+    // The delay of one check lets a completion arrive from a second, slightly slower source.
+    long overdueOffset = appliedOffsetAtLastCheck;
+    appliedOffsetAtLastCheck = appliedOffset;
+    reportLosses(written -> written.offset() <= overdueOffset);
+    if (!requests.isEmpty() || !writes.isEmpty()) {
+      timer.arm(CHECK_INTERVAL_NANOS);
+    }
+  }
+
+  private List<AwaitingGrant> removeRequests(Predicate<AwaitingGrant> predicate) {
+    List<AwaitingGrant> removed = new ArrayList<>();
+    requests.values().removeIf(request -> predicate.test(request) && removed.add(request));
+    return removed;
+  }
+
+  private void reportLosses(Predicate<Written> isLost) {
+    List<Append> lost = new ArrayList<>();
+    writes.entrySet().removeIf(write -> isLost.test(write.getValue()) && lost.add(write.getKey()));
+    lossCount.add(lost.size());
+    lost.forEach(Append::handleLoss);
+  }
+}

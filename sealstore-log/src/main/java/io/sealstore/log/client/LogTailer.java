@@ -1,0 +1,223 @@
+package io.sealstore.log.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.OnDemandTimer;
+import io.sealstore.log.client.EntryFetcher.FetchedEntry;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.TagRange;
+import io.sealstore.protocol.message.LogMessage.PushEntry;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Peer;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.agrona.collections.LongArrayList;
+
+/**
+ * Delivers the released log in order. Near the head, replicas push entries ahead of their release;
+ * whatever was not pushed is fetched. Delivery happens in a flush handler, in bounded steps, so
+ * that catching up does not starve the node's other work.
+ */
+public final class LogTailer {
+  /** How long a released entry may still be on its way as a push. */
+  private static final long PUSH_GRACE_NANOS = MILLISECONDS.toNanos(3);
+
+  /** With a larger lag in offsets, pushes would only fill the buffer. */
+  private static final int MAX_PUSH_LAG = 2048;
+
+  private static final int MAX_FETCH_OFFSETS = 1024;
+  private static final int MAX_STEP_BYTES = 256 << 10;
+  private static final int STEP_BYTES_PER_OFFSET = 64;
+
+  /** Receives the log. It may stop or restart the tailer from within any method. */
+  public interface Listener {
+    void handleEntry(long epoch, long offset, byte[] entry);
+
+    void handleNoOp(long offset);
+
+    /** The next offset is below {@code trimOffset}. The tailer has stopped. */
+    void handleTrimmed(long trimOffset);
+  }
+
+  private final Environment environment;
+  private final ReleaseTracker releases;
+  private final EntryFetcher fetcher;
+  private final TagRange tags;
+  private final Listener listener;
+  private final PushSubscriptions subscriptions;
+  private final EntryBuffer buffer = new EntryBuffer();
+  private final Map<Integer, EntryFetcher.Fetch> fetchesByStripe = new TreeMap<>();
+  private final OnDemandTimer nextStepTimer;
+  private final OnDemandTimer graceTimer;
+  private boolean isRunning;
+  private long nextOffset;
+
+  /** Offsets below this one were released at least one grace period ago, or before the start. */
+  private long overdueEndOffset;
+
+  private long endOffsetAtGraceStart;
+
+  /** Creates a stopped tailer. {@code releases} should be continuous. */
+  public LogTailer(
+      NodeContext context,
+      ReleaseTracker releases,
+      EntryFetcher fetcher,
+      TagRange tags,
+      Listener listener) {
+    this.environment = context.environment();
+    this.releases = releases;
+    this.fetcher = fetcher;
+    this.tags = tags;
+    this.listener = listener;
+    this.subscriptions = new PushSubscriptions(context, tags);
+    this.nextStepTimer = new OnDemandTimer(environment, () -> {});
+    this.graceTimer =
+        new OnDemandTimer(environment, () -> overdueEndOffset = endOffsetAtGraceStart);
+    environment.addMessageHandler(PushEntry.class, this::handlePushEntry);
+    environment.addFlushHandler(this::runStep);
+  }
+
+  /** Delivers the log from {@code offset} on. */
+  public void start(long offset) {
+    stop();
+    isRunning = true;
+    nextOffset = offset;
+    overdueEndOffset = releases.getEndOffset();
+    endOffsetAtGraceStart = overdueEndOffset;
+    nextStepTimer.arm(0);
+  }
+
+  public void stop() {
+    isRunning = false;
+    subscriptions.setActive(false);
+    fetchesByStripe.values().forEach(EntryFetcher.Fetch::cancel);
+    fetchesByStripe.clear();
+    buffer.clear();
+  }
+
+  /** Returns the offset that is delivered next. */
+  public long getNextOffset() {
+    return nextOffset;
+  }
+
+  /** Returns the number of released offsets that have not been delivered. */
+  public long getLag() {
+    return Math.max(0, releases.getEndOffset() - nextOffset);
+  }
+
+  private void handlePushEntry(Peer unusedSender, PushEntry push) {
+    if (isRunning
+        && push.subscriptionId() == subscriptions.getSubscriptionId()
+        && push.offset() >= nextOffset
+        && !buffer.isFull()) {
+      buffer.addEntry(push.epoch(), push.offset(), push.entry());
+    }
+  }
+
+  private void runStep() {
+    long stepBytes = 0;
+    while (isRunning && nextOffset < releases.getEndOffset()) {
+      if (nextOffset < releases.getTrimOffset()) {
+        reportTrimmed(releases.getTrimOffset());
+        return;
+      }
+      if (stepBytes >= MAX_STEP_BYTES) {
+        nextStepTimer.arm(0);
+        break;
+      }
+      long offset = nextOffset;
+      long epoch = releases.getEpoch(offset);
+      byte[] entry = buffer.removeEntry(epoch, offset);
+      stepBytes += STEP_BYTES_PER_OFFSET;
+      if (releases.isNoOp(offset)) {
+        nextOffset++;
+        listener.handleNoOp(offset);
+      } else if (entry != null) {
+        nextOffset++;
+        stepBytes += entry.length;
+        listener.handleEntry(epoch, offset, entry);
+      } else {
+        break;
+      }
+    }
+    if (isRunning) {
+      subscriptions.setActive(getLag() < (subscriptions.isActive() ? 2 : 1) * MAX_PUSH_LAG);
+      if (getLag() > 0) {
+        fetchOverdueEntries();
+      }
+    }
+  }
+
+  private void fetchOverdueEntries() {
+    if (endOffsetAtGraceStart == overdueEndOffset && overdueEndOffset < releases.getEndOffset()) {
+      endOffsetAtGraceStart = releases.getEndOffset();
+      graceTimer.arm(PUSH_GRACE_NANOS);
+    }
+    long epoch = releases.getEpoch(nextOffset);
+    int stripeCount = releases.getStripeCount(nextOffset);
+    long endOffset = Math.min(overdueEndOffset, releases.getEpochEndOffset(nextOffset));
+    for (long offset = nextOffset;
+        offset < Math.min(endOffset, nextOffset + stripeCount);
+        offset++) {
+      int stripeIndex = Layout.getStripeIndex(offset, stripeCount);
+      // A full buffer may hold everything but the next entry, so that one is fetched regardless.
+      boolean hasRoom =
+          !buffer.isFull() || (offset == nextOffset && !buffer.hasEntry(epoch, offset));
+      if (hasRoom && !fetchesByStripe.containsKey(stripeIndex)) {
+        long[] offsets = listMissingOffsets(epoch, offset, endOffset, stripeCount);
+        if (offsets.length > 0) {
+          startFetch(new EntryFetcher.Query(epoch, stripeIndex, offsets, tags));
+        }
+      }
+    }
+  }
+
+  private long[] listMissingOffsets(long epoch, long firstOffset, long endOffset, int stride) {
+    var offsets = new LongArrayList();
+    long limit = Math.min(endOffset, firstOffset + 2L * MAX_FETCH_OFFSETS * stride);
+    for (long offset = firstOffset;
+        offset < limit && offsets.size() < MAX_FETCH_OFFSETS;
+        offset += stride) {
+      if (!buffer.hasEntry(epoch, offset) && !releases.isNoOp(offset)) {
+        offsets.addLong(offset);
+      }
+    }
+    return offsets.toLongArray();
+  }
+
+  private void startFetch(EntryFetcher.Query query) {
+    int stripeIndex = query.stripeIndex();
+    var fetchListener =
+        new EntryFetcher.Listener() {
+          @Override
+          public void handleEntries(String sourceNodeId, List<FetchedEntry> entries) {
+            fetchesByStripe.remove(stripeIndex);
+            for (FetchedEntry fetched : entries) {
+              if (fetched.offset() >= nextOffset
+                  && !buffer.hasEntry(query.epoch(), fetched.offset())) {
+                buffer.addEntry(query.epoch(), fetched.offset(), fetched.entry());
+                subscriptions.switchSource(stripeIndex, sourceNodeId);
+              }
+            }
+          }
+
+          @Override
+          public void handleTrimmed(long trimOffset) {
+            fetchesByStripe.remove(stripeIndex);
+            if (nextOffset < trimOffset) {
+              reportTrimmed(trimOffset);
+            }
+          }
+        };
+    fetchesByStripe.put(
+        stripeIndex,
+        fetcher.startFetch(query, subscriptions.getSourceNodeId(stripeIndex), fetchListener));
+  }
+
+  private void reportTrimmed(long trimOffset) {
+    stop();
+    listener.handleTrimmed(trimOffset);
+  }
+}

@@ -1,0 +1,120 @@
+package io.sealstore.log.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.sealstore.log.NodeContext;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Segment;
+import io.sealstore.protocol.message.LogMessage.Release;
+import io.sealstore.protocol.message.LogMessage.SubscribeReleases;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Peer;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The final part of the log, {@code [trimOffset, endOffset)}: the sealed segments of the layout
+ * (rule 6) followed by the current epoch's releases, applied without gaps (rule 2).
+ */
+public final class ReleaseTracker {
+  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+
+  private final Environment environment;
+  private final NavigableSet<Long> noOpOffsets = new TreeSet<>();
+  private Layout layout = Layout.NONE;
+  private final boolean isContinuous;
+  private long endOffset = Layout.FIRST_OFFSET;
+  private long trimOffset = Layout.FIRST_OFFSET;
+
+  /** Polls the sequencer. If {@code isContinuous}, it also receives every release at once. */
+  public ReleaseTracker(NodeContext context, boolean isContinuous) {
+    this.environment = context.environment();
+    this.isContinuous = isContinuous;
+    environment.addMessageHandler(Release.class, this::handleRelease);
+    environment.scheduleRepeatedly(POLL_INTERVAL_NANOS, this::pollSequencer);
+    context.layouts().addListener(this::handleLayout);
+    handleLayout(context.layouts().getLayout());
+  }
+
+  /** Returns the layout that the other methods refer to. */
+  public Layout getLayout() {
+    return layout;
+  }
+
+  /** Returns the lowest offset that is not known to be final. */
+  public long getEndOffset() {
+    return endOffset;
+  }
+
+  /** Returns the offset below which this tracker knows nothing. */
+  public long getTrimOffset() {
+    return trimOffset;
+  }
+
+  public boolean isNoOp(long offset) {
+    Segment segment = findSegment(offset);
+    return segment == null ? noOpOffsets.contains(offset) : segment.isNoOp(offset);
+  }
+
+  /** Returns the epoch in which {@code offset} was decided. */
+  public long getEpoch(long offset) {
+    Segment segment = findSegment(offset);
+    return segment == null ? layout.epoch() : segment.epoch();
+  }
+
+  /** Returns the number of stripes in the epoch of {@code offset}. */
+  public int getStripeCount(long offset) {
+    Segment segment = findSegment(offset);
+    return segment == null ? layout.stripes().size() : segment.stripeCount();
+  }
+
+  /** Returns the end of the final offsets of the epoch of {@code offset}. */
+  public long getEpochEndOffset(long offset) {
+    Segment segment = findSegment(offset);
+    return segment == null ? endOffset : segment.endOffset();
+  }
+
+  private @Nullable Segment findSegment(long offset) {
+    if (offset < trimOffset || offset >= endOffset) {
+      throw new IllegalArgumentException(
+          "offset=" + offset + " is outside trimOffset=" + trimOffset + ", endOffset=" + endOffset);
+    }
+    return layout.findSegment(offset);
+  }
+
+  private void handleLayout(Layout newLayout) {
+    if (newLayout.startOffset() < endOffset) {
+      throw new IllegalStateException(
+          "epoch=%d has startOffset=%d, below the released endOffset=%d"
+              .formatted(newLayout.epoch(), newLayout.startOffset(), endOffset));
+    }
+    layout = newLayout;
+    endOffset = newLayout.startOffset();
+    trimOffset = Math.max(trimOffset, newLayout.trimOffset());
+    noOpOffsets.clear();
+    pollSequencer();
+  }
+
+  private void handleRelease(Peer unusedSender, Release release) {
+    if (release.epoch() != layout.epoch() || release.fromOffset() > endOffset) {
+      return; // The next poll closes the gap.
+    }
+    for (long offset : release.noOpOffsets()) {
+      noOpOffsets.add(offset);
+    }
+    endOffset = Math.max(endOffset, release.toOffset());
+    if (release.trimOffset() > trimOffset) {
+      trimOffset = release.trimOffset();
+      noOpOffsets.headSet(trimOffset).clear();
+    }
+  }
+
+  private void pollSequencer() {
+    if (layout.isBootstrapped()) {
+      environment
+          .getPeer(layout.sequencer().nodeId())
+          .send(new SubscribeReleases(layout.epoch(), endOffset, isContinuous));
+    }
+  }
+}

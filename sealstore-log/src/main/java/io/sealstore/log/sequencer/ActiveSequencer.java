@@ -1,0 +1,126 @@
+package io.sealstore.log.sequencer;
+
+import io.sealstore.log.NodeContext;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.message.LogMessage.Acknowledge;
+import io.sealstore.protocol.message.LogMessage.Grant;
+import io.sealstore.protocol.message.LogMessage.GrantRequest;
+import io.sealstore.protocol.message.LogMessage.SubscribeReleases;
+import io.sealstore.protocol.message.LogMessage.Trim;
+import io.sealstore.protocol.message.LogMessage.Watermark;
+import io.sealstore.protocol.message.LogMessage.WatermarkRequest;
+import io.sealstore.protocol.runtime.Metrics.Counter;
+import io.sealstore.protocol.runtime.Peer;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Grants and releases the offsets of one epoch (rules 1 and 2). */
+final class ActiveSequencer {
+  private static final GrantFilter.Decision UNFILTERED =
+      new GrantFilter.Decision(true, new byte[0]);
+
+  private final NodeContext context;
+  private final Layout layout;
+  private final GrantFilter filter;
+  private final GrantWindow window;
+  private final HoleFiller holeFiller;
+  private final ReleasePublisher publisher;
+  private final Map<Peer, Grantee> grantees = new HashMap<>();
+  private final Counter grantCount;
+
+  ActiveSequencer(NodeContext context, Layout layout, GrantFilter filter) {
+    this.context = context;
+    this.layout = layout;
+    this.filter = filter;
+    this.window = new GrantWindow(layout.startOffset());
+    this.holeFiller = new HoleFiller(context.environment(), layout, window, filter);
+    this.publisher = new ReleasePublisher(layout);
+    this.grantCount =
+        context.environment().getMetrics().getCounter("sequencer_grants", "Offsets granted");
+    reportProgress();
+  }
+
+  void stop() {
+    holeFiller.stop();
+  }
+
+  void handleGrantRequest(Peer sender, GrantRequest request) {
+    long nowNanos = context.environment().getNanoTime();
+    Grantee grantee = grantees.computeIfAbsent(sender, Grantee::new);
+    if (window.isFull() || grantee.isSuspended(nowNanos)) {
+      return; // The grantee asks again after a timeout.
+    }
+    GrantFilter.Decision decision =
+        request.filterInput().length == 0
+            ? UNFILTERED
+            : filter.filterRequest(window.getNextOffset(), request.filterInput());
+    long offset = Grant.NO_OFFSET;
+    if (decision.needsOffset()) {
+      offset = window.addGrant(new GrantedOffset(grantee, nowNanos, request.entryBytes()));
+      grantCount.increment();
+      holeFiller.watchWindow();
+    }
+    sender.send(
+        new Grant(
+            layout.epoch(), request.incarnation(), request.requestId(), offset, decision.output()));
+  }
+
+  void handleAcknowledge(Peer unusedSender, Acknowledge acknowledge) {
+    long nowNanos = context.environment().getNanoTime();
+    for (long offset : acknowledge.entryOffsets()) {
+      GrantedOffset granted = window.findGrant(offset);
+      // Rule 3: a restarted replica has no index, so it is not counted.
+      int replicaIndex = layout.getStripe(offset).getIndex(acknowledge.replica());
+      if (granted != null && replicaIndex >= 0 && !granted.isReleasable(layout.getQuorumSize())) {
+        granted.addEntryAcknowledgement(replicaIndex);
+        if (!granted.hasMarker() && granted.isReleasable(layout.getQuorumSize())) {
+          granted.getGrantee().recordDurableWrite(nowNanos - granted.getGrantNanos());
+          holeFiller.recordDurableOffset(offset);
+        }
+      }
+    }
+    for (long offset : acknowledge.markerOffsets()) {
+      GrantedOffset granted = window.findGrant(offset);
+      int replicaIndex = layout.getStripe(offset).getIndex(acknowledge.replica());
+      if (granted != null && replicaIndex >= 0) {
+        granted.addMarkerAcknowledgement(replicaIndex);
+      }
+    }
+  }
+
+  void handleWatermarkRequest(Peer sender, WatermarkRequest request) {
+    sender.send(new Watermark(request.requestId(), window.getWatermark()));
+  }
+
+  void handleSubscribeReleases(Peer sender, SubscribeReleases request) {
+    publisher.handleSubscribeReleases(sender, request);
+  }
+
+  void handleTrim(Trim trim) {
+    publisher.trimBelow(trim.trimOffset());
+  }
+
+  void handleDisconnect(Peer peer) {
+    grantees.remove(peer);
+    publisher.removeSubscriber(peer);
+  }
+
+  /** Advances the watermark over every offset that is durable as an entry or a no-op. */
+  void releaseDurablePrefix() {
+    GrantedOffset oldest;
+    while ((oldest = window.findGrant(window.getWatermark())) != null
+        && oldest.isReleasable(layout.getQuorumSize())) {
+      if (oldest.hasMarker()) {
+        publisher.addNoOp(window.getWatermark());
+      }
+      window.advanceWatermark();
+    }
+    publisher.publishUpTo(window.getWatermark());
+    reportProgress();
+  }
+
+  private void reportProgress() {
+    context.health().nextOffset = window.getNextOffset();
+    context.health().watermark = window.getWatermark();
+  }
+}

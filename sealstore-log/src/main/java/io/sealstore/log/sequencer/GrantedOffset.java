@@ -1,0 +1,62 @@
+package io.sealstore.log.sequencer;
+
+/** What the sequencer knows about one unreleased offset. */
+final class GrantedOffset {
+  /** Extends the hole timeout of a large entry as for a transfer at 20 MB/s. */
+  private static final long TRANSFER_NANOS_PER_BYTE = 50;
+
+  private final Grantee grantee;
+  private final long grantNanos;
+  private final long timeoutNanos;
+  private int entryReplicaMask;
+  private int markerReplicaMask;
+  private boolean hasMarker;
+  private long lastMarkerNanos;
+
+  GrantedOffset(Grantee grantee, long grantNanos, int entryBytes) {
+    this.grantee = grantee;
+    this.grantNanos = grantNanos;
+    this.timeoutNanos = grantee.getHoleTimeoutNanos() + entryBytes * TRANSFER_NANOS_PER_BYTE;
+  }
+
+  Grantee getGrantee() {
+    return grantee;
+  }
+
+  long getGrantNanos() {
+    return grantNanos;
+  }
+
+  long getTimeoutNanos() {
+    return timeoutNanos;
+  }
+
+  boolean hasMarker() {
+    return hasMarker;
+  }
+
+  long getLastMarkerNanos() {
+    return lastMarkerNanos;
+  }
+
+  void recordMarkerIssued(long nowNanos) {
+    hasMarker = true;
+    lastMarkerNanos = nowNanos;
+  }
+
+  void addEntryAcknowledgement(int replicaIndex) {
+    entryReplicaMask |= 1 << replicaIndex;
+  }
+
+  void addMarkerAcknowledgement(int replicaIndex) {
+    markerReplicaMask |= 1 << replicaIndex;
+  }
+
+  /**
+   * Rule 2. Once a marker has been issued, the entry's acknowledgements no longer count: a seal
+   * that finds even one copy of the marker decides for the no-op.
+   */
+  boolean isReleasable(int quorumSize) {
+    return Integer.bitCount(hasMarker ? markerReplicaMask : entryReplicaMask) >= quorumSize;
+  }
+}

@@ -1,0 +1,109 @@
+package io.sealstore.log.sequencer;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.sealstore.log.OnDemandTimer;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.message.LogMessage.Filled;
+import io.sealstore.protocol.message.LogMessage.WriteMarkers;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Metrics.Counter;
+import java.util.Map;
+import java.util.TreeMap;
+import org.agrona.collections.LongArrayList;
+
+/** Issues no-op markers for overdue offsets: one message per replica for any number of holes. */
+final class HoleFiller {
+  private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
+  private static final long MARKER_RESEND_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  /**
+   * If a stripe has completed no later offset either, its disks may be stalled, and a marker would
+   * only queue behind the entry. The sequencer then waits this many timeouts.
+   */
+  private static final int STALLED_STRIPE_TIMEOUT_FACTOR = 3;
+
+  private final Environment environment;
+  private final Layout layout;
+  private final GrantWindow window;
+  private final GrantFilter filter;
+  private final OnDemandTimer timer;
+  private final long[] highestDurableOffsets;
+  private final Counter holeCount;
+  private boolean isStopped;
+
+  HoleFiller(Environment environment, Layout layout, GrantWindow window, GrantFilter filter) {
+    this.environment = environment;
+    this.layout = layout;
+    this.window = window;
+    this.filter = filter;
+    this.timer = new OnDemandTimer(environment, this::fillOverdueOffsets);
+    this.highestDurableOffsets = new long[layout.stripes().size()];
+    this.holeCount = environment.getMetrics().getCounter("sequencer_holes", "Offsets filled");
+  }
+
+  /** Checks the window periodically until it is empty. */
+  void watchWindow() {
+    timer.arm(CHECK_INTERVAL_NANOS);
+  }
+
+  void stop() {
+    isStopped = true;
+  }
+
+  void recordDurableOffset(long offset) {
+    int stripeIndex = getStripeIndex(offset);
+    highestDurableOffsets[stripeIndex] = Math.max(highestDurableOffsets[stripeIndex], offset);
+  }
+
+  private void fillOverdueOffsets() {
+    if (isStopped || window.getWatermark() == window.getNextOffset()) {
+      return;
+    }
+    long nowNanos = environment.getNanoTime();
+    Map<Integer, LongArrayList> holesByStripe = new TreeMap<>();
+    for (long offset = window.getWatermark(); offset < window.getNextOffset(); offset++) {
+      GrantedOffset granted = requireNonNull(window.findGrant(offset));
+      if (!granted.isReleasable(layout.getQuorumSize()) && isOverdue(offset, granted, nowNanos)) {
+        issueMarker(offset, granted, nowNanos);
+        holesByStripe
+            .computeIfAbsent(getStripeIndex(offset), _ -> new LongArrayList())
+            .addLong(offset);
+      }
+    }
+    holesByStripe.forEach(this::sendMarkers);
+    watchWindow();
+  }
+
+  private boolean isOverdue(long offset, GrantedOffset granted, long nowNanos) {
+    if (granted.hasMarker()) {
+      return nowNanos - granted.getLastMarkerNanos() > MARKER_RESEND_INTERVAL_NANOS;
+    }
+    boolean isStripeProgressing = highestDurableOffsets[getStripeIndex(offset)] > offset;
+    int factor = isStripeProgressing ? 1 : STALLED_STRIPE_TIMEOUT_FACTOR;
+    return nowNanos - granted.getGrantNanos() > factor * granted.getTimeoutNanos();
+  }
+
+  private void issueMarker(long offset, GrantedOffset granted, long nowNanos) {
+    if (!granted.hasMarker()) {
+      holeCount.increment();
+      filter.handleHole(offset);
+      granted.getGrantee().recordHole(granted.getGrantNanos(), nowNanos);
+      granted.getGrantee().getPeer().send(new Filled(layout.epoch(), offset));
+    }
+    granted.recordMarkerIssued(nowNanos);
+  }
+
+  private void sendMarkers(int stripeIndex, LongArrayList offsets) {
+    var message = new WriteMarkers(layout.epoch(), offsets.toLongArray());
+    for (Member replica : layout.stripes().get(stripeIndex).members()) {
+      environment.getPeer(replica.nodeId()).send(message);
+    }
+  }
+
+  private int getStripeIndex(long offset) {
+    return Layout.getStripeIndex(offset, highestDurableOffsets.length);
+  }
+}
