@@ -65,4 +65,27 @@ public sealed interface AdminMessage extends Message {
    */
   @WireId(175)
   record DrainReply(long requestId, boolean isDrained, long epoch) implements AdminMessage {}
+
+  /** Asks any one reader to have every shard checkpointed now and the log trimmed. */
+  @WireId(200)
+  record CheckpointRequest(long requestId) implements AdminMessage {}
+
+  /** Every named storage node has trimmed below {@code trimOffset}, which is past the request. */
+  @WireId(201)
+  record CheckpointReply(long requestId, long trimOffset) implements AdminMessage {}
+
+  /** Asks the sequencer for the keys that caused the most refusals recently. */
+  @WireId(202)
+  record HotKeysRequest(long requestId, int maxKeyCount) implements AdminMessage {}
+
+  /** The hottest keys come first. */
+  @WireId(203)
+  record HotKeysReply(long requestId, List<HotKey> keys) implements AdminMessage {
+    /**
+     * One key, or the partition of a range read.
+     *
+     * @param conflictCount a lower bound that is halved every ten seconds
+     */
+    public record HotKey(long hash, long conflictCount) {}
+  }
 }

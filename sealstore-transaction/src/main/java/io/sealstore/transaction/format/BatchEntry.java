@@ -15,13 +15,15 @@ import java.util.List;
  * The entry that holds one batch of a gateway. An instance is a reusable decoder for one shard.
  *
  * <pre>
- * header   = u8 version, u8 kind, i64 gatewayIncarnation, i64 batchId, conflict section
+ * header   = u8 version, u8 kind, i64 gatewayIncarnation, i64 batchId, i32 payloadBytes,
+ *            conflict section
  * fragment = u16 recordIndex, u16 mutationIndex, u16 keySize, u8 isDelete, key, value
  * </pre>
  *
  * <p>There is one fragment per mutation, in order, and its tag is the key's bucket.
  */
 public final class BatchEntry {
+  private static final int FIXED_HEADER_BYTES = 2 * Long.BYTES + Integer.BYTES;
   private static final int MUTATION_INDEX_OFFSET = 2;
   private static final int KEY_SIZE_OFFSET = 4;
   private static final int IS_DELETE_OFFSET = 6;
@@ -32,6 +34,7 @@ public final class BatchEntry {
   private final ConflictSection section = new ConflictSection();
   private long gatewayIncarnation;
   private long batchId;
+  private int fullSizeBytes;
 
   /** For each write, the offset of its fragment, or {@link #NO_FRAGMENT} for another shard's. */
   private int[] fragmentOffsets = {};
@@ -48,10 +51,10 @@ public final class BatchEntry {
         payloadBytes += Entries.FRAGMENT_PREFIX_BYTES + KEY_OFFSET + mutation.getSizeBytes();
       }
     }
-    int headerBytes = 2 * Long.BYTES + ConflictSectionWriter.computeSizeBytes(records);
+    int headerBytes = FIXED_HEADER_BYTES + ConflictSectionWriter.computeSizeBytes(records);
     ByteBuffer output = EntryKind.BATCH.allocateEntry(headerBytes, payloadBytes);
     ConflictSectionWriter.writeSection(
-        output.putLong(gatewayIncarnation).putLong(batchId), records);
+        output.putLong(gatewayIncarnation).putLong(batchId).putInt(payloadBytes), records);
     for (int recordIndex = 0; recordIndex < records.size(); recordIndex++) {
       List<Mutation> mutations = records.get(recordIndex).mutations();
       for (int mutationIndex = 0; mutationIndex < mutations.size(); mutationIndex++) {
@@ -68,13 +71,14 @@ public final class BatchEntry {
    */
   public void decodeEntry(byte[] entry) {
     ByteBuffer header = EntryKind.BATCH.getHeaderBody(entry);
-    int sectionEnd = section.decodeSection(entry, header.position() + 2 * Long.BYTES);
+    int sectionEnd = section.decodeSection(entry, header.position() + FIXED_HEADER_BYTES);
     if (sectionEnd != header.limit()) {
       throw new MalformedDataException(
           "sectionEnd=" + sectionEnd + " differs from headerEnd=" + header.limit());
     }
     gatewayIncarnation = header.getLong();
     batchId = header.getLong();
+    fullSizeBytes = header.limit() + header.getInt();
     try {
       indexFragments(entry);
     } catch (IndexOutOfBoundsException e) {
@@ -95,6 +99,11 @@ public final class BatchEntry {
 
   public long getBatchId() {
     return batchId;
+  }
+
+  /** Returns the size of the entry with the fragments of all shards. */
+  public int getFullSizeBytes() {
+    return fullSizeBytes;
   }
 
   public ConflictSection getSection() {

@@ -24,9 +24,7 @@ import java.util.List;
  * writes are numbered across the records of the section.
  */
 public final class ConflictSection {
-  /** The size of a write's partition hash and sort key size, which precede its sort key. */
-  public static final int WRITE_PREFIX_BYTES = Long.BYTES + Short.BYTES;
-
+  private static final int WRITE_PREFIX_BYTES = Long.BYTES + Short.BYTES;
   private static final int SLOT_OFFSET = 8;
   private static final int SEQUENCE_OFFSET = 12;
   private static final int SNAPSHOT_OFFSET = 20;

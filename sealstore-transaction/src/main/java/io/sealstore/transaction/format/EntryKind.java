@@ -11,7 +11,9 @@ public enum EntryKind {
   /** A part of a checkpoint. */
   CHECKPOINT_CHUNK,
   /** Completes a checkpoint. */
-  CHECKPOINT_MANIFEST;
+  CHECKPOINT_MANIFEST,
+  /** Asks every shard for a checkpoint that starts at or after this entry. */
+  CHECKPOINT_REQUEST;
 
   /** The size of the version and kind fields. */
   public static final int PREFIX_BYTES = 2;

@@ -5,6 +5,7 @@ import io.sealstore.log.sequencer.GrantFilter;
 import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.format.ConflictSection;
@@ -25,16 +26,29 @@ public final class ConflictFilter implements GrantFilter {
   private static final int HOLE_TABLE_SIZE = 4096;
 
   private final FilterFormat input = new FilterFormat();
-  private final ConflictTable conflicts;
+  private final ConflictTable writes;
+
+  /**
+   * The writes of records with counter updates, which only replay can decide. A stream of records
+   * that are all out of bounds must not refuse others indefinitely, so these writes refuse only a
+   * transaction that gets a reservation for it.
+   */
+  private final ConflictTable uncertainWrites;
+
+  private final Reservations reservations;
+  private final HotKeys hotKeys;
   private final Metrics.Counter conflictCounter;
   private final Metrics.Counter malformedInputCounter;
 
   /** The most recent hole for each value of {@code offset % HOLE_TABLE_SIZE}. */
   private final long[] holeOffsets = new long[HOLE_TABLE_SIZE];
 
-  public ConflictFilter(Environment environment, ReplayFormat format) {
+  public ConflictFilter(Environment environment, ReplayFormat format, HotKeys hotKeys) {
     Metrics metrics = environment.getMetrics();
-    this.conflicts = new ConflictTable(format, GENERATION_COUNT);
+    this.writes = new ConflictTable(format, GENERATION_COUNT);
+    this.uncertainWrites = new ConflictTable(format, GENERATION_COUNT);
+    this.reservations = new Reservations(environment);
+    this.hotKeys = hotKeys;
     this.conflictCounter = metrics.getCounter("filter_conflicts", "Records refused for a conflict");
     this.malformedInputCounter =
         metrics.getCounter("filter_malformed_inputs", "Requests passed without a check");
@@ -49,7 +63,8 @@ public final class ConflictFilter implements GrantFilter {
       malformedInputCounter.increment();
       return new Decision(true, FilterFormat.encodeOutput(List.of()));
     }
-    conflicts.prefetchRows(section);
+    writes.prefetchRows(section);
+    reservations.removeExpiredReservations();
     List<Refusal> refusals = new ArrayList<>();
     for (int index = 0; index < section.getRecordCount(); index++) {
       Outcome refusal =
@@ -70,28 +85,49 @@ public final class ConflictFilter implements GrantFilter {
   /** Returns null if the record at {@code index} passes, and then it gets {@code position}. */
   private @Nullable Outcome filterRecord(ConflictSection section, int index, long position) {
     RecordView record = section.getRecord(index);
-    if (record.isCancellation()) {
-      return null;
-    }
-    Outcome conflict = findConflict(section, record);
-    if (conflict != null) {
-      if (input.isResubmission(index)) {
-        return null;
+    Claimant claimant =
+        Claimant.of(record, input.getPriorityLevel(index), input.getContention(index));
+    Outcome conflict = record.isCancellation() ? null : findConflict(writes, section, record);
+    if (!record.isCancellation() && !input.isResubmission(index)) {
+      Outcome refusal =
+          conflict != null ? conflict : findAdvisoryConflict(section, record, claimant);
+      if (refusal != null) {
+        conflictCounter.increment();
+        hotKeys.recordConflict(refusal.causeHash());
+        reservations.reserveReads(section, record, claimant);
+        return refusal;
       }
-      conflictCounter.increment();
-      return conflict;
     }
-    // Only replay knows whether a counter allows the record. Recording the writes of a stream of
-    // records that are all out of bounds would refuse other transactions indefinitely.
-    if (record.getCounterUpdates().isEmpty()) {
-      conflicts.insertWrites(section, record, position);
+    reservations.releaseKeys(claimant);
+    // A resubmission that conflicts is a later copy or will abort, so it writes nothing.
+    if (conflict == null) {
+      recordWrites(section, record, position);
     }
     return null;
   }
 
-  private @Nullable Outcome findConflict(ConflictSection section, RecordView record) {
+  private @Nullable Outcome findAdvisoryConflict(
+      ConflictSection section, RecordView record, Claimant claimant) {
+    Outcome conflict =
+        claimant.isStarving() ? findConflict(uncertainWrites, section, record) : null;
+    return conflict != null ? conflict : reservations.findConflict(section, record, claimant);
+  }
+
+  private void recordWrites(ConflictSection section, RecordView record, long position) {
+    if (record.getCounterUpdates().isEmpty()) {
+      writes.insertWrites(section, record, position);
+    } else {
+      uncertainWrites.insertWrites(section, record, position);
+      for (CounterUpdate update : record.getCounterUpdates()) {
+        uncertainWrites.insertWrite(update.key(), position);
+      }
+    }
+  }
+
+  private @Nullable Outcome findConflict(
+      ConflictTable table, ConflictSection section, RecordView record) {
     Outcome outcome =
-        conflicts.findConflict(
+        table.findConflict(
             record.getSnapshot(),
             section.getReadHashes(),
             record.getReadStart(),

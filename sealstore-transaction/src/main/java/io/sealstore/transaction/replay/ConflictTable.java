@@ -1,5 +1,6 @@
 package io.sealstore.transaction.replay;
 
+import io.sealstore.Key;
 import io.sealstore.protocol.KeyHashes;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.RangeRead;
@@ -91,7 +92,17 @@ final class ConflictTable {
     }
   }
 
-  void insertWrite(
+  void insertWrite(Key key, long position) {
+    insertWrite(
+        position,
+        key.getHash(),
+        key.getPartitionHash(),
+        key.getEncoded(),
+        key.getSortKeyOffset(),
+        key.getSortKeySize());
+  }
+
+  private void insertWrite(
       long position,
       long hash,
       long partitionHash,

@@ -3,13 +3,14 @@ package io.sealstore.transaction.replay;
 import java.nio.ByteBuffer;
 
 /** The rows that a table received during one interval of the log. It is immutable once full. */
-abstract class Generation<G extends Generation<G>> {
+abstract class Generation {
   /** The highest position of any row, or 0. */
   long highestPosition;
 
   abstract boolean isFull();
 
-  abstract G copyGeneration();
+  /** Returns a generation that exports the current rows, whatever is inserted later. */
+  abstract Generation takeSnapshot();
 
   /**
    * Writes about {@code maxBytes} of whole rows from {@code cursor}, which starts at 0.

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /** A bounded history. When the newest generation is full, the oldest is evicted whole (rule 8). */
-final class Generations<G extends Generation<G>> {
+final class Generations<G extends Generation> {
   private final int maxGenerationCount;
   private final Supplier<G> factory;
   private final List<G> newestFirst = new ArrayList<>();
@@ -57,13 +57,12 @@ final class Generations<G extends Generation<G>> {
     return newestFirst.getFirst();
   }
 
-  /** Returns an independent copy, which shares the immutable generations. */
-  Generations<G> copyGenerations() {
-    var copy = new Generations<>(maxGenerationCount, factory);
-    copy.evictedPosition = evictedPosition;
-    for (G generation : newestFirst) {
-      copy.newestFirst.add(generation.isFull() ? generation : generation.copyGeneration());
+  /** Returns the current rows, oldest generation first. Only the newest generation is copied. */
+  List<Generation> takeSnapshot() {
+    List<Generation> oldestFirst = new ArrayList<>();
+    for (G generation : newestFirst.reversed()) {
+      oldestFirst.add(generation.isFull() ? generation : generation.takeSnapshot());
     }
-    return copy;
+    return oldestFirst;
   }
 }

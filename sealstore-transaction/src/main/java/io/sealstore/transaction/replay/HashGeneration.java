@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
  * An exact open-addressing table that is at most half full. A row is a key, a value that is never
  * 0, and any further values.
  */
-final class HashGeneration extends Generation<HashGeneration> {
+final class HashGeneration extends Generation {
   private static final long INDEX_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private final int rowWidth;
@@ -63,7 +63,7 @@ final class HashGeneration extends Generation<HashGeneration> {
   }
 
   @Override
-  HashGeneration copyGeneration() {
+  HashGeneration takeSnapshot() {
     var copy = new HashGeneration(rowWidth, maxRowCount, cells.clone());
     copy.rowCount = rowCount;
     copy.highestPosition = highestPosition;

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class Replayer {
   private static final long DIGEST_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
+  private final ReplayFormat format;
   private final BucketRange buckets;
   private final BatchEntry batch;
   private final ConflictSection section;
@@ -42,9 +43,11 @@ public final class Replayer {
   private final List<@Nullable Outcome> outcomes = new ArrayList<>();
 
   private long batchOffset;
+  private long logBytes;
   private long digest;
 
   public Replayer(ReplayFormat format, BucketRange buckets, Metrics metrics) {
+    this.format = format;
     this.buckets = buckets;
     this.batch = new BatchEntry(buckets);
     this.section = batch.getSection();
@@ -73,6 +76,7 @@ public final class Replayer {
     }
     batch.decodeEntry(entry);
     batchOffset = offset;
+    logBytes += batch.getFullSizeBytes();
     conflicts.prefetchRows(section);
     clients.prefetchRows(section);
     outcomes.clear();
@@ -129,6 +133,35 @@ public final class Replayer {
   /** Returns a hash of all positions and outcomes so far. It is the same on every shard. */
   public long getDigest() {
     return digest;
+  }
+
+  /** Returns the total size of all batches so far. It is the same on every shard. */
+  public long getLogBytes() {
+    return logBytes;
+  }
+
+  /** Returns the current state, which later batches do not change (rule 11). */
+  public ReplaySnapshot takeSnapshot() {
+    return new ReplaySnapshot(format, batchOffset, logBytes, digest, listTables(), counters);
+  }
+
+  /** Loads the next part of a snapshot. A new replayer must load all parts before any batch. */
+  public void importPart(ByteBuffer part) {
+    ReplaySnapshot.Summary summary = ReplaySnapshot.importPart(part, listTables(), counters);
+    if (summary != null) {
+      if (!summary.format().equals(format)) {
+        throw new MalformedDataException("format=" + summary.format() + " differs from " + format);
+      }
+      batchOffset = summary.batchOffset();
+      logBytes = summary.logBytes();
+      digest = summary.digest();
+    }
+  }
+
+  private List<Generations<?>> listTables() {
+    List<Generations<?>> tables = new ArrayList<>(conflicts.getTables());
+    tables.add(clients.getTable());
+    return tables;
   }
 
   /** Returns null if this copy of {@code record} commits. */
@@ -198,13 +231,7 @@ public final class Replayer {
     byte[] encodedKey = key.getEncoded();
     long partitionHash = key.getPartitionHash();
     counters.setValue(key, value);
-    conflicts.insertWrite(
-        position,
-        key.getHash(),
-        partitionHash,
-        encodedKey,
-        key.getSortKeyOffset(),
-        key.getSortKeySize());
+    conflicts.insertWrite(key, position);
     if (buckets.contains(BucketRange.getBucket(partitionHash))) {
       int keySize = encodedKey.length;
       byte[] bytes =

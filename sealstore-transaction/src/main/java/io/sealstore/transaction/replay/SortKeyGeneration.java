@@ -13,7 +13,7 @@ import java.nio.ByteBuffer;
  * node = i32 previousNode, i64 position, i64 partitionHash, i32 sortKeySize, sortKey
  * </pre>
  */
-final class SortKeyGeneration extends Generation<SortKeyGeneration> {
+final class SortKeyGeneration extends Generation {
   /** Ends a chain. No node starts here. */
   static final int NO_NODE = 0;
 
@@ -24,7 +24,7 @@ final class SortKeyGeneration extends Generation<SortKeyGeneration> {
   private static final int SORT_KEY_OFFSET = 24;
   private static final int BYTES_PER_CHAIN = 128;
 
-  static final int MAX_NODE_BYTES = SORT_KEY_OFFSET + Limits.MAX_SORT_KEY_BYTES;
+  private static final int MAX_NODE_BYTES = SORT_KEY_OFFSET + Limits.MAX_SORT_KEY_BYTES;
 
   private final int maxBytes;
   private final byte[] nodes;
@@ -78,8 +78,9 @@ final class SortKeyGeneration extends Generation<SortKeyGeneration> {
   }
 
   @Override
-  SortKeyGeneration copyGeneration() {
-    var copy = new SortKeyGeneration(maxBytes, nodes.clone(), chainHeads.clone());
+  SortKeyGeneration takeSnapshot() {
+    // Nodes are only appended, and an export needs no chain heads.
+    var copy = new SortKeyGeneration(maxBytes, nodes, new int[0]);
     copy.endOffset = endOffset;
     copy.highestPosition = highestPosition;
     return copy;

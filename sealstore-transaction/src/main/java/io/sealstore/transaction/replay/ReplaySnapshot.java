@@ -1,0 +1,158 @@
+package io.sealstore.transaction.replay;
+
+import io.sealstore.Key;
+import io.sealstore.protocol.codec.MalformedDataException;
+import io.sealstore.protocol.codec.RecordCodec;
+import io.sealstore.protocol.log.Entries;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a {@link Replayer} after one entry, exported in parts while replay continues.
+ *
+ * <pre>
+ * part = u8 0, Summary
+ *      | u8 1, u8 table, u8 startsGeneration, i64 highestPosition, row*
+ *      | u8 2, (i64 value, u16 keySize, key)*
+ * </pre>
+ */
+public final class ReplaySnapshot {
+  private static final byte SUMMARY_PART = 0;
+  private static final byte ROWS_PART = 1;
+  private static final byte COUNTERS_PART = 2;
+
+  /** Exceeds the prefix of a part plus the largest row or counter. */
+  private static final int PART_SLACK_BYTES = 4096;
+
+  /** The state that is not in a table. It has one evicted position per table. */
+  public record Summary(
+      ReplayFormat format, long batchOffset, long logBytes, long digest, long[] evictedPositions) {}
+
+  private record PendingGeneration(int tableIndex, Generation generation) {}
+
+  /** An exported generation leaves the queue, so this snapshot no longer retains it. */
+  private final Queue<PendingGeneration> generations = new ArrayDeque<>();
+
+  private final Iterator<Map<Key, Long>> counterSegments;
+  private Iterator<Map.Entry<Key, Long>> counters = List.<Map.Entry<Key, Long>>of().iterator();
+  private @Nullable Summary summary;
+  private int rowCursor;
+  private long rowBytes;
+
+  ReplaySnapshot(
+      ReplayFormat format,
+      long batchOffset,
+      long logBytes,
+      long digest,
+      List<Generations<?>> tables,
+      CounterTable counterTable) {
+    long[] evictedPositions = new long[tables.size()];
+    for (int index = 0; index < tables.size(); index++) {
+      evictedPositions[index] = tables.get(index).getEvictedPosition();
+      for (Generation generation : tables.get(index).takeSnapshot()) {
+        generations.add(new PendingGeneration(index, generation));
+        rowBytes += generation.getExportBytes();
+      }
+    }
+    this.summary = new Summary(format, batchOffset, logBytes, digest, evictedPositions);
+    this.counterSegments = counterTable.takeSnapshot().iterator();
+  }
+
+  /** Returns the size of the conflict and client tables. */
+  public long getRowBytes() {
+    return rowBytes;
+  }
+
+  public boolean hasNextPart() {
+    return summary != null || !generations.isEmpty() || hasNextCounter();
+  }
+
+  /** Returns a buffer whose remaining bytes are the next part, of about {@code targetBytes}. */
+  public ByteBuffer exportNextPart(int targetBytes) {
+    ByteBuffer output = Entries.wrap(new byte[targetBytes + PART_SLACK_BYTES]);
+    if (summary != null) {
+      output.put(SUMMARY_PART).put(RecordCodec.encode(summary));
+      summary = null;
+    } else if (!generations.isEmpty()) {
+      exportRows(targetBytes, output.put(ROWS_PART));
+    } else {
+      exportCounters(targetBytes, output.put(COUNTERS_PART));
+    }
+    return output.flip();
+  }
+
+  /** Loads the little-endian {@code part} into the tables. Returns the summary if it holds it. */
+  static @Nullable Summary importPart(
+      ByteBuffer part, List<Generations<?>> tables, CounterTable counterTable) {
+    byte type = part.get();
+    switch (type) {
+      case SUMMARY_PART -> {
+        return importSummary(part, tables);
+      }
+      case ROWS_PART -> importRows(part, tables.get(part.get()));
+      case COUNTERS_PART -> importCounters(part, counterTable);
+      default -> throw new MalformedDataException("partType=" + type + " is unknown");
+    }
+    return null;
+  }
+
+  private void exportRows(int targetBytes, ByteBuffer output) {
+    PendingGeneration pending = generations.element();
+    output
+        .put((byte) pending.tableIndex())
+        .put((byte) (rowCursor == 0 ? 1 : 0))
+        .putLong(pending.generation().highestPosition);
+    rowCursor = pending.generation().exportRows(rowCursor, targetBytes, output);
+    if (rowCursor < 0) {
+      generations.remove();
+      rowCursor = 0;
+    }
+  }
+
+  private void exportCounters(int targetBytes, ByteBuffer output) {
+    do {
+      Map.Entry<Key, Long> counter = counters.next();
+      byte[] key = counter.getKey().getEncoded();
+      output.putLong(counter.getValue()).putShort((short) key.length).put(key);
+    } while (output.position() < targetBytes && hasNextCounter());
+  }
+
+  private boolean hasNextCounter() {
+    while (!counters.hasNext() && counterSegments.hasNext()) {
+      counters = counterSegments.next().entrySet().iterator();
+    }
+    return counters.hasNext();
+  }
+
+  private static Summary importSummary(ByteBuffer part, List<Generations<?>> tables) {
+    Summary summary = RecordCodec.decode(Summary.class, readBytes(part, part.remaining()));
+    for (int index = 0; index < tables.size(); index++) {
+      tables.get(index).setEvictedPosition(summary.evictedPositions()[index]);
+    }
+    return summary;
+  }
+
+  private static void importRows(ByteBuffer part, Generations<?> table) {
+    Generation generation = part.get() != 0 ? table.addGeneration() : table.getGeneration(0);
+    generation.highestPosition = part.getLong();
+    generation.importRows(part);
+  }
+
+  private static void importCounters(ByteBuffer part, CounterTable counterTable) {
+    while (part.hasRemaining()) {
+      long value = part.getLong();
+      counterTable.setValue(Key.wrapEncoded(readBytes(part, part.getShort())), value);
+    }
+  }
+
+  private static byte[] readBytes(ByteBuffer input, int size) {
+    byte[] bytes = new byte[size];
+    input.get(bytes);
+    return bytes;
+  }
+}
