@@ -33,8 +33,8 @@
     <maven.compiler.release>25</maven.compiler.release>
     <config.directory>${maven.multiModuleProjectDirectory}/config</config.directory>
     <lint.phase>process-test-classes</lint.phase>
-    <!-- Wire messages are records with array components. -->
-    <errorprone.options>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -XepOpt:NullAway:OnlyNullMarked=true</errorprone.options>
+    <!-- Wire messages are records with array components, and heap buffers wrap whole arrays. -->
+    <errorprone.options>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:ByteBufferBackingArray:OFF -XepOpt:NullAway:OnlyNullMarked=true</errorprone.options>
     <errorprone.main>${errorprone.options} -Xep:NullAway:ERROR -XepOpt:NullAway:JSpecifyMode=true</errorprone.main>
     <errorprone.test>${errorprone.options} -Xep:NullAway:OFF</errorprone.test>
   </properties>

@@ -143,7 +143,7 @@ public final class LogTailer {
       }
     }
     if (isRunning) {
-      subscriptions.setActive(getLag() < (subscriptions.isActive() ? 2 : 1) * MAX_PUSH_LAG);
+      subscriptions.setActive(getLag() < (subscriptions.isActive() ? 2L : 1L) * MAX_PUSH_LAG);
       if (getLag() > 0) {
         fetchOverdueEntries();
       }

@@ -77,6 +77,17 @@ public sealed interface ClientMessage extends Message {
       implements ClientMessage {
     public CommitRequest {
       Limits.checkLimit("conditionCount", conditions.size(), Limits.MAX_TRANSACTION_KEYS);
+      if (!conditions.isEmpty()) {
+        if (!transaction.reads().isEmpty() || transaction.isCancellation()) {
+          throw new IllegalArgumentException(
+              "a transaction with conditions must write and not read");
+        }
+        // Each condition becomes a read.
+        Limits.checkLimit(
+            "transactionBytes",
+            transaction.getSizeBytes() + (long) conditions.size() * Long.BYTES,
+            Limits.MAX_TRANSACTION_BYTES);
+      }
     }
 
     /** Creates the request of a first attempt. */

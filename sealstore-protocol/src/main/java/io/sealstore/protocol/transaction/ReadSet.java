@@ -11,6 +11,15 @@ public record ReadSet(long[] keyHashes, List<RangeRead> ranges) {
     Limits.checkLimit("readCount", keyHashes.length + ranges.size(), Limits.MAX_TRANSACTION_KEYS);
   }
 
+  /** Returns what these reads count towards {@link Limits#MAX_TRANSACTION_BYTES}. */
+  public long getSizeBytes() {
+    long sizeBytes = (long) keyHashes.length * Long.BYTES;
+    for (RangeRead read : ranges) {
+      sizeBytes += Long.BYTES + read.range().from().length + read.range().to().length;
+    }
+    return sizeBytes;
+  }
+
   public boolean isEmpty() {
     return keyHashes.length == 0 && ranges.isEmpty();
   }

@@ -35,8 +35,12 @@ public record TransactionRecord(
         id, originPosition, originPosition, ReadSet.EMPTY, List.of(), List.of());
   }
 
+  public int getWriteCount() {
+    return mutations.size() + counterUpdates.size();
+  }
+
   public boolean isCancellation() {
-    return mutations.isEmpty() && counterUpdates.isEmpty();
+    return getWriteCount() == 0;
   }
 
   /** Returns the size that {@link Limits#MAX_TRANSACTION_BYTES} limits. */
@@ -46,10 +50,7 @@ public record TransactionRecord(
 
   private static long sumSizeBytes(
       ReadSet reads, List<Mutation> mutations, List<CounterUpdate> counterUpdates) {
-    long sizeBytes = (long) reads.keyHashes().length * Long.BYTES;
-    for (RangeRead read : reads.ranges()) {
-      sizeBytes += Long.BYTES + read.range().from().length + read.range().to().length;
-    }
+    long sizeBytes = reads.getSizeBytes();
     for (Mutation mutation : mutations) {
       sizeBytes += mutation.getSizeBytes();
     }
