@@ -3,6 +3,9 @@ package io.sealstore.protocol.message;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.StateDigests;
+import io.sealstore.protocol.transaction.TransactionId;
 import java.util.List;
 
 /** Between an operator's tool and any node. Wire ids 160 to 219. */
@@ -88,4 +91,26 @@ public sealed interface AdminMessage extends Message {
      */
     public record HotKey(long hash, long conflictCount) {}
   }
+
+  /**
+   * Asks a reader for its digests at {@code offset}, or with 0 at the offset that it has applied.
+   * It waits briefly for a future offset, and answers {@link AdminFailure} if it lacks the digests.
+   */
+  @WireId(190)
+  record DigestRequest(long requestId, long offset) implements AdminMessage {}
+
+  /** The answer to a {@link DigestRequest}. */
+  @WireId(191)
+  record DigestReply(long requestId, StateDigests digests) implements AdminMessage {}
+
+  /** Asks a reader for the outcome of a commit attempt, without appending anything. */
+  @WireId(192)
+  record OutcomeRequest(long requestId, TransactionId id) implements AdminMessage {}
+
+  /**
+   * The verdict is {@code UNKNOWN} if the log through {@code snapshot} has no record of the
+   * attempt, or replay has discarded its outcome.
+   */
+  @WireId(193)
+  record OutcomeReply(long requestId, long snapshot, Outcome outcome) implements AdminMessage {}
 }

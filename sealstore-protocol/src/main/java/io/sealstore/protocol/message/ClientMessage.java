@@ -10,6 +10,7 @@ import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.Row;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SortKeyRange;
+import io.sealstore.protocol.transaction.TableRow;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.util.List;
@@ -143,4 +144,26 @@ public sealed interface ClientMessage extends Message {
   /** If not {@code isHealthy}, requests are stalled at this gateway and another may do better. */
   @WireId(11)
   record Pong(long requestId, boolean isHealthy) implements ClientMessage {}
+
+  /**
+   * Reads the next records of {@code table} in {@code shard}. Each request renews the retention of
+   * its snapshot on the reader that serves it.
+   *
+   * @param resumeToken empty at the start, and then that of the shard's previous reply
+   */
+  @WireId(12)
+  record TableScanRequest(
+      long requestId,
+      Priority priority,
+      SnapshotSelector selector,
+      String table,
+      int shard,
+      byte[] resumeToken)
+      implements ClientMessage {}
+
+  /** The shard is complete when {@code resumeToken} is empty. {@code rows} may be empty before. */
+  @WireId(13)
+  record TableScanReply(
+      long requestId, long snapshot, int shardCount, List<TableRow> rows, byte[] resumeToken)
+      implements ClientMessage {}
 }

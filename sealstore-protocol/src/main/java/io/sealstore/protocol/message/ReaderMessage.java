@@ -2,8 +2,10 @@ package io.sealstore.protocol.message;
 
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.ScanRequest;
+import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
 import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.StateDigests;
 import java.util.List;
 
 /**
@@ -38,4 +40,12 @@ public sealed interface ReaderMessage extends Message {
   /** One outcome per record of the batch, whose entry the reader has applied at {@code offset}. */
   @WireId(45)
   record Verdicts(long batchId, long offset, List<Outcome> outcomes) implements ReaderMessage {}
+
+  /** Scans a table in the reader's shard. */
+  @WireId(46)
+  record ShardTableScan(TableScanRequest request) implements ReaderMessage {}
+
+  /** Between readers: no majority confirmed {@code digests}, so a reader that has them reloads. */
+  @WireId(47)
+  record DisputeDigests(StateDigests digests) implements ReaderMessage {}
 }

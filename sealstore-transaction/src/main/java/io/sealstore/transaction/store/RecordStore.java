@@ -26,8 +26,8 @@ public final class RecordStore implements AutoCloseable {
 
   private static final int MAX_ENCODED_KEY_BYTES = 4095;
 
-  /** Bounds the pause of one {@link #discardSnapshotsBelow} to about a millisecond. */
-  private static final int MAX_DISCARDED_SEGMENT_COUNT = 128;
+  /** Bounds the pause of one {@link #discardSnapshotsBelow}. */
+  private static final int MAX_DISCARDED_SEGMENT_COUNT = 32;
 
   private static final long LATEST_SNAPSHOT = Long.MAX_VALUE;
 

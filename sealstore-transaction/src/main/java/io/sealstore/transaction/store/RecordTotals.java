@@ -14,6 +14,7 @@ final class RecordTotals {
 
   private final long[] bucketDigests = new long[BucketRange.BUCKET_COUNT];
   private byte[] valueBuffer = KeySlice.NO_BYTES;
+  private long digest;
   private long recordCount;
   private long dataBytes;
 
@@ -32,7 +33,9 @@ final class RecordTotals {
   }
 
   long getDigest(BucketRange buckets) {
-    return Arrays.stream(bucketDigests, buckets.from(), buckets.to()).sum();
+    return buckets.equals(BucketRange.ALL)
+        ? digest
+        : Arrays.stream(bucketDigests, buckets.from(), buckets.to()).sum();
   }
 
   long getRecordCount() {
@@ -46,8 +49,9 @@ final class RecordTotals {
   private void updateTotals(
       long sign, KeySlice key, long version, byte[] source, int valueOffset, int valueSize) {
     long valueHash = HASHER.hashBytesToLong(source, valueOffset, valueSize);
-    bucketDigests[BucketRange.getBucket(key.partitionHash)] +=
-        sign * HASHER.hashLongLongLongToLong(key.indexHash, version, valueHash);
+    long delta = sign * HASHER.hashLongLongLongToLong(key.indexHash, version, valueHash);
+    bucketDigests[BucketRange.getBucket(key.partitionHash)] += delta;
+    digest += delta;
     recordCount += sign;
     dataBytes += sign * (key.size + valueSize);
   }

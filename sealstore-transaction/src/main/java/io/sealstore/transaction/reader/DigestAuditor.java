@@ -1,0 +1,155 @@
+package io.sealstore.transaction.reader;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.sealstore.log.NodeContext;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.message.AdminMessage.DigestReply;
+import io.sealstore.protocol.message.AdminMessage.DigestRequest;
+import io.sealstore.protocol.message.ReaderMessage.DisputeDigests;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Metrics.Counter;
+import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.transaction.StateDigests;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Detects a reader whose state has diverged, through a bug or a memory error. In each round it
+ * compares the reader's digests at one offset with those of the other replicas of its shard and of
+ * a few readers of other shards. A reader whose digest is not the most frequent one reloads, and in
+ * a tie so do those that disagree with it.
+ */
+final class DigestAuditor {
+  private static final Logger LOG = LoggerFactory.getLogger(DigestAuditor.class);
+  private static final long ROUND_NANOS = SECONDS.toNanos(1);
+  private static final int OTHER_SHARD_PEER_COUNT = 2;
+
+  private final Environment environment;
+  private final Supplier<ShardState> currentState;
+  private final Runnable reloadTask;
+  private final List<String> peerIds;
+  private final Counter comparisonCounter;
+  private final Counter mismatchCounter;
+  private final Counter divergenceCounter;
+  private final Map<Peer, StateDigests> replies = new LinkedHashMap<>();
+  private @Nullable StateDigests ownDigests;
+  private long requestId;
+
+  DigestAuditor(NodeContext context, Supplier<ShardState> currentState, Runnable reloadTask) {
+    this.environment = context.environment();
+    this.currentState = currentState;
+    this.reloadTask = reloadTask;
+    this.peerIds = selectPeerIds(context.topology(), environment.getSelf().nodeId());
+    var metrics = environment.getMetrics();
+    this.comparisonCounter =
+        metrics.getCounter("reader_digest_comparisons", "Digests compared with another reader's");
+    this.mismatchCounter =
+        metrics.getCounter(
+            "reader_digest_mismatches", "Digests that differed from another reader's");
+    this.divergenceCounter =
+        metrics.getCounter(
+            "reader_divergences", "Reloads because no majority confirmed the digests");
+    environment.addMessageHandler(DigestReply.class, this::handleReply);
+    environment.addMessageHandler(
+        DisputeDigests.class, (_, dispute) -> discardState(dispute.digests()));
+    environment.scheduleRepeatedly(ROUND_NANOS, this::startRound);
+  }
+
+  /** Takes the readers of other shards that follow this one, which spreads the requests evenly. */
+  private static List<String> selectPeerIds(Topology topology, String ownId) {
+    Topology.Node self = topology.getNode(ownId);
+    List<Topology.Node> readers = new ArrayList<>(topology.getNodes(Role.READER));
+    Collections.rotate(readers, -readers.indexOf(self));
+    List<String> peerIds = new ArrayList<>();
+    int otherShardCount = 0;
+    for (Topology.Node reader : readers.subList(1, readers.size())) {
+      if (reader.shard() == self.shard() || otherShardCount++ < OTHER_SHARD_PEER_COUNT) {
+        peerIds.add(reader.id());
+      }
+    }
+    return peerIds;
+  }
+
+  private void startRound() {
+    finishRound();
+    ShardState state = currentState.get();
+    ownDigests = state.findDigests(state.getAppliedOffset());
+    requestId = environment.createRequestId();
+    if (ownDigests != null && ownDigests.offset() > 0) {
+      for (String peerId : peerIds) {
+        environment.getPeer(peerId).send(new DigestRequest(requestId, ownDigests.offset()));
+      }
+    }
+  }
+
+  private void handleReply(Peer sender, DigestReply reply) {
+    if (ownDigests != null && reply.requestId() == requestId) {
+      replies.put(sender, reply.digests());
+      if (replies.size() == peerIds.size()) {
+        finishRound();
+      }
+    }
+  }
+
+  private void finishRound() {
+    StateDigests own = ownDigests;
+    if (own != null && isConfirmed(own, StateDigests::verdictDigest)) {
+      // Other verdicts imply other records, so such a reader has no vote on the records.
+      replies
+          .values()
+          .removeIf(other ->
+              other.shard() != own.shard() || other.verdictDigest() != own.verdictDigest());
+      if (!isConfirmed(own, StateDigests::recordDigest)) {
+        discardState(own);
+      }
+    } else if (own != null) {
+      discardState(own);
+    }
+    ownDigests = null;
+    replies.clear();
+  }
+
+  /**
+   * Returns whether the own digest is the only most frequent one. In a tie, disputes the others.
+   */
+  private boolean isConfirmed(StateDigests own, ToLongFunction<StateDigests> getDigest) {
+    long ownDigest = getDigest.applyAsLong(own);
+    List<Long> votes = replies.values().stream().map(getDigest::applyAsLong).toList();
+    int ownVoteCount = 1 + Collections.frequency(votes, ownDigest);
+    int otherVoteCount = 0;
+    for (long vote : votes) {
+      comparisonCounter.increment();
+      if (vote != ownDigest) {
+        mismatchCounter.increment();
+        otherVoteCount = Math.max(otherVoteCount, Collections.frequency(votes, vote));
+      }
+    }
+    if (ownVoteCount == otherVoteCount) {
+      replies.forEach((peer, other) -> {
+        if (getDigest.applyAsLong(other) != ownDigest) {
+          peer.send(new DisputeDigests(other));
+        }
+      });
+    }
+    return ownVoteCount > otherVoteCount;
+  }
+
+  /** Reloads unless the state that had {@code digests} has been replaced meanwhile. */
+  private void discardState(StateDigests digests) {
+    if (digests.equals(currentState.get().findDigests(digests.offset()))) {
+      LOG.error("No majority of the readers confirms {}; reloading from the log", digests);
+      divergenceCounter.increment();
+      reloadTask.run();
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package io.sealstore.transaction.reader;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.client.EntryFetcher;
+import io.sealstore.log.client.LogTailer;
+import io.sealstore.log.client.ReleaseTracker;
+import io.sealstore.protocol.log.TagRange;
+import io.sealstore.protocol.message.ReaderMessage.PollReader;
+import io.sealstore.protocol.message.ReaderMessage.ReaderProgress;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.transaction.format.EntryKind;
+import io.sealstore.transaction.replay.Replayer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The reader role: replays the released log into the records of one shard, sends verdicts to the
+ * gateways and serves snapshot reads.
+ *
+ * <p>Reads are answered only between entries, and an exception during replay ends the incarnation,
+ * so no reply reflects part of an entry (rule 8).
+ */
+public final class Reader {
+  private static final Logger LOG = LoggerFactory.getLogger(Reader.class);
+  private static final long RETENTION_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+
+  private final NodeContext context;
+  private final Environment environment;
+  private final ReaderSettings settings;
+  private final Shard shard;
+  private final SnapshotRetention retention;
+  private final LagMonitor lagMonitor;
+  private final ReadService reads;
+  private final InspectionService inspections;
+  private final VerdictPublisher verdicts;
+  private final ReleaseTracker releases;
+  private final LogTailer tailer;
+  private ShardState state;
+  private boolean isServing;
+
+  public Reader(NodeContext context, ReaderSettings settings) {
+    this.context = context;
+    this.environment = context.environment();
+    this.settings = settings;
+    this.shard = Shard.of(context);
+    this.state = createEmptyState();
+    this.retention = new SnapshotRetention(settings.snapshotRetentionNanos());
+    this.lagMonitor = new LagMonitor(environment);
+    var executor =
+        new ReadExecutor(environment.getMetrics(), shard, settings.maxReplyBytes(), retention);
+    this.reads = new ReadService(environment, settings, shard, executor);
+    this.inspections = new InspectionService(environment, () -> state);
+    this.verdicts = new VerdictPublisher(environment);
+    new DigestAuditor(context, () -> state, this::reloadState);
+    // Added before the tailer's flush handler so that it runs after it, on the newest snapshot.
+    environment.addFlushHandler(this::answerRequests);
+    this.releases = new ReleaseTracker(context, /* isContinuous= */ true);
+    var tags = new TagRange(shard.buckets().from(), shard.buckets().to());
+    this.tailer =
+        new LogTailer(context, releases, new EntryFetcher(context), tags, new LogListener());
+    environment.addMessageHandler(
+        PollReader.class,
+        (gateway, _) -> gateway.send(new ReaderProgress(state.getAppliedSnapshot(), isServing)));
+    environment.scheduleRepeatedly(RETENTION_INTERVAL_NANOS, this::discardOldSnapshots);
+    environment.addShutdownHandler(() -> state.close());
+    registerGauges(environment.getMetrics());
+    tailer.start(state.getAppliedOffset() + 1);
+  }
+
+  ShardState getState() {
+    return state;
+  }
+
+  private ShardState createEmptyState() {
+    var replayer = new Replayer(settings.replayFormat(), shard.buckets(), environment.getMetrics());
+    return ShardState.createEmpty(settings, shard.index(), replayer);
+  }
+
+  /** Discards everything that was derived from the log and derives it again. */
+  private void reloadState() {
+    replaceState(createEmptyState());
+    tailer.start(state.getAppliedOffset() + 1);
+  }
+
+  private void replaceState(ShardState newState) {
+    state.close();
+    state = newState;
+    isServing = false;
+    lagMonitor.reset();
+  }
+
+  private void answerRequests() {
+    long appliedOffset = state.getAppliedOffset();
+    isServing =
+        releases.getLayout().isBootstrapped()
+            && state.isReadable()
+            && appliedOffset + 1 >= releases.getTrimOffset()
+            && lagMonitor.updateLag(appliedOffset + 1, releases.getEndOffset());
+    context.health().appliedOffset = appliedOffset;
+    context.health().isReaderServing = isServing;
+    if (isServing) {
+      reads.answerRequests(state);
+    } else {
+      reads.refuseRequests();
+    }
+    inspections.answerRequests();
+  }
+
+  private void discardOldSnapshots() {
+    long snapshot =
+        retention.updateLowestSnapshot(environment.getNanoTime(), state.getAppliedSnapshot());
+    state.getStore().discardSnapshotsBelow(snapshot);
+  }
+
+  private void registerGauges(Metrics metrics) {
+    metrics.setGauge(
+        "reader_applied_offset", "Last applied offset", () -> state.getAppliedOffset());
+    metrics.setGauge("reader_lag_offsets", "Released offsets not yet applied", tailer::getLag);
+    metrics.setGauge("reader_serving", "1 if the reader answers reads", () -> isServing ? 1 : 0);
+    metrics.setGauge("reader_records", "Live records", () -> state.getStore().getRecordCount());
+    metrics.setGauge(
+        "reader_data_bytes",
+        "Size of the live keys and values",
+        () -> state.getStore().getDataBytes());
+    metrics.setGauge(
+        "reader_undo_bytes",
+        "Size of the overwritten versions",
+        () -> state.getStore().getUndoBytes());
+    metrics.setGauge(
+        "reader_memory_bytes",
+        "Native memory of the record store",
+        () -> state.getStore().getMemoryBytes());
+  }
+
+  private final class LogListener implements LogTailer.Listener {
+    @Override
+    public void handleEntry(long epoch, long offset, byte[] entry) {
+      if (EntryKind.of(entry) == EntryKind.BATCH) {
+        state.applyBatch(offset, entry);
+        verdicts.publishVerdicts(state.getReplayer(), offset);
+      } else {
+        state.skipOffset(offset);
+      }
+    }
+
+    @Override
+    public void handleNoOp(long offset) {
+      state.skipOffset(offset);
+    }
+
+    @Override
+    public void handleTrimmed(long trimOffset) {
+      LOG.error(
+          "appliedOffset={} is below trimOffset={}; the reader cannot continue",
+          state.getAppliedOffset(),
+          trimOffset);
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package io.sealstore.transaction.reader;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.sealstore.transaction.replay.ReplayFormat;
+import io.sealstore.transaction.store.StoreSettings;
+
+/**
+ * The sizes and timeouts of a {@link Reader}.
+ *
+ * @param replayFormat equal on all readers of a cluster
+ * @param maxReplyBytes the size at which a reply takes no further value
+ * @param maxQueuedBytes the bound on the waiting requests, and on the unsent replies to one peer
+ * @param snapshotRetentionNanos how long an unused snapshot stays readable while memory allows
+ * @param digestHistorySize the number of recent offsets whose digests can be compared
+ */
+public record ReaderSettings(
+    ReplayFormat replayFormat,
+    StoreSettings store,
+    int maxReplyBytes,
+    long maxQueuedBytes,
+    long snapshotRetentionNanos,
+    int digestHistorySize) {
+  public static final ReaderSettings DEFAULT =
+      new ReaderSettings(
+          ReplayFormat.DEFAULT,
+          StoreSettings.DEFAULT,
+          4 << 20,
+          32 << 20,
+          SECONDS.toNanos(60),
+          1 << 18);
+}

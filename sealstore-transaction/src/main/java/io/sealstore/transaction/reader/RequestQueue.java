@@ -1,0 +1,132 @@
+package io.sealstore.transaction.reader;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.sealstore.log.OnDemandTimer;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Metrics.Counter;
+import io.sealstore.protocol.runtime.Peer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+
+/** Holds requests of type {@code R}, bounded in bytes and time, until their position is applied. */
+final class RequestQueue<R> {
+  /** A queued request. */
+  static final class Waiter<R> {
+    final Peer peer;
+    final R request;
+    final long position;
+    private final long sizeBytes;
+
+    /** The preferred position until its timeout, and then {@code position}. */
+    private long awaitedPosition;
+
+    /** The queue's {@code tickCount} on arrival. */
+    private long arrivalTick;
+
+    Waiter(Peer peer, R request, long position, long preferredPosition, long payloadBytes) {
+      this.peer = peer;
+      this.request = request;
+      this.position = position;
+      this.awaitedPosition = Math.max(position, preferredPosition);
+      this.sizeBytes = WAITER_BYTES + payloadBytes;
+    }
+  }
+
+  private static final int WAITER_BYTES = 256;
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(5);
+  private static final long PREFERRED_TIMEOUT_TICKS = 4;
+  private static final long TIMEOUT_TICKS = 200;
+
+  private final long maxBytes;
+  private final Consumer<Waiter<R>> timeoutHandler;
+  private final OnDemandTimer timer;
+  private final Counter waitCounter;
+  private final Counter preferredTimeoutCounter;
+
+  /** The requests since the last {@link #removeReady}, most of which never enter the heap. */
+  private final List<Waiter<R>> arrivals = new ArrayList<>();
+
+  private final PriorityQueue<Waiter<R>> waiters =
+      new PriorityQueue<>(Comparator.comparingLong(waiter -> waiter.awaitedPosition));
+  private final List<Waiter<R>> readyWaiters = new ArrayList<>();
+  private long queuedBytes;
+  private long tickCount;
+
+  RequestQueue(Environment environment, long maxBytes, Consumer<Waiter<R>> timeoutHandler) {
+    this.maxBytes = maxBytes;
+    this.timeoutHandler = timeoutHandler;
+    this.timer = new OnDemandTimer(environment, this::handleTick);
+    this.waitCounter =
+        environment.getMetrics().getCounter("reader_waits", "Requests that waited for a position");
+    this.preferredTimeoutCounter =
+        environment
+            .getMetrics()
+            .getCounter(
+                "reader_preferred_timeouts", "Waits for a preferred position that timed out");
+  }
+
+  /** Returns false if the queue is full. */
+  boolean tryAdd(Waiter<R> waiter) {
+    if (queuedBytes >= maxBytes) {
+      return false;
+    }
+    queuedBytes += waiter.sizeBytes;
+    waiter.arrivalTick = tickCount;
+    arrivals.add(waiter);
+    return true;
+  }
+
+  /**
+   * Removes the requests that {@code snapshot} satisfies. The result is valid until the next call.
+   */
+  List<Waiter<R>> removeReady(long snapshot) {
+    readyWaiters.clear();
+    while (!waiters.isEmpty() && waiters.element().awaitedPosition <= snapshot) {
+      markReady(waiters.remove());
+    }
+    for (int index = 0; index < arrivals.size(); index++) {
+      Waiter<R> waiter = arrivals.get(index);
+      if (waiter.awaitedPosition <= snapshot) {
+        markReady(waiter);
+      } else {
+        waitCounter.increment();
+        waiters.add(waiter);
+      }
+    }
+    arrivals.clear();
+    if (!waiters.isEmpty()) {
+      timer.arm(TICK_NANOS);
+    }
+    return readyWaiters;
+  }
+
+  private void markReady(Waiter<R> waiter) {
+    queuedBytes -= waiter.sizeBytes;
+    readyWaiters.add(waiter);
+  }
+
+  private void handleTick() {
+    tickCount++;
+    List<Waiter<R>> overdueWaiters = waiters.stream().filter(this::isOverdue).toList();
+    waiters.removeIf(this::isOverdue);
+    for (Waiter<R> waiter : overdueWaiters) {
+      if (waiter.awaitedPosition > waiter.position) {
+        preferredTimeoutCounter.increment();
+        waiter.awaitedPosition = waiter.position;
+        waiters.add(waiter);
+      } else {
+        queuedBytes -= waiter.sizeBytes;
+        timeoutHandler.accept(waiter);
+      }
+    }
+  }
+
+  private boolean isOverdue(Waiter<R> waiter) {
+    return tickCount - waiter.arrivalTick
+        >= (waiter.awaitedPosition > waiter.position ? PREFERRED_TIMEOUT_TICKS : TIMEOUT_TICKS);
+  }
+}

@@ -1,0 +1,134 @@
+package io.sealstore.transaction.reader;
+
+import io.sealstore.Position;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.transaction.StateDigests;
+import io.sealstore.transaction.format.MutationSink;
+import io.sealstore.transaction.replay.Replayer;
+import io.sealstore.transaction.store.RecordStore;
+import org.jspecify.annotations.Nullable;
+
+/** Everything that a reader derives from a prefix of the log. A reload replaces it as a whole. */
+final class ShardState implements AutoCloseable {
+  private final int shard;
+  private final Replayer replayer;
+  private final RecordStore store;
+  private final MutationSink sink = this::applyMutation;
+  private final long firstReadableOffset;
+
+  /** Rings, indexed by offset. */
+  private final long[] verdictDigests;
+
+  private final long[] recordDigests;
+  private long appliedOffset;
+
+  /**
+   * Takes ownership of {@code replayer}, which has applied {@code appliedOffset}, and {@code
+   * store}.
+   *
+   * @param firstReadableOffset the offset from which the records are exact: for a checkpoint that
+   *     of its manifest (rule 11), and otherwise {@code appliedOffset}
+   */
+  ShardState(
+      ReaderSettings settings,
+      int shard,
+      Replayer replayer,
+      RecordStore store,
+      long appliedOffset,
+      long firstReadableOffset) {
+    this.shard = shard;
+    this.replayer = replayer;
+    this.store = store;
+    this.firstReadableOffset = firstReadableOffset;
+    this.verdictDigests = new long[settings.digestHistorySize()];
+    this.recordDigests = new long[settings.digestHistorySize()];
+    store.discardSnapshotsBelow(Position.getSnapshotAt(firstReadableOffset));
+    recordAppliedOffset(appliedOffset);
+  }
+
+  /** Returns the state before the first entry. {@code replayer} must have applied nothing. */
+  static ShardState createEmpty(ReaderSettings settings, int shard, Replayer replayer) {
+    long offset = Layout.FIRST_OFFSET - 1;
+    return new ShardState(
+        settings, shard, replayer, new RecordStore(settings.store()), offset, offset);
+  }
+
+  Replayer getReplayer() {
+    return replayer;
+  }
+
+  RecordStore getStore() {
+    return store;
+  }
+
+  long getAppliedOffset() {
+    return appliedOffset;
+  }
+
+  long getAppliedSnapshot() {
+    return Position.getSnapshotAt(appliedOffset);
+  }
+
+  boolean isReadable() {
+    return appliedOffset >= firstReadableOffset;
+  }
+
+  void applyBatch(long offset, byte[] entry) {
+    checkNextOffset(offset);
+    replayer.applyBatch(offset, entry, sink);
+    store.flushWrites();
+    recordAppliedOffset(offset);
+  }
+
+  /** Applies a no-op, or an entry that holds no transactions. */
+  void skipOffset(long offset) {
+    checkNextOffset(offset);
+    recordAppliedOffset(offset);
+  }
+
+  /** Returns null if {@code offset} is not among the recently applied, readable offsets. */
+  @Nullable StateDigests findDigests(long offset) {
+    if (offset < firstReadableOffset
+        || offset > appliedOffset
+        || offset <= appliedOffset - verdictDigests.length) {
+      return null;
+    }
+    int index = (int) (offset % verdictDigests.length);
+    return new StateDigests(offset, shard, verdictDigests[index], recordDigests[index]);
+  }
+
+  @Override
+  public void close() {
+    store.close();
+  }
+
+  private void checkNextOffset(long offset) {
+    if (offset != appliedOffset + 1) {
+      throw new IllegalStateException(
+          "offset=" + offset + " does not follow appliedOffset=" + appliedOffset);
+    }
+  }
+
+  private void recordAppliedOffset(long offset) {
+    appliedOffset = offset;
+    int index = (int) (offset % verdictDigests.length);
+    verdictDigests[index] = replayer.getDigest();
+    recordDigests[index] = store.getDigest(BucketRange.ALL);
+  }
+
+  private void applyMutation(
+      long position,
+      long unusedPartitionHash,
+      byte[] bytes,
+      int keyOffset,
+      int keySize,
+      int valueOffset,
+      int valueSize) {
+    if (valueSize == MutationSink.DELETE) {
+      store.delete(bytes, keyOffset, keySize, position);
+    } else {
+      store.put(bytes, keyOffset, keySize, valueOffset, valueSize, position);
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package io.sealstore.transaction.reader;
+
+import io.sealstore.protocol.message.ReaderMessage.PollReader;
+import io.sealstore.protocol.message.ReaderMessage.Verdicts;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.transaction.replay.Replayer;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** Sends the verdicts of a batch to the gateway that appended it, if that gateway subscribed. */
+final class VerdictPublisher {
+  private final Long2ObjectHashMap<Peer> peersByIncarnation = new Long2ObjectHashMap<>();
+
+  /** Limits a connection to one subscription. */
+  private final Map<Peer, Long> incarnationsByPeer = new IdentityHashMap<>();
+
+  VerdictPublisher(Environment environment) {
+    environment.addMessageHandler(PollReader.class, this::updateSubscription);
+    environment.addDisconnectHandler(this::removeSubscription);
+  }
+
+  /** Publishes the verdicts of the batch that {@code replayer} applied last, at {@code offset}. */
+  void publishVerdicts(Replayer replayer, long offset) {
+    Peer gateway = peersByIncarnation.get(replayer.getGatewayIncarnation());
+    if (gateway != null) {
+      gateway.send(new Verdicts(replayer.getBatchId(), offset, replayer.collectOutcomes()));
+    }
+  }
+
+  private void updateSubscription(Peer gateway, PollReader poll) {
+    removeSubscription(gateway);
+    if (poll.wantsVerdicts()) {
+      incarnationsByPeer.put(gateway, poll.gatewayIncarnation());
+      peersByIncarnation.put(poll.gatewayIncarnation(), gateway);
+    }
+  }
+
+  private void removeSubscription(Peer gateway) {
+    Long incarnation = incarnationsByPeer.remove(gateway);
+    // The gateway may already have subscribed again on a new connection.
+    if (incarnation != null && gateway.equals(peersByIncarnation.get(incarnation.longValue()))) {
+      peersByIncarnation.remove(incarnation.longValue());
+    }
+  }
+}
