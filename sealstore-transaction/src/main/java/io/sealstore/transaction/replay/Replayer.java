@@ -55,7 +55,10 @@ public final class Replayer {
     this.clients = new ClientTable(format);
     this.counters = new CounterTable(format.maxCounterCount());
     for (Verdict verdict : Verdict.values()) {
-      String name = "replay_" + verdict.name().toLowerCase(Locale.ROOT);
+      String name =
+          verdict == Verdict.COMMITTED
+              ? "replay_commits"
+              : "replay_" + verdict.name().toLowerCase(Locale.ROOT);
       verdictCounters.put(verdict, metrics.getCounter(name, "Records decided as " + verdict));
     }
     this.recordCounter = metrics.getCounter("replay_records", "Records replayed");

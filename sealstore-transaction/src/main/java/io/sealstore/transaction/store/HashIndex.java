@@ -171,7 +171,7 @@ final class HashIndex {
 
   private static long findLowerBound(long homeSlot, long tag) {
     long slot = homeSlot;
-    for (long entry = getLong(slot); entry != 0 && entry >>> TAG_SHIFT < tag; ) {
+    for (long entry = getLong(slot); entry != 0 && (entry >>> TAG_SHIFT) < tag; ) {
       slot += Long.BYTES;
       entry = getLong(slot);
     }
@@ -180,7 +180,7 @@ final class HashIndex {
 
   private static boolean hasTag(long slot, long tag) {
     long entry = getLong(slot);
-    return entry != 0 && entry >>> TAG_SHIFT == tag;
+    return entry != 0 && (entry >>> TAG_SHIFT) == tag;
   }
 
   private int getTable(long hash) {
