@@ -1,0 +1,133 @@
+package io.sealstore.transaction.gateway;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.sealstore.Key;
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.client.ReadBarrier;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.Ping;
+import io.sealstore.protocol.message.ClientMessage.Pong;
+import io.sealstore.protocol.message.ClientMessage.ReadRequest;
+import io.sealstore.protocol.message.ClientMessage.ScanRequest;
+import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
+import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.protocol.transaction.Priority;
+import io.sealstore.protocol.transaction.SnapshotSelector;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The gateway role: the log client of the booking servers. It keeps nothing that a client cannot
+ * send again to another gateway.
+ */
+public final class Gateway {
+  /** Longer than a failover, so that a stall of the whole cluster does not move every client. */
+  private static final long STALL_TIMEOUT_NANOS = MILLISECONDS.toNanos(750);
+
+  private final AdmissionControl admission;
+  private final ReaderPool readers;
+  private final ReadBarrier barrier;
+  private final ReadRouter router;
+  private final CommitBatcher batcher;
+  private final ConditionChecker conditionChecker;
+
+  public Gateway(NodeContext context, GatewaySettings settings) {
+    Environment environment = context.environment();
+    this.admission = new AdmissionControl(environment, settings.maxInFlightBytes());
+    this.readers = new ReaderPool(context);
+    this.barrier = new ReadBarrier(context, settings.barrierIntervalNanos());
+    this.router =
+        new ReadRouter(readers, new ReaderCalls(environment, readers), barrier, environment);
+    this.batcher = new CommitBatcher(context, settings, readers);
+    this.conditionChecker = new ConditionChecker(router, batcher);
+    environment.addMessageHandler(ReadRequest.class, this::handleReadRequest);
+    environment.addMessageHandler(ScanRequest.class, this::handleScanRequest);
+    environment.addMessageHandler(TableScanRequest.class, this::handleTableScanRequest);
+    environment.addMessageHandler(ValidateRequest.class, this::handleValidateRequest);
+    environment.addMessageHandler(CommitRequest.class, this::handleCommitRequest);
+    environment.addMessageHandler(Ping.class, this::handlePing);
+  }
+
+  private void handleReadRequest(Peer client, ReadRequest request) {
+    long sizeBytes = 0;
+    for (Key key : request.keys()) {
+      sizeBytes += AdmissionControl.getKeyBytes(key);
+    }
+    ClientCall call =
+        admitRead(client, request.requestId(), request.priority(), request.selector(), sizeBytes);
+    if (call != null) {
+      router.routeRead(request.priority(), request.selector(), request.keys(), call::sendReply);
+    }
+  }
+
+  private void handleScanRequest(Peer client, ScanRequest request) {
+    long sizeBytes =
+        AdmissionControl.getKeyBytes(request.partition())
+            + request.range().from().length
+            + request.range().to().length;
+    ClientCall call =
+        admitRead(client, request.requestId(), request.priority(), request.selector(), sizeBytes);
+    if (call != null) {
+      router.routeScan(request, call::sendReply);
+    }
+  }
+
+  private void handleTableScanRequest(Peer client, TableScanRequest request) {
+    long sizeBytes = (long) request.table().length() + request.resumeToken().length;
+    ClientCall call =
+        admitRead(client, request.requestId(), request.priority(), request.selector(), sizeBytes);
+    if (call != null) {
+      router.routeTableScan(request, call::sendReply);
+    }
+  }
+
+  private void handleValidateRequest(Peer client, ValidateRequest request) {
+    ClientCall call =
+        admission.admit(
+            client, request.requestId(), request.priority(), true, request.reads().getSizeBytes());
+    if (call != null) {
+      router.routeValidation(request, call::sendReply);
+    }
+  }
+
+  private void handleCommitRequest(Peer client, CommitRequest request) {
+    // Rule 9: a duplicate that the network made could be refused while the original commits.
+    if (!admission.isNewCommit(client, request.requestId())) {
+      return;
+    }
+    long sizeBytes =
+        request.transaction().getSizeBytes()
+            + (long) AdmissionControl.KEY_OVERHEAD_BYTES * request.transaction().getWriteCount();
+    for (Condition condition : request.conditions()) {
+      sizeBytes += AdmissionControl.getKeyBytes(condition.key());
+    }
+    boolean isContinuation = request.isResubmission() || !request.transaction().reads().isEmpty();
+    ClientCall call =
+        admission.admit(client, request.requestId(), request.priority(), isContinuation, sizeBytes);
+    if (call == null) {
+      return;
+    }
+    if (request.conditions().isEmpty()) {
+      batcher.addCommit(call, request, request.transaction());
+    } else {
+      conditionChecker.checkAndCommit(call, request);
+    }
+  }
+
+  private void handlePing(Peer client, Ping ping) {
+    boolean isHealthy =
+        readers.hasReaderForEveryShard()
+            && batcher.getStallNanos() < STALL_TIMEOUT_NANOS
+            && barrier.getRoundAgeNanos() < STALL_TIMEOUT_NANOS;
+    client.send(new Pong(ping.requestId(), isHealthy));
+  }
+
+  private @Nullable ClientCall admitRead(
+      Peer client, long requestId, Priority priority, SnapshotSelector selector, long sizeBytes) {
+    boolean isContinuation = selector.mode() == SnapshotSelector.Mode.EXACT;
+    return admission.admit(client, requestId, priority, isContinuation, sizeBytes);
+  }
+}

@@ -1,0 +1,117 @@
+package io.sealstore.transaction.gateway;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.ReadReply;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.ClientMessage.ScanReply;
+import io.sealstore.protocol.message.ClientMessage.TableScanReply;
+import io.sealstore.protocol.message.ClientMessage.ValidateReply;
+import io.sealstore.protocol.message.ReaderMessage;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Metrics.Counter;
+import io.sealstore.protocol.runtime.Peer;
+import java.util.List;
+import java.util.function.Consumer;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/** The requests in flight to readers. A request moves when a healthier replica exists. */
+final class ReaderCalls {
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(3);
+
+  private static final class Call {
+    final long requestId;
+    final ReaderMessage message;
+    final Consumer<ClientMessage> onReply;
+    RemoteReader reader;
+    int checkCount;
+
+    Call(
+        long requestId,
+        ReaderMessage message,
+        Consumer<ClientMessage> onReply,
+        RemoteReader reader) {
+      this.requestId = requestId;
+      this.message = message;
+      this.onReply = onReply;
+      this.reader = reader;
+    }
+  }
+
+  private final ReaderPool readers;
+  private final Long2ObjectHashMap<Call> calls = new Long2ObjectHashMap<>();
+  private final Counter moveCount;
+
+  ReaderCalls(Environment environment, ReaderPool readers) {
+    this.readers = readers;
+    this.moveCount =
+        environment.getMetrics().getCounter("gateway_read_moves", "Reads moved to another replica");
+    environment.addMessageHandler(
+        ReadReply.class, (sender, reply) -> handleReply(sender, reply, reply.snapshot()));
+    environment.addMessageHandler(
+        ScanReply.class, (sender, reply) -> handleReply(sender, reply, reply.snapshot()));
+    environment.addMessageHandler(
+        TableScanReply.class, (sender, reply) -> handleReply(sender, reply, reply.snapshot()));
+    environment.addMessageHandler(
+        ValidateReply.class, (sender, reply) -> handleReply(sender, reply, reply.snapshot()));
+    environment.addMessageHandler(Refusal.class, this::handleRefusal);
+    environment.scheduleRepeatedly(ReaderPool.POLL_INTERVAL_NANOS, this::checkCalls);
+  }
+
+  /** Sends {@code message} to a reader of {@code shard}, and calls {@code onReply} exactly once. */
+  void startCall(
+      int shard, long requestId, ReaderMessage message, Consumer<ClientMessage> onReply) {
+    RemoteReader reader = readers.findReader(shard);
+    if (reader == null) {
+      onReply.accept(createUnavailableRefusal(shard));
+      return;
+    }
+    calls.put(requestId, new Call(requestId, message, onReply, reader));
+    reader.callCount++;
+    reader.peer.send(message);
+  }
+
+  private void handleReply(Peer sender, ClientMessage reply, long snapshot) {
+    readers.recordProgress(sender, snapshot);
+    finishCall(reply.requestId(), reply);
+  }
+
+  private void handleRefusal(Peer sender, Refusal refusal) {
+    Call call = calls.get(refusal.requestId());
+    if (call != null && call.reader.peer.equals(sender)) {
+      finishCall(call.requestId, refusal);
+    }
+  }
+
+  private void finishCall(long requestId, ClientMessage reply) {
+    Call call = calls.remove(requestId);
+    if (call != null) {
+      call.reader.callCount--;
+      call.onReply.accept(reply);
+    }
+  }
+
+  private void checkCalls() {
+    if (calls.isEmpty()) {
+      return;
+    }
+    for (Call call : List.copyOf(calls.values())) {
+      RemoteReader best = readers.findReader(call.reader.shard);
+      if (best == null || ++call.checkCount > TIMEOUT_NANOS / ReaderPool.POLL_INTERVAL_NANOS) {
+        finishCall(call.requestId, createUnavailableRefusal(call.reader.shard));
+      } else if (best.isHealthierThan(call.reader)) {
+        moveCount.increment();
+        call.reader.callCount--;
+        call.reader = best;
+        best.callCount++;
+        best.peer.send(call.message);
+      }
+    }
+  }
+
+  private static Refusal createUnavailableRefusal(int shard) {
+    return new Refusal(
+        0, Refusal.Reason.UNAVAILABLE, "no reader of shard=" + shard + " is serving");
+  }
+}
