@@ -166,7 +166,7 @@ final class HashIndex {
   /** The last sixteenth of a table has no home slots and takes the overflow. */
   private static long getHomeOffset(long tag, int slotCount) {
     long homeCount = Math.max(0, slotCount - slotCount / 16 - 2);
-    return (tag * homeCount >>> TAG_BITS) * Long.BYTES;
+    return ((tag * homeCount) >>> TAG_BITS) * Long.BYTES;
   }
 
   private static long findLowerBound(long homeSlot, long tag) {
