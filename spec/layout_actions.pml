@@ -79,8 +79,8 @@ hidden byte each_node, is_repaired;
 #define VOTES(node, attempt) (DISK(node).layout_epoch == INSTANCE_OF(attempt) && \
     CONTAINS(layouts[INSTANCE_OF(attempt)].servers, node) && MAY_VOTE(node, INSTANCE_OF(attempt)) && \
     BALLOT_OF(attempt) >= DISK(node).promised_ballot)
-#define HAS_QUORUM(attempt) \
-    IS_RECOVERY_QUORUM(layouts[INSTANCE_OF(attempt)].servers, attempts[attempt].replied, attempts[attempt].replied_as_named)
+#define HAS_QUORUM(attempt) IS_RECOVERY_QUORUM(layouts[INSTANCE_OF(attempt)].servers, \
+    attempts[attempt].replied, attempts[attempt].replied_as_named)
 
 inline bootstrap_cluster() {
     for (each_node : 0 .. 2) {
@@ -126,12 +126,15 @@ inline handle_Accept(node, attempt) {
 }
 
 #define QUERIED_EPOCH(node) DISK(node).layout_epoch
-#define IS_QUERYING(node) (QUERIED_EPOCH(node) < INSTANCE_COUNT && CONTAINS(layouts[QUERIED_EPOCH(node)].servers, node) && \
+#define QUERIED_SERVERS(node) layouts[QUERIED_EPOCH(node)].servers
+#define IS_QUERYING(node) (QUERIED_EPOCH(node) < INSTANCE_COUNT && CONTAINS(QUERIED_SERVERS(node), node) && \
     !IS_NAMED(node, QUERIED_EPOCH(node)) && !layout_servers[node].has_finished_query)
+#define HAS_QUERY_QUORUM(node) \
+    IS_RECOVERY_QUORUM(QUERIED_SERVERS(node), layout_servers[node].reported, layout_servers[node].reported_as_named)
 
 /* `peer`, which may be `node`, answers LayoutQuery with no later layout. A later one is a handle_NewLayout step. */
 inline handle_LayoutReport(node, peer) {
-    IS_QUERYING(node) && CONTAINS(layouts[QUERIED_EPOCH(node)].servers, peer) &&
+    IS_QUERYING(node) && CONTAINS(QUERIED_SERVERS(node), peer) &&
     !CONTAINS(layout_servers[node].reported, peer) && !HAS_LATER_LAYOUT(peer, QUERIED_EPOCH(node)) ->
     ADD(layout_servers[node].reported, peer);
     if
@@ -141,8 +144,7 @@ inline handle_LayoutReport(node, peer) {
     :: else
     fi;
     if
-    :: IS_RECOVERY_QUORUM(layouts[QUERIED_EPOCH(node)].servers, layout_servers[node].reported, layout_servers[node].reported_as_named) &&
-        !IS_REFUSED(layouts[QUERIED_EPOCH(node)].servers, layout_servers[node].without_start_record) ->
+    :: HAS_QUERY_QUORUM(node) && !IS_REFUSED(QUERIED_SERVERS(node), layout_servers[node].without_start_record) ->
         reset_query(node);
         layout_servers[node].has_finished_query = true
     :: else
@@ -159,7 +161,7 @@ inline send_Prepare(attempt, epoch) {
 
 inline count_reply(attempt, node) {
     ADD(attempts[attempt].replied, node);
-    attempts[attempt].replied_as_named = attempts[attempt].replied_as_named | (IS_NAMED(node, INSTANCE_OF(attempt)) << node)
+    ADD_IF(IS_NAMED(node, INSTANCE_OF(attempt)), attempts[attempt].replied_as_named, node)
 }
 
 inline enter_phase(attempt, next_phase) {
@@ -181,7 +183,7 @@ inline handle_Promise(attempt, node) {
     fi
 }
 
-/* Unless a Promise reported a layout, the controller makes one that names the running incarnations of `next_servers`. */
+/* Unless a Promise reported a layout, the controller makes one with the running incarnations of `next_servers`. */
 inline send_Accept(attempt, next_servers) {
     attempts[attempt].phase == PREPARING && HAS_QUORUM(attempt) ->
     if

@@ -105,7 +105,7 @@ proctype run_controller(byte self) {
     STEP(SUSPECTS_FAILURE && MAY_RECONFIGURE(self) -> start_reconfiguration(self))
     ANY(NODE_COUNT, handle_Sealed, self)
     STEP(finish_sealing(self))
-    ANY_PAIR(NODE_COUNT, OFFSET_COUNT, send_CopyEntry, self)
+    ANY_PAIR(NODE_COUNT, OFFSET_COUNT, handle_Copied, self)
 #if NODE_COUNT <= 3 * STRIPE_COUNT
     STEP(propose_layout(self, ALL_NODES))
 #endif

@@ -37,7 +37,8 @@ inline handle_Grant(batch, epoch, offset) {
     batches[batch].request_incarnation == gateway_incarnation && AWAITS_GRANT(batch) &&
     NAMES_GATEWAY(grants[AT(epoch, offset)]) &&
     grants[AT(epoch, offset)].granted_request_id == batches[batch].request_id ->
-    CHECK(promise4_write_once, candidate_entry[AT(epoch, offset)] == NONE || candidate_entry[AT(epoch, offset)] == batch);
+    CHECK(promise4_write_once,
+        candidate_entry[AT(epoch, offset)] == NONE || candidate_entry[AT(epoch, offset)] == batch);
     candidate_entry[AT(epoch, offset)] = batch;
     batches[batch].has_grant = true
 }
@@ -80,7 +81,8 @@ inline send_WriteMarkers(epoch, offset) {
 #ifdef MUTANT_RULE_2_FILLED_IS_FINAL
     record_decision(epoch, offset, NO_OP);
 #endif
-    sequencers[epoch].entry_acks[offset] = (MAY_RELEASE_ENTRY(epoch, offset) -> sequencers[epoch].entry_acks[offset] : 0)
+    sequencers[epoch].entry_acks[offset] =
+        (MAY_RELEASE_ENTRY(epoch, offset) -> sequencers[epoch].entry_acks[offset] : 0)
 }
 
 #ifdef MUTANT_RULE_2_RELEASE_WITH_ONE_ACK

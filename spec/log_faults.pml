@@ -83,7 +83,8 @@ inline replace_running_node(node) {
 
 inline acknowledge_as_replaced_node(offset, is_marker) {
     replaced_epoch != NONE && STRIPE_OF(offset) == STRIPE_OF(replaced_node) &&
-    (is_marker -> sequencers[replaced_epoch].has_issued_marker[offset] : candidate_entry[AT(replaced_epoch, offset)] != NONE) ->
+    (is_marker -> sequencers[replaced_epoch].has_issued_marker[offset] :
+        candidate_entry[AT(replaced_epoch, offset)] != NONE) ->
     handle_Acknowledge(replaced_node, replaced_epoch, offset, is_marker)
 }
 
@@ -142,8 +143,8 @@ inline complete_repair(stripe) {
             is_repaired = is_repaired && IS_NAMED(each_node, current_epoch);
 #ifndef MUTANT_RULE_3_REPAIRED_BEFORE_CATCH_UP
             for (each_offset : checkpoint_offset .. layouts[current_epoch].first_offset - 1) {
-                is_repaired = is_repaired &&
-                    (STRIPE_OF(each_offset) != stripe || is_sealed_no_op[each_offset] || HOLDS_DECIDED_ENTRY(each_node, each_offset))
+                is_repaired = is_repaired && (STRIPE_OF(each_offset) != stripe ||
+                    is_sealed_no_op[each_offset] || HOLDS_DECIDED_ENTRY(each_node, each_offset))
             }
 #endif
         :: else

@@ -11,7 +11,8 @@ typedef Controller {
     byte replied_incarnation[NODE_COUNT];
     byte reported_trim_offset;
     bool has_reported_marker[OFFSET_COUNT];
-    byte holders[OFFSET_COUNT]             /* the nodes that reported the entry or acknowledged its copy */
+    byte holders[OFFSET_COUNT];            /* the nodes that reported the entry or replied Copied */
+    int pending_copies                     /* the set of kept offsets with fewer than f+1 holders */
 }
 
 Controller controllers[CONTROLLER_COUNT];
@@ -30,25 +31,25 @@ inline start_reconfiguration(controller) {
 #ifdef MUTANT_RULE_4_START_RECORD_WITHOUT_INCARNATION
 #define HAS_START_RECORD(node, epoch) (nodes[node].disk.start_records[epoch] != 0)
 #else
-#define HAS_START_RECORD(node, epoch) CONTAINS(nodes[node].disk.start_records[epoch], layouts[epoch].named_incarnation[node])
+#define HAS_START_RECORD(node, epoch) \
+    CONTAINS(nodes[node].disk.start_records[epoch], layouts[epoch].named_incarnation[node])
 #endif
 
 inline merge_report(controller, node, epoch) {
-    controllers[controller].replied_as_named = controllers[controller].replied_as_named | (IS_NAMED(node, epoch) << node);
-    controllers[controller].without_start_record =
-        controllers[controller].without_start_record | ((!HAS_START_RECORD(node, epoch)) << node);
+    ADD_IF(IS_NAMED(node, epoch), controllers[controller].replied_as_named, node);
+    ADD_IF(!HAS_START_RECORD(node, epoch), controllers[controller].without_start_record, node);
 #ifndef MUTANT_RULE_5_IGNORE_TRIM_OFFSET
-    controllers[controller].reported_trim_offset = MAX(controllers[controller].reported_trim_offset, nodes[node].disk.trim_offset);
+    controllers[controller].reported_trim_offset =
+        MAX(controllers[controller].reported_trim_offset, nodes[node].disk.trim_offset);
 #endif
     for (each_offset : 0 .. OFFSET_COUNT - 1) {
-#ifndef MUTANT_RULE_5_IGNORE_MARKERS
-        controllers[controller].has_reported_marker[each_offset] =
-            controllers[controller].has_reported_marker[each_offset] || nodes[node].disk.has_marker[AT(epoch, each_offset)];
-#endif
         if
-        :: controllers[controller].has_reported_marker[each_offset] -> controllers[controller].holders[each_offset] = 0
-        :: else -> controllers[controller].holders[each_offset] =
-            controllers[controller].holders[each_offset] | (HAS_ENTRY(node, epoch, each_offset) << node)
+#ifndef MUTANT_RULE_5_IGNORE_MARKERS
+        :: controllers[controller].has_reported_marker[each_offset] || HAS_MARKER(node, epoch, each_offset) ->
+            controllers[controller].has_reported_marker[each_offset] = true;
+            controllers[controller].holders[each_offset] = 0
+#endif
+        :: else -> ADD_IF(HAS_ENTRY(node, epoch, each_offset), controllers[controller].holders[each_offset], node)
         fi
     }
 }
@@ -76,23 +77,31 @@ inline handle_Sealed(controller, node) {
 #define IS_EPOCH_SEALED(controller) FOR_ALL_STRIPES(IS_STRIPE_SEALED, controller)
 #endif
 
+#define IS_KEPT(controller, offset) \
+    (offset >= controllers[controller].reported_trim_offset && controllers[controller].holders[offset] != 0)
+
 inline finish_sealing(controller) {
     controllers[controller].phase == SEALING && IS_EPOCH_SEALED(controller) ->
+    for (each_offset : 0 .. OFFSET_COUNT - 1) {
+        if
+        :: IS_KEPT(controller, each_offset) && !HAS_MORE_THAN_F(controllers[controller].holders[each_offset]) ->
+            ADD(controllers[controller].pending_copies, each_offset)
+        :: else
+        fi
+    }
     controllers[controller].phase = COPYING;
     controllers[controller].replied_as_named = 0;
     controllers[controller].without_start_record = 0
 }
 
-#define IS_KEPT(controller, offset) \
-    (offset >= controllers[controller].reported_trim_offset && controllers[controller].holders[offset] != 0)
-#define LACKS_COPIES(controller, offset) \
-    (IS_KEPT(controller, offset) && !HAS_MORE_THAN_F(controllers[controller].holders[offset]))
-
-inline send_CopyEntry(controller, node, offset) {
-    controllers[controller].phase == COPYING && LACKS_COPIES(controller, offset) &&
-    !CONTAINS(controllers[controller].holders[offset], node) && IS_RUNNING(node) && STRIPE_OF(node) == STRIPE_OF(offset) ->
+/* A pending offset has one holder, so with f = 1 a copy to any other node of its stripe completes it. */
+inline handle_Copied(controller, node, offset) {
+    CONTAINS(controllers[controller].pending_copies, offset) &&
+    !CONTAINS(controllers[controller].holders[offset], node) &&
+    IS_RUNNING(node) && STRIPE_OF(node) == STRIPE_OF(offset) ->
     handle_CopyEntry(node, SEALING_EPOCH(controller), offset);
-    add_to_quorum(controllers[controller].holders[offset], node)
+    add_to_quorum(controllers[controller].holders[offset], node);
+    controllers[controller].pending_copies = WITHOUT(controllers[controller].pending_copies, offset)
 }
 
 inline reset_controller(controller) {
@@ -102,6 +111,7 @@ inline reset_controller(controller) {
     controllers[controller].replied_as_named = 0;
     controllers[controller].without_start_record = 0;
     controllers[controller].reported_trim_offset = 0;
+    controllers[controller].pending_copies = 0;
     for (each_node : 0 .. NODE_COUNT - 1) {
         controllers[controller].replied_incarnation[each_node] = 0
     }
@@ -115,8 +125,8 @@ inline decide_segment(controller) {
     segment_end = layouts[current_epoch].first_offset;
     for (each_offset : segment_end .. OFFSET_COUNT - 1) {
         if
-        :: controllers[controller].has_reported_marker[each_offset] || controllers[controller].holders[each_offset] != 0 ->
-            segment_end = each_offset + 1
+        :: controllers[controller].has_reported_marker[each_offset] ||
+            controllers[controller].holders[each_offset] != 0 -> segment_end = each_offset + 1
         :: else
         fi
     }
@@ -145,20 +155,16 @@ inline start_next_epoch(controller, next_members) {
 
 /* No reply shows more as released than the sequencer's watermark, so skipping those copies is the worst case. */
 #ifdef MUTANT_RULE_5_NO_COPY
-#define AWAITS_COPY(controller, offset) false
+#define AWAITS_COPIES(controller) false
 #else
-#define AWAITS_COPY(controller, offset) (offset < OFFSET_COUNT && \
-    offset >= sequencers[SEALING_EPOCH(controller)].watermark && LACKS_COPIES(controller, (offset) % OFFSET_COUNT))
+#define AWAITS_COPIES(controller) \
+    ((controllers[controller].pending_copies >> sequencers[SEALING_EPOCH(controller)].watermark) != 0)
 #endif
 #define HAS_GROUP(node_set, stripe) HAS_MORE_THAN_F((node_set) & NODES_OF(stripe))
-#if OFFSET_COUNT > 3
-#error "propose_layout checks the copies of at most three offsets"
-#endif
 
 /* The first proposal for an epoch is decided. A later one only ends its controller's attempt. */
 inline propose_layout(controller, next_members) {
-    controllers[controller].phase == COPYING &&
-    !AWAITS_COPY(controller, 0) && !AWAITS_COPY(controller, 1) && !AWAITS_COPY(controller, 2) &&
+    controllers[controller].phase == COPYING && !AWAITS_COPIES(controller) &&
     IS_SUBSET(next_members, controllers[controller].replied) && FOR_ALL_STRIPES(HAS_GROUP, next_members) ->
     if
     :: SEALING_EPOCH(controller) == current_epoch ->

@@ -26,7 +26,8 @@
 #define AT(epoch, offset) ((epoch) * OFFSET_COUNT + (offset))
 #define STRIPE_OF(node_or_offset) ((node_or_offset) % STRIPE_COUNT)
 #define ALL_NODES (SET_OF(NODE_COUNT) - 1)
-#define NODES_OF(stripe) (STRIPE_COUNT == 1 -> ALL_NODES : ALL_NODES & (85 << (stripe)))
+#define EVEN_NODES (SET_OF(0) | SET_OF(2) | SET_OF(4) | SET_OF(6))
+#define NODES_OF(stripe) (STRIPE_COUNT == 1 -> ALL_NODES : ALL_NODES & (EVEN_NODES << (stripe)))
 #define FOR_ALL_STRIPES(PREDICATE, argument) (PREDICATE(argument, 0) && PREDICATE(argument, STRIPE_COUNT - 1))
 #define MAX(first, second) ((first) > (second) -> (first) : (second))
 
@@ -85,7 +86,7 @@ byte current_epoch;
 bool is_sealed_no_op[OFFSET_COUNT];        /* the no-ops of all sealed segments */
 byte sealed_trim_offset;
 
-/* History, which only the promises and the bounds on faults read: the log that clients can observe. */
+/* History: the log that clients can observe. For a sealed offset, decided_epoch is also in the layout. */
 byte decided_entry[OFFSET_COUNT] = NONE;
 byte decided_epoch[OFFSET_COUNT];
 byte decided_count;
@@ -100,7 +101,8 @@ hidden byte each_node, each_epoch, each_offset, checked_node, checked_offset, co
 #ifdef MUTANT_RULE_3_IGNORE_INCARNATION
 #define IS_NAMED(node, epoch) (IS_RUNNING(node) && CONTAINS(layouts[epoch].members, node))
 #else
-#define IS_NAMED(node, epoch) (IS_RUNNING(node) && layouts[epoch].named_incarnation[node] == nodes[node].incarnation)
+#define IS_NAMED(node, epoch) \
+    (IS_RUNNING(node) && layouts[epoch].named_incarnation[node] == nodes[node].incarnation)
 #endif
 #define IS_SERVING(node, epoch) (IS_NAMED(node, epoch) && !IS_SEALED(node, epoch))
 #define IS_DECIDED_ENTRY(offset) (decided_entry[offset] < BATCH_COUNT)

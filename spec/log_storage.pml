@@ -2,10 +2,11 @@
 
 #define STORES(node, offset) (STRIPE_OF(node) == STRIPE_OF(offset) && offset >= nodes[node].disk.trim_offset)
 #define HAS_ENTRY(node, epoch, offset) nodes[node].disk.has_entry[AT(epoch, offset)]
+#define HAS_MARKER(node, epoch, offset) nodes[node].disk.has_marker[AT(epoch, offset)]
 
 inline handle_Write(node, epoch, offset) {
-    candidate_entry[AT(epoch, offset)] != NONE && !are_writes_lost && IS_SERVING(node, epoch) && STORES(node, offset) &&
-    !nodes[node].is_buffered[AT(epoch, offset)] &&
+    candidate_entry[AT(epoch, offset)] != NONE && !are_writes_lost &&
+    IS_SERVING(node, epoch) && STORES(node, offset) && !nodes[node].is_buffered[AT(epoch, offset)] &&
     (!HAS_ENTRY(node, epoch, offset) || NEEDS_ENTRY_ACK(node, epoch, offset)) ->
     nodes[node].is_buffered[AT(epoch, offset)] = true;
 #ifdef MUTANT_RULE_2_ACKNOWLEDGE_BEFORE_FSYNC
@@ -36,8 +37,8 @@ inline complete_fsync(node) {
 /* A marker hides the entry but does not delete it: a recovery that misses the marker may keep the entry. */
 inline handle_WriteMarkers(node, epoch, offset) {
     sequencers[epoch].has_issued_marker[offset] && IS_SERVING(node, epoch) && STORES(node, offset) &&
-    !nodes[node].disk.has_marker[AT(epoch, offset)] ->
-    nodes[node].disk.has_marker[AT(epoch, offset)] = true;
+    !HAS_MARKER(node, epoch, offset) ->
+    HAS_MARKER(node, epoch, offset) = true;
 #ifdef MUTANT_RULE_6_MARKER_DELETES_ENTRY
     HAS_ENTRY(node, epoch, offset) = false;
     check_durability();
@@ -48,7 +49,7 @@ inline handle_WriteMarkers(node, epoch, offset) {
 /* The record of Seal fences `epoch`, and is this incarnation's start record of the next epoch. */
 inline handle_Seal(node, epoch) {
     IS_RUNNING(node) ->
-#if !defined(MUTANT_RULE_5_ACKNOWLEDGE_AFTER_SEAL)
+#ifndef MUTANT_RULE_5_ACKNOWLEDGE_AFTER_SEAL
     flush_write_buffer(node);
 #endif
     ADD(nodes[node].disk.start_records[epoch + 1], nodes[node].incarnation)
@@ -86,7 +87,7 @@ inline handle_Trim(node, offset) {
     for (each_epoch : 0 .. EPOCH_COUNT - 1) {
         for (each_offset : 0 .. offset - 1) {
             HAS_ENTRY(node, each_epoch, each_offset) = false;
-            nodes[node].disk.has_marker[AT(each_epoch, each_offset)] = false
+            HAS_MARKER(node, each_epoch, each_offset) = false
         }
     }
 }

@@ -1,9 +1,10 @@
-/* Sets of up to eight nodes or incarnations, and the quorums of rule 4 for f = 1. */
+/* Sets of small integers as bit masks, and the quorums of rule 4 for f = 1. */
 #define NONE 255
 
 #define SET_OF(element) (1 << (element))
 #define CONTAINS(set, element) (((set) & SET_OF(element)) != 0)
 #define ADD(set, element) set = (set) | SET_OF(element)
+#define ADD_IF(condition, set, element) set = (set) | ((condition) -> SET_OF(element) : 0)
 #define WITHOUT(set, element) ((set) & ~SET_OF(element))
 #define IS_SUBSET(subset, set) (((subset) & ~(set)) == 0)
 #define HAS_MORE_THAN_F(set) (((set) & ((set) - 1)) != 0)
