@@ -224,6 +224,6 @@ final class ReadService {
   }
 
   private static long getSizeBytes(SortKeyRange range) {
-    return OBJECT_BYTES + range.from().length + range.to().length;
+    return (long) OBJECT_BYTES + range.from().length + range.to().length;
   }
 }
