@@ -1,7 +1,12 @@
 package io.sealstore.log;
 
+import io.sealstore.protocol.log.Health;
+
 /** What the roles of one node report to the controllers in its heartbeats. */
 public final class NodeHealth {
+  /** Layout server: the epoch of the layout on its disk, or -1 until the disk has been read. */
+  public long storedEpoch = -1;
+
   /** Sequencer: the lowest offset that has not been granted. */
   public long nextOffset;
 
@@ -28,4 +33,18 @@ public final class NodeHealth {
 
   /** Reader: whether it answers reads. */
   public boolean isReaderServing;
+
+  public Health createSnapshot() {
+    return new Health(
+        storedEpoch,
+        nextOffset,
+        watermark,
+        isStorageReady,
+        sealedEpoch,
+        repairedEpoch,
+        isDiskFull,
+        trimOffset,
+        appliedOffset,
+        isReaderServing);
+  }
 }

@@ -3,6 +3,7 @@ package io.sealstore.protocol.log;
 /**
  * What the roles of one node report in a heartbeat. The fields of roles that it lacks are unset.
  *
+ * @param storedEpoch layout server: the epoch of the layout on its disk, or -1 until that is read
  * @param nextOffset sequencer: the lowest offset that has not been granted
  * @param watermark sequencer: the lowest offset that has not been released
  * @param isStorageReady storage: whether the disk has been opened
@@ -14,6 +15,7 @@ package io.sealstore.protocol.log;
  * @param isReaderServing reader: whether it answers reads
  */
 public record Health(
+    long storedEpoch,
     long nextOffset,
     long watermark,
     boolean isStorageReady,
@@ -24,5 +26,5 @@ public record Health(
     long appliedOffset,
     boolean isReaderServing) {
   /** The health of a node that has sent no heartbeat. */
-  public static final Health UNKNOWN = new Health(0, 0, false, -1, 0, false, 0, 0, false);
+  public static final Health UNKNOWN = new Health(-1, 0, 0, false, -1, 0, false, 0, 0, false);
 }

@@ -1,7 +1,10 @@
 package io.sealstore.protocol.message;
 
+import io.sealstore.protocol.log.Ballot;
+import io.sealstore.protocol.log.Health;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
+import java.util.List;
 
 /** Failure detection, layout Paxos, seal and recovery. Wire ids 120 to 159. */
 public sealed interface LayoutMessage extends Message {
@@ -45,4 +48,64 @@ public sealed interface LayoutMessage extends Message {
   /** The entry of the {@link CopyEntry} is durable on {@code replica}. */
   @WireId(124)
   record Copied(long requestId, long offset, Member replica) implements LayoutMessage {}
+
+  /**
+   * From every node to the layout servers, which answer an old {@code epoch} with {@link
+   * NewLayout}.
+   *
+   * @param probeId the {@code requestId} of the {@link Probe} that it answers, or 0
+   */
+  @WireId(130)
+  record Heartbeat(Member node, long epoch, long probeId, Health health) implements LayoutMessage {}
+
+  /**
+   * Asks a node for a {@link Heartbeat}, and for its layout if that is later than {@code epoch}.
+   */
+  @WireId(131)
+  record Probe(long requestId, long epoch) implements LayoutMessage {}
+
+  /**
+   * The nodes that one layout server suspects, sent to the others.
+   *
+   * @param reconfigurationReason why its controller is ending {@code epoch}, or empty if it is idle
+   */
+  @WireId(132)
+  record Suspicions(
+      String observerId, long epoch, List<String> nodeIds, String reconfigurationReason)
+      implements LayoutMessage {}
+
+  /** A restarted layout server asks its peers for a layout later than {@code epoch} (rule 3). */
+  @WireId(133)
+  record LayoutQuery(long requestId, long epoch) implements LayoutMessage {}
+
+  /**
+   * {@code server} knows no later layout. If it does, it answers with {@link NewLayout} instead.
+   *
+   * @param startRecords the incarnations that have run on its disk (rule 4)
+   */
+  @WireId(134)
+  record LayoutReport(long requestId, Member server, long[] startRecords)
+      implements LayoutMessage {}
+
+  /** Paxos phase 1 of the instance in which the servers of {@code epoch} decide the next layout. */
+  @WireId(135)
+  record Prepare(long epoch, Ballot ballot) implements LayoutMessage {}
+
+  /** {@code acceptedBallot} is {@link Ballot#NONE} if {@code acceptor} has accepted no layout. */
+  @WireId(136)
+  record Promise(
+      long epoch, Ballot ballot, Member acceptor, Ballot acceptedBallot, Layout acceptedLayout)
+      implements LayoutMessage {}
+
+  /** Paxos phase 2, which proposes {@code layout} as the successor of {@code epoch}. */
+  @WireId(137)
+  record Accept(long epoch, Ballot ballot, Layout layout) implements LayoutMessage {}
+
+  /** The layout of the {@link Accept} is durable on {@code acceptor}. */
+  @WireId(138)
+  record Accepted(long epoch, Ballot ballot, Member acceptor) implements LayoutMessage {}
+
+  /** Answers a {@link Prepare} or {@link Accept} whose ballot is below {@code promisedBallot}. */
+  @WireId(139)
+  record Preempted(long epoch, Ballot promisedBallot) implements LayoutMessage {}
 }

@@ -1,0 +1,120 @@
+package io.sealstore.log.layout;
+
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.ClusterStatus.Problem;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.message.AdminMessage;
+import io.sealstore.protocol.message.AdminMessage.AdminFailure;
+import io.sealstore.protocol.message.AdminMessage.BootstrapReply;
+import io.sealstore.protocol.message.AdminMessage.BootstrapRequest;
+import io.sealstore.protocol.message.AdminMessage.DrainReply;
+import io.sealstore.protocol.message.AdminMessage.DrainRequest;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+
+/** Answers an operator's bootstrap and drain requests. Both are repeated until they are done. */
+final class AdminHandler {
+  private final ClusterView cluster;
+  private final NodeMonitor monitor;
+  private final CandidateSelector selector;
+  private final Planner planner;
+  private final Controller controller;
+
+  AdminHandler(
+      ClusterView cluster,
+      NodeMonitor monitor,
+      CandidateSelector selector,
+      Planner planner,
+      Controller controller) {
+    this.cluster = cluster;
+    this.monitor = monitor;
+    this.selector = selector;
+    this.planner = planner;
+    this.controller = controller;
+  }
+
+  BootstrapReply handleBootstrap(BootstrapRequest request) {
+    Layout layout = cluster.getLayout();
+    if (layout.isBootstrapped()) {
+      return new BootstrapReply(
+          request.requestId(),
+          BootstrapReply.State.BOOTSTRAPPED,
+          "The cluster has a layout, epoch=" + layout.epoch() + ", which stays unchanged.");
+    }
+    Optional<String> obstacle = findBootstrapObstacle(layout);
+    if (obstacle.isPresent()) {
+      return new BootstrapReply(request.requestId(), BootstrapReply.State.PENDING, obstacle.get());
+    }
+    Optional<Problem> refusal = controller.findRefusal();
+    if (refusal.isPresent()) {
+      // The next request starts a new attempt, because the operator may have replaced the disk.
+      controller.clearRefusal();
+      return new BootstrapReply(
+          request.requestId(),
+          BootstrapReply.State.REFUSED,
+          refusal.get().cause() + " " + refusal.get().remedy());
+    }
+    controller.requestBootstrap();
+    return new BootstrapReply(
+        request.requestId(), BootstrapReply.State.PENDING, "Deciding epoch 1.");
+  }
+
+  AdminMessage handleDrain(DrainRequest request) {
+    Layout layout = cluster.getLayout();
+    String nodeId = request.nodeId();
+    if (cluster.findNode(nodeId) == null) {
+      return new AdminFailure(request.requestId(), "nodeId=" + nodeId + " is not configured");
+    }
+    Collection<Member> members =
+        request.isSequencerOnly()
+            ? List.of(layout.sequencer())
+            : Membership.of(layout).getMembers();
+    boolean isDrained =
+        !layout.isBootstrapped()
+            || members.stream().noneMatch(member -> member.nodeId().equals(nodeId));
+    if (!isDrained && !canReplaceNode(request)) {
+      return new AdminFailure(
+          request.requestId(),
+          "nodeId=" + nodeId + " cannot be drained, because too few other nodes are up");
+    }
+    if (!request.isSequencerOnly()) {
+      selector.drainMember(monitor.getNodeStatus(nodeId).member());
+    } else if (!isDrained) {
+      selector.requestHandOver();
+    }
+    return new DrainReply(request.requestId(), isDrained, layout.epoch());
+  }
+
+  private boolean canReplaceNode(DrainRequest request) {
+    return planner.canSeal()
+        && planner
+            .placeMembers(
+                Planner.Urgency.DRAIN,
+                (role, member) ->
+                    !member.nodeId().equals(request.nodeId())
+                        || (request.isSequencerOnly() && role != Role.SEQUENCER))
+            .isPresent();
+  }
+
+  private Optional<String> findBootstrapObstacle(Layout layout) {
+    if (!planner.hasLayoutQuorum()) {
+      return Optional.of(
+          "Waiting for all of the layout servers, nodes="
+              + layout.layoutServers().getNodeIds()
+              + ".");
+    }
+    List<String> unreadyIds = planner.getUnreadyStorageNodeIds();
+    if (!unreadyIds.isEmpty()) {
+      return Optional.of("Waiting for the storage nodes=" + unreadyIds + ".");
+    }
+    if (planner.placeMembers(Planner.Urgency.OUTAGE).isEmpty()) {
+      return Optional.of(
+          "Waiting for a sequencer, and for enough layout servers and storage nodes in distinct failure domains for tolerance="
+              + layout.tolerance()
+              + ".");
+    }
+    return Optional.empty();
+  }
+}

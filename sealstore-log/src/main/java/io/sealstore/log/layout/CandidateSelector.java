@@ -1,0 +1,152 @@
+package io.sealstore.log.layout;
+
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.log.Health;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Member;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the incarnations that the next layout may name in each role, and tracks drained nodes. */
+final class CandidateSelector {
+  private final ClusterView cluster;
+  private final NodeMonitor monitor;
+  private final FailureDetector detector;
+  private final StallDetector stallDetector;
+  private final MemberHistory history;
+  private final Map<String, Member> drainedMembers = new HashMap<>();
+
+  /** The epoch whose sequencer an operator has asked to hand over, or -1. */
+  private long handOverEpoch = -1;
+
+  CandidateSelector(
+      ClusterView cluster,
+      NodeMonitor monitor,
+      FailureDetector detector,
+      StallDetector stallDetector,
+      MemberHistory history) {
+    this.cluster = cluster;
+    this.monitor = monitor;
+    this.detector = detector;
+    this.stallDetector = stallDetector;
+    this.history = history;
+  }
+
+  /** Avoids {@code member} in all roles until its node restarts. */
+  void drainMember(Member member) {
+    drainedMembers.put(member.nodeId(), member);
+  }
+
+  void requestHandOver() {
+    handOverEpoch = cluster.getLayout().epoch();
+  }
+
+  boolean isDrainPending() {
+    Layout layout = cluster.getLayout();
+    return handOverEpoch == layout.epoch()
+        || Membership.of(layout).getMembers().stream().anyMatch(this::isDrained);
+  }
+
+  /** Returns the running incarnation of {@code nodeId} if it has read the files of {@code role}. */
+  @Nullable Member findReadyMember(String nodeId, Role role) {
+    Health health = monitor.getHealth(nodeId);
+    boolean isReady =
+        switch (role) {
+          case LAYOUT -> health.storedEpoch() >= 0;
+          case STORAGE -> health.isStorageReady();
+          case SEQUENCER, READER, GATEWAY -> true;
+        };
+    return isReady ? monitor.findRunningMember(nodeId) : null;
+  }
+
+  /**
+   * During an outage the epoch ends anyway, so groups have no reason to avoid quarantined nodes.
+   */
+  List<Candidate> selectCandidates(Role role, boolean isOutage) {
+    Map<String, Member> namedMembers = getNamedMembers(role);
+    List<Candidate> candidates = new ArrayList<>();
+    for (Topology.Node node : getNodesInOrder(role, namedMembers.keySet())) {
+      Member named = namedMembers.get(node.id());
+      boolean isNamed =
+          named != null && cluster.getLayout().isBootstrapped() && !detector.isLost(named);
+      Member member = isNamed ? named : findReadyMember(node.id(), role);
+      if (member == null || detector.hasFailed(node.id())) {
+        continue;
+      }
+      boolean isPreferred =
+          !isDrained(member)
+              && (isNamed
+                  ? shouldStay(role)
+                  : shouldJoin(node.id(), role, named != null, isOutage));
+      candidates.add(
+          new Candidate(
+              member,
+              node.failureDomain(),
+              isPreferred,
+              role == Role.STORAGE ? history.getLastStripeIndex(node.id()) : Candidate.NO_STRIPE));
+    }
+    // A member that this server has no configuration for stays until f+1 servers lack it too.
+    for (Member named : namedMembers.values()) {
+      if (cluster.findNode(named.nodeId()) == null
+          && cluster.getLayout().isBootstrapped()
+          && !detector.isLost(named)) {
+        candidates.addFirst(
+            new Candidate(named, named.nodeId(), shouldStay(role), Candidate.NO_STRIPE));
+      }
+    }
+    return candidates;
+  }
+
+  private boolean isDrained(Member member) {
+    return member.equals(drainedMembers.get(member.nodeId()));
+  }
+
+  private boolean shouldStay(Role role) {
+    return role != Role.SEQUENCER
+        || (!stallDetector.isStalled() && handOverEpoch != cluster.getLayout().epoch());
+  }
+
+  private boolean shouldJoin(String nodeId, Role role, boolean hasRestarted, boolean isOutage) {
+    if (role == Role.SEQUENCER) {
+      return !hasRestarted && !history.isQuarantined(nodeId);
+    }
+    return (isOutage || !history.isQuarantined(nodeId))
+        && (hasRestarted || role != Role.STORAGE || !monitor.getHealth(nodeId).isDiskFull());
+  }
+
+  private Map<String, Member> getNamedMembers(Role role) {
+    Membership membership = Membership.of(cluster.getLayout());
+    List<Member> members =
+        switch (role) {
+          case SEQUENCER -> List.of(membership.sequencer());
+          case LAYOUT -> membership.layoutServers().members();
+          case STORAGE -> membership.getReplicas();
+          case READER, GATEWAY -> List.of();
+        };
+    Map<String, Member> membersByNode = new LinkedHashMap<>();
+    members.forEach(member -> membersByNode.put(member.nodeId(), member));
+    return membersByNode;
+  }
+
+  /** Sequencers rotate, so that successive failovers try every candidate. */
+  private List<Topology.Node> getNodesInOrder(Role role, Set<String> namedNodeIds) {
+    List<Topology.Node> nodes = new ArrayList<>(cluster.getEligibleNodes(role));
+    if (role == Role.SEQUENCER) {
+      int currentIndex =
+          IntStream.range(0, nodes.size())
+              .filter(index -> namedNodeIds.contains(nodes.get(index).id()))
+              .findFirst()
+              .orElse(0);
+      Collections.rotate(nodes, -currentIndex);
+    }
+    return nodes;
+  }
+}

@@ -1,0 +1,146 @@
+package io.sealstore.log.layout;
+
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.message.LayoutMessage.Suspicions;
+import io.sealstore.protocol.runtime.Environment;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Exchanges suspicions among the layout servers. A node has failed only when f+1 of them suspect
+ * it, so a fault on one link causes no epoch change, and all controllers want the same layout.
+ */
+final class FailureDetector {
+  private record Report(long receivedNanos, long epoch, Set<String> nodeIds, String reason) {}
+
+  private final Environment environment;
+  private final ClusterView cluster;
+  private final NodeMonitor monitor;
+  private final LayoutSettings settings;
+  private final String selfId;
+  private final List<String> monitoredNodeIds;
+  private final Map<String, Report> reports = new TreeMap<>();
+  private Runnable changeListener = () -> {};
+  private @Nullable Suspicions sentSuspicions;
+  private long sentNanos;
+
+  FailureDetector(
+      Environment environment, ClusterView cluster, NodeMonitor monitor, LayoutSettings settings) {
+    this.environment = environment;
+    this.cluster = cluster;
+    this.monitor = monitor;
+    this.settings = settings;
+    selfId = environment.getSelf().nodeId();
+    monitoredNodeIds =
+        cluster.getTopology().nodes().stream()
+            .filter(node ->
+                node.hasRole(Role.LAYOUT)
+                    || node.hasRole(Role.SEQUENCER)
+                    || node.hasRole(Role.STORAGE))
+            .map(Topology.Node::id)
+            .toList();
+    environment.addMessageHandler(
+        Suspicions.class, (_, suspicions) -> handleSuspicions(suspicions));
+  }
+
+  /** Calls {@code listener} when the report of another layout server has changed. */
+  void setChangeListener(Runnable listener) {
+    changeListener = listener;
+  }
+
+  /**
+   * Sends this server's suspicions if they have changed or the last report is getting old.
+   *
+   * @param reconfigurationReason empty while this controller is idle
+   */
+  void publishSuspicions(String reconfigurationReason) {
+    Layout layout = cluster.getLayout();
+    Set<String> nodeIds = new LinkedHashSet<>(monitoredNodeIds);
+    Membership.of(layout).getMembers().forEach(member -> nodeIds.add(member.nodeId()));
+    var suspicions =
+        new Suspicions(
+            selfId,
+            layout.epoch(),
+            nodeIds.stream().filter(monitor::isSuspected).toList(),
+            reconfigurationReason);
+    long nowNanos = environment.getNanoTime();
+    if (suspicions.equals(sentSuspicions)
+        && nowNanos - sentNanos < settings.heartbeatIntervalNanos()) {
+      return;
+    }
+    sentSuspicions = suspicions;
+    sentNanos = nowNanos;
+    reports.put(selfId, createReport(suspicions));
+    for (String nodeId : cluster.getLayoutNodeIds()) {
+      if (!nodeId.equals(selfId) && monitor.isUp(nodeId)) {
+        monitor.sendMessage(nodeId, suspicions);
+      }
+    }
+  }
+
+  boolean hasFailed(String nodeId) {
+    Layout layout = cluster.getLayout();
+    int suspicionCount = 0;
+    for (Member observer : layout.layoutServers().members()) {
+      Report report = reports.get(observer.nodeId());
+      if (report != null
+          && report.nodeIds().contains(nodeId)
+          && isCurrent(observer.nodeId(), report)) {
+        suspicionCount++;
+      }
+    }
+    return suspicionCount >= layout.getQuorumSize();
+  }
+
+  /** Returns whether the incarnation {@code member} has failed or was succeeded by another. */
+  boolean isLost(Member member) {
+    return hasFailed(member.nodeId()) || monitor.hasRestarted(member);
+  }
+
+  /** Returns why another live controller is ending the current epoch, if one is. */
+  Optional<String> findPeerReconfiguration() {
+    return reports.entrySet().stream()
+        .filter(
+            entry -> !entry.getKey().equals(selfId) && isCurrent(entry.getKey(), entry.getValue()))
+        .map(Map.Entry::getValue)
+        .filter(
+            report -> report.epoch() == cluster.getLayout().epoch() && !report.reason().isEmpty())
+        .map(Report::reason)
+        .findFirst();
+  }
+
+  private boolean isCurrent(String observerId, Report report) {
+    return monitor.isUp(observerId)
+        && environment.getNanoTime() - report.receivedNanos() < settings.silenceTimeoutNanos();
+  }
+
+  private void handleSuspicions(Suspicions suspicions) {
+    if (cluster.findNode(suspicions.observerId()) == null) {
+      return;
+    }
+    Report report = createReport(suspicions);
+    Report previous = reports.put(suspicions.observerId(), report);
+    if (previous == null
+        || !previous.nodeIds().equals(report.nodeIds())
+        || !previous.reason().equals(report.reason())) {
+      changeListener.run();
+    }
+  }
+
+  private Report createReport(Suspicions suspicions) {
+    return new Report(
+        environment.getNanoTime(),
+        suspicions.epoch(),
+        new HashSet<>(suspicions.nodeIds()),
+        suspicions.reconfigurationReason());
+  }
+}

@@ -1,0 +1,60 @@
+package io.sealstore.log.layout;
+
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.disk.Disk;
+import io.sealstore.protocol.message.AdminMessage.BootstrapRequest;
+import io.sealstore.protocol.message.AdminMessage.DrainRequest;
+import io.sealstore.protocol.message.AdminMessage.StatusReply;
+import io.sealstore.protocol.message.AdminMessage.StatusRequest;
+import io.sealstore.protocol.runtime.Environment;
+
+/** The layout role: a Paxos acceptor, a failure detector and a controller, wired together. */
+public final class LayoutServer {
+  public LayoutServer(NodeContext context, Disk disk, LayoutSettings settings) {
+    Environment environment = context.environment();
+    var cluster = new ClusterView(context);
+    var store = new AcceptorStore(context, disk);
+    var restartQuery = new RestartQuery(context, cluster, store, settings);
+    new Acceptor(environment, store, restartQuery);
+
+    var clock = new ObserverClock(environment, settings);
+    var monitor = new NodeMonitor(environment, cluster, clock, settings);
+    var detector = new FailureDetector(environment, cluster, monitor, settings);
+    var stallDetector = new StallDetector(context, clock, settings);
+
+    var history = new MemberHistory(context, settings);
+    var selector = new CandidateSelector(cluster, monitor, detector, stallDetector, history);
+    var planner = new Planner(cluster, monitor, detector, stallDetector, selector);
+    var epochLog = new EpochLog(context);
+    var controller =
+        new Controller(
+            context, cluster, monitor, detector, planner, history, epochLog, store, settings);
+    monitor.setFailedReconnectListener(controller::checkCluster);
+    detector.setChangeListener(controller::checkCluster);
+    environment.scheduleRepeatedly(
+        settings.tickNanos(),
+        () -> {
+          clock.advanceTime();
+          monitor.checkIsolation();
+          controller.checkCluster();
+        });
+
+    var admin = new AdminHandler(cluster, monitor, selector, planner, controller);
+    var reporter =
+        new StatusReporter(
+            cluster,
+            monitor,
+            stallDetector,
+            planner,
+            epochLog,
+            () -> restartQuery.findRefusal().or(controller::findRefusal));
+    environment.addMessageHandler(
+        BootstrapRequest.class, (sender, request) -> sender.send(admin.handleBootstrap(request)));
+    environment.addMessageHandler(
+        DrainRequest.class, (sender, request) -> sender.send(admin.handleDrain(request)));
+    environment.addMessageHandler(
+        StatusRequest.class,
+        (sender, request) ->
+            sender.send(new StatusReply(request.requestId(), reporter.createStatus())));
+  }
+}

@@ -1,0 +1,214 @@
+package io.sealstore.log.layout;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.log.ClusterStatus.NodeStatus;
+import io.sealstore.protocol.log.Health;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.message.LayoutMessage.Heartbeat;
+import io.sealstore.protocol.message.LayoutMessage.NewLayout;
+import io.sealstore.protocol.message.LayoutMessage.Probe;
+import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.runtime.Peer;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one layout server has heard from each node, and its connections to them. A node is up,
+ * suspected, or neither while this server has not been able to observe it for long enough.
+ */
+final class NodeMonitor {
+  /** The first disconnect can be any broken connection. The second is the failed reconnect. */
+  private static final int DISCONNECTS_OF_DEAD_PROCESS = 2;
+
+  private static final long MAX_QUEUED_BYTES = 1 << 20;
+
+  private static final class Observation {
+    final String nodeId;
+    final Peer outboundPeer;
+    @Nullable Peer inboundPeer;
+    @Nullable Heartbeat heartbeat;
+    long heartbeatNanos;
+    int disconnectCount;
+    long disconnectNanos;
+
+    Observation(String nodeId, Peer outboundPeer) {
+      this.nodeId = nodeId;
+      this.outboundPeer = outboundPeer;
+    }
+  }
+
+  private final Environment environment;
+  private final ClusterView cluster;
+  private final ObserverClock clock;
+  private final long silenceTimeoutNanos;
+  private final Map<String, Observation> observations = new HashMap<>();
+  private final Map<Peer, Observation> observationsByPeer = new HashMap<>();
+  private final Metrics.Counter failedReconnectCounter;
+  private Runnable failedReconnectListener = () -> {};
+
+  /** The last time at which this server heard fewer than f+1 layout servers. */
+  private long isolatedNanos;
+
+  NodeMonitor(
+      Environment environment, ClusterView cluster, ObserverClock clock, LayoutSettings settings) {
+    this.environment = environment;
+    this.cluster = cluster;
+    this.clock = clock;
+    silenceTimeoutNanos = settings.silenceTimeoutNanos();
+    for (Topology.Node node : cluster.getTopology().nodes()) {
+      var observation = new Observation(node.id(), environment.getPeer(node.id()));
+      observations.put(node.id(), observation);
+      observationsByPeer.put(observation.outboundPeer, observation);
+    }
+    failedReconnectCounter =
+        environment
+            .getMetrics()
+            .getCounter("layout_failed_reconnects", "Nodes suspected after a failed reconnect");
+    environment.addMessageHandler(Heartbeat.class, this::handleHeartbeat);
+    environment.addDisconnectHandler(this::handleDisconnect);
+  }
+
+  void setFailedReconnectListener(Runnable listener) {
+    failedReconnectListener = listener;
+  }
+
+  /** A server that is cut off suspects nobody, and starts all timeouts anew when it reconnects. */
+  void checkIsolation() {
+    Layout layout = cluster.getLayout();
+    if (layout.layoutServers().getNodeIds().stream().filter(this::isUp).count()
+        < layout.getQuorumSize()) {
+      isolatedNanos = clock.getNanoTime();
+    }
+  }
+
+  boolean isUp(String nodeId) {
+    Observation observation = observations.get(nodeId);
+    return observation != null
+        && observation.heartbeat != null
+        && observation.disconnectCount < DISCONNECTS_OF_DEAD_PROCESS
+        && clock.getNanoTime() - observation.heartbeatNanos < silenceTimeoutNanos;
+  }
+
+  /** Returns whether exactly this incarnation is up. */
+  boolean isUp(Member member) {
+    return member.equals(findRunningMember(member.nodeId()));
+  }
+
+  /** A node that is not configured is always suspected. */
+  boolean isSuspected(String nodeId) {
+    Observation observation = observations.get(nodeId);
+    if (observation == null) {
+      return true;
+    }
+    long silenceNanos = clock.getNanoTime() - Math.max(observation.heartbeatNanos, isolatedNanos);
+    return silenceNanos >= silenceTimeoutNanos
+        || (observation.disconnectCount >= DISCONNECTS_OF_DEAD_PROCESS
+            && observation.disconnectNanos > isolatedNanos);
+  }
+
+  /** Returns whether another incarnation of the node of {@code member} knows the current epoch. */
+  boolean hasRestarted(Member member) {
+    Heartbeat heartbeat = findHeartbeat(member.nodeId());
+    return heartbeat != null
+        && heartbeat.epoch() >= cluster.getLayout().epoch()
+        && !heartbeat.node().equals(member);
+  }
+
+  /** Returns the incarnation of {@code nodeId} that is up, if any. */
+  @Nullable Member findRunningMember(String nodeId) {
+    Heartbeat heartbeat = findHeartbeat(nodeId);
+    return heartbeat != null && isUp(nodeId) ? heartbeat.node() : null;
+  }
+
+  Health getHealth(String nodeId) {
+    Heartbeat heartbeat = findHeartbeat(nodeId);
+    return heartbeat == null ? Health.UNKNOWN : heartbeat.health();
+  }
+
+  NodeStatus getNodeStatus(String nodeId) {
+    Observation observation = observations.get(nodeId);
+    if (observation == null || observation.heartbeat == null) {
+      return new NodeStatus(new Member(nodeId, 0), false, -1, 0, Health.UNKNOWN);
+    }
+    Heartbeat heartbeat = observation.heartbeat;
+    long silenceMillis = NANOSECONDS.toMillis(clock.getNanoTime() - observation.heartbeatNanos);
+    return new NodeStatus(
+        heartbeat.node(), isUp(nodeId), silenceMillis, heartbeat.epoch(), heartbeat.health());
+  }
+
+  /** Sends on the connection of the node's heartbeats, so that a failover opens no connection. */
+  void sendMessage(String nodeId, Message message) {
+    Observation observation = observations.get(nodeId);
+    if (observation != null) {
+      Peer inboundPeer = observation.inboundPeer;
+      (inboundPeer != null && isUp(nodeId) ? inboundPeer : observation.outboundPeer).send(message);
+    }
+  }
+
+  private @Nullable Heartbeat findHeartbeat(String nodeId) {
+    Observation observation = observations.get(nodeId);
+    return observation == null ? null : observation.heartbeat;
+  }
+
+  private void handleHeartbeat(Peer sender, Heartbeat heartbeat) {
+    Layout layout = cluster.getLayout();
+    if (heartbeat.epoch() < layout.epoch()) {
+      // It does not count, because a node that can send but not receive is of no use.
+      if (sender.getQueuedBytes() < MAX_QUEUED_BYTES) {
+        sender.send(new NewLayout(layout));
+      }
+      return;
+    }
+    if (heartbeat.epoch() > layout.epoch() && heartbeat.probeId() == 0) {
+      sender.send(createProbe());
+    }
+    Observation observation = observations.get(heartbeat.node().nodeId());
+    if (observation == null) {
+      return;
+    }
+    if (!isUp(heartbeat.node()) && heartbeat.probeId() == 0) {
+      // Opening the connection now ends its reconnect backoff, which would delay the next
+      // detection.
+      observation.outboundPeer.send(createProbe());
+    }
+    observation.heartbeat = heartbeat;
+    observation.heartbeatNanos = clock.getNanoTime();
+    observation.disconnectCount = 0;
+    if (!sender.equals(observation.outboundPeer) && !sender.equals(observation.inboundPeer)) {
+      observationsByPeer.remove(observation.inboundPeer);
+      observationsByPeer.put(sender, observation);
+      observation.inboundPeer = sender;
+    }
+  }
+
+  private void handleDisconnect(Peer peer) {
+    Observation observation = observationsByPeer.get(peer);
+    if (observation == null) {
+      return;
+    }
+    boolean wasUp = isUp(observation.nodeId);
+    if (peer.equals(observation.outboundPeer)) {
+      observation.disconnectCount++;
+      observation.disconnectNanos = clock.getNanoTime();
+    } else {
+      observationsByPeer.remove(peer);
+      observation.inboundPeer = null;
+    }
+    if (isUp(observation.nodeId)) {
+      observation.outboundPeer.send(createProbe());
+    } else if (wasUp) {
+      failedReconnectCounter.increment();
+      failedReconnectListener.run();
+    }
+  }
+
+  private Probe createProbe() {
+    return new Probe(environment.createRequestId(), cluster.getLayout().epoch());
+  }
+}

@@ -1,0 +1,204 @@
+package io.sealstore.log.layout;
+
+import static java.util.stream.Collectors.joining;
+
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.Group;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Member;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+
+/** Decides whether the epoch should end, and which members the next layout should name. */
+final class Planner {
+  /** How soon an epoch change is needed. */
+  enum Urgency {
+    /** No commit can succeed until the next epoch. */
+    OUTAGE,
+    /** An operator waits for a node to leave the layout. */
+    DRAIN,
+    /** Commits succeed, but with fewer members than possible. */
+    REPAIR
+  }
+
+  /** A reason to end the epoch, and the members that are available for the next one. */
+  record Plan(Urgency urgency, String reason, Membership membership) {}
+
+  private final ClusterView cluster;
+  private final NodeMonitor monitor;
+  private final FailureDetector detector;
+  private final StallDetector stallDetector;
+  private final CandidateSelector selector;
+
+  Planner(
+      ClusterView cluster,
+      NodeMonitor monitor,
+      FailureDetector detector,
+      StallDetector stallDetector,
+      CandidateSelector selector) {
+    this.cluster = cluster;
+    this.monitor = monitor;
+    this.detector = detector;
+    this.stallDetector = stallDetector;
+    this.selector = selector;
+  }
+
+  /** Returns nothing if no epoch change is needed, or if too few nodes are up to finish one. */
+  Optional<Plan> createPlan() {
+    if (!canSeal()) {
+      return Optional.empty();
+    }
+    Optional<String> outage = findOutage();
+    if (outage.isPresent()) {
+      return placeMembers(Urgency.OUTAGE)
+          .map(membership -> new Plan(Urgency.OUTAGE, outage.get(), membership));
+    }
+    Membership current = Membership.of(cluster.getLayout());
+    return placeMembers(Urgency.REPAIR)
+        .filter(next -> !next.equals(current))
+        .map(next ->
+            new Plan(
+                selector.isDrainPending() ? Urgency.DRAIN : Urgency.REPAIR,
+                describeChange(current, next),
+                next));
+  }
+
+  /** A seal is irreversible, so it starts only if the heartbeats promise every recovery quorum. */
+  boolean canSeal() {
+    Layout layout = cluster.getLayout();
+    return hasLayoutQuorum()
+        && layout.stripes().stream().allMatch(this::hasStripeQuorum)
+        && (layout.isBootstrapped() || getUnreadyStorageNodeIds().isEmpty());
+  }
+
+  boolean hasLayoutQuorum() {
+    Layout layout = cluster.getLayout();
+    return RecoveryQuorum.isReached(
+        layout.layoutServers(),
+        layout.tolerance(),
+        nodeId -> selector.findReadyMember(nodeId, Role.LAYOUT));
+  }
+
+  boolean hasStripeQuorum(Group stripe) {
+    return RecoveryQuorum.isReached(
+        stripe,
+        cluster.getLayout().tolerance(),
+        nodeId -> selector.findReadyMember(nodeId, Role.STORAGE));
+  }
+
+  List<String> getUnreadyStorageNodeIds() {
+    return cluster.getTopology().getNodeIds(Role.STORAGE).stream()
+        .filter(nodeId -> selector.findReadyMember(nodeId, Role.STORAGE) == null)
+        .toList();
+  }
+
+  Optional<Membership> placeMembers(Urgency urgency) {
+    return placeMembers(urgency, (_, _) -> true);
+  }
+
+  /** Returns the best membership of the candidates that pass {@code isAllowed}, if there is one. */
+  Optional<Membership> placeMembers(Urgency urgency, BiPredicate<Role, Member> isAllowed) {
+    Layout layout = cluster.getLayout();
+    Function<Role, List<Candidate>> getCandidates =
+        role ->
+            selector.selectCandidates(role, urgency == Urgency.OUTAGE).stream()
+                .filter(candidate -> isAllowed.test(role, candidate.member()))
+                .toList();
+    Optional<Member> sequencer =
+        Placement.placeSequencer(layout.sequencer(), getCandidates.apply(Role.SEQUENCER));
+    Optional<List<Group>> layoutServers =
+        Placement.placeGroups(
+            List.of(layout.layoutServers()),
+            1,
+            layout.tolerance(),
+            getCandidates.apply(Role.LAYOUT));
+    Optional<List<Group>> stripes =
+        Placement.placeGroups(
+                layout.stripes(),
+                cluster.getTopology().stripeCount(),
+                layout.tolerance(),
+                getCandidates.apply(Role.STORAGE))
+            .filter(groups -> !groups.isEmpty());
+    if (sequencer.isEmpty() || layoutServers.isEmpty() || stripes.isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Membership(sequencer.get(), layoutServers.get().getFirst(), stripes.get()));
+  }
+
+  /** Returns why no commit can succeed in this epoch, if a new epoch can end that. */
+  Optional<String> findOutage() {
+    Layout layout = cluster.getLayout();
+    if (!layout.isBootstrapped()) {
+      return Optional.of("bootstrap");
+    }
+    if (detector.isLost(layout.sequencer())) {
+      return Optional.of("sequencer " + describeRemoval(layout.sequencer()));
+    }
+    for (Group stripe : layout.stripes()) {
+      List<Member> lostMembers = stripe.members().stream().filter(detector::isLost).toList();
+      if (stripe.members().size() - lostMembers.size() < layout.getQuorumSize()) {
+        return Optional.of(lostMembers.stream().map(this::describeRemoval).collect(joining(", ")));
+      }
+      for (Member replica : stripe.members()) {
+        if (monitor.isUp(replica)
+            && monitor.getHealth(replica.nodeId()).sealedEpoch() >= layout.epoch()) {
+          return Optional.of("the epoch is sealed on " + replica.nodeId());
+        }
+      }
+    }
+    if (stallDetector.isStalled() && layout.stripes().stream().allMatch(this::hasDiskSpace)) {
+      return Optional.of("sequencer " + layout.sequencer().nodeId() + " releases no offsets");
+    }
+    return Optional.empty();
+  }
+
+  /** Returns whether f+1 members of {@code stripe} accept writes. */
+  boolean hasDiskSpace(Group stripe) {
+    return stripe.getNodeIds().stream()
+            .filter(nodeId -> !monitor.getHealth(nodeId).isDiskFull())
+            .count()
+        >= cluster.getLayout().getQuorumSize();
+  }
+
+  private String describeChange(Membership current, Membership next) {
+    List<String> changes = new ArrayList<>();
+    Set<Member> nextMembers = next.getMembers();
+    current.getMembers().stream()
+        .filter(member -> !nextMembers.contains(member))
+        .forEach(member -> changes.add(describeRemoval(member)));
+    if (!next.sequencer().equals(current.sequencer())) {
+      changes.add(next.sequencer().nodeId() + " becomes the sequencer");
+    }
+    describeAdditions(
+        current.layoutServers().members(),
+        next.layoutServers().members(),
+        "the layout servers",
+        changes);
+    describeAdditions(current.getReplicas(), next.getReplicas(), "a stripe", changes);
+    return changes.isEmpty() ? "the configured roles have changed" : String.join(", ", changes);
+  }
+
+  private static void describeAdditions(
+      List<Member> current, List<Member> next, String groupName, List<String> changes) {
+    Set<Member> currentMembers = new HashSet<>(current);
+    next.stream()
+        .filter(member -> !currentMembers.contains(member))
+        .forEach(member -> changes.add(member.nodeId() + " joins " + groupName));
+  }
+
+  private String describeRemoval(Member member) {
+    if (cluster.findNode(member.nodeId()) == null) {
+      return member.nodeId() + " is not configured";
+    }
+    if (monitor.hasRestarted(member)) {
+      return member.nodeId() + " restarted";
+    }
+    return member.nodeId() + (detector.hasFailed(member.nodeId()) ? " is down" : " is drained");
+  }
+}

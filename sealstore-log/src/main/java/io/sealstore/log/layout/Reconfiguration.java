@@ -1,0 +1,317 @@
+package io.sealstore.log.layout;
+
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.Ballot;
+import io.sealstore.protocol.log.ClusterStatus.Problem;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.message.LayoutMessage.Accepted;
+import io.sealstore.protocol.message.LayoutMessage.Copied;
+import io.sealstore.protocol.message.LayoutMessage.Heartbeat;
+import io.sealstore.protocol.message.LayoutMessage.Preempted;
+import io.sealstore.protocol.message.LayoutMessage.Probe;
+import io.sealstore.protocol.message.LayoutMessage.Promise;
+import io.sealstore.protocol.message.LayoutMessage.Sealed;
+import io.sealstore.protocol.message.LogMessage.StoredEntries;
+import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.runtime.Environment;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt of one controller to decide the next layout, with one ballot (rule 5). */
+final class Reconfiguration {
+  /** The phases in their order. */
+  enum Phase {
+    /** Paxos phase 1. If it finds an accepted layout, {@link #ACCEPTING} follows. */
+    PREPARING,
+    /** While commits still succeed: every planned member proves that it answers this controller. */
+    PROBING,
+    SEALING,
+    COPYING,
+    /** Paxos phase 2. */
+    ACCEPTING,
+    FINISHED,
+    ABORTED
+  }
+
+  private static final int MAX_GRACE_FACTOR = 10;
+
+  private final Environment environment;
+  private final ClusterView cluster;
+  private final NodeMonitor monitor;
+  private final Planner planner;
+  private final LayoutSettings settings;
+  private final Layout layout;
+  private final Planner.Plan plan;
+  private final Proposer proposer;
+  private final SealRound sealRound;
+  private final long probeId;
+  private final Set<Member> probedMembers = new HashSet<>();
+  private final Set<Member> namedReplicas;
+  private final List<Member> plannedReplicas;
+  private final ControllerMetrics metrics;
+  private Phase phase = Phase.PREPARING;
+  private long progressNanos;
+  private long sentNanos;
+  private long graceEndNanos;
+  private @Nullable SealMerge merge;
+  private @Nullable EntryCopier copier;
+  private @Nullable Layout proposal;
+  private @Nullable Problem refusal;
+
+  Reconfiguration(
+      Environment environment,
+      ClusterView cluster,
+      NodeMonitor monitor,
+      Planner planner,
+      LayoutSettings settings,
+      Planner.Plan plan,
+      Ballot ballot) {
+    this.environment = environment;
+    this.cluster = cluster;
+    this.monitor = monitor;
+    this.planner = planner;
+    this.settings = settings;
+    this.plan = plan;
+    layout = cluster.getLayout();
+    namedReplicas = new LinkedHashSet<>(Membership.of(layout).getReplicas());
+    plannedReplicas = plan.membership().getReplicas();
+    metrics = ControllerMetrics.register(environment.getMetrics());
+    proposer = new Proposer(layout, ballot, monitor::sendMessage);
+    sealRound = new SealRound(layout, environment.createRequestId(), monitor::sendMessage);
+    probeId = environment.createRequestId();
+    enterPhase(Phase.PREPARING);
+  }
+
+  Phase getPhase() {
+    return phase;
+  }
+
+  Planner.Plan getPlan() {
+    return plan;
+  }
+
+  /** Returns when the phase began or, while copying, when the last copy finished. */
+  long getProgressNanos() {
+    return progressNanos;
+  }
+
+  /** Returns the decided layout of a {@link Phase#FINISHED} attempt. */
+  Layout getProposal() {
+    return Objects.requireNonNull(proposal);
+  }
+
+  /** Returns the evidence of data loss that has aborted this attempt, if any. */
+  @Nullable Problem getRefusal() {
+    return refusal;
+  }
+
+  /** Returns the planned members that have not answered in {@link Phase#PROBING}. */
+  Stream<Member> getUnresponsiveMembers() {
+    Stream<Member> unsealedReplicas =
+        getJoiningReplicas().filter(member -> !sealRound.hasReplied(member));
+    return Stream.concat(
+            Stream.concat(getServersWithoutPromise(), unsealedReplicas), getUnprobedMembers())
+        .distinct();
+  }
+
+  /** Records a reply. Replies to other attempts have no effect. */
+  void handleReply(Message message) {
+    switch (message) {
+      case Promise promise -> proposer.handlePromise(promise);
+      case Accepted accepted -> proposer.handleAccepted(accepted);
+      case Preempted preempted when proposer.isPreemptedBy(preempted) -> phase = Phase.ABORTED;
+      case Heartbeat heartbeat when heartbeat.probeId() == probeId ->
+          probedMembers.add(heartbeat.node());
+      case Sealed sealed -> sealRound.handleSealed(sealed);
+      case StoredEntries entries when copier != null -> copier.handleStoredEntries(entries);
+      case Copied copied when copier != null -> handleCopied(copier, copied);
+      default -> {}
+    }
+  }
+
+  /** Enters every phase that the replies so far allow, and repeats unanswered requests. */
+  void advancePhase() {
+    Phase previousPhase;
+    do {
+      previousPhase = phase;
+      switch (phase) {
+        case PREPARING -> finishPreparing();
+        case PROBING -> finishProbing();
+        case SEALING -> finishSealing();
+        case COPYING -> finishCopying();
+        case ACCEPTING -> phase = proposer.isDecided() ? Phase.FINISHED : phase;
+        case FINISHED, ABORTED -> {}
+      }
+    } while (phase != previousPhase);
+    if (environment.getNanoTime() - sentNanos >= settings.heartbeatIntervalNanos()) {
+      sendRequests();
+    }
+  }
+
+  private void handleCopied(EntryCopier activeCopier, Copied copied) {
+    int remainingCount = activeCopier.getRemainingCount();
+    activeCopier.handleCopied(copied);
+    if (activeCopier.getRemainingCount() < remainingCount) {
+      progressNanos = environment.getNanoTime();
+    }
+  }
+
+  private void finishPreparing() {
+    if (!proposer.hasPromiseQuorum()) {
+      return;
+    }
+    proposal = proposer.getRequiredProposal();
+    if (proposal != null) {
+      metrics.adoptedProposals().increment();
+      enterPhase(Phase.ACCEPTING);
+    } else if (plan.urgency() == Planner.Urgency.OUTAGE) {
+      startSealing();
+    } else {
+      enterPhase(Phase.PROBING);
+    }
+  }
+
+  private void finishProbing() {
+    if (getUnresponsiveMembers().findAny().isEmpty()) {
+      startSealing();
+    }
+  }
+
+  private void startSealing() {
+    enterPhase(planner.canSeal() ? Phase.SEALING : Phase.ABORTED);
+  }
+
+  private void finishSealing() {
+    // Bootstrap hears every storage node, because any of them may hold the data of a lost layout.
+    if (layout.isBootstrapped()
+        ? !sealRound.hasRecoveryQuorums()
+        : !getSealTargets().stream().allMatch(sealRound::hasReplied)) {
+      return;
+    }
+    refusal = sealRound.findRefusal().orElse(null);
+    if (refusal == null) {
+      merge = sealRound.mergeReplies();
+      refusal = merge.findRefusal().orElse(null);
+    }
+    if (refusal == null) {
+      startCopying(Objects.requireNonNull(merge));
+    } else {
+      enterPhase(Phase.ABORTED);
+    }
+  }
+
+  private void startCopying(SealMerge result) {
+    metrics.copiedEntries().add(result.getCopies().size());
+    metrics.sealedNoOps().add(result.getNoOpCount());
+    copier =
+        new EntryCopier(
+            environment, layout, result.getCopies(), monitor::sendMessage, sealRound::hasReplied);
+    // When the quorums were slow, the other nodes are probably slow for the same reason.
+    long nowNanos = environment.getNanoTime();
+    graceEndNanos =
+        nowNanos
+            + Math.clamp(
+                nowNanos - progressNanos,
+                settings.sealGraceNanos(),
+                MAX_GRACE_FACTOR * settings.sealGraceNanos());
+    enterPhase(Phase.COPYING);
+  }
+
+  private void finishCopying() {
+    if (Objects.requireNonNull(copier).getRemainingCount() > 0
+        || (environment.getNanoTime() < graceEndNanos && isAwaitingLiveMember())) {
+      return;
+    }
+    Optional<Membership> membership = planner.placeMembers(plan.urgency(), this::isConfirmed);
+    if (membership.isPresent()) {
+      proposal = Objects.requireNonNull(merge).createNextLayout(membership.get());
+      enterPhase(Phase.ACCEPTING);
+    }
+  }
+
+  /** Only an incarnation that has shown its durable start record may join a group (rule 4). */
+  private boolean isConfirmed(Role role, Member member) {
+    return switch (role) {
+      case STORAGE -> sealRound.hasReplied(member);
+      case LAYOUT -> proposer.hasPromised(member);
+      case SEQUENCER, READER, GATEWAY -> true;
+    };
+  }
+
+  private boolean isAwaitingLiveMember() {
+    return Stream.concat(
+            getServersWithoutPromise(),
+            plannedReplicas.stream().filter(member -> !sealRound.hasReplied(member)))
+        .anyMatch(monitor::isUp);
+  }
+
+  private Stream<Member> getServersWithoutPromise() {
+    return plan.membership().layoutServers().members().stream()
+        .filter(member -> !proposer.hasPromised(member));
+  }
+
+  private Stream<Member> getJoiningReplicas() {
+    return plannedReplicas.stream().filter(member -> !namedReplicas.contains(member));
+  }
+
+  private Stream<Member> getUnprobedMembers() {
+    return Stream.concat(
+            Stream.of(plan.membership().sequencer()),
+            plannedReplicas.stream().filter(namedReplicas::contains))
+        .filter(member -> !probedMembers.contains(member));
+  }
+
+  private List<String> getSealTargets() {
+    if (!layout.isBootstrapped()) {
+      return cluster.getTopology().getNodeIds(Role.STORAGE);
+    }
+    return Stream.concat(namedReplicas.stream(), plannedReplicas.stream())
+        .map(Member::nodeId)
+        .distinct()
+        .toList();
+  }
+
+  private void enterPhase(Phase nextPhase) {
+    phase = nextPhase;
+    progressNanos = environment.getNanoTime();
+    sentNanos = progressNanos;
+    sendPhaseRequests();
+  }
+
+  /** Earlier phases ended at a quorum, but later replies still make their senders eligible. */
+  private void sendRequests() {
+    sentNanos = environment.getNanoTime();
+    if (phase == Phase.PROBING || phase == Phase.SEALING || phase == Phase.COPYING) {
+      proposer.sendPrepare(cluster.getLayoutNodeIds());
+    }
+    if (phase == Phase.COPYING) {
+      sealRound.sendSeal(getSealTargets());
+    }
+    sendPhaseRequests();
+  }
+
+  private void sendPhaseRequests() {
+    switch (phase) {
+      case PREPARING -> proposer.sendPrepare(cluster.getLayoutNodeIds());
+      case PROBING -> sendProbes();
+      case SEALING -> sealRound.sendSeal(getSealTargets());
+      case COPYING -> Objects.requireNonNull(copier).sendRequests();
+      case ACCEPTING -> proposer.sendAccept(getProposal());
+      case FINISHED, ABORTED -> {}
+    }
+  }
+
+  /** Sealing an incarnation that the layout does not name stops no commit. */
+  private void sendProbes() {
+    sealRound.sendSeal(getJoiningReplicas().map(Member::nodeId).toList());
+    var probe = new Probe(probeId, layout.epoch());
+    getUnprobedMembers().forEach(member -> monitor.sendMessage(member.nodeId(), probe));
+  }
+}

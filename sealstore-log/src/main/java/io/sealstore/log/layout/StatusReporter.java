@@ -1,0 +1,212 @@
+package io.sealstore.log.layout;
+
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.log.ClusterStatus;
+import io.sealstore.protocol.log.ClusterStatus.NodeStatus;
+import io.sealstore.protocol.log.ClusterStatus.Problem;
+import io.sealstore.protocol.log.Group;
+import io.sealstore.protocol.log.Health;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Member;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+
+/** Builds the {@link ClusterStatus}, with the cause and the remedy of each problem. */
+final class StatusReporter {
+  private final ClusterView cluster;
+  private final NodeMonitor monitor;
+  private final StallDetector stallDetector;
+  private final Planner planner;
+  private final EpochLog epochLog;
+  private final Supplier<Optional<Problem>> refusalSupplier;
+
+  StatusReporter(
+      ClusterView cluster,
+      NodeMonitor monitor,
+      StallDetector stallDetector,
+      Planner planner,
+      EpochLog epochLog,
+      Supplier<Optional<Problem>> refusalSupplier) {
+    this.cluster = cluster;
+    this.monitor = monitor;
+    this.stallDetector = stallDetector;
+    this.planner = planner;
+    this.epochLog = epochLog;
+    this.refusalSupplier = refusalSupplier;
+  }
+
+  ClusterStatus createStatus() {
+    Layout layout = cluster.getLayout();
+    List<Problem> problems = new ArrayList<>();
+    refusalSupplier.get().ifPresent(problems::add);
+    boolean isFullyReplicated = false;
+    boolean isAvailable = false;
+    if (layout.isBootstrapped()) {
+      addLogOutages(layout, problems);
+      addServingOutages(problems);
+      isAvailable = problems.isEmpty();
+      int outageCount = problems.size();
+      addReplicationProblems(layout, problems);
+      isFullyReplicated = problems.size() == outageCount;
+    } else {
+      problems.add(
+          new Problem(
+              "The cluster is not bootstrapped.",
+              "Bootstrap a new cluster. For an existing one, start its layout servers with their original disks."));
+    }
+    List<NodeStatus> nodes =
+        cluster.getTopology().nodes().stream()
+            .map(node -> monitor.getNodeStatus(node.id()))
+            .toList();
+    long trimOffset =
+        nodes.stream()
+            .mapToLong(node -> node.health().trimOffset())
+            .reduce(layout.trimOffset(), Math::max);
+    return new ClusterStatus(
+        layout,
+        isAvailable,
+        isFullyReplicated,
+        stallDetector.getWatermark(),
+        trimOffset,
+        nodes,
+        epochLog.getChanges(),
+        problems);
+  }
+
+  private void addLogOutages(Layout layout, List<Problem> problems) {
+    int previousCount = problems.size();
+    for (int index = 0; index < layout.stripes().size(); index++) {
+      Group stripe = layout.stripes().get(index);
+      if (!planner.hasStripeQuorum(stripe)) {
+        problems.add(describeMissingQuorum("Stripe " + index, stripe));
+      } else if (!planner.hasDiskSpace(stripe)) {
+        problems.add(
+            new Problem(
+                "In stripe "
+                    + index
+                    + ", the disks of nodes="
+                    + selectNodeIds(
+                        stripe, member -> monitor.getHealth(member.nodeId()).isDiskFull())
+                    + " are full.",
+                "Free or add disk space on these nodes, or run `sealstore checkpoint` to trim the log."));
+      }
+    }
+    List<String> sequencerIds = cluster.getTopology().getNodeIds(Role.SEQUENCER);
+    if (sequencerIds.stream().noneMatch(monitor::isUp)) {
+      problems.add(new Problem("No sequencer is up.", "Start one of nodes=" + sequencerIds + "."));
+    }
+    if (problems.size() == previousCount) {
+      findInterruption(layout)
+          .ifPresent(reason -> problems.add(describeInterruption(layout, reason)));
+    }
+  }
+
+  /** Unlike a controller, the status does not wait until f+1 layout servers suspect a node. */
+  private Optional<String> findInterruption(Layout layout) {
+    boolean isEveryRoleUp =
+        monitor.isUp(layout.sequencer())
+            && layout.stripes().stream()
+                .allMatch(stripe ->
+                    selectNodeIds(stripe, monitor::isUp).size() >= layout.getQuorumSize());
+    return planner
+        .findOutage()
+        .or(() ->
+            isEveryRoleUp ? Optional.empty() : Optional.of("members are down or have restarted"));
+  }
+
+  private Problem describeInterruption(Layout layout, String reason) {
+    return new Problem(
+        "No commit succeeds in epoch=" + layout.epoch() + ": " + reason + ".",
+        planner.hasLayoutQuorum()
+            ? "Wait for the automatic epoch change. If none follows, check the network and the disks of the members."
+            : "Start the layout servers that are down, so that the epoch can change.");
+  }
+
+  private void addServingOutages(List<Problem> problems) {
+    Topology topology = cluster.getTopology();
+    Map<Integer, List<String>> readerIdsByShard = new TreeMap<>();
+    for (Topology.Node reader : topology.getNodes(Role.READER)) {
+      readerIdsByShard.computeIfAbsent(reader.shard(), _ -> new ArrayList<>()).add(reader.id());
+    }
+    readerIdsByShard.forEach((shard, readerIds) -> {
+      if (readerIds.stream()
+          .noneMatch(
+              nodeId -> monitor.isUp(nodeId) && monitor.getHealth(nodeId).isReaderServing())) {
+        problems.add(
+            new Problem(
+                "No reader of shard=" + shard + " is serving.",
+                readerIds.stream().anyMatch(monitor::isUp)
+                    ? "Wait until one of nodes="
+                        + readerIds
+                        + " has restored its state and caught up."
+                    : "Start one of nodes=" + readerIds + "."));
+      }
+    });
+    List<String> gatewayIds = topology.getNodeIds(Role.GATEWAY);
+    if (!gatewayIds.isEmpty() && gatewayIds.stream().noneMatch(monitor::isUp)) {
+      problems.add(new Problem("No gateway is up.", "Start one of nodes=" + gatewayIds + "."));
+    }
+  }
+
+  private void addReplicationProblems(Layout layout, List<Problem> problems) {
+    if (planner.hasLayoutQuorum()) {
+      addGroupProblem("The layout group", layout.layoutServers(), Health::storedEpoch, problems);
+    } else {
+      problems.add(describeMissingQuorum("The layout group", layout.layoutServers()));
+    }
+    for (int index = 0; index < layout.stripes().size(); index++) {
+      addGroupProblem(
+          "Stripe " + index, layout.stripes().get(index), Health::repairedEpoch, problems);
+    }
+  }
+
+  private void addGroupProblem(
+      String groupName,
+      Group group,
+      ToLongFunction<Health> getRepairedEpoch,
+      List<Problem> problems) {
+    Layout layout = cluster.getLayout();
+    int fullSize = 2 * layout.tolerance() + 1;
+    List<String> liveIds = selectNodeIds(group, monitor::isUp);
+    List<String> unrepairedIds =
+        selectNodeIds(
+            group,
+            member ->
+                getRepairedEpoch.applyAsLong(monitor.getHealth(member.nodeId())) < layout.epoch());
+    if (liveIds.size() < fullSize) {
+      problems.add(
+          new Problem(
+              "%s has %s of %s live members: nodes=%s."
+                  .formatted(groupName, liveIds.size(), fullSize, liveIds),
+              "Start the nodes that are down, or add a node in another failure domain. It joins automatically."));
+    } else if (!unrepairedIds.isEmpty()) {
+      problems.add(
+          new Problem(
+              groupName + " is being repaired on nodes=" + unrepairedIds + ".",
+              "Wait until the repair has finished."));
+    }
+  }
+
+  private Problem describeMissingQuorum(String groupName, Group group) {
+    List<String> downIds = selectNodeIds(group, member -> !monitor.isUp(member.nodeId()));
+    List<String> restartedIds = selectNodeIds(group, monitor::hasRestarted);
+    return new Problem(
+        "%s has no recovery quorum: downNodes=%s, restartedNodes=%s. It needs %s members that have not restarted, or all members."
+            .formatted(groupName, downIds, restartedIds, cluster.getLayout().getQuorumSize()),
+        downIds.isEmpty()
+            ? "Wait until the restarted nodes have read their disks."
+            : "Start nodes=%s. Up to %s of the group's disks may be empty."
+                .formatted(downIds, cluster.getLayout().tolerance()));
+  }
+
+  private static List<String> selectNodeIds(Group group, Predicate<Member> isSelected) {
+    return group.members().stream().filter(isSelected).map(Member::nodeId).toList();
+  }
+}
