@@ -6,7 +6,6 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.transaction.replay.Replayer;
 import java.util.IdentityHashMap;
-import java.util.Map;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** Sends the verdicts of a batch to the gateway that appended it, if that gateway subscribed. */
@@ -14,7 +13,7 @@ final class VerdictPublisher {
   private final Long2ObjectHashMap<Peer> peersByIncarnation = new Long2ObjectHashMap<>();
 
   /** Limits a connection to one subscription. */
-  private final Map<Peer, Long> incarnationsByPeer = new IdentityHashMap<>();
+  private final IdentityHashMap<Peer, Long> incarnationsByPeer = new IdentityHashMap<>();
 
   VerdictPublisher(Environment environment) {
     environment.addMessageHandler(PollReader.class, this::updateSubscription);
