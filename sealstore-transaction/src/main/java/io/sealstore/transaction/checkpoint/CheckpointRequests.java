@@ -1,0 +1,100 @@
+package io.sealstore.transaction.checkpoint;
+
+import io.sealstore.log.NodeContext;
+import io.sealstore.protocol.message.AdminMessage.AdminFailure;
+import io.sealstore.protocol.message.AdminMessage.CheckpointReply;
+import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
+import io.sealstore.protocol.message.LogMessage.Anchor;
+import io.sealstore.protocol.message.LogMessage.AnchorRequest;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Peer;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+
+/**
+ * Serves {@link CheckpointRequest}. The request is appended to the log, where every replica of
+ * every shard sees it, and is answered once the named storage nodes have trimmed that entry.
+ */
+final class CheckpointRequests {
+  private static final int MAX_REQUEST_COUNT = 64;
+
+  private static final class PendingRequest {
+    private final Peer sender;
+    private final long requestId;
+    private boolean isAppendStarted;
+
+    /** The offset of the request's released entry, or 0. */
+    private long offset;
+
+    PendingRequest(Peer sender, long requestId) {
+      this.sender = sender;
+      this.requestId = requestId;
+    }
+  }
+
+  private final NodeContext context;
+  private final Environment environment;
+  private final ConfirmingAppender appender;
+  private final List<PendingRequest> requests = new ArrayList<>();
+  private final IdentityHashMap<Peer, Long> trimOffsetsByPeer = new IdentityHashMap<>();
+
+  CheckpointRequests(NodeContext context) {
+    this.context = context;
+    this.environment = context.environment();
+    this.appender = new ConfirmingAppender(context);
+    environment.addMessageHandler(CheckpointRequest.class, this::handleRequest);
+    environment.addMessageHandler(
+        Anchor.class, (sender, anchor) -> trimOffsetsByPeer.put(sender, anchor.trimOffset()));
+    environment.addDisconnectHandler(
+        peer -> {
+          trimOffsetsByPeer.remove(peer);
+          requests.removeIf(request -> request.sender == peer);
+        });
+  }
+
+  void handleEntry(long epoch, long offset) {
+    appender.handleEntry(epoch, offset);
+  }
+
+  /** Advances the requests. The reader must be replaying the log. */
+  void checkRequests(long appliedOffset) {
+    appender.recordAppliedOffset(appliedOffset);
+    if (requests.isEmpty() || !context.layouts().getLayout().isBootstrapped()) {
+      return;
+    }
+    long trimOffset = pollTrimOffset();
+    for (PendingRequest request : List.copyOf(requests)) {
+      if (request.offset > 0 && request.offset < trimOffset) {
+        requests.remove(request);
+        request.sender.send(new CheckpointReply(request.requestId, trimOffset));
+      } else if (!request.isAppendStarted && appender.getPendingCount() < MAX_REQUEST_COUNT) {
+        request.isAppendStarted = true;
+        appender.startAppend(
+            CheckpointEntries.encodeRequest(), (_, offset) -> request.offset = offset);
+      }
+    }
+  }
+
+  private void handleRequest(Peer sender, CheckpointRequest request) {
+    if (requests.size() == MAX_REQUEST_COUNT) {
+      String detail = "pendingCheckpointRequests=" + MAX_REQUEST_COUNT + " is the limit";
+      sender.send(new AdminFailure(request.requestId(), detail));
+    } else {
+      requests.add(new PendingRequest(sender, request.requestId()));
+    }
+  }
+
+  /** Returns the lowest trim offset that the named storage nodes last reported, and asks again. */
+  private long pollTrimOffset() {
+    long trimOffset = Long.MAX_VALUE;
+    for (var stripe : context.layouts().getLayout().stripes()) {
+      for (String nodeId : stripe.getNodeIds()) {
+        Peer peer = environment.getPeer(nodeId);
+        trimOffset = Math.min(trimOffset, trimOffsetsByPeer.getOrDefault(peer, 0L));
+        peer.send(new AnchorRequest(environment.createRequestId()));
+      }
+    }
+    return trimOffset;
+  }
+}

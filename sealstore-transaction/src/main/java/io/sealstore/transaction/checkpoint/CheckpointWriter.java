@@ -1,0 +1,103 @@
+package io.sealstore.transaction.checkpoint;
+
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkHeader;
+import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkList;
+import io.sealstore.transaction.checkpoint.CheckpointEntries.ManifestHeader;
+import io.sealstore.transaction.replay.ReplaySnapshot;
+import java.nio.ByteBuffer;
+import org.agrona.collections.LongArrayList;
+
+/**
+ * Writes one checkpoint, a chunk per step: the replay tables exactly as of the start, each record
+ * as it is when the cursor reaches it, and the manifest once every chunk is released (rule 11).
+ */
+final class CheckpointWriter {
+  private static final int MAX_PENDING_CHUNKS = 16;
+
+  private final ConfirmingAppender appender;
+  private final int chunkBytes;
+  private final ChunkHeader header;
+  private final long startLogBytes;
+  private final long estimatedBytes;
+  private final ReplaySnapshot tables;
+  private final RecordChunks records;
+  private final LongArrayList chunkEpochs = new LongArrayList();
+  private final LongArrayList chunkOffsets = new LongArrayList();
+  private int tableChunkCount;
+  private long writtenBytes;
+  private boolean isManifestAppended;
+
+  /** {@code state} must have applied the log exactly through {@code startOffset}. */
+  CheckpointWriter(
+      ConfirmingAppender appender,
+      int chunkBytes,
+      BucketRange buckets,
+      long startOffset,
+      ShardState state) {
+    this.appender = appender;
+    this.chunkBytes = chunkBytes;
+    this.header = new ChunkHeader(buckets, startOffset);
+    this.startLogBytes = state.replayer().getLogBytes();
+    this.tables = state.replayer().takeSnapshot();
+    this.records = new RecordChunks(state.store().openCursor(buckets), chunkBytes);
+    this.estimatedBytes = tables.getRowBytes() + state.store().getDataBytes();
+  }
+
+  long getStartOffset() {
+    return header.startOffset();
+  }
+
+  long getStartLogBytes() {
+    return startLogBytes;
+  }
+
+  long getEstimatedBytes() {
+    return estimatedBytes;
+  }
+
+  long getWrittenBytes() {
+    return writtenBytes;
+  }
+
+  /** Appends at most one entry. */
+  void runStep() {
+    if (appender.getPendingCount() >= MAX_PENDING_CHUNKS) {
+      return;
+    }
+    if (tables.hasNextPart()) {
+      tableChunkCount++;
+      appendChunk(CheckpointEntries.encodeTableChunk(header, tables.exportNextPart(chunkBytes)));
+    } else if (records.hasMoreRecords()) {
+      ByteBuffer fragments = records.copyNextRecords();
+      if (fragments.hasRemaining()) {
+        appendChunk(CheckpointEntries.encodeRecordChunk(header, fragments));
+      }
+    } else if (appender.getPendingCount() == 0 && !isManifestAppended) {
+      isManifestAppended = true;
+      appendManifest();
+    }
+  }
+
+  private void appendChunk(byte[] chunk) {
+    int index = chunkOffsets.size();
+    chunkEpochs.addLong(0);
+    chunkOffsets.addLong(0);
+    writtenBytes += chunk.length;
+    appender.startAppend(
+        chunk,
+        (epoch, offset) -> {
+          chunkEpochs.setLong(index, epoch);
+          chunkOffsets.setLong(index, offset);
+        });
+  }
+
+  private void appendManifest() {
+    byte[] manifest =
+        CheckpointEntries.encodeManifest(
+            new ManifestHeader(header.buckets(), header.startOffset(), startLogBytes, writtenBytes),
+            new ChunkList(tableChunkCount, chunkEpochs.toLongArray(), chunkOffsets.toLongArray()));
+    // The catalog learns of the manifest from the log, like that of every other reader.
+    appender.startAppend(manifest, (_, _) -> {});
+  }
+}

@@ -1,0 +1,146 @@
+package io.sealstore.transaction.checkpoint;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.client.EntryFetcher;
+import io.sealstore.log.client.LogTailer;
+import io.sealstore.log.client.ReleaseTracker;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.transaction.checkpoint.CheckpointCatalog.Checkpoint;
+import io.sealstore.transaction.checkpoint.CheckpointCatalog.Source;
+import io.sealstore.transaction.format.EntryKind;
+import io.sealstore.transaction.replay.Replayer;
+import io.sealstore.transaction.store.RecordStore;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A reader's part in rule 11: it restores its shard, writes checkpoints and trims the log. */
+public final class Checkpoints {
+  private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+
+  /** Receives the single result of a restore. */
+  public interface Listener {
+    /**
+     * Replay continues after {@code appliedOffset}. Records may be newer than that, so no snapshot
+     * below {@code firstServedOffset} is consistent. Without a checkpoint, both are 0.
+     */
+    void handleRestored(long appliedOffset, long firstServedOffset);
+
+    /** A chunk was trimmed. The partly loaded state must be replaced by an empty one. */
+    void handleTrimmed(long trimOffset);
+  }
+
+  private final BucketRange buckets;
+  private final LogTailer tailer;
+  private final Listener listener;
+  private final CheckpointCatalog catalog = new CheckpointCatalog();
+  private final CheckpointLocator locator;
+  private final EntryPipeline pipeline;
+  private final CheckpointScheduler scheduler;
+  private final LogTrimmer trimmer;
+  private final CheckpointRequests requests;
+  private final Metrics.Counter restoreCounter;
+  private final Metrics.Counter restartCounter;
+  private @Nullable ShardState state;
+  private boolean isRestoring;
+  private long restoredOffset;
+  private long firstServedOffset;
+
+  /** The reader must apply each entry of {@code tailer} before its listener returns. */
+  public Checkpoints(
+      NodeContext context,
+      CheckpointSettings settings,
+      BucketRange buckets,
+      ReleaseTracker releases,
+      EntryFetcher fetcher,
+      LogTailer tailer,
+      Listener listener) {
+    this.buckets = buckets;
+    this.tailer = tailer;
+    this.listener = listener;
+    this.locator =
+        new CheckpointLocator(context, buckets, catalog, releases, fetcher, this::startLoading);
+    this.pipeline = new EntryPipeline(context, fetcher, this::finishRestore, this::abortRestore);
+    this.scheduler = new CheckpointScheduler(context, settings, buckets, catalog, tailer);
+    this.trimmer = new LogTrimmer(context, settings, catalog, releases);
+    this.requests = new CheckpointRequests(context);
+    Metrics metrics = context.environment().getMetrics();
+    this.restoreCounter = metrics.getCounter("restore_starts", "Restores from a checkpoint");
+    this.restartCounter = metrics.getCounter("restore_restarts", "Restores overtaken by a trim");
+    metrics.setGauge(
+        "checkpoint_start_offset",
+        "Start of this shard's best checkpoint",
+        () -> catalog.getReplayOffset(buckets) - 1);
+    context.environment().scheduleRepeatedly(CHECK_INTERVAL_NANOS, this::runChecks);
+  }
+
+  /** Loads the empty {@code replayer} and {@code store}. The tailer must be stopped. */
+  public void startRestore(long trimOffset, Replayer replayer, RecordStore store) {
+    if (isRestoring) {
+      throw new IllegalStateException("trimOffset=" + trimOffset + " arrived during a restore");
+    }
+    isRestoring = true;
+    state = new ShardState(replayer, store);
+    scheduler.stopWriting();
+    locator.startSearch(trimOffset);
+  }
+
+  /** Receives every replayed entry that is not a batch. */
+  public void handleEntry(long epoch, long offset, byte[] entry) {
+    switch (EntryKind.of(entry)) {
+      case BATCH -> throw new IllegalArgumentException("offset=" + offset + " holds a batch");
+      case CHECKPOINT_CHUNK ->
+          scheduler.handleChunk(epoch, offset, CheckpointEntries.decodeChunkHeader(entry).buckets());
+      case CHECKPOINT_MANIFEST -> {
+        catalog.addManifest(epoch, offset, entry);
+        scheduler.handleManifest(
+            epoch, offset, CheckpointEntries.decodeManifestHeader(entry).buckets());
+      }
+      case CHECKPOINT_REQUEST -> {
+        requests.handleEntry(epoch, offset);
+        scheduler.handleRequest(offset);
+        trimmer.handleRequest(offset);
+      }
+    }
+  }
+
+  private void runChecks() {
+    long appliedOffset = tailer.getNextOffset() - 1;
+    if (state != null && !isRestoring && appliedOffset >= firstServedOffset) {
+      scheduler.checkSchedule(state);
+      trimmer.checkTrim();
+      requests.checkRequests(appliedOffset);
+    }
+  }
+
+  private void startLoading() {
+    Checkpoint oldest = catalog.getOldestCheckpoint(buckets);
+    restoredOffset = oldest.getStartOffset();
+    firstServedOffset = 0;
+    if (oldest.equals(Checkpoint.NONE)) {
+      finishRestore();
+      return;
+    }
+    List<Source> sources = catalog.listSources(buckets);
+    for (Source source : sources) {
+      firstServedOffset = Math.max(firstServedOffset, source.checkpoint().offset());
+    }
+    restoreCounter.increment();
+    new CheckpointLoader(pipeline, Objects.requireNonNull(state)).startLoading(oldest, sources);
+  }
+
+  private void finishRestore() {
+    isRestoring = false;
+    listener.handleRestored(restoredOffset, firstServedOffset);
+  }
+
+  private void abortRestore(long trimOffset) {
+    isRestoring = false;
+    state = null;
+    restartCounter.increment();
+    listener.handleTrimmed(trimOffset);
+  }
+}

@@ -1,0 +1,90 @@
+package io.sealstore.transaction.checkpoint;
+
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.client.LogAppender;
+import io.sealstore.protocol.message.LogMessage.Grant;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Appends an entry, again after each loss, until this reader replays it from the released log. */
+final class ConfirmingAppender {
+  private static final byte[] NO_FILTER_INPUT = {};
+
+  /** Receives the position of one released copy of an entry. Other copies may exist. */
+  interface Listener {
+    void handleReleased(long epoch, long offset);
+  }
+
+  private final class PendingAppend implements LogAppender.Append {
+    private final byte[] entry;
+    private final Listener listener;
+    private long epoch;
+    private long offset;
+
+    PendingAppend(byte[] entry, Listener listener) {
+      this.entry = entry;
+      this.listener = listener;
+    }
+
+    @Override
+    public byte[] getFilterInput() {
+      return NO_FILTER_INPUT;
+    }
+
+    @Override
+    public int getEntryBytes() {
+      return entry.length;
+    }
+
+    @Override
+    public byte[] createEntry(Grant grant) {
+      epoch = grant.epoch();
+      offset = grant.offset();
+      return entry;
+    }
+
+    @Override
+    public void handleLoss() {
+      appender.startAppend(this);
+    }
+  }
+
+  private final LogAppender appender;
+  private final List<PendingAppend> appends = new ArrayList<>();
+
+  ConfirmingAppender(NodeContext context) {
+    this.appender = new LogAppender(context);
+  }
+
+  void startAppend(byte[] entry, Listener listener) {
+    var append = new PendingAppend(entry, listener);
+    appends.add(append);
+    appender.startAppend(append);
+  }
+
+  int getPendingCount() {
+    return appends.size();
+  }
+
+  /** A position has one candidate entry (rule 1), so an entry at a granted position is ours. */
+  void handleEntry(long epoch, long offset) {
+    for (int index = 0; index < appends.size(); index++) {
+      PendingAppend append = appends.get(index);
+      if (append.epoch == epoch && append.offset == offset) {
+        appends.remove(index);
+        appender.completeAppend(append);
+        append.listener.handleReleased(epoch, offset);
+        return;
+      }
+    }
+  }
+
+  void recordAppliedOffset(long offset) {
+    appender.recordAppliedOffset(offset);
+  }
+
+  void cancelAppends() {
+    appends.forEach(appender::completeAppend);
+    appends.clear();
+  }
+}

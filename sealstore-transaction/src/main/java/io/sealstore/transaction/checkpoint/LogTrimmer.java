@@ -1,0 +1,98 @@
+package io.sealstore.transaction.checkpoint;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.client.ReleaseTracker;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.message.LogMessage.Trim;
+import io.sealstore.protocol.runtime.Environment;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Trims the log below the checkpoints of all buckets (rule 11), after a delay for restores in
+ * progress. Every reader does so and repeats it, because {@link Trim} is idempotent.
+ */
+final class LogTrimmer {
+  private static final long RESEND_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  /** The delay grows by the time to restore one shard at 200 MB/s. */
+  private static final long DELAY_NANOS_PER_BYTE = 5;
+
+  private record DelayedTrim(long trimOffset, long deadlineNanos) {}
+
+  private final NodeContext context;
+  private final Environment environment;
+  private final CheckpointSettings settings;
+  private final CheckpointCatalog catalog;
+  private final ReleaseTracker releases;
+  private final Queue<DelayedTrim> delayedTrims = new ArrayDeque<>();
+  private long scheduledOffset = Layout.FIRST_OFFSET;
+  private long trimOffset = Layout.FIRST_OFFSET;
+  private long requestOffset;
+  private long sentTrimOffset = Layout.FIRST_OFFSET;
+  private long sentAnchorOffset;
+  private long sendNanos;
+
+  LogTrimmer(
+      NodeContext context,
+      CheckpointSettings settings,
+      CheckpointCatalog catalog,
+      ReleaseTracker releases) {
+    this.context = context;
+    this.environment = context.environment();
+    this.settings = settings;
+    this.catalog = catalog;
+    this.releases = releases;
+    environment
+        .getMetrics()
+        .setGauge("checkpoint_bytes", "Size of all shards' checkpoints", catalog::getTotalBytes);
+  }
+
+  /** The log through an operator's request is trimmed without delay. */
+  void handleRequest(long offset) {
+    requestOffset = Math.max(requestOffset, offset);
+  }
+
+  void checkTrim() {
+    long nowNanos = environment.getNanoTime();
+    long safeOffset = catalog.getReplayOffset(BucketRange.ALL);
+    if (safeOffset > scheduledOffset) {
+      scheduledOffset = safeOffset;
+      delayedTrims.add(new DelayedTrim(safeOffset, nowNanos + computeDelayNanos()));
+    }
+    while (!delayedTrims.isEmpty() && nowNanos - delayedTrims.element().deadlineNanos() >= 0) {
+      trimOffset = Math.max(trimOffset, delayedTrims.remove().trimOffset());
+    }
+    if (safeOffset > requestOffset) {
+      trimOffset = Math.max(trimOffset, requestOffset + 1);
+    }
+    long anchorOffset = catalog.getAnchorOffset();
+    boolean isChanged = trimOffset != sentTrimOffset || anchorOffset != sentAnchorOffset;
+    // A catalog that lacks the checkpoints behind an earlier trim would be a useless anchor.
+    boolean isCurrent = anchorOffset > 0 && safeOffset >= releases.getTrimOffset();
+    if (isCurrent && (isChanged || nowNanos - sendNanos >= RESEND_INTERVAL_NANOS)) {
+      sendTrim(new Trim(trimOffset, anchorOffset, catalog.encodeAnchor()));
+    }
+  }
+
+  private long computeDelayNanos() {
+    long shardBytes = catalog.getTotalBytes() / context.topology().shardCount();
+    return settings.minTrimDelayNanos() + shardBytes * DELAY_NANOS_PER_BYTE;
+  }
+
+  private void sendTrim(Trim trim) {
+    sentTrimOffset = trim.trimOffset();
+    sentAnchorOffset = trim.anchorOffset();
+    sendNanos = environment.getNanoTime();
+    for (var node : context.topology().nodes()) {
+      if (node.hasRole(Role.STORAGE)
+          || node.id().equals(context.layouts().getLayout().sequencer().nodeId())) {
+        environment.getPeer(node.id()).send(trim);
+      }
+    }
+  }
+}

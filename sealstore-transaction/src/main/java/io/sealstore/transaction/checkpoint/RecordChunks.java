@@ -1,0 +1,85 @@
+package io.sealstore.transaction.checkpoint;
+
+import io.sealstore.protocol.log.Entries;
+import io.sealstore.protocol.log.FragmentCursor;
+import io.sealstore.transaction.format.Bytes;
+import io.sealstore.transaction.store.RecordCursor;
+import io.sealstore.transaction.store.RecordStore;
+import java.nio.ByteBuffer;
+
+/**
+ * Copies records from a store into chunks and back. A chunk has one fragment per bucket, so a
+ * reader with different shard boundaries fetches only its own records.
+ *
+ * <pre>
+ * fragment = (i64 version, i32 valueSize, u16 keySize, key, value)*
+ * </pre>
+ */
+final class RecordChunks {
+  private static final int VALUE_SIZE_OFFSET = 8;
+  private static final int KEY_SIZE_OFFSET = 12;
+  private static final int KEY_OFFSET = 14;
+  private static final int NO_BUCKET = -1;
+
+  /** Bounds the time of a step among tiny or deleted records. */
+  private static final int BYTES_PER_VISIT = 96;
+
+  private final RecordCursor cursor;
+  private final int chunkBytes;
+  private ByteBuffer fragments = Entries.wrap(new byte[0]);
+  private int fragmentBucket;
+  private int fragmentOffset;
+  private boolean hasMoreRecords = true;
+
+  RecordChunks(RecordCursor cursor, int chunkBytes) {
+    this.cursor = cursor;
+    this.chunkBytes = chunkBytes;
+  }
+
+  static void restoreRecords(byte[] chunk, RecordStore store) {
+    for (var fragment = new FragmentCursor(chunk); fragment.advance(); ) {
+      int offset = fragment.getOffset();
+      while (offset < fragment.getOffset() + fragment.getSize()) {
+        int valueSize = Bytes.getInt(chunk, offset + VALUE_SIZE_OFFSET);
+        int keySize = Bytes.getUnsignedShort(chunk, offset + KEY_SIZE_OFFSET);
+        int keyOffset = offset + KEY_OFFSET;
+        long version = Bytes.getLong(chunk, offset);
+        store.restore(chunk, keyOffset, keySize, keyOffset + keySize, valueSize, version);
+        offset = keyOffset + keySize + valueSize;
+      }
+    }
+    store.flushWrites();
+  }
+
+  boolean hasMoreRecords() {
+    return hasMoreRecords;
+  }
+
+  /** Returns the fragments of the next chunk, possibly none, in a buffer that is reused. */
+  ByteBuffer copyNextRecords() {
+    fragments.clear();
+    fragmentBucket = NO_BUCKET;
+    hasMoreRecords = cursor.visitRecords(1 + chunkBytes / BYTES_PER_VISIT, this::addRecord);
+    return fragments.flip();
+  }
+
+  private boolean addRecord(
+      int bucket, byte[] keyAndValue, int keySize, int valueSize, long version) {
+    int requiredBytes = Entries.FRAGMENT_PREFIX_BYTES + KEY_OFFSET + keySize + valueSize;
+    if (fragments.remaining() < requiredBytes) {
+      fragments = Entries.wrap(new byte[chunkBytes + requiredBytes]).put(fragments.flip());
+    }
+    if (bucket != fragmentBucket) {
+      Entries.beginFragment(fragments, CheckpointEntries.getRecordTag(bucket), 0);
+      fragmentBucket = bucket;
+      fragmentOffset = fragments.position();
+    }
+    fragments
+        .putLong(version)
+        .putInt(valueSize)
+        .putShort((short) keySize)
+        .put(keyAndValue, 0, keySize + valueSize)
+        .putInt(fragmentOffset - Integer.BYTES, fragments.position() - fragmentOffset);
+    return fragments.position() < chunkBytes;
+  }
+}
