@@ -19,7 +19,8 @@ public final class CheckpointCatalog {
   /** A manifest and its position. */
   public record Checkpoint(ManifestHeader header, long epoch, long offset) {
     /** The empty state before the first entry. */
-    static final Checkpoint NONE = new Checkpoint(new ManifestHeader(BucketRange.ALL, 0, 0, 0), 0, 0);
+    static final Checkpoint NONE =
+        new Checkpoint(new ManifestHeader(BucketRange.ALL, 0, 0, 0), 0, 0);
 
     long getStartOffset() {
       return header.startOffset();
@@ -66,7 +67,9 @@ public final class CheckpointCatalog {
   }
 
   long getTotalBytes() {
-    return listCheckpoints().stream().mapToLong(checkpoint -> checkpoint.header().sizeBytes()).sum();
+    return listCheckpoints().stream()
+        .mapToLong(checkpoint -> checkpoint.header().sizeBytes())
+        .sum();
   }
 
   /** Returns the sources that together cover the non-empty range {@code buckets}. */

@@ -58,7 +58,11 @@ final class CheckpointLoader {
   }
 
   private void readChunk(
-      Checkpoint checkpoint, ChunkList chunks, int index, TagRange tags, Consumer<byte[]> consumer) {
+      Checkpoint checkpoint,
+      ChunkList chunks,
+      int index,
+      TagRange tags,
+      Consumer<byte[]> consumer) {
     var header = new ChunkHeader(checkpoint.header().buckets(), checkpoint.getStartOffset());
     pipeline.addRead(
         chunks.epochs()[index],

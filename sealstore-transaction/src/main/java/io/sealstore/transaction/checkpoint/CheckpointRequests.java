@@ -46,11 +46,10 @@ final class CheckpointRequests {
     environment.addMessageHandler(CheckpointRequest.class, this::handleRequest);
     environment.addMessageHandler(
         Anchor.class, (sender, anchor) -> trimOffsetsByPeer.put(sender, anchor.trimOffset()));
-    environment.addDisconnectHandler(
-        peer -> {
-          trimOffsetsByPeer.remove(peer);
-          requests.removeIf(request -> request.sender == peer);
-        });
+    environment.addDisconnectHandler(peer -> {
+      trimOffsetsByPeer.remove(peer);
+      requests.removeIf(request -> request.sender == peer);
+    });
   }
 
   void handleEntry(long epoch, long offset) {

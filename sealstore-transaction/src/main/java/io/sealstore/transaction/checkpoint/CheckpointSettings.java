@@ -18,5 +18,6 @@ public record CheckpointSettings(
     long takeoverDelayNanos,
     long minTrimDelayNanos) {
   public static final CheckpointSettings DEFAULT =
-      new CheckpointSettings(256 << 20, 256 << 10, 16 << 20, SECONDS.toNanos(2), SECONDS.toNanos(5));
+      new CheckpointSettings(
+          256 << 20, 256 << 10, 16 << 20, SECONDS.toNanos(2), SECONDS.toNanos(5));
 }

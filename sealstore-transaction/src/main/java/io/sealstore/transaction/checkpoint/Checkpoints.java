@@ -93,7 +93,8 @@ public final class Checkpoints {
     switch (EntryKind.of(entry)) {
       case BATCH -> throw new IllegalArgumentException("offset=" + offset + " holds a batch");
       case CHECKPOINT_CHUNK ->
-          scheduler.handleChunk(epoch, offset, CheckpointEntries.decodeChunkHeader(entry).buckets());
+          scheduler.handleChunk(
+              epoch, offset, CheckpointEntries.decodeChunkHeader(entry).buckets());
       case CHECKPOINT_MANIFEST -> {
         catalog.addManifest(epoch, offset, entry);
         scheduler.handleManifest(
