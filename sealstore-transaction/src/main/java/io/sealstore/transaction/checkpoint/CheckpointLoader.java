@@ -16,9 +16,9 @@ import java.util.function.Consumer;
  */
 final class CheckpointLoader {
   private final EntryPipeline pipeline;
-  private final ShardState state;
+  private final CheckpointedState state;
 
-  CheckpointLoader(EntryPipeline pipeline, ShardState state) {
+  CheckpointLoader(EntryPipeline pipeline, CheckpointedState state) {
     this.pipeline = pipeline;
     this.state = state;
   }

@@ -48,7 +48,7 @@ final class CheckpointRequests {
         Anchor.class, (sender, anchor) -> trimOffsetsByPeer.put(sender, anchor.trimOffset()));
     environment.addDisconnectHandler(peer -> {
       trimOffsetsByPeer.remove(peer);
-      requests.removeIf(request -> request.sender == peer);
+      requests.removeIf(request -> request.sender.equals(peer));
     });
   }
 

@@ -40,7 +40,7 @@ final class CheckpointScheduler {
   private final Metrics.Counter abandonCounter;
   private final Metrics.Counter writtenBytesCounter;
   private @Nullable CheckpointWriter writer;
-  private @Nullable ShardState writerState;
+  private @Nullable CheckpointedState writerState;
   private long writerStartNanos;
   private long requestOffset;
   private long intervalBytes;
@@ -97,7 +97,7 @@ final class CheckpointScheduler {
   }
 
   /** Starts or abandons a checkpoint. {@code state} must be readable at its applied offset. */
-  void checkSchedule(ShardState state) {
+  void checkSchedule(CheckpointedState state) {
     appender.recordAppliedOffset(getAppliedOffset());
     CheckpointCatalog.Checkpoint last = catalog.getOldestCheckpoint(buckets);
     long growthBytes = state.replayer().getLogBytes() - last.header().startLogBytes();
@@ -131,7 +131,7 @@ final class CheckpointScheduler {
     turnNanos = environment.getNanoTime() + replicaIndex * settings.takeoverDelayNanos();
   }
 
-  private void startWriting(ShardState state) {
+  private void startWriting(CheckpointedState state) {
     writer =
         new CheckpointWriter(appender, settings.chunkBytes(), buckets, getAppliedOffset(), state);
     writerState = state;
@@ -154,7 +154,7 @@ final class CheckpointScheduler {
   }
 
   /** Finishes within half an interval, but never writes faster than the log grows. */
-  private double computeAllowedBytes(CheckpointWriter current, ShardState state) {
+  private double computeAllowedBytes(CheckpointWriter current, CheckpointedState state) {
     long growthBytes = state.replayer().getLogBytes() - current.getStartLogBytes();
     double bytesPerLogByte = Math.min(1, 2.0 * current.getEstimatedBytes() / intervalBytes);
     double elapsedSeconds =

@@ -34,7 +34,7 @@ final class CheckpointWriter {
       int chunkBytes,
       BucketRange buckets,
       long startOffset,
-      ShardState state) {
+      CheckpointedState state) {
     this.appender = appender;
     this.chunkBytes = chunkBytes;
     this.header = new ChunkHeader(buckets, startOffset);

@@ -44,7 +44,7 @@ public final class Checkpoints {
   private final CheckpointRequests requests;
   private final Metrics.Counter restoreCounter;
   private final Metrics.Counter restartCounter;
-  private @Nullable ShardState state;
+  private @Nullable CheckpointedState state;
   private boolean isRestoring;
   private long restoredOffset;
   private long firstServedOffset;
@@ -83,7 +83,7 @@ public final class Checkpoints {
       throw new IllegalStateException("trimOffset=" + trimOffset + " arrived during a restore");
     }
     isRestoring = true;
-    state = new ShardState(replayer, store);
+    state = new CheckpointedState(replayer, store);
     scheduler.stopWriting();
     locator.startSearch(trimOffset);
   }

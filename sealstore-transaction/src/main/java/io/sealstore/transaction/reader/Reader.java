@@ -6,11 +6,13 @@ import io.sealstore.log.NodeContext;
 import io.sealstore.log.client.EntryFetcher;
 import io.sealstore.log.client.LogTailer;
 import io.sealstore.log.client.ReleaseTracker;
+import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.TagRange;
 import io.sealstore.protocol.message.ReaderMessage.PollReader;
 import io.sealstore.protocol.message.ReaderMessage.ReaderProgress;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.transaction.checkpoint.Checkpoints;
 import io.sealstore.transaction.format.EntryKind;
 import io.sealstore.transaction.replay.Replayer;
 import org.slf4j.Logger;
@@ -38,6 +40,7 @@ public final class Reader {
   private final VerdictPublisher verdicts;
   private final ReleaseTracker releases;
   private final LogTailer tailer;
+  private final Checkpoints checkpoints;
   private ShardState state;
   private boolean isServing;
 
@@ -54,20 +57,24 @@ public final class Reader {
     this.reads = new ReadService(environment, settings, shard, executor);
     this.inspections = new InspectionService(environment, () -> state);
     this.verdicts = new VerdictPublisher(environment);
-    new DigestAuditor(context, () -> state, this::reloadState);
+    new DigestAuditor(context, () -> state, () -> reloadState(Layout.FIRST_OFFSET));
     // Added before the tailer's flush handler so that it runs after it, on the newest snapshot.
     environment.addFlushHandler(this::answerRequests);
     this.releases = new ReleaseTracker(context, /* isContinuous= */ true);
     var tags = new TagRange(shard.buckets().from(), shard.buckets().to());
-    this.tailer =
-        new LogTailer(context, releases, new EntryFetcher(context), tags, new LogListener());
+    var fetcher = new EntryFetcher(context);
+    var listener = new LogListener();
+    this.tailer = new LogTailer(context, releases, fetcher, tags, listener);
+    this.checkpoints =
+        new Checkpoints(
+            context, settings.checkpoints(), shard.buckets(), releases, fetcher, tailer, listener);
     environment.addMessageHandler(
         PollReader.class,
         (gateway, _) -> gateway.send(new ReaderProgress(state.getAppliedSnapshot(), isServing)));
     environment.scheduleRepeatedly(RETENTION_INTERVAL_NANOS, this::discardOldSnapshots);
     environment.addShutdownHandler(() -> state.close());
     registerGauges(environment.getMetrics());
-    tailer.start(state.getAppliedOffset() + 1);
+    checkpoints.startRestore(Layout.FIRST_OFFSET, state.getReplayer(), state.getStore());
   }
 
   ShardState getState() {
@@ -76,20 +83,17 @@ public final class Reader {
 
   private ShardState createEmptyState() {
     var replayer = new Replayer(settings.replayFormat(), shard.buckets(), environment.getMetrics());
-    return ShardState.createEmpty(settings, shard.index(), replayer);
+    return new ShardState(settings, shard.index(), replayer);
   }
 
   /** Discards everything that was derived from the log and derives it again. */
-  private void reloadState() {
-    replaceState(createEmptyState());
-    tailer.start(state.getAppliedOffset() + 1);
-  }
-
-  private void replaceState(ShardState newState) {
+  private void reloadState(long trimOffset) {
+    tailer.stop();
     state.close();
-    state = newState;
+    state = createEmptyState();
     isServing = false;
     lagMonitor.reset();
+    checkpoints.startRestore(trimOffset, state.getReplayer(), state.getStore());
   }
 
   private void answerRequests() {
@@ -135,7 +139,7 @@ public final class Reader {
         () -> state.getStore().getMemoryBytes());
   }
 
-  private final class LogListener implements LogTailer.Listener {
+  private final class LogListener implements LogTailer.Listener, Checkpoints.Listener {
     @Override
     public void handleEntry(long epoch, long offset, byte[] entry) {
       if (EntryKind.of(entry) == EntryKind.BATCH) {
@@ -143,6 +147,7 @@ public final class Reader {
         verdicts.publishVerdicts(state.getReplayer(), offset);
       } else {
         state.skipOffset(offset);
+        checkpoints.handleEntry(epoch, offset, entry);
       }
     }
 
@@ -153,10 +158,21 @@ public final class Reader {
 
     @Override
     public void handleTrimmed(long trimOffset) {
-      LOG.error(
-          "appliedOffset={} is below trimOffset={}; the reader cannot continue",
+      LOG.info(
+          "appliedOffset={} is below trimOffset={}; restoring from a checkpoint",
           state.getAppliedOffset(),
           trimOffset);
+      reloadState(trimOffset);
+    }
+
+    @Override
+    public void handleRestored(long appliedOffset, long firstServedOffset) {
+      LOG.info(
+          "Replaying after appliedOffset={} with recordCount={}",
+          appliedOffset,
+          state.getStore().getRecordCount());
+      state.finishRestore(appliedOffset, firstServedOffset);
+      tailer.start(appliedOffset + 1);
     }
   }
 }

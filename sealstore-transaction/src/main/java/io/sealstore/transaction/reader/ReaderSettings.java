@@ -2,6 +2,7 @@ package io.sealstore.transaction.reader;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.sealstore.transaction.checkpoint.CheckpointSettings;
 import io.sealstore.transaction.replay.ReplayFormat;
 import io.sealstore.transaction.store.StoreSettings;
 
@@ -17,6 +18,7 @@ import io.sealstore.transaction.store.StoreSettings;
 public record ReaderSettings(
     ReplayFormat replayFormat,
     StoreSettings store,
+    CheckpointSettings checkpoints,
     int maxReplyBytes,
     long maxQueuedBytes,
     long snapshotRetentionNanos,
@@ -25,6 +27,7 @@ public record ReaderSettings(
       new ReaderSettings(
           ReplayFormat.DEFAULT,
           StoreSettings.DEFAULT,
+          CheckpointSettings.DEFAULT,
           4 << 20,
           32 << 20,
           SECONDS.toNanos(60),

@@ -2,7 +2,6 @@ package io.sealstore.transaction.reader;
 
 import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
-import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.transaction.StateDigests;
 import io.sealstore.transaction.format.MutationSink;
 import io.sealstore.transaction.replay.Replayer;
@@ -15,43 +14,33 @@ final class ShardState implements AutoCloseable {
   private final Replayer replayer;
   private final RecordStore store;
   private final MutationSink sink = this::applyMutation;
-  private final long firstReadableOffset;
 
   /** Rings, indexed by offset. */
   private final long[] verdictDigests;
 
   private final long[] recordDigests;
   private long appliedOffset;
+  private long firstReadableOffset = Long.MAX_VALUE;
 
-  /**
-   * Takes ownership of {@code replayer}, which has applied {@code appliedOffset}, and {@code
-   * store}.
-   *
-   * @param firstReadableOffset the offset from which the records are exact: for a checkpoint that
-   *     of its manifest (rule 11), and otherwise {@code appliedOffset}
-   */
-  ShardState(
-      ReaderSettings settings,
-      int shard,
-      Replayer replayer,
-      RecordStore store,
-      long appliedOffset,
-      long firstReadableOffset) {
+  /** Creates an empty state, which is unreadable until {@link #finishRestore}. */
+  ShardState(ReaderSettings settings, int shard, Replayer replayer) {
     this.shard = shard;
     this.replayer = replayer;
-    this.store = store;
-    this.firstReadableOffset = firstReadableOffset;
+    this.store = new RecordStore(settings.store());
     this.verdictDigests = new long[settings.digestHistorySize()];
     this.recordDigests = new long[settings.digestHistorySize()];
-    store.discardSnapshotsBelow(Position.getSnapshotAt(firstReadableOffset));
-    recordAppliedOffset(appliedOffset);
   }
 
-  /** Returns the state before the first entry. {@code replayer} must have applied nothing. */
-  static ShardState createEmpty(ReaderSettings settings, int shard, Replayer replayer) {
-    long offset = Layout.FIRST_OFFSET - 1;
-    return new ShardState(
-        settings, shard, replayer, new RecordStore(settings.store()), offset, offset);
+  /**
+   * Declares that the replayer and the store have been loaded as of {@code restoredOffset}.
+   *
+   * @param readableOffset the offset from which the records are exact: that of the highest manifest
+   *     (rule 11), or 0 without a checkpoint
+   */
+  void finishRestore(long restoredOffset, long readableOffset) {
+    firstReadableOffset = readableOffset;
+    store.discardSnapshotsBelow(Position.getSnapshotAt(readableOffset));
+    recordAppliedOffset(restoredOffset);
   }
 
   Replayer getReplayer() {
