@@ -1,0 +1,65 @@
+package io.sealstore.client;
+
+import io.sealstore.Key;
+import io.sealstore.Position;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The asynchronous form of {@link SealstoreClient}. Any thread may call it, with any number of
+ * concurrent transactions.
+ *
+ * <p>Functions run, and futures complete, on the connection's {@linkplain
+ * ClientConnection#getEventLoop event loop}, so neither they nor their dependent stages may block.
+ * A call from that event loop does not change threads. Cancelling a future does not stop its
+ * transaction.
+ */
+public interface AsyncSealstoreClient {
+  /** Calls {@link #runTransaction(TransactionOptions, Function)} with the default options. */
+  default <T extends @Nullable Object> CompletableFuture<TransactionResult<T>> runTransaction(
+      Function<AsyncTransaction, CompletionStage<T>> function) {
+    return runTransaction(TransactionOptions.DEFAULT, function);
+  }
+
+  /**
+   * See {@link SealstoreClient#runTransaction(TransactionOptions, Function)}. An attempt ends when
+   * the stage that {@code function} returned completes.
+   */
+  <T extends @Nullable Object> CompletableFuture<TransactionResult<T>> runTransaction(
+      TransactionOptions options, Function<AsyncTransaction, CompletionStage<T>> function);
+
+  /** Calls {@link #runReadOnly(TransactionOptions, Function)} with the default options. */
+  default <T extends @Nullable Object> CompletableFuture<TransactionResult<T>> runReadOnly(
+      Function<AsyncReadTransaction, CompletionStage<T>> function) {
+    return runReadOnly(TransactionOptions.DEFAULT, function);
+  }
+
+  /** See {@link SealstoreClient#runReadOnly(TransactionOptions, Function)}. */
+  <T extends @Nullable Object> CompletableFuture<TransactionResult<T>> runReadOnly(
+      TransactionOptions options, Function<AsyncReadTransaction, CompletionStage<T>> function);
+
+  /** See {@link SealstoreClient#beginTransaction(TransactionOptions)}. */
+  AsyncTransaction beginTransaction(TransactionOptions options);
+
+  /** See {@link SealstoreClient#commitConditionally(TransactionOptions, Map, Consumer)}. */
+  CompletableFuture<TransactionResult<@Nullable Void>> commitConditionally(
+      TransactionOptions options, Map<Key, Long> expectedVersions, Consumer<WriteOperations> writer);
+
+  /** See {@link SealstoreClient#resolveOutcome(TransactionOptions, String)}. */
+  CompletableFuture<Optional<Position>> resolveOutcome(TransactionOptions options, String transactionId);
+
+  /**
+   * See {@link SealstoreClient#scanTable(TransactionOptions, String, Consumer)}. The next page is
+   * requested when the stage that {@code pageHandler} returned completes.
+   */
+  CompletableFuture<Position> scanTable(
+      TransactionOptions options,
+      String table,
+      Function<List<VersionedRecord>, CompletionStage<?>> pageHandler);
+}

@@ -1,0 +1,13 @@
+package io.sealstore.client;
+
+import io.sealstore.Position;
+import java.util.concurrent.CompletableFuture;
+
+/** The asynchronous form of {@link Transaction}. */
+public interface AsyncTransaction extends AsyncReadTransaction, WriteOperations {
+  /** See {@link Transaction#getSnapshotView}. */
+  AsyncReadTransaction getSnapshotView();
+
+  /** See {@link Transaction#commit}. */
+  CompletableFuture<Position> commit();
+}

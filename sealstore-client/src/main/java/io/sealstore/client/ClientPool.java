@@ -1,0 +1,56 @@
+package io.sealstore.client;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.sealstore.client.config.ClusterConfig;
+import io.sealstore.protocol.Role;
+import io.sealstore.transport.ClusterAddresses;
+import io.sealstore.transport.EventLoops;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Event-loop threads that any number of connections and asynchronous clients share. */
+public final class ClientPool implements AutoCloseable {
+  private final EventLoopGroup group;
+  private final List<ClientThread> threads = new ArrayList<>();
+  private final AtomicInteger connectionCount = new AtomicInteger();
+  private final int firstGatewayIndex;
+
+  private ClientPool(ClusterConfig cluster, int threadCount) {
+    var addresses = new ClusterAddresses(cluster.clusterId(), cluster.toSocketAddresses());
+    List<String> gatewayIds = cluster.toTopology().getNodeIds(Role.GATEWAY);
+    firstGatewayIndex = ThreadLocalRandom.current().nextInt(gatewayIds.size());
+    group = EventLoops.createGroup("sealstore-client", threadCount);
+    group.forEach(loop -> threads.add(new ClientThread((EventLoop) loop, addresses, gatewayIds)));
+  }
+
+  /** Returns a pool with {@code threadCount} daemon threads and no connections. */
+  public static ClientPool open(ClientConfig config, int threadCount) {
+    if (threadCount < 1) {
+      throw new IllegalArgumentException("threadCount=" + threadCount + " is not positive");
+    }
+    return new ClientPool(config.cluster(), threadCount);
+  }
+
+  /**
+   * Returns a new connection. Connections are assigned round-robin to the threads and, from a
+   * random start, to the gateways.
+   */
+  public ClientConnection createConnection() {
+    int index = connectionCount.getAndIncrement();
+    return threads.get(Math.floorMod(index, threads.size())).createConnection(firstGatewayIndex + index);
+  }
+
+  /**
+   * Closes all connections and waits for the threads to end. Commits in flight fail with {@link
+   * OutcomeUnknownException}, and all other calls with {@link NotAppliedException.Reason#CLOSED}.
+   */
+  @Override
+  public void close() {
+    BlockingCalls.checkThread();
+    threads.forEach(ClientThread::close);
+    EventLoops.shutDownGroup(group);
+  }
+}

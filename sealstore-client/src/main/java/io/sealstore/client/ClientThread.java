@@ -1,0 +1,67 @@
+package io.sealstore.client;
+
+import io.netty.channel.EventLoop;
+import io.sealstore.client.internal.ClientCore;
+import io.sealstore.client.internal.ClientHost;
+import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.transport.ClusterAddresses;
+import io.sealstore.transport.NetworkHost;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Hosts one {@link ClientCore} on an event loop with real sockets. */
+final class ClientThread implements ClientHost {
+  private static final Logger LOG = LoggerFactory.getLogger(ClientThread.class);
+
+  private final EventLoop eventLoop;
+  private final NetworkHost host;
+  private final ClientCore core;
+
+  ClientThread(EventLoop eventLoop, ClusterAddresses addresses, List<String> gatewayIds) {
+    this.eventLoop = eventLoop;
+    // The name is not a valid node id, so it never equals a gateway's.
+    this.host = new NetworkHost(eventLoop, "(client)", addresses);
+    this.core = new ClientCore(host.getEnvironment(), this, gatewayIds);
+    var unused =
+        host.getTermination()
+            .exceptionally(failure -> {
+              LOG.error("Closing the client after an internal error", failure);
+              return null;
+            });
+  }
+
+  ClientConnection createConnection(int gatewayIndex) {
+    return new ClientConnection(core.createConnection(gatewayIndex), eventLoop);
+  }
+
+  void close() {
+    host.close();
+  }
+
+  @Override
+  public Peer createPeer(String gatewayId) {
+    return host.createPeer(gatewayId);
+  }
+
+  /** Bypasses the host, which drops tasks after termination and would leave their futures open. */
+  @Override
+  public void dispatchTask(Runnable task) {
+    if (eventLoop.inEventLoop()) {
+      task.run();
+    } else {
+      eventLoop.execute(task);
+    }
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public String describeDisconnect(Peer peer) {
+    Throwable failure = host.getConnectionFailure(peer);
+    return "the connection to " + peer + " ended" + (failure == null ? "" : ": " + failure.getMessage());
+  }
+}

@@ -1,0 +1,55 @@
+package io.sealstore.client;
+
+import io.sealstore.Key;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The transaction has had no effect and never will, so it is safe to run it again. */
+public final class NotAppliedException extends SealstoreException {
+  private static final long serialVersionUID = 1;
+
+  /** Why the transaction was not applied. */
+  public enum Reason {
+    /** Another transaction wrote something that the last attempt had read. */
+    CONFLICT,
+    /** A record did not have the version that a conditional transaction expected. */
+    CONDITION_FAILED,
+    /** A counter would have passed its minimum or overflowed. */
+    OUT_OF_BOUNDS,
+    /** The last attempt stayed open for so long that the cluster discarded its snapshot. */
+    SNAPSHOT_TOO_OLD,
+    /** An outcome lookup reached the log before the transaction did. */
+    CANCELLED,
+    /** The cluster refused the request, and the client's retry budget or timeout is exhausted. */
+    OVERLOADED,
+    /** The timeout passed while no commit was in flight. */
+    TIMEOUT,
+    /** The cluster can never accept the request. */
+    INVALID_REQUEST,
+    /** The client was closed while no commit was in flight. */
+    CLOSED
+  }
+
+  private final Reason reason;
+  private final transient @Nullable Key key;
+
+  /** Creates an exception whose message consists of all three arguments. */
+  public NotAppliedException(Reason reason, @Nullable Key key, String detail) {
+    super("reason=" + reason + (key == null ? "" : ", key=" + key) + ": " + detail);
+    this.reason = reason;
+    this.key = key;
+  }
+
+  /** Returns why the transaction was not applied. */
+  public Reason getReason() {
+    return reason;
+  }
+
+  /**
+   * Returns the key of the conflict, the failed condition or the counter. For a conflict in a
+   * scanned range, it is the key with an empty sort key in that partition.
+   */
+  public Optional<Key> getKey() {
+    return Optional.ofNullable(key);
+  }
+}

@@ -1,0 +1,165 @@
+package io.sealstore.client;
+
+import static io.sealstore.client.BlockingCalls.awaitCall;
+import static io.sealstore.client.BlockingCalls.awaitCallRunningTasks;
+import static java.util.concurrent.CompletableFuture.runAsync;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
+import io.sealstore.Key;
+import io.sealstore.Position;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A blocking client. It is thread-safe and suits virtual threads, so a process needs only one.
+ * Functions run on the calling thread. Calls wait until their deadline even if interrupted.
+ *
+ * <pre>{@code
+ * try (SealstoreClient client = SealstoreClient.connect(ClientConfig.load(configFile))) {
+ *   Key seat = Key.of("seat", "event-42/section-A", "row-01/seat-17");
+ *   TransactionResult<Boolean> result = client.runTransaction(tx -> {
+ *     if (!Arrays.equals(tx.get(seat).orElseThrow(), FREE)) {
+ *       return false;
+ *     }
+ *     tx.put(seat, HELD);
+ *     return true;
+ *   });
+ * }
+ * }</pre>
+ */
+public final class SealstoreClient implements AutoCloseable {
+  private final ClientPool pool;
+  private final AsyncSealstoreClient client;
+
+  private SealstoreClient(ClientPool pool) {
+    this.pool = pool;
+    this.client = pool.createConnection().createClient();
+  }
+
+  /** Returns a client with its own thread. The first request opens its connection. */
+  public static SealstoreClient connect(ClientConfig config) {
+    return new SealstoreClient(ClientPool.open(config, 1));
+  }
+
+  /** Returns the asynchronous form of this client. Each form sees the commits of the other. */
+  public AsyncSealstoreClient getAsyncClient() {
+    return client;
+  }
+
+  /** Calls {@link #runTransaction(TransactionOptions, Function)} with the default options. */
+  public <T extends @Nullable Object> TransactionResult<T> runTransaction(Function<Transaction, T> function) {
+    return runTransaction(TransactionOptions.DEFAULT, function);
+  }
+
+  /**
+   * Runs {@code function} and commits its writes atomically and at most once. After a conflict the
+   * function runs again, so it should have no other side effects. If it throws, its writes are
+   * discarded, and the exception is rethrown once the reads that led to it are known to be current.
+   *
+   * @throws NotAppliedException if the transaction certainly had no effect
+   * @throws OutcomeUnknownException if it may have
+   */
+  public <T extends @Nullable Object> TransactionResult<T> runTransaction(
+      TransactionOptions options, Function<Transaction, T> function) {
+    return awaitCallRunningTasks(
+        caller -> client.<T>runTransaction(options, tx -> supplyAsync(() -> function.apply(new Transaction(tx)), caller)));
+  }
+
+  /** Calls {@link #runReadOnly(TransactionOptions, Function)} with the default options. */
+  public <T extends @Nullable Object> TransactionResult<T> runReadOnly(Function<ReadTransaction, T> function) {
+    return runReadOnly(TransactionOptions.DEFAULT, function);
+  }
+
+  /**
+   * Runs {@code function} on a snapshot that, unless the mode is {@link ReadMode#STALE}, includes
+   * every commit acknowledged before the call. It appends nothing to the log, never conflicts and
+   * can read any number of keys. The function runs again only if its snapshot has been discarded.
+   *
+   * @throws NotAppliedException if a read fails
+   */
+  public <T extends @Nullable Object> TransactionResult<T> runReadOnly(
+      TransactionOptions options, Function<ReadTransaction, T> function) {
+    return awaitCallRunningTasks(
+        caller -> client.<T>runReadOnly(options, tx -> supplyAsync(() -> function.apply(new ReadTransaction(tx)), caller)));
+  }
+
+  /** Calls {@link #beginTransaction(TransactionOptions)} with the default options. */
+  public Transaction beginTransaction() {
+    return beginTransaction(TransactionOptions.DEFAULT);
+  }
+
+  /**
+   * Begins a single attempt, which ends with {@link Transaction#commit} and can be abandoned at no
+   * cost. It uses {@link ReadMode#BARRIER} unless the mode is {@link ReadMode#STALE}. The options
+   * must not have an idempotency key.
+   */
+  public Transaction beginTransaction(TransactionOptions options) {
+    return new Transaction(client.beginTransaction(options));
+  }
+
+  /** Calls {@link #commitConditionally(TransactionOptions, Map, Consumer)} with the defaults. */
+  public TransactionResult<@Nullable Void> commitConditionally(
+      Map<Key, Long> expectedVersions, Consumer<WriteOperations> writer) {
+    return commitConditionally(TransactionOptions.DEFAULT, expectedVersions, writer);
+  }
+
+  /**
+   * Commits the writes of {@code writer}, in one round trip, if each key of {@code
+   * expectedVersions} has that {@linkplain VersionedRecord#version version}, or has no record for
+   * {@link VersionedRecord#ABSENT_VERSION}. The writer runs once and must write something. The
+   * options must not have an idempotency key.
+   *
+   * @throws NotAppliedException with {@link NotAppliedException.Reason#CONDITION_FAILED} if a
+   *     version differs, or if the transaction had no effect for another reason
+   * @throws OutcomeUnknownException if it may have had one
+   */
+  public TransactionResult<@Nullable Void> commitConditionally(
+      TransactionOptions options, Map<Key, Long> expectedVersions, Consumer<WriteOperations> writer) {
+    return awaitCall(() -> client.commitConditionally(options, expectedVersions, writer));
+  }
+
+  /** Calls {@link #resolveOutcome(TransactionOptions, String)} with the default options. */
+  public Optional<Position> resolveOutcome(String transactionId) {
+    return resolveOutcome(TransactionOptions.DEFAULT, transactionId);
+  }
+
+  /**
+   * Decides the transaction of an {@link OutcomeUnknownException}: if it has not reached the log
+   * yet, it never takes effect.
+   *
+   * @return the position of its commit, or an empty optional if it was not applied
+   * @throws OutcomeUnknownException if the call fails, or the cluster has forgotten the outcome
+   */
+  public Optional<Position> resolveOutcome(TransactionOptions options, String transactionId) {
+    return awaitCall(() -> client.resolveOutcome(options, transactionId));
+  }
+
+  /** Calls {@link #scanTable(TransactionOptions, String, Consumer)} with the default options. */
+  public Position scanTable(String table, Consumer<List<VersionedRecord>> pageHandler) {
+    return scanTable(TransactionOptions.DEFAULT, table, pageHandler);
+  }
+
+  /**
+   * Passes every record of {@code table} at one snapshot to {@code pageHandler}, in non-empty pages
+   * and in no particular order. The timeout applies to each page.
+   *
+   * @return the position of the snapshot
+   * @throws NotAppliedException if a read fails, with {@link
+   *     NotAppliedException.Reason#SNAPSHOT_TOO_OLD} if the scan was too slow for the write rate
+   */
+  public Position scanTable(
+      TransactionOptions options, String table, Consumer<List<VersionedRecord>> pageHandler) {
+    return awaitCallRunningTasks(
+        caller -> client.scanTable(options, table, page -> runAsync(() -> pageHandler.accept(page), caller)));
+  }
+
+  /** Closes the connection and ends the thread. See {@link ClientPool#close}. */
+  @Override
+  public void close() {
+    pool.close();
+  }
+}

@@ -1,0 +1,49 @@
+package io.sealstore.client;
+
+import io.sealstore.Key;
+import io.sealstore.Position;
+
+/** One attempt of a transaction that can write. It commits only if what it read is unchanged. */
+public final class Transaction extends ReadTransaction implements WriteOperations {
+  private final AsyncTransaction transaction;
+
+  Transaction(AsyncTransaction transaction) {
+    super(transaction);
+    this.transaction = transaction;
+  }
+
+  @Override
+  public void put(Key key, byte[] value) {
+    transaction.put(key, value);
+  }
+
+  @Override
+  public void delete(Key key) {
+    transaction.delete(key);
+  }
+
+  @Override
+  public void addToCounter(Key key, long delta, long minimum) {
+    transaction.addToCounter(key, delta, minimum);
+  }
+
+  /**
+   * Returns a view of this attempt whose reads add no conflict. They use the same snapshot, but
+   * what they return may have changed by the time of the commit.
+   */
+  public ReadTransaction getSnapshotView() {
+    return new ReadTransaction(transaction.getSnapshotView());
+  }
+
+  /**
+   * Ends a transaction of {@link SealstoreClient#beginTransaction}.
+   *
+   * @return the position of the commit or, without writes, of the snapshot
+   * @throws NotAppliedException if the transaction certainly had no effect, as after a conflict
+   * @throws OutcomeUnknownException if it may have
+   * @throws IllegalStateException if the attempt has ended or belongs to {@code runTransaction}
+   */
+  public Position commit() {
+    return BlockingCalls.awaitCall(transaction::commit);
+  }
+}

@@ -1,0 +1,100 @@
+package io.sealstore.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.sealstore.Limits;
+import io.sealstore.Position;
+import io.sealstore.protocol.transaction.Priority;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The immutable settings of one transaction. Derive them from {@link #DEFAULT}.
+ *
+ * @param timeout the time from the call until the deadline of all attempts together
+ * @param maxAttemptCount how often the function may run
+ * @param priority lower priorities are refused first under overload
+ * @param readMode how the transaction makes sure that its reads are current
+ * @param minimumPosition a position that the snapshot must include
+ * @param idempotencyKey see {@link #withIdempotencyKey}
+ */
+public record TransactionOptions(
+    Duration timeout,
+    int maxAttemptCount,
+    Priority priority,
+    ReadMode readMode,
+    Position minimumPosition,
+    @Nullable String idempotencyKey) {
+  private static final Duration MAX_TIMEOUT = Duration.ofDays(1);
+
+  /** How long after its transaction began an idempotency key is remembered at least. */
+  public static final Duration IDEMPOTENCY_KEY_RETENTION = Duration.ofHours(24);
+
+  /** Strictly serializable, with normal priority and any number of attempts within 10 seconds. */
+  public static final TransactionOptions DEFAULT =
+      new TransactionOptions(
+          Duration.ofSeconds(10),
+          Integer.MAX_VALUE,
+          Priority.NORMAL,
+          ReadMode.OPTIMISTIC,
+          new Position(0),
+          null);
+
+  /** Rejects values that are out of range. */
+  public TransactionOptions {
+    if (timeout.isNegative() || timeout.isZero() || timeout.compareTo(MAX_TIMEOUT) > 0) {
+      throw new IllegalArgumentException("timeout=" + timeout + " is not in (0, " + MAX_TIMEOUT + "]");
+    }
+    if (maxAttemptCount < 1) {
+      throw new IllegalArgumentException("maxAttemptCount=" + maxAttemptCount + " is not positive");
+    }
+    if (minimumPosition.value() < 0) {
+      throw new IllegalArgumentException("minimumPosition=" + minimumPosition.value() + " is negative");
+    }
+    if (idempotencyKey != null) {
+      if (idempotencyKey.isEmpty() || !UTF_8.newEncoder().canEncode(idempotencyKey)) {
+        throw new IllegalArgumentException("idempotencyKey is empty or has an unpaired surrogate");
+      }
+      Limits.checkLimit(
+          "idempotencyKeyBytes", idempotencyKey.getBytes(UTF_8).length, Limits.MAX_PARTITION_KEY_BYTES);
+    }
+  }
+
+  /** Returns a copy with {@code timeout}, which is at most one day. */
+  public TransactionOptions withTimeout(Duration timeout) {
+    return new TransactionOptions(timeout, maxAttemptCount, priority, readMode, minimumPosition, idempotencyKey);
+  }
+
+  /** Returns a copy that runs the function at most {@code maxAttemptCount} times. */
+  public TransactionOptions withMaxAttemptCount(int maxAttemptCount) {
+    return new TransactionOptions(timeout, maxAttemptCount, priority, readMode, minimumPosition, idempotencyKey);
+  }
+
+  /** Returns a copy with {@code priority}. */
+  public TransactionOptions withPriority(Priority priority) {
+    return new TransactionOptions(timeout, maxAttemptCount, priority, readMode, minimumPosition, idempotencyKey);
+  }
+
+  /** Returns a copy with {@code readMode}. */
+  public TransactionOptions withReadMode(ReadMode readMode) {
+    return new TransactionOptions(timeout, maxAttemptCount, priority, readMode, minimumPosition, idempotencyKey);
+  }
+
+  /**
+   * Returns a copy whose snapshot includes {@code minimumPosition}, the {@linkplain
+   * TransactionResult#position position of a result} that any client of this cluster has received.
+   */
+  public TransactionOptions withMinimumPosition(Position minimumPosition) {
+    return new TransactionOptions(timeout, maxAttemptCount, priority, readMode, minimumPosition, idempotencyKey);
+  }
+
+  /**
+   * Returns a copy for a transaction of which at most one with {@code idempotencyKey} commits
+   * writes, in any process, within {@link #IDEMPOTENCY_KEY_RETENTION}. A repeat returns a
+   * {@linkplain TransactionResult#isDuplicate duplicate} result. A transaction that writes nothing
+   * does not use up its key. The key costs one more round trip and one more record.
+   */
+  public TransactionOptions withIdempotencyKey(String idempotencyKey) {
+    return new TransactionOptions(timeout, maxAttemptCount, priority, readMode, minimumPosition, idempotencyKey);
+  }
+}

@@ -1,0 +1,20 @@
+package io.sealstore.client;
+
+import io.sealstore.Key;
+
+/**
+ * A record as a transaction read it.
+ *
+ * @param key the record's key
+ * @param value an array that belongs to the caller
+ * @param version the {@linkplain io.sealstore.Position#value position} of the commit that wrote the
+ *     value, or {@link #UNCOMMITTED_VERSION}
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record VersionedRecord(Key key, byte[] value, long version) {
+  /** The version that a conditional transaction expects of a key that has no record. */
+  public static final long ABSENT_VERSION = 0;
+
+  /** The version of a value that the reading transaction wrote itself. */
+  public static final long UNCOMMITTED_VERSION = -1;
+}

@@ -1,0 +1,33 @@
+package io.sealstore.client.internal;
+
+import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.NotAppliedException.Reason;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A read at an attempt's snapshot. The caller's thread constructs it, which captures the attempt's
+ * own writes at the time of the call, and the environment's thread runs it.
+ */
+abstract class AttemptRead<T> extends Request implements Runnable {
+  final Attempt attempt;
+  final CompletableFuture<T> result = new CompletableFuture<>();
+
+  /** Whether the read enters the read set. */
+  final boolean isTracked;
+
+  AttemptRead(Attempt attempt, boolean isTracked) {
+    super(attempt.runner.session, attempt.runner.options.priority(), attempt.runner.deadlineNanos);
+    this.attempt = attempt;
+    this.isTracked = isTracked;
+  }
+
+  final CompletableFuture<T> startRead() {
+    session.core.dispatchTask(this, result);
+    return result;
+  }
+
+  @Override
+  final void handleFailure(Reason reason, String detail) {
+    attempt.failRead(this, new NotAppliedException(reason, null, detail));
+  }
+}

@@ -1,0 +1,29 @@
+package io.sealstore.client.internal;
+
+import io.sealstore.protocol.runtime.Peer;
+
+/**
+ * What a {@link ClientCore} needs besides its environment. The defaults suit a host that makes all
+ * calls on the environment's thread.
+ */
+public interface ClientHost {
+  /** Returns a peer for {@code gatewayId} that no other connection or role currently uses. */
+  Peer createPeer(String gatewayId);
+
+  /** Returns the time since 1970, which affects only the retention of idempotency keys. */
+  long getWallClockMillis();
+
+  /**
+   * Runs {@code task} on the environment's thread, immediately if that is the current one.
+   *
+   * @throws java.util.concurrent.RejectedExecutionException if that thread has ended
+   */
+  default void dispatchTask(Runnable task) {
+    task.run();
+  }
+
+  /** Returns why {@code peer} was disconnected, for error messages. */
+  default String describeDisconnect(Peer peer) {
+    return "the connection to " + peer + " ended";
+  }
+}

@@ -1,0 +1,176 @@
+package io.sealstore.client.internal;
+
+import static io.sealstore.client.internal.ClientCore.NO_POSITION;
+
+import io.sealstore.Key;
+import io.sealstore.Position;
+import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.NotAppliedException.Reason;
+import io.sealstore.client.OutcomeUnknownException;
+import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.CommitReply;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.ReadReply;
+import io.sealstore.protocol.message.ClientMessage.ReadRequest;
+import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.protocol.transaction.Contention;
+import io.sealstore.protocol.transaction.CounterUpdate;
+import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.Priority;
+import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.SnapshotSelector;
+import io.sealstore.protocol.transaction.TransactionId;
+import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.protocol.transaction.Verdict;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends one record exactly once (rule 9). If the client knows no recent released position, a
+ * keyless read fetches the record's origin position first.
+ */
+final class Commit extends Request {
+  /** Receives exactly one call. */
+  interface Listener {
+    /** The verdict is final and not {@code UNKNOWN}. */
+    void handleOutcome(Outcome outcome, boolean isFromLog);
+
+    void handleFailure(RuntimeException failure);
+  }
+
+  private final Listener listener;
+  private final WriteBuffer writes;
+  private ReadSet reads = ReadSet.EMPTY;
+  private long snapshot = NO_POSITION;
+  private List<Condition> conditions = List.of();
+  private Contention contention = Contention.NONE;
+  private @Nullable TransactionRecord record;
+
+  /** {@code writes} must be sealed. */
+  Commit(Session session, Priority priority, long deadlineNanos, WriteBuffer writes, Listener listener) {
+    super(session, priority, deadlineNanos);
+    this.writes = writes;
+    this.listener = listener;
+  }
+
+  /** Commits without reads, if {@code conditions} hold. */
+  void commitWithConditions(List<Condition> conditions) {
+    this.conditions = conditions;
+    selectOrigin();
+  }
+
+  /** Commits if {@code reads} are unchanged since {@code snapshot}, which was read {@code ageNanos} ago. */
+  void commitWithReads(long snapshot, long ageNanos, ReadSet reads, Contention contention) {
+    this.snapshot = snapshot;
+    this.reads = reads;
+    this.contention = contention;
+    if (ageNanos < ClientCore.MAX_ORIGIN_AGE_NANOS) {
+      sendRecord(snapshot);
+    } else {
+      // An origin below the client table's evicted position would make the verdict UNKNOWN.
+      selectOrigin();
+    }
+  }
+
+  /** Returns the exception for an {@code OUT_OF_BOUNDS} outcome of {@code writes}. */
+  static NotAppliedException createBoundsFailure(WriteBuffer writes, Outcome outcome) {
+    for (CounterUpdate update : writes.getCounterUpdates()) {
+      Key key = update.key();
+      if (key.getHash() == outcome.causeHash()) {
+        return new NotAppliedException(
+            Reason.OUT_OF_BOUNDS,
+            Key.of(key.getTable().substring(1), key.getPartitionKeyBytes(), key.getSortKeyBytes()),
+            "adding delta=" + update.delta() + " would pass minimum=" + update.minimum() + " or overflow");
+      }
+    }
+    return new NotAppliedException(Reason.OUT_OF_BOUNDS, null, "a counter would pass its bound");
+  }
+
+  @Override
+  ClientMessage createMessage(long requestId) {
+    if (record == null) {
+      var selector = new SnapshotSelector(SnapshotSelector.Mode.FRESH, session.getKnownPosition(), 0);
+      return new ReadRequest(requestId, priority, selector, List.of());
+    }
+    return new CommitRequest(requestId, priority, hasUnansweredCopy, record, conditions, contention);
+  }
+
+  @Override
+  boolean isRefusalFinal() {
+    return record == null || !hasUnansweredCopy;
+  }
+
+  @Override
+  void handleReply(ClientMessage message) {
+    if (record == null) {
+      long originPosition = ((ReadReply) message).snapshot();
+      session.core.recordRecentPosition(originPosition);
+      sendRecord(originPosition);
+      return;
+    }
+    var reply = (CommitReply) message;
+    Outcome outcome = reply.outcome();
+    if (!reply.isFromLog() && !isRefusalFinal()) {
+      session.core.dispatcher.resendAfterBackoff(this);
+    } else if (outcome.verdict() == Verdict.UNKNOWN) {
+      // Even if this client sent one copy, the gateway may have appended two.
+      reportUnknownOutcome(record, "the cluster no longer knows whether an earlier copy took effect");
+    } else {
+      if (reply.isFromLog()) {
+        session.advanceKnownPosition(outcome.position());
+      }
+      if (outcome.verdict() == Verdict.COMMITTED) {
+        session.core.recordRecentPosition(Position.getSnapshotAt(Position.getOffset(outcome.position())));
+      }
+      session.releaseSlot(record.id().slot());
+      listener.handleOutcome(outcome, reply.isFromLog());
+    }
+  }
+
+  @Override
+  void handleFailure(Reason reason, String detail) {
+    if (record != null) {
+      if (hasUnansweredCopy) {
+        reportUnknownOutcome(record, detail);
+        return;
+      }
+      session.releaseSlot(record.id().slot());
+    }
+    listener.handleFailure(new NotAppliedException(reason, null, detail));
+  }
+
+  private void selectOrigin() {
+    long recentPosition = session.core.getRecentPosition(session.core.environment.getNanoTime());
+    if (recentPosition == NO_POSITION) {
+      session.core.dispatcher.submitRequest(this);
+    } else {
+      sendRecord(recentPosition);
+    }
+  }
+
+  private void sendRecord(long originPosition) {
+    TransactionId id = session.acquireTransactionId();
+    try {
+      record =
+          new TransactionRecord(
+              id,
+              Math.max(originPosition, snapshot),
+              snapshot == NO_POSITION ? originPosition : snapshot,
+              reads,
+              writes.getMutations(),
+              writes.getCounterUpdates());
+    } catch (IllegalArgumentException limitFailure) {
+      session.releaseSlot(id.slot());
+      listener.handleFailure(limitFailure);
+      return;
+    }
+    hasUnansweredCopy = false;
+    session.core.dispatcher.submitRequest(this);
+  }
+
+  /** The slot is never reused, because a later sequence would replace the row that a lookup needs. */
+  private void reportUnknownOutcome(TransactionRecord sentRecord, String detail) {
+    session.core.counters.unknownOutcomes.increment();
+    listener.handleFailure(new OutcomeUnknownException(PrintableIds.formatId(sentRecord), detail));
+  }
+}

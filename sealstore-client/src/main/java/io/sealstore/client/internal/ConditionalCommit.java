@@ -1,0 +1,104 @@
+package io.sealstore.client.internal;
+
+import io.sealstore.Key;
+import io.sealstore.Limits;
+import io.sealstore.Position;
+import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.NotAppliedException.Reason;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.TransactionResult;
+import io.sealstore.client.TransactionResult.Kind;
+import io.sealstore.client.WriteOperations;
+import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.protocol.transaction.Outcome;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Commits fixed writes if records have the expected versions, which the gateway compares. */
+final class ConditionalCommit implements Commit.Listener {
+  private final Session session;
+  private final TransactionOptions options;
+  private final long deadlineNanos;
+  private final List<Condition> conditions = new ArrayList<>();
+  private final WriteBuffer writes = new WriteBuffer();
+  private final CompletableFuture<TransactionResult<@Nullable Void>> result = new CompletableFuture<>();
+  private int attemptCount;
+
+  ConditionalCommit(
+      Session session, TransactionOptions options, Map<Key, Long> expectedVersions, Consumer<WriteOperations> writer) {
+    this.session = session;
+    this.options = options;
+    this.deadlineNanos = session.computeDeadlineNanos(options);
+    addConditions(expectedVersions);
+    writer.accept(writes);
+    writes.trySeal();
+    if (writes.isEmpty()) {
+      throw new IllegalArgumentException("the writer of a conditional transaction wrote nothing");
+    }
+  }
+
+  CompletableFuture<TransactionResult<@Nullable Void>> startCommit() {
+    session.core.dispatchTask(this::startAttempt, result);
+    return result;
+  }
+
+  @Override
+  public void handleOutcome(Outcome outcome, boolean isFromLog) {
+    switch (outcome.verdict()) {
+      case COMMITTED ->
+          result.complete(new TransactionResult<>(Kind.COMMITTED, null, new Position(outcome.position()), attemptCount));
+      case CANCELLED -> failWithKey(Reason.CONDITION_FAILED, outcome, "the record does not have the expected version");
+      case OUT_OF_BOUNDS -> handleFailure(Commit.createBoundsFailure(writes, outcome));
+      default -> {
+        // A conflict does not prove that a version has changed: the other write may be discarded.
+        if (attemptCount < options.maxAttemptCount()) {
+          session.core.counters.retries.increment();
+          startAttempt();
+        } else {
+          failWithKey(Reason.CONFLICT, outcome, "a concurrent write followed the comparison");
+        }
+      }
+    }
+  }
+
+  @Override
+  public void handleFailure(RuntimeException failure) {
+    result.completeExceptionally(failure);
+  }
+
+  private void addConditions(Map<Key, Long> expectedVersions) {
+    Limits.checkLimit("conditionCount", expectedVersions.size(), Limits.MAX_TRANSACTION_KEYS);
+    long sizeBytes = 0;
+    for (Map.Entry<Key, Long> entry : expectedVersions.entrySet()) {
+      if (entry.getValue() < 0) {
+        throw new IllegalArgumentException(
+            "expected version=" + entry.getValue() + " of key=" + entry.getKey() + " is negative");
+      }
+      conditions.add(new Condition(entry.getKey(), entry.getValue()));
+      sizeBytes += entry.getKey().getEncoded().length;
+    }
+    Limits.checkLimit("conditionKeyBytes", sizeBytes, Limits.MAX_TRANSACTION_BYTES);
+    // The iteration order of a map can differ between runs.
+    conditions.sort(Comparator.comparing(Condition::key));
+  }
+
+  private void startAttempt() {
+    attemptCount++;
+    new Commit(session, options.priority(), deadlineNanos, writes, this).commitWithConditions(conditions);
+  }
+
+  private void failWithKey(Reason reason, Outcome outcome, String detail) {
+    Key failedKey = null;
+    for (Condition condition : conditions) {
+      if (condition.key().getHash() == outcome.causeHash()) {
+        failedKey = condition.key();
+      }
+    }
+    handleFailure(new NotAppliedException(reason, failedKey, detail));
+  }
+}

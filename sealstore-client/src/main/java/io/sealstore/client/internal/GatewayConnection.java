@@ -1,0 +1,134 @@
+package io.sealstore.client.internal;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.protocol.message.ClientMessage.Ping;
+import io.sealstore.protocol.message.ClientMessage.Pong;
+import io.sealstore.protocol.runtime.Peer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects one gateway at a time and detects its failure. It measures silence in the dispatcher's
+ * ticks, which stop while this process is paused, so its own pause causes no failover.
+ */
+public final class GatewayConnection {
+  private static final int PING_DELAY_TICKS = 15;
+  private static final int PING_TIMEOUT_TICKS = 45;
+
+  /** Both limits double with each stall in a row, so a slow link or cluster is not abandoned forever. */
+  private static final int MAX_STALL_SHIFT = 3;
+
+  private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(20);
+  private static final int MAX_BACKOFF_SHIFT = 5;
+  private static final long NO_PING = 0;
+
+  final ClientCore core;
+  private int gatewayIndex;
+  private @Nullable Peer peer;
+  private @Nullable String lastFailure;
+  private int generation;
+  private int failureCount;
+  private int stallCount;
+  private long reconnectNanos;
+  private long lastReplyTick;
+  private long pingId = NO_PING;
+  private long pingTick;
+
+  GatewayConnection(ClientCore core, int gatewayIndex) {
+    this.core = core;
+    this.gatewayIndex = gatewayIndex;
+  }
+
+  /** Returns a client with its own id and read-your-writes position. Any thread may call this. */
+  public AsyncSealstoreClient createClient() {
+    return new Session(this);
+  }
+
+  /** Returns the current gateway, or null during the backoff after a failure. */
+  @Nullable Peer getPeer(long nowNanos) {
+    if (peer == null && nowNanos >= reconnectNanos) {
+      peer = core.host.createPeer(core.gatewayIds.get(gatewayIndex));
+      core.connectionsByPeer.put(peer, this);
+    }
+    return peer;
+  }
+
+  /** Returns a number that changes whenever the requests in flight are lost. */
+  int getGeneration() {
+    return generation;
+  }
+
+  /** Returns why the last gateway was left, or null if a request has been served since. */
+  @Nullable String getLastFailure() {
+    return lastFailure;
+  }
+
+  void recordReply(long tick, boolean isServed) {
+    lastReplyTick = tick;
+    pingId = NO_PING;
+    if (isServed && failureCount > 0) {
+      failureCount = 0;
+      stallCount = 0;
+      lastFailure = null;
+    }
+  }
+
+  /** Called on each tick for each slow request, which has been in flight since {@code sendTick}. */
+  void checkHealth(long tick, long sendTick) {
+    int shift = Math.min(stallCount, MAX_STALL_SHIFT);
+    if (pingId != NO_PING) {
+      if (tick - pingTick > PING_TIMEOUT_TICKS << shift) {
+        core.counters.pingTimeouts.increment();
+        stallCount++;
+        closePeer("gateway " + peer + " did not answer a ping");
+      }
+    } else if (peer != null && tick - Math.max(lastReplyTick, sendTick) > PING_DELAY_TICKS << shift) {
+      pingId = core.environment.createRequestId();
+      pingTick = tick;
+      peer.send(new Ping(pingId));
+    }
+  }
+
+  void handlePong(Pong pong) {
+    if (pong.requestId() == pingId) {
+      recordReply(core.dispatcher.getTick(), false);
+      if (!pong.isHealthy()) {
+        leaveUnhealthyGateway();
+      }
+    }
+  }
+
+  /** Moves to another gateway, if there is one. */
+  void leaveUnhealthyGateway() {
+    if (core.gatewayIds.size() > 1) {
+      stallCount++;
+      closePeer("gateway " + peer + " cannot serve requests");
+    }
+  }
+
+  void handleDisconnect(String cause) {
+    core.counters.failovers.increment();
+    core.connectionsByPeer.remove(peer);
+    peer = null;
+    lastFailure = cause;
+    pingId = NO_PING;
+    generation++;
+    RandomGenerator random = core.environment.getRandom();
+    int gatewayCount = core.gatewayIds.size();
+    if (gatewayCount > 1) {
+      gatewayIndex = (gatewayIndex + random.nextInt(1, gatewayCount)) % gatewayCount;
+    }
+    long maxBackoffNanos = MIN_BACKOFF_NANOS << Math.min(failureCount++, MAX_BACKOFF_SHIFT);
+    reconnectNanos = core.environment.getNanoTime() + random.nextLong(maxBackoffNanos);
+  }
+
+  private void closePeer(String cause) {
+    Peer closedPeer = peer;
+    if (closedPeer != null) {
+      handleDisconnect(cause);
+      closedPeer.disconnect();
+    }
+  }
+}

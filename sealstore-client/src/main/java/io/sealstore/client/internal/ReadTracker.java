@@ -1,0 +1,80 @@
+package io.sealstore.client.internal;
+
+import io.sealstore.Key;
+import io.sealstore.Limits;
+import io.sealstore.protocol.transaction.RangeRead;
+import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.SortKeyRange;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What one attempt has read. It keeps whole keys so that a conflict can name one. */
+final class ReadTracker {
+  private record ScannedRange(Key partition, SortKeyRange range) {}
+
+  private List<Key> keys = new ArrayList<>();
+  private @Nullable List<ScannedRange> ranges;
+
+  void addKey(Key key) {
+    keys.add(key);
+  }
+
+  void addRange(Key partition, SortKeyRange range) {
+    if (ranges == null) {
+      ranges = new ArrayList<>();
+    }
+    ranges.add(new ScannedRange(partition, range));
+  }
+
+  /** Returns whether {@link #createReadSet} would succeed. */
+  boolean isWithinLimit() {
+    return countReads() <= Limits.MAX_TRANSACTION_KEYS;
+  }
+
+  /** Throws {@link IllegalArgumentException} if there are too many reads. */
+  ReadSet createReadSet() {
+    if (countReads() == 0) {
+      return ReadSet.EMPTY;
+    }
+    long[] keyHashes = new long[keys.size()];
+    for (int index = 0; index < keyHashes.length; index++) {
+      keyHashes[index] = keys.get(index).getHash();
+    }
+    if (ranges == null) {
+      return new ReadSet(keyHashes, List.of());
+    }
+    List<RangeRead> rangeReads = new ArrayList<>(ranges.size());
+    for (ScannedRange scanned : ranges) {
+      rangeReads.add(new RangeRead(scanned.partition().getPartitionHash(), scanned.range()));
+    }
+    return new ReadSet(keyHashes, rangeReads);
+  }
+
+  /** Returns the key or the scanned partition with {@code causeHash}. */
+  @Nullable Key findKey(long causeHash) {
+    for (Key key : keys) {
+      if (key.getHash() == causeHash) {
+        return key;
+      }
+    }
+    if (ranges != null) {
+      for (ScannedRange scanned : ranges) {
+        if (scanned.partition().getPartitionHash() == causeHash) {
+          return scanned.partition();
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Repeated keys are harmless, so they are removed only if they would exceed the limit. */
+  private int countReads() {
+    int rangeCount = ranges == null ? 0 : ranges.size();
+    if (keys.size() + rangeCount > Limits.MAX_TRANSACTION_KEYS) {
+      keys = new ArrayList<>(new LinkedHashSet<>(keys));
+    }
+    return keys.size() + rangeCount;
+  }
+}

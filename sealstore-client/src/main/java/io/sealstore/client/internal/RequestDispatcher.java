@@ -1,0 +1,212 @@
+package io.sealstore.client.internal;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.sealstore.client.NotAppliedException.Reason;
+import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.CommitReply;
+import io.sealstore.protocol.message.ClientMessage.ReadReply;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.ClientMessage.ScanReply;
+import io.sealstore.protocol.message.ClientMessage.TableScanReply;
+import io.sealstore.protocol.message.ClientMessage.ValidateReply;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.transaction.Priority;
+
+/**
+ * Sends requests, pairs them with replies, and resends them after a loss or a refusal. One timer,
+ * which ticks only while requests are outstanding, visits those that are slow or waiting.
+ */
+final class RequestDispatcher {
+  static final String CLOSED_DETAIL = "the client is closed";
+
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(10);
+  private static final long SLOW_REQUEST_NANOS = MILLISECONDS.toNanos(50);
+
+  /** Covers a message that was lost although its connection works. Doubles with each resend. */
+  private static final long RESEND_TICKS = 200;
+
+  private static final int MAX_RESEND_SHIFT = 3;
+  private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(20);
+  private static final int MAX_BACKOFF_SHIFT = 5;
+
+  /** With one more frame this stays below the size at which the transport closes a connection. */
+  private static final long MAX_QUEUED_BYTES = 32 << 20;
+
+  private final Environment environment;
+  private final ClientCounters counters;
+  private final RequestTable table;
+  private long tick;
+  private long recentNanos;
+  private boolean isTickScheduled;
+  private boolean isClosed;
+
+  RequestDispatcher(Environment environment, ClientCounters counters) {
+    this.environment = environment;
+    this.counters = counters;
+    this.table = new RequestTable(environment);
+    environment.addMessageHandler(ReadReply.class, this::handleReply);
+    environment.addMessageHandler(ScanReply.class, this::handleReply);
+    environment.addMessageHandler(TableScanReply.class, this::handleReply);
+    environment.addMessageHandler(CommitReply.class, this::handleReply);
+    environment.addMessageHandler(ValidateReply.class, this::handleReply);
+    environment.addMessageHandler(Refusal.class, this::handleReply);
+  }
+
+  long getTick() {
+    return tick;
+  }
+
+  /** Returns the time of the last submission or tick, which saves a clock read per reply. */
+  long getRecentNanos() {
+    return recentNanos;
+  }
+
+  void submitRequest(Request request) {
+    request.resendCount = 0;
+    request.refusalCount = 0;
+    request.lastRefusal = null;
+    recentNanos = environment.getNanoTime();
+    sendRequest(request);
+  }
+
+  /** Sends {@code request} again after an exponential backoff with full jitter. */
+  void resendAfterBackoff(Request request) {
+    long maxBackoffNanos = MIN_BACKOFF_NANOS << Math.min(request.refusalCount++, MAX_BACKOFF_SHIFT);
+    addRequest(request, environment.getNanoTime() + environment.getRandom().nextLong(maxBackoffNanos));
+  }
+
+  void close() {
+    isClosed = true;
+    for (Request request : table.collectAllRequests()) {
+      withdrawRequest(request);
+      request.handleFailure(Reason.CLOSED, CLOSED_DETAIL);
+    }
+  }
+
+  private void sendRequest(Request request) {
+    if (isClosed) {
+      request.handleFailure(Reason.CLOSED, CLOSED_DETAIL);
+      return;
+    }
+    if (recentNanos >= request.deadlineNanos) {
+      failAtDeadline(request);
+      return;
+    }
+    GatewayConnection connection = request.session.connection;
+    Peer peer = connection.getPeer(recentNanos);
+    if (peer == null || peer.getQueuedBytes() > MAX_QUEUED_BYTES) {
+      addRequest(request, recentNanos);
+      return;
+    }
+    addRequest(request, recentNanos + SLOW_REQUEST_NANOS);
+    request.recipient = peer;
+    request.connectionGeneration = connection.getGeneration();
+    request.sendTick = tick;
+    request.lastRefusal = null;
+    peer.send(request.createMessage(request.requestId));
+  }
+
+  private void addRequest(Request request, long dueNanos) {
+    table.addRequest(request, Math.min(dueNanos, request.deadlineNanos));
+    scheduleTick();
+  }
+
+  /** Removes {@code request} before an answer, so a late reply to its copy matches nothing. */
+  private void withdrawRequest(Request request) {
+    table.removeRequest(request);
+    request.hasUnansweredCopy |= request.recipient != null;
+    request.recipient = null;
+  }
+
+  private void handleReply(Peer sender, ClientMessage reply) {
+    Request request = table.findRequest(reply.requestId());
+    if (request == null || !sender.equals(request.recipient)) {
+      return;
+    }
+    table.removeRequest(request);
+    request.recipient = null;
+    if (reply instanceof Refusal refusal) {
+      handleRefusal(request, refusal);
+    } else {
+      request.session.connection.recordReply(tick, true);
+      request.session.refillRetryBudget();
+      request.handleReply(reply);
+    }
+  }
+
+  private void handleRefusal(Request request, Refusal refusal) {
+    counters.refusals.increment();
+    GatewayConnection connection = request.session.connection;
+    connection.recordReply(tick, false);
+    request.lastRefusal = refusal;
+    // A failover resends all of the connection's requests, so one refusal is not enough for it.
+    if (refusal.reason() == Refusal.Reason.UNAVAILABLE
+        && request.refusalCount > 0
+        && request.connectionGeneration == connection.getGeneration()) {
+      connection.leaveUnhealthyGateway();
+    }
+    if (!request.isRefusalFinal()) {
+      resendAfterBackoff(request);
+      return;
+    }
+    switch (refusal.reason()) {
+      case UNAVAILABLE -> resendAfterBackoff(request);
+      case OVERLOADED -> {
+        if (request.priority == Priority.HIGH || request.session.trySpendRetryBudget()) {
+          resendAfterBackoff(request);
+        } else {
+          request.handleFailure(Reason.OVERLOADED, "the retry budget is exhausted: " + refusal.detail());
+        }
+      }
+      case SNAPSHOT_TOO_OLD -> request.handleFailure(Reason.SNAPSHOT_TOO_OLD, refusal.detail());
+      case INVALID_REQUEST -> request.handleFailure(Reason.INVALID_REQUEST, refusal.detail());
+    }
+  }
+
+  private void scheduleTick() {
+    if (!isTickScheduled) {
+      isTickScheduled = true;
+      environment.schedule(TICK_NANOS, this::handleTick);
+    }
+  }
+
+  private void handleTick() {
+    isTickScheduled = false;
+    tick++;
+    recentNanos = environment.getNanoTime();
+    for (Request request : table.collectDueRequests(recentNanos)) {
+      checkRequest(request);
+    }
+    if (!table.isEmpty()) {
+      scheduleTick();
+    }
+  }
+
+  private void checkRequest(Request request) {
+    if (request.recipient != null && recentNanos < request.deadlineNanos) {
+      GatewayConnection connection = request.session.connection;
+      if (request.connectionGeneration == connection.getGeneration()) {
+        if (tick - request.sendTick < RESEND_TICKS << Math.min(request.resendCount, MAX_RESEND_SHIFT)) {
+          connection.checkHealth(tick, request.sendTick);
+          return;
+        }
+        request.resendCount++;
+      }
+      counters.resentRequests.increment();
+    }
+    withdrawRequest(request);
+    sendRequest(request);
+  }
+
+  private void failAtDeadline(Request request) {
+    counters.timeouts.increment();
+    Refusal refusal = request.lastRefusal;
+    String cause = refusal != null ? refusal.detail() : request.session.connection.getLastFailure();
+    boolean isOverloaded = refusal != null && refusal.reason() == Refusal.Reason.OVERLOADED;
+    request.handleFailure(
+        isOverloaded ? Reason.OVERLOADED : Reason.TIMEOUT,
+        "the deadline has passed" + (cause == null ? "" : "; " + cause));
+  }
+}

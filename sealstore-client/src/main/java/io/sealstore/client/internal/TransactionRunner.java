@@ -1,0 +1,281 @@
+package io.sealstore.client.internal;
+
+import static io.sealstore.client.internal.ClientCore.NO_POSITION;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.sealstore.Key;
+import io.sealstore.Position;
+import io.sealstore.client.AsyncTransaction;
+import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.NotAppliedException.Reason;
+import io.sealstore.client.ReadMode;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.TransactionResult;
+import io.sealstore.client.TransactionResult.Kind;
+import io.sealstore.client.VersionedRecord;
+import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.ValidateReply;
+import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
+import io.sealstore.protocol.transaction.Contention;
+import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.Verdict;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Runs attempts until one commits or is validated (rule 10), or the transaction fails. */
+final class TransactionRunner<T extends @Nullable Object> implements Commit.Listener {
+  final Session session;
+  final TransactionOptions options;
+  final long deadlineNanos;
+  final SnapshotPolicy snapshotPolicy;
+
+  /** Null if the caller runs and commits a single attempt itself. */
+  private final @Nullable Function<AsyncTransaction, CompletionStage<T>> function;
+
+  private final CompletableFuture<TransactionResult<T>> result = new CompletableFuture<>();
+  private Attempt attempt = new Attempt(this);
+  private int attemptCount = 1;
+  private int conflictCount;
+  private long firstSnapshot = NO_POSITION;
+  private @Nullable Key lastConflictKey;
+  private @Nullable T functionValue;
+  private @Nullable Throwable functionError;
+
+  TransactionRunner(
+      Session session, TransactionOptions options, @Nullable Function<AsyncTransaction, CompletionStage<T>> function) {
+    this.session = session;
+    this.options = options;
+    this.deadlineNanos = session.computeDeadlineNanos(options);
+    this.snapshotPolicy = new SnapshotPolicy(session, options);
+    this.function = function;
+  }
+
+  /** The caller sees each value as it is read, so no later validation could make it current. */
+  static AsyncTransaction beginSingleAttempt(Session session, TransactionOptions options) {
+    ReadMode readMode = options.readMode() == ReadMode.STALE ? ReadMode.STALE : ReadMode.BARRIER;
+    TransactionOptions singleOptions = options.withMaxAttemptCount(1).withReadMode(readMode);
+    return new ReadWriteView(new TransactionRunner<@Nullable Void>(session, singleOptions, null).attempt);
+  }
+
+  CompletableFuture<TransactionResult<T>> startTransaction() {
+    session.core.dispatchTask(this::startAttempt, result);
+    return result;
+  }
+
+  CompletableFuture<Position> commitSingleAttempt() {
+    if (function != null) {
+      throw new IllegalStateException("runTransaction commits when its function returns");
+    }
+    if (!attempt.writes.trySeal()) {
+      throw new IllegalStateException(Attempt.ENDED_DETAIL);
+    }
+    session.core.dispatchTask(this::finishAttempt, result);
+    return result.thenApply(TransactionResult::position);
+  }
+
+  @Override
+  public void handleOutcome(Outcome outcome, boolean isFromLog) {
+    switch (outcome.verdict()) {
+      case COMMITTED -> completeTransaction(Kind.COMMITTED, outcome.position());
+      case OUT_OF_BOUNDS -> handleFailure(Commit.createBoundsFailure(attempt.writes, outcome));
+      case CANCELLED -> handleFailure(new NotAppliedException(Reason.CANCELLED, null, "the log cancelled the record"));
+      default -> {
+        // A position from the log is already the session's known position.
+        if (!isFromLog && outcome.verdict() == Verdict.CONFLICT) {
+          snapshotPolicy.preferPosition(outcome.position());
+        }
+        retryAfterAbort(outcome);
+      }
+    }
+  }
+
+  @Override
+  public void handleFailure(RuntimeException failure) {
+    if (failure instanceof NotAppliedException notApplied) {
+      if (notApplied.getReason() == Reason.SNAPSHOT_TOO_OLD && canRetry()) {
+        snapshotPolicy.requireBarrier();
+        retryTransaction();
+        return;
+      }
+      if (notApplied.getReason() == Reason.TIMEOUT && lastConflictKey != null) {
+        String detail = "the deadline has passed after conflictCount=" + conflictCount;
+        result.completeExceptionally(new NotAppliedException(Reason.TIMEOUT, lastConflictKey, detail).initCause(failure));
+        return;
+      }
+    }
+    result.completeExceptionally(failure);
+  }
+
+  private void startAttempt() {
+    var transaction = new ReadWriteView(attempt);
+    String idempotencyKey = options.idempotencyKey();
+    if (idempotencyKey == null) {
+      runFunction(transaction);
+      return;
+    }
+    var unused =
+        transaction
+            .getRecord(IdempotencyRecords.createKey(idempotencyKey))
+            .handle((record, error) -> {
+              if (error != null) {
+                handleFunctionResult(null, error);
+              } else {
+                runUnlessDuplicate(transaction, record);
+              }
+              return null;
+            });
+  }
+
+  private void runUnlessDuplicate(AsyncTransaction transaction, Optional<VersionedRecord> idempotencyRecord) {
+    if (idempotencyRecord.isPresent()) {
+      completeTransaction(Kind.DUPLICATE, idempotencyRecord.get().version());
+    } else {
+      runFunction(transaction);
+    }
+  }
+
+  private void runFunction(AsyncTransaction transaction) {
+    try {
+      // Unlike whenComplete, handle creates no exception with a stack trace for a failed stage.
+      var unused = requireNonNull(function).apply(transaction).handle(this::handleFunctionResult);
+    } catch (Throwable error) {
+      handleFunctionResult(null, error);
+    }
+  }
+
+  /** Runs on the thread that completed the function's stage. */
+  private @Nullable Void handleFunctionResult(@Nullable T value, @Nullable Throwable error) {
+    functionValue = value;
+    functionError = error instanceof CompletionException && error.getCause() != null ? error.getCause() : error;
+    if (options.idempotencyKey() != null && error == null && !attempt.writes.isEmpty()) {
+      try {
+        IdempotencyRecords.putRecord(attempt.writes, options.idempotencyKey(), session.core.host.getWallClockMillis());
+      } catch (IllegalArgumentException limitFailure) {
+        functionError = limitFailure;
+      }
+    }
+    attempt.writes.trySeal();
+    session.core.dispatchTask(this::finishAttempt, result);
+    return null;
+  }
+
+  private void finishAttempt() {
+    attempt.endAttempt();
+    NotAppliedException readFailure = attempt.getFailure();
+    if (firstSnapshot == NO_POSITION) {
+      firstSnapshot = attempt.getSnapshot();
+    }
+    if (readFailure != null) {
+      handleFailure(readFailure);
+    } else if (functionError == null && !attempt.writes.isEmpty()) {
+      commitAttempt();
+    } else if (!attempt.hasSnapshot()) {
+      returnWithoutWrites(session.getKnownPosition());
+    } else if (snapshotPolicy.isFreshEnough()) {
+      returnWithoutWrites(attempt.getSnapshot());
+    } else if (!attempt.hasUntrackedReads() && attempt.reads.isWithinLimit()) {
+      session.core.counters.validations.increment();
+      session.core.dispatcher.submitRequest(new Validation());
+    } else if (canRetry()) {
+      retryTransaction();
+    } else {
+      handleFailure(new NotAppliedException(Reason.SNAPSHOT_TOO_OLD, null, "the reads cannot be validated; use ReadMode.BARRIER"));
+    }
+  }
+
+  private void commitAttempt() {
+    var commit = new Commit(session, options.priority(), deadlineNanos, attempt.writes, this);
+    if (!attempt.hasSnapshot()) {
+      commit.commitWithConditions(List.of());
+      return;
+    }
+    ReadSet reads;
+    try {
+      reads = attempt.reads.createReadSet();
+    } catch (IllegalArgumentException limitFailure) {
+      handleFailure(limitFailure);
+      return;
+    }
+    long ageNanos = session.core.environment.getNanoTime() - attempt.getFirstReadNanos();
+    int attemptMicros = (int) Math.min(NANOSECONDS.toMicros(ageNanos), Integer.MAX_VALUE);
+    Contention contention = conflictCount == 0 ? Contention.NONE : new Contention(conflictCount, firstSnapshot, attemptMicros);
+    commit.commitWithReads(attempt.getSnapshot(), ageNanos, reads, contention);
+  }
+
+  private void retryAfterAbort(Outcome outcome) {
+    if (outcome.verdict() != Verdict.CONFLICT) {
+      String detail = "the writes since snapshot=" + new Position(attempt.getSnapshot()) + " are no longer known";
+      handleFailure(new NotAppliedException(Reason.SNAPSHOT_TOO_OLD, null, detail));
+      return;
+    }
+    conflictCount++;
+    lastConflictKey = attempt.reads.findKey(outcome.causeHash());
+    if (canRetry()) {
+      retryTransaction();
+    } else {
+      String detail = "a concurrent transaction wrote the key; attemptCount=" + attemptCount;
+      handleFailure(new NotAppliedException(Reason.CONFLICT, lastConflictKey, detail));
+    }
+  }
+
+  private boolean canRetry() {
+    return attemptCount < options.maxAttemptCount() && session.core.environment.getNanoTime() < deadlineNanos;
+  }
+
+  /** A retry often decides to write nothing, and a barrier now is cheaper than a validation then. */
+  private void retryTransaction() {
+    session.core.counters.retries.increment();
+    snapshotPolicy.avoidValidation();
+    attemptCount++;
+    attempt = new Attempt(this);
+    startAttempt();
+  }
+
+  private void returnWithoutWrites(long snapshot) {
+    if (functionError != null) {
+      result.completeExceptionally(functionError);
+    } else {
+      completeTransaction(Kind.READ_ONLY, snapshot);
+    }
+  }
+
+  private void completeTransaction(Kind kind, long position) {
+    result.complete(new TransactionResult<T>(kind, functionValue, new Position(position), attemptCount));
+  }
+
+  /** Checks after a barrier that the reads of an attempt without writes are still current. */
+  private final class Validation extends Request {
+    Validation() {
+      super(TransactionRunner.this.session, options.priority(), TransactionRunner.this.deadlineNanos);
+    }
+
+    @Override
+    ClientMessage createMessage(long requestId) {
+      return new ValidateRequest(requestId, priority, attempt.getSnapshot(), attempt.reads.createReadSet());
+    }
+
+    @Override
+    void handleReply(ClientMessage message) {
+      var reply = (ValidateReply) message;
+      snapshotPolicy.acceptBarrierSnapshot(reply.snapshot());
+      session.advanceKnownPosition(reply.snapshot());
+      if (reply.outcome().verdict() == Verdict.COMMITTED) {
+        returnWithoutWrites(reply.snapshot());
+      } else {
+        retryAfterAbort(reply.outcome());
+      }
+    }
+
+    @Override
+    void handleFailure(Reason reason, String detail) {
+      TransactionRunner.this.handleFailure(new NotAppliedException(reason, null, detail));
+    }
+  }
+}
