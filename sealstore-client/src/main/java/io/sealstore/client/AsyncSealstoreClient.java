@@ -49,10 +49,13 @@ public interface AsyncSealstoreClient {
 
   /** See {@link SealstoreClient#commitConditionally(TransactionOptions, Map, Consumer)}. */
   CompletableFuture<TransactionResult<@Nullable Void>> commitConditionally(
-      TransactionOptions options, Map<Key, Long> expectedVersions, Consumer<WriteOperations> writer);
+      TransactionOptions options,
+      Map<Key, Long> expectedVersions,
+      Consumer<WriteOperations> writer);
 
   /** See {@link SealstoreClient#resolveOutcome(TransactionOptions, String)}. */
-  CompletableFuture<Optional<Position>> resolveOutcome(TransactionOptions options, String transactionId);
+  CompletableFuture<Optional<Position>> resolveOutcome(
+      TransactionOptions options, String transactionId);
 
   /**
    * See {@link SealstoreClient#scanTable(TransactionOptions, String, Consumer)}. The next page is

@@ -22,7 +22,8 @@ final class BlockingCalls {
   }
 
   /** Also runs the tasks that {@code call} submits to its argument, on the waiting thread. */
-  static <T extends @Nullable Object> T awaitCallRunningTasks(Function<Executor, CompletableFuture<T>> call) {
+  static <T extends @Nullable Object> T awaitCallRunningTasks(
+      Function<Executor, CompletableFuture<T>> call) {
     checkThread();
     var tasks = new LinkedBlockingQueue<Runnable>();
     CompletableFuture<T> future = call.apply(tasks::add);

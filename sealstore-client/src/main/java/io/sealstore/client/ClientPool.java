@@ -40,7 +40,9 @@ public final class ClientPool implements AutoCloseable {
    */
   public ClientConnection createConnection() {
     int index = connectionCount.getAndIncrement();
-    return threads.get(Math.floorMod(index, threads.size())).createConnection(firstGatewayIndex + index);
+    return threads
+        .get(Math.floorMod(index, threads.size()))
+        .createConnection(firstGatewayIndex + index);
   }
 
   /**
@@ -51,6 +53,6 @@ public final class ClientPool implements AutoCloseable {
   public void close() {
     BlockingCalls.checkThread();
     threads.forEach(ClientThread::close);
-    EventLoops.shutDownGroup(group);
+    EventLoops.shutDownGroup(group).awaitUninterruptibly();
   }
 }

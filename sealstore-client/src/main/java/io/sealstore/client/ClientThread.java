@@ -62,6 +62,9 @@ final class ClientThread implements ClientHost {
   @Override
   public String describeDisconnect(Peer peer) {
     Throwable failure = host.getConnectionFailure(peer);
-    return "the connection to " + peer + " ended" + (failure == null ? "" : ": " + failure.getMessage());
+    return "the connection to "
+        + peer
+        + " ended"
+        + (failure == null ? "" : ": " + failure.getMessage());
   }
 }

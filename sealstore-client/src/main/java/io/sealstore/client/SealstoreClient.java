@@ -51,7 +51,8 @@ public final class SealstoreClient implements AutoCloseable {
   }
 
   /** Calls {@link #runTransaction(TransactionOptions, Function)} with the default options. */
-  public <T extends @Nullable Object> TransactionResult<T> runTransaction(Function<Transaction, T> function) {
+  public <T extends @Nullable Object> TransactionResult<T> runTransaction(
+      Function<Transaction, T> function) {
     return runTransaction(TransactionOptions.DEFAULT, function);
   }
 
@@ -65,12 +66,14 @@ public final class SealstoreClient implements AutoCloseable {
    */
   public <T extends @Nullable Object> TransactionResult<T> runTransaction(
       TransactionOptions options, Function<Transaction, T> function) {
-    return awaitCallRunningTasks(
-        caller -> client.<T>runTransaction(options, tx -> supplyAsync(() -> function.apply(new Transaction(tx)), caller)));
+    return awaitCallRunningTasks(caller ->
+        client.<T>runTransaction(
+            options, tx -> supplyAsync(() -> function.apply(new Transaction(tx)), caller)));
   }
 
   /** Calls {@link #runReadOnly(TransactionOptions, Function)} with the default options. */
-  public <T extends @Nullable Object> TransactionResult<T> runReadOnly(Function<ReadTransaction, T> function) {
+  public <T extends @Nullable Object> TransactionResult<T> runReadOnly(
+      Function<ReadTransaction, T> function) {
     return runReadOnly(TransactionOptions.DEFAULT, function);
   }
 
@@ -83,8 +86,9 @@ public final class SealstoreClient implements AutoCloseable {
    */
   public <T extends @Nullable Object> TransactionResult<T> runReadOnly(
       TransactionOptions options, Function<ReadTransaction, T> function) {
-    return awaitCallRunningTasks(
-        caller -> client.<T>runReadOnly(options, tx -> supplyAsync(() -> function.apply(new ReadTransaction(tx)), caller)));
+    return awaitCallRunningTasks(caller ->
+        client.<T>runReadOnly(
+            options, tx -> supplyAsync(() -> function.apply(new ReadTransaction(tx)), caller)));
   }
 
   /** Calls {@link #beginTransaction(TransactionOptions)} with the default options. */
@@ -118,7 +122,9 @@ public final class SealstoreClient implements AutoCloseable {
    * @throws OutcomeUnknownException if it may have had one
    */
   public TransactionResult<@Nullable Void> commitConditionally(
-      TransactionOptions options, Map<Key, Long> expectedVersions, Consumer<WriteOperations> writer) {
+      TransactionOptions options,
+      Map<Key, Long> expectedVersions,
+      Consumer<WriteOperations> writer) {
     return awaitCall(() -> client.commitConditionally(options, expectedVersions, writer));
   }
 
@@ -153,8 +159,8 @@ public final class SealstoreClient implements AutoCloseable {
    */
   public Position scanTable(
       TransactionOptions options, String table, Consumer<List<VersionedRecord>> pageHandler) {
-    return awaitCallRunningTasks(
-        caller -> client.scanTable(options, table, page -> runAsync(() -> pageHandler.accept(page), caller)));
+    return awaitCallRunningTasks(caller ->
+        client.scanTable(options, table, page -> runAsync(() -> pageHandler.accept(page), caller)));
   }
 
   /** Closes the connection and ends the thread. See {@link ClientPool#close}. */

@@ -43,41 +43,49 @@ public record TransactionOptions(
   /** Rejects values that are out of range. */
   public TransactionOptions {
     if (timeout.isNegative() || timeout.isZero() || timeout.compareTo(MAX_TIMEOUT) > 0) {
-      throw new IllegalArgumentException("timeout=" + timeout + " is not in (0, " + MAX_TIMEOUT + "]");
+      throw new IllegalArgumentException(
+          "timeout=" + timeout + " is not in (0, " + MAX_TIMEOUT + "]");
     }
     if (maxAttemptCount < 1) {
       throw new IllegalArgumentException("maxAttemptCount=" + maxAttemptCount + " is not positive");
     }
     if (minimumPosition.value() < 0) {
-      throw new IllegalArgumentException("minimumPosition=" + minimumPosition.value() + " is negative");
+      throw new IllegalArgumentException(
+          "minimumPosition=" + minimumPosition.value() + " is negative");
     }
     if (idempotencyKey != null) {
       if (idempotencyKey.isEmpty() || !UTF_8.newEncoder().canEncode(idempotencyKey)) {
         throw new IllegalArgumentException("idempotencyKey is empty or has an unpaired surrogate");
       }
       Limits.checkLimit(
-          "idempotencyKeyBytes", idempotencyKey.getBytes(UTF_8).length, Limits.MAX_PARTITION_KEY_BYTES);
+          "idempotencyKeyBytes",
+          idempotencyKey.getBytes(UTF_8).length,
+          Limits.MAX_PARTITION_KEY_BYTES);
     }
   }
 
   /** Returns a copy with {@code timeout}, which is at most one day. */
   public TransactionOptions withTimeout(Duration timeout) {
-    return new TransactionOptions(timeout, maxAttemptCount, priority, readMode, minimumPosition, idempotencyKey);
+    return new TransactionOptions(
+        timeout, maxAttemptCount, priority, readMode, minimumPosition, idempotencyKey);
   }
 
   /** Returns a copy that runs the function at most {@code maxAttemptCount} times. */
   public TransactionOptions withMaxAttemptCount(int maxAttemptCount) {
-    return new TransactionOptions(timeout, maxAttemptCount, priority, readMode, minimumPosition, idempotencyKey);
+    return new TransactionOptions(
+        timeout, maxAttemptCount, priority, readMode, minimumPosition, idempotencyKey);
   }
 
   /** Returns a copy with {@code priority}. */
   public TransactionOptions withPriority(Priority priority) {
-    return new TransactionOptions(timeout, maxAttemptCount, priority, readMode, minimumPosition, idempotencyKey);
+    return new TransactionOptions(
+        timeout, maxAttemptCount, priority, readMode, minimumPosition, idempotencyKey);
   }
 
   /** Returns a copy with {@code readMode}. */
   public TransactionOptions withReadMode(ReadMode readMode) {
-    return new TransactionOptions(timeout, maxAttemptCount, priority, readMode, minimumPosition, idempotencyKey);
+    return new TransactionOptions(
+        timeout, maxAttemptCount, priority, readMode, minimumPosition, idempotencyKey);
   }
 
   /**
@@ -85,7 +93,8 @@ public record TransactionOptions(
    * TransactionResult#position position of a result} that any client of this cluster has received.
    */
   public TransactionOptions withMinimumPosition(Position minimumPosition) {
-    return new TransactionOptions(timeout, maxAttemptCount, priority, readMode, minimumPosition, idempotencyKey);
+    return new TransactionOptions(
+        timeout, maxAttemptCount, priority, readMode, minimumPosition, idempotencyKey);
   }
 
   /**
@@ -95,6 +104,7 @@ public record TransactionOptions(
    * does not use up its key. The key costs one more round trip and one more record.
    */
   public TransactionOptions withIdempotencyKey(String idempotencyKey) {
-    return new TransactionOptions(timeout, maxAttemptCount, priority, readMode, minimumPosition, idempotencyKey);
+    return new TransactionOptions(
+        timeout, maxAttemptCount, priority, readMode, minimumPosition, idempotencyKey);
   }
 }

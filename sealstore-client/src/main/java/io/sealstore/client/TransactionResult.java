@@ -41,7 +41,8 @@ public final class TransactionResult<T extends @Nullable Object> {
   @SuppressWarnings("NullAway") // Except in a duplicate, value is null only if T permits it.
   public T value() {
     if (isDuplicate()) {
-      throw new IllegalStateException("a duplicate of the commit at position=" + position + " has no value");
+      throw new IllegalStateException(
+          "a duplicate of the commit at position=" + position + " has no value");
     }
     return value;
   }
@@ -66,6 +67,12 @@ public final class TransactionResult<T extends @Nullable Object> {
 
   @Override
   public String toString() {
-    return kind + " at position=" + position + ", attemptCount=" + attemptCount + ", value=" + value;
+    return kind
+        + " at position="
+        + position
+        + ", attemptCount="
+        + attemptCount
+        + ", value="
+        + value;
   }
 }

@@ -162,10 +162,15 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   public Peer getPeer(String nodeId) {
     Peer peer = peersByNodeId.get(nodeId);
     if (peer == null) {
-      peer = new OutboundPeer(this, nodeId, cluster.addressesByNodeId().get(nodeId));
+      peer = createPeer(nodeId);
       peersByNodeId.put(nodeId, peer);
     }
     return peer;
+  }
+
+  /** Returns a peer with a connection of its own, which the caller must disconnect at shutdown. */
+  public Peer createPeer(String nodeId) {
+    return new OutboundPeer(this, nodeId, cluster.addressesByNodeId().get(nodeId));
   }
 
   /**
@@ -173,7 +178,12 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
    * since. A {@link HandshakeException} indicates a wrong configuration.
    */
   public @Nullable Throwable getConnectionFailure(String nodeId) {
-    return getPeer(nodeId) instanceof OutboundPeer peer ? peer.getLastFailure() : null;
+    return getConnectionFailure(getPeer(nodeId));
+  }
+
+  /** As {@link #getConnectionFailure(String)}, for a result of {@link #createPeer}. */
+  public @Nullable Throwable getConnectionFailure(Peer peer) {
+    return peer instanceof OutboundPeer outboundPeer ? outboundPeer.getLastFailure() : null;
   }
 
   EventLoop getEventLoop() {

@@ -73,7 +73,9 @@ final class Attempt {
   }
 
   SnapshotSelector createSelector() {
-    return hasSnapshot() ? SnapshotSelector.ofExact(snapshot) : runner.snapshotPolicy.createSelector();
+    return hasSnapshot()
+        ? SnapshotSelector.ofExact(snapshot)
+        : runner.snapshotPolicy.createSelector();
   }
 
   /** Returns whether {@code read} may use its reply. If not, this method has failed the read. */
@@ -86,7 +88,8 @@ final class Attempt {
       runner.snapshotPolicy.acceptSnapshot(replySnapshot);
       restartWaitingReads();
     } else if (replySnapshot != snapshot) {
-      throw new IllegalStateException("a read at snapshot=" + snapshot + " was served at " + replySnapshot);
+      throw new IllegalStateException(
+          "a read at snapshot=" + snapshot + " was served at " + replySnapshot);
     }
     return true;
   }
@@ -109,7 +112,8 @@ final class Attempt {
     if (failure == null && !hasEnded) {
       return false;
     }
-    read.result.completeExceptionally(failure != null ? failure : new IllegalStateException(ENDED_DETAIL));
+    read.result.completeExceptionally(
+        failure != null ? failure : new IllegalStateException(ENDED_DETAIL));
     return true;
   }
 

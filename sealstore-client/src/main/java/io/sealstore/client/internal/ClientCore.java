@@ -58,7 +58,8 @@ public final class ClientCore {
     try {
       host.dispatchTask(task);
     } catch (RejectedExecutionException e) {
-      result.completeExceptionally(new NotAppliedException(Reason.CLOSED, null, RequestDispatcher.CLOSED_DETAIL));
+      result.completeExceptionally(
+          new NotAppliedException(Reason.CLOSED, null, RequestDispatcher.CLOSED_DETAIL));
     }
   }
 

@@ -47,7 +47,12 @@ final class Commit extends Request {
   private @Nullable TransactionRecord record;
 
   /** {@code writes} must be sealed. */
-  Commit(Session session, Priority priority, long deadlineNanos, WriteBuffer writes, Listener listener) {
+  Commit(
+      Session session,
+      Priority priority,
+      long deadlineNanos,
+      WriteBuffer writes,
+      Listener listener) {
     super(session, priority, deadlineNanos);
     this.writes = writes;
     this.listener = listener;
@@ -59,7 +64,10 @@ final class Commit extends Request {
     selectOrigin();
   }
 
-  /** Commits if {@code reads} are unchanged since {@code snapshot}, which was read {@code ageNanos} ago. */
+  /**
+   * Commits if {@code reads} are unchanged since {@code snapshot}, which was read {@code ageNanos}
+   * ago.
+   */
   void commitWithReads(long snapshot, long ageNanos, ReadSet reads, Contention contention) {
     this.snapshot = snapshot;
     this.reads = reads;
@@ -80,7 +88,11 @@ final class Commit extends Request {
         return new NotAppliedException(
             Reason.OUT_OF_BOUNDS,
             Key.of(key.getTable().substring(1), key.getPartitionKeyBytes(), key.getSortKeyBytes()),
-            "adding delta=" + update.delta() + " would pass minimum=" + update.minimum() + " or overflow");
+            "adding delta="
+                + update.delta()
+                + " would pass minimum="
+                + update.minimum()
+                + " or overflow");
       }
     }
     return new NotAppliedException(Reason.OUT_OF_BOUNDS, null, "a counter would pass its bound");
@@ -89,10 +101,12 @@ final class Commit extends Request {
   @Override
   ClientMessage createMessage(long requestId) {
     if (record == null) {
-      var selector = new SnapshotSelector(SnapshotSelector.Mode.FRESH, session.getKnownPosition(), 0);
+      var selector =
+          new SnapshotSelector(SnapshotSelector.Mode.FRESH, session.getKnownPosition(), 0);
       return new ReadRequest(requestId, priority, selector, List.of());
     }
-    return new CommitRequest(requestId, priority, hasUnansweredCopy, record, conditions, contention);
+    return new CommitRequest(
+        requestId, priority, hasUnansweredCopy, record, conditions, contention);
   }
 
   @Override
@@ -114,13 +128,15 @@ final class Commit extends Request {
       session.core.dispatcher.resendAfterBackoff(this);
     } else if (outcome.verdict() == Verdict.UNKNOWN) {
       // Even if this client sent one copy, the gateway may have appended two.
-      reportUnknownOutcome(record, "the cluster no longer knows whether an earlier copy took effect");
+      reportUnknownOutcome(
+          record, "the cluster no longer knows whether an earlier copy took effect");
     } else {
       if (reply.isFromLog()) {
         session.advanceKnownPosition(outcome.position());
       }
       if (outcome.verdict() == Verdict.COMMITTED) {
-        session.core.recordRecentPosition(Position.getSnapshotAt(Position.getOffset(outcome.position())));
+        session.core.recordRecentPosition(
+            Position.getSnapshotAt(Position.getOffset(outcome.position())));
       }
       session.releaseSlot(record.id().slot());
       listener.handleOutcome(outcome, reply.isFromLog());
@@ -168,7 +184,9 @@ final class Commit extends Request {
     session.core.dispatcher.submitRequest(this);
   }
 
-  /** The slot is never reused, because a later sequence would replace the row that a lookup needs. */
+  /**
+   * The slot is never reused, because a later sequence would replace the row that a lookup needs.
+   */
   private void reportUnknownOutcome(TransactionRecord sentRecord, String detail) {
     session.core.counters.unknownOutcomes.increment();
     listener.handleFailure(new OutcomeUnknownException(PrintableIds.formatId(sentRecord), detail));

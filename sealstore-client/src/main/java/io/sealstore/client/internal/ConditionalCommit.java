@@ -26,11 +26,15 @@ final class ConditionalCommit implements Commit.Listener {
   private final long deadlineNanos;
   private final List<Condition> conditions = new ArrayList<>();
   private final WriteBuffer writes = new WriteBuffer();
-  private final CompletableFuture<TransactionResult<@Nullable Void>> result = new CompletableFuture<>();
+  private final CompletableFuture<TransactionResult<@Nullable Void>> result =
+      new CompletableFuture<>();
   private int attemptCount;
 
   ConditionalCommit(
-      Session session, TransactionOptions options, Map<Key, Long> expectedVersions, Consumer<WriteOperations> writer) {
+      Session session,
+      TransactionOptions options,
+      Map<Key, Long> expectedVersions,
+      Consumer<WriteOperations> writer) {
     this.session = session;
     this.options = options;
     this.deadlineNanos = session.computeDeadlineNanos(options);
@@ -51,8 +55,12 @@ final class ConditionalCommit implements Commit.Listener {
   public void handleOutcome(Outcome outcome, boolean isFromLog) {
     switch (outcome.verdict()) {
       case COMMITTED ->
-          result.complete(new TransactionResult<>(Kind.COMMITTED, null, new Position(outcome.position()), attemptCount));
-      case CANCELLED -> failWithKey(Reason.CONDITION_FAILED, outcome, "the record does not have the expected version");
+          result.complete(
+              new TransactionResult<>(
+                  Kind.COMMITTED, null, new Position(outcome.position()), attemptCount));
+      case CANCELLED ->
+          failWithKey(
+              Reason.CONDITION_FAILED, outcome, "the record does not have the expected version");
       case OUT_OF_BOUNDS -> handleFailure(Commit.createBoundsFailure(writes, outcome));
       default -> {
         // A conflict does not prove that a version has changed: the other write may be discarded.
@@ -89,7 +97,8 @@ final class ConditionalCommit implements Commit.Listener {
 
   private void startAttempt() {
     attemptCount++;
-    new Commit(session, options.priority(), deadlineNanos, writes, this).commitWithConditions(conditions);
+    new Commit(session, options.priority(), deadlineNanos, writes, this)
+        .commitWithConditions(conditions);
   }
 
   private void failWithKey(Reason reason, Outcome outcome, String detail) {

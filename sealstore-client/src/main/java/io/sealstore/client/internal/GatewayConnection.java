@@ -17,7 +17,10 @@ public final class GatewayConnection {
   private static final int PING_DELAY_TICKS = 15;
   private static final int PING_TIMEOUT_TICKS = 45;
 
-  /** Both limits double with each stall in a row, so a slow link or cluster is not abandoned forever. */
+  /**
+   * Both limits double with each stall in a row, so a slow link or cluster is not abandoned
+   * forever.
+   */
   private static final int MAX_STALL_SHIFT = 3;
 
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(20);
@@ -84,7 +87,8 @@ public final class GatewayConnection {
         stallCount++;
         closePeer("gateway " + peer + " did not answer a ping");
       }
-    } else if (peer != null && tick - Math.max(lastReplyTick, sendTick) > PING_DELAY_TICKS << shift) {
+    } else if (peer != null
+        && tick - Math.max(lastReplyTick, sendTick) > PING_DELAY_TICKS << shift) {
       pingId = core.environment.createRequestId();
       pingTick = tick;
       peer.send(new Ping(pingId));

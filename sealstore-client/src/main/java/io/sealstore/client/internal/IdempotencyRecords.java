@@ -25,7 +25,8 @@ public final class IdempotencyRecords {
   private static final byte FORMAT_VERSION = 1;
   private static final int VALUE_BYTES = 1 + Long.BYTES;
   private static final int MAX_DELETES_PER_TRANSACTION = 500;
-  private static final TransactionOptions SWEEP_OPTIONS = TransactionOptions.DEFAULT.withPriority(Priority.LOW);
+  private static final TransactionOptions SWEEP_OPTIONS =
+      TransactionOptions.DEFAULT.withPriority(Priority.LOW);
 
   private IdempotencyRecords() {}
 
@@ -33,14 +34,17 @@ public final class IdempotencyRecords {
    * Deletes the records that were written more than the retention time before {@code
    * wallClockMillis}, and returns their number. Concurrent and interrupted sweeps are harmless.
    */
-  public static CompletableFuture<Long> deleteExpiredRecords(AsyncSealstoreClient client, long wallClockMillis) {
+  public static CompletableFuture<Long> deleteExpiredRecords(
+      AsyncSealstoreClient client, long wallClockMillis) {
     long cutoffMillis = wallClockMillis - TransactionOptions.IDEMPOTENCY_KEY_RETENTION.toMillis();
     long[] deletedCount = {0};
     return client
         .scanTable(
             SWEEP_OPTIONS,
             createKey("").getTable(),
-            page -> deleteExpiredInPage(client, page, cutoffMillis).thenAccept(count -> deletedCount[0] += count))
+            page ->
+                deleteExpiredInPage(client, page, cutoffMillis)
+                    .thenAccept(count -> deletedCount[0] += count))
         .thenApply(position -> deletedCount[0]);
   }
 
@@ -49,42 +53,55 @@ public final class IdempotencyRecords {
   }
 
   static void putRecord(WriteOperations writes, String idempotencyKey, long wallClockMillis) {
-    byte[] value = ByteBuffer.allocate(VALUE_BYTES).put(FORMAT_VERSION).putLong(wallClockMillis).array();
+    byte[] value =
+        ByteBuffer.allocate(VALUE_BYTES).put(FORMAT_VERSION).putLong(wallClockMillis).array();
     writes.put(createKey(idempotencyKey), value);
   }
 
   private static CompletableFuture<Integer> deleteExpiredInPage(
       AsyncSealstoreClient client, List<VersionedRecord> page, long cutoffMillis) {
     List<Key> expiredKeys =
-        page.stream().filter(record -> isExpired(record.value(), cutoffMillis)).map(VersionedRecord::key).toList();
+        page.stream()
+            .filter(record -> isExpired(record.value(), cutoffMillis))
+            .map(VersionedRecord::key)
+            .toList();
     CompletableFuture<Integer> deletedCount = completedFuture(0);
     for (int from = 0; from < expiredKeys.size(); from += MAX_DELETES_PER_TRANSACTION) {
-      List<Key> keys = expiredKeys.subList(from, Math.min(from + MAX_DELETES_PER_TRANSACTION, expiredKeys.size()));
-      deletedCount = deletedCount.thenCompose(sum -> deleteIfExpired(client, keys, cutoffMillis).thenApply(count -> sum + count));
+      List<Key> keys =
+          expiredKeys.subList(
+              from, Math.min(from + MAX_DELETES_PER_TRANSACTION, expiredKeys.size()));
+      deletedCount =
+          deletedCount.thenCompose(
+              sum -> deleteIfExpired(client, keys, cutoffMillis).thenApply(count -> sum + count));
     }
     return deletedCount;
   }
 
   /** Reads again, because another sweep may have deleted a key that a new transaction then used. */
-  private static CompletableFuture<Integer> deleteIfExpired(AsyncSealstoreClient client, List<Key> keys, long cutoffMillis) {
+  private static CompletableFuture<Integer> deleteIfExpired(
+      AsyncSealstoreClient client, List<Key> keys, long cutoffMillis) {
     return client
         .<Integer>runTransaction(
             SWEEP_OPTIONS,
-            tx -> tx.getAll(keys).thenApply(values -> {
-              List<Key> expiredKeys = new ArrayList<>();
-              for (int index = 0; index < keys.size(); index++) {
-                Optional<byte[]> value = values.get(index);
-                if (value.isPresent() && isExpired(value.get(), cutoffMillis)) {
-                  expiredKeys.add(keys.get(index));
-                }
-              }
-              expiredKeys.forEach(tx::delete);
-              return expiredKeys.size();
-            }))
+            tx ->
+                tx.getAll(keys)
+                    .thenApply(values -> {
+                      List<Key> expiredKeys = new ArrayList<>();
+                      for (int index = 0; index < keys.size(); index++) {
+                        Optional<byte[]> value = values.get(index);
+                        if (value.isPresent() && isExpired(value.get(), cutoffMillis)) {
+                          expiredKeys.add(keys.get(index));
+                        }
+                      }
+                      expiredKeys.forEach(tx::delete);
+                      return expiredKeys.size();
+                    }))
         .thenApply(result -> result.value());
   }
 
   private static boolean isExpired(byte[] value, long cutoffMillis) {
-    return value.length == VALUE_BYTES && value[0] == FORMAT_VERSION && ByteBuffer.wrap(value).getLong(1) < cutoffMillis;
+    return value.length == VALUE_BYTES
+        && value[0] == FORMAT_VERSION
+        && ByteBuffer.wrap(value).getLong(1) < cutoffMillis;
   }
 }

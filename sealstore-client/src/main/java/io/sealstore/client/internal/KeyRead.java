@@ -44,7 +44,9 @@ final class KeyRead<T> extends AttemptRead<T> {
       Mutation write = ownWrites[index];
       if (write != null) {
         values[index] =
-            write.isDelete() ? VersionedValue.ABSENT : new VersionedValue(UNCOMMITTED_VERSION, write.value().clone());
+            write.isDelete()
+                ? VersionedValue.ABSENT
+                : new VersionedValue(UNCOMMITTED_VERSION, write.value().clone());
         missingCount--;
       }
     }

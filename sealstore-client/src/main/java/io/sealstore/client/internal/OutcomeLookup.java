@@ -48,11 +48,13 @@ final class OutcomeLookup extends Request {
     if (!reply.isFromLog()) {
       session.core.dispatcher.resendAfterBackoff(this);
     } else if (outcome.verdict() == Verdict.UNKNOWN) {
-      result.completeExceptionally(new OutcomeUnknownException(transactionId, "the cluster has forgotten it"));
+      result.completeExceptionally(
+          new OutcomeUnknownException(transactionId, "the cluster has forgotten it"));
     } else {
       session.advanceKnownPosition(outcome.position());
       boolean isCommitted = outcome.verdict() == Verdict.COMMITTED;
-      result.complete(isCommitted ? Optional.of(new Position(outcome.position())) : Optional.empty());
+      result.complete(
+          isCommitted ? Optional.of(new Position(outcome.position())) : Optional.empty());
     }
   }
 

@@ -106,7 +106,8 @@ final class RangeScan extends AttemptRead<ScanPage> {
   }
 
   private void completeScan() {
-    SortKeyRange rest = isFull() ? getRangeAfter(records.get(records.size() - 1).key().getSortKeyBytes()) : null;
+    SortKeyRange rest =
+        isFull() ? getRangeAfter(records.get(records.size() - 1).key().getSortKeyBytes()) : null;
     if (isTracked) {
       attempt.reads.addRange(query.getPartition(), rest == null ? range : getRangeBefore(rest));
     }
@@ -132,7 +133,9 @@ final class RangeScan extends AttemptRead<ScanPage> {
   }
 
   private SortKeyRange getRangeBefore(SortKeyRange rest) {
-    return query.isReverse() ? new SortKeyRange(rest.to(), range.to()) : new SortKeyRange(range.from(), rest.from());
+    return query.isReverse()
+        ? new SortKeyRange(rest.to(), range.to())
+        : new SortKeyRange(range.from(), rest.from());
   }
 
   private static boolean isEmpty(SortKeyRange range) {

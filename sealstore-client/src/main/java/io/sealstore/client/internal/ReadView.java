@@ -42,7 +42,8 @@ class ReadView implements AsyncReadTransaction {
     Key counterKey = key.toCounterKey();
     long ownDelta = attempt.writes.getCounterDelta(counterKey);
     return get(counterKey)
-        .thenApply(value -> Math.addExact(ownDelta, value.isEmpty() ? 0 : ByteBuffer.wrap(value.get()).getLong()));
+        .thenApply(value ->
+            Math.addExact(ownDelta, value.isEmpty() ? 0 : ByteBuffer.wrap(value.get()).getLong()));
   }
 
   @Override
@@ -55,7 +56,9 @@ class ReadView implements AsyncReadTransaction {
   }
 
   private static Optional<byte[]> convertValue(VersionedValue value) {
-    return value.version() == VersionedRecord.ABSENT_VERSION ? Optional.empty() : Optional.of(value.value());
+    return value.version() == VersionedRecord.ABSENT_VERSION
+        ? Optional.empty()
+        : Optional.of(value.value());
   }
 
   private static List<Optional<byte[]>> convertValues(List<Key> keys, VersionedValue[] values) {
@@ -66,12 +69,14 @@ class ReadView implements AsyncReadTransaction {
     return result;
   }
 
-  private static List<Optional<VersionedRecord>> convertRecords(List<Key> keys, VersionedValue[] values) {
+  private static List<Optional<VersionedRecord>> convertRecords(
+      List<Key> keys, VersionedValue[] values) {
     List<Optional<VersionedRecord>> result = new ArrayList<>(keys.size());
     for (int index = 0; index < values.length; index++) {
       Key key = keys.get(index);
       long version = values[index].version();
-      result.add(convertValue(values[index]).map(value -> new VersionedRecord(key, value, version)));
+      result.add(
+          convertValue(values[index]).map(value -> new VersionedRecord(key, value, version)));
     }
     return result;
   }

@@ -74,7 +74,8 @@ final class RequestDispatcher {
   /** Sends {@code request} again after an exponential backoff with full jitter. */
   void resendAfterBackoff(Request request) {
     long maxBackoffNanos = MIN_BACKOFF_NANOS << Math.min(request.refusalCount++, MAX_BACKOFF_SHIFT);
-    addRequest(request, environment.getNanoTime() + environment.getRandom().nextLong(maxBackoffNanos));
+    addRequest(
+        request, environment.getNanoTime() + environment.getRandom().nextLong(maxBackoffNanos));
   }
 
   void close() {
@@ -157,7 +158,8 @@ final class RequestDispatcher {
         if (request.priority == Priority.HIGH || request.session.trySpendRetryBudget()) {
           resendAfterBackoff(request);
         } else {
-          request.handleFailure(Reason.OVERLOADED, "the retry budget is exhausted: " + refusal.detail());
+          request.handleFailure(
+              Reason.OVERLOADED, "the retry budget is exhausted: " + refusal.detail());
         }
       }
       case SNAPSHOT_TOO_OLD -> request.handleFailure(Reason.SNAPSHOT_TOO_OLD, refusal.detail());
@@ -188,7 +190,8 @@ final class RequestDispatcher {
     if (request.recipient != null && recentNanos < request.deadlineNanos) {
       GatewayConnection connection = request.session.connection;
       if (request.connectionGeneration == connection.getGeneration()) {
-        if (tick - request.sendTick < RESEND_TICKS << Math.min(request.resendCount, MAX_RESEND_SHIFT)) {
+        if (tick - request.sendTick
+            < RESEND_TICKS << Math.min(request.resendCount, MAX_RESEND_SHIFT)) {
           connection.checkHealth(tick, request.sendTick);
           return;
         }

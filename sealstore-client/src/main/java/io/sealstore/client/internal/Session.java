@@ -26,7 +26,9 @@ import org.jspecify.annotations.Nullable;
  * budget. Only the environment's thread accesses that state.
  */
 final class Session implements AsyncSealstoreClient {
-  /** A reply earns one token, so lasting overload is retried for at most a tenth of the requests. */
+  /**
+   * A reply earns one token, so lasting overload is retried for at most a tenth of the requests.
+   */
   private static final int TOKENS_PER_RETRY = 10;
 
   private static final int MAX_RETRY_TOKENS = 20 * TOKENS_PER_RETRY;
@@ -69,13 +71,16 @@ final class Session implements AsyncSealstoreClient {
 
   @Override
   public CompletableFuture<TransactionResult<@Nullable Void>> commitConditionally(
-      TransactionOptions options, Map<Key, Long> expectedVersions, Consumer<WriteOperations> writer) {
+      TransactionOptions options,
+      Map<Key, Long> expectedVersions,
+      Consumer<WriteOperations> writer) {
     rejectIdempotencyKey("commitConditionally", options);
     return new ConditionalCommit(this, options, expectedVersions, writer).startCommit();
   }
 
   @Override
-  public CompletableFuture<Optional<Position>> resolveOutcome(TransactionOptions options, String transactionId) {
+  public CompletableFuture<Optional<Position>> resolveOutcome(
+      TransactionOptions options, String transactionId) {
     return new OutcomeLookup(this, options, transactionId).startLookup();
   }
 
@@ -135,7 +140,10 @@ final class Session implements AsyncSealstoreClient {
   private static void rejectIdempotencyKey(String method, TransactionOptions options) {
     if (options.idempotencyKey() != null) {
       throw new IllegalArgumentException(
-          method + " does not support idempotencyKey=" + options.idempotencyKey() + "; use runTransaction");
+          method
+              + " does not support idempotencyKey="
+              + options.idempotencyKey()
+              + "; use runTransaction");
     }
   }
 }

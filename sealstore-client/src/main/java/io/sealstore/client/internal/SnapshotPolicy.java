@@ -5,7 +5,9 @@ import io.sealstore.client.TransactionOptions;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
 
-/** Selects the snapshots of one transaction's attempts and knows if they need validation (rule 10). */
+/**
+ * Selects the snapshots of one transaction's attempts and knows if they need validation (rule 10).
+ */
 final class SnapshotPolicy {
   private final Session session;
   private final boolean allowsStaleReads;

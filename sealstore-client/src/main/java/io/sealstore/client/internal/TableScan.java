@@ -39,7 +39,10 @@ final class TableScan extends Request {
   private long snapshot = NO_POSITION;
 
   TableScan(
-      Session session, TransactionOptions options, String table, Function<List<VersionedRecord>, CompletionStage<?>> pageHandler) {
+      Session session,
+      TransactionOptions options,
+      String table,
+      Function<List<VersionedRecord>, CompletionStage<?>> pageHandler) {
     super(session, options.priority(), session.computeDeadlineNanos(options));
     if (table.isEmpty()) {
       throw new IllegalArgumentException("table is empty");
@@ -60,9 +63,13 @@ final class TableScan extends Request {
 
   @Override
   ClientMessage createMessage(long requestId) {
-    SnapshotSelector selector = snapshot == NO_POSITION ? snapshotPolicy.createSelector() : SnapshotSelector.ofExact(snapshot);
+    SnapshotSelector selector =
+        snapshot == NO_POSITION
+            ? snapshotPolicy.createSelector()
+            : SnapshotSelector.ofExact(snapshot);
     Cursor cursor = cursors.element();
-    return new TableScanRequest(requestId, priority, selector, table, cursor.shard(), cursor.resumeToken());
+    return new TableScanRequest(
+        requestId, priority, selector, table, cursor.shard(), cursor.resumeToken());
   }
 
   @Override
@@ -82,7 +89,10 @@ final class TableScan extends Request {
     if (reply.rows().isEmpty()) {
       requestPage();
     } else {
-      deliverPage(reply.rows().stream().map(row -> new VersionedRecord(row.key(), row.value(), row.version())).toList());
+      deliverPage(
+          reply.rows().stream()
+              .map(row -> new VersionedRecord(row.key(), row.value(), row.version()))
+              .toList());
     }
   }
 
@@ -94,7 +104,10 @@ final class TableScan extends Request {
   private void deliverPage(List<VersionedRecord> page) {
     var unused =
         CompletableFuture.completedFuture(page)
-            .thenCompose(records -> pageHandler.apply(records).thenRun(() -> session.core.dispatchTask(this::requestPage, result)))
+            .thenCompose(records ->
+                pageHandler
+                    .apply(records)
+                    .thenRun(() -> session.core.dispatchTask(this::requestPage, result)))
             .handle((value, error) -> error != null && result.completeExceptionally(error));
   }
 

@@ -49,7 +49,9 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
   private @Nullable Throwable functionError;
 
   TransactionRunner(
-      Session session, TransactionOptions options, @Nullable Function<AsyncTransaction, CompletionStage<T>> function) {
+      Session session,
+      TransactionOptions options,
+      @Nullable Function<AsyncTransaction, CompletionStage<T>> function) {
     this.session = session;
     this.options = options;
     this.deadlineNanos = session.computeDeadlineNanos(options);
@@ -61,7 +63,8 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
   static AsyncTransaction beginSingleAttempt(Session session, TransactionOptions options) {
     ReadMode readMode = options.readMode() == ReadMode.STALE ? ReadMode.STALE : ReadMode.BARRIER;
     TransactionOptions singleOptions = options.withMaxAttemptCount(1).withReadMode(readMode);
-    return new ReadWriteView(new TransactionRunner<@Nullable Void>(session, singleOptions, null).attempt);
+    return new ReadWriteView(
+        new TransactionRunner<@Nullable Void>(session, singleOptions, null).attempt);
   }
 
   CompletableFuture<TransactionResult<T>> startTransaction() {
@@ -85,7 +88,9 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
     switch (outcome.verdict()) {
       case COMMITTED -> completeTransaction(Kind.COMMITTED, outcome.position());
       case OUT_OF_BOUNDS -> handleFailure(Commit.createBoundsFailure(attempt.writes, outcome));
-      case CANCELLED -> handleFailure(new NotAppliedException(Reason.CANCELLED, null, "the log cancelled the record"));
+      case CANCELLED ->
+          handleFailure(
+              new NotAppliedException(Reason.CANCELLED, null, "the log cancelled the record"));
       default -> {
         // A position from the log is already the session's known position.
         if (!isFromLog && outcome.verdict() == Verdict.CONFLICT) {
@@ -106,7 +111,8 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
       }
       if (notApplied.getReason() == Reason.TIMEOUT && lastConflictKey != null) {
         String detail = "the deadline has passed after conflictCount=" + conflictCount;
-        result.completeExceptionally(new NotAppliedException(Reason.TIMEOUT, lastConflictKey, detail).initCause(failure));
+        result.completeExceptionally(
+            new NotAppliedException(Reason.TIMEOUT, lastConflictKey, detail).initCause(failure));
         return;
       }
     }
@@ -133,7 +139,8 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
             });
   }
 
-  private void runUnlessDuplicate(AsyncTransaction transaction, Optional<VersionedRecord> idempotencyRecord) {
+  private void runUnlessDuplicate(
+      AsyncTransaction transaction, Optional<VersionedRecord> idempotencyRecord) {
     if (idempotencyRecord.isPresent()) {
       completeTransaction(Kind.DUPLICATE, idempotencyRecord.get().version());
     } else {
@@ -153,10 +160,12 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
   /** Runs on the thread that completed the function's stage. */
   private @Nullable Void handleFunctionResult(@Nullable T value, @Nullable Throwable error) {
     functionValue = value;
-    functionError = error instanceof CompletionException && error.getCause() != null ? error.getCause() : error;
+    functionError =
+        error instanceof CompletionException && error.getCause() != null ? error.getCause() : error;
     if (options.idempotencyKey() != null && error == null && !attempt.writes.isEmpty()) {
       try {
-        IdempotencyRecords.putRecord(attempt.writes, options.idempotencyKey(), session.core.host.getWallClockMillis());
+        IdempotencyRecords.putRecord(
+            attempt.writes, options.idempotencyKey(), session.core.host.getWallClockMillis());
       } catch (IllegalArgumentException limitFailure) {
         functionError = limitFailure;
       }
@@ -186,7 +195,11 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
     } else if (canRetry()) {
       retryTransaction();
     } else {
-      handleFailure(new NotAppliedException(Reason.SNAPSHOT_TOO_OLD, null, "the reads cannot be validated; use ReadMode.BARRIER"));
+      handleFailure(
+          new NotAppliedException(
+              Reason.SNAPSHOT_TOO_OLD,
+              null,
+              "the reads cannot be validated; use ReadMode.BARRIER"));
     }
   }
 
@@ -205,13 +218,19 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
     }
     long ageNanos = session.core.environment.getNanoTime() - attempt.getFirstReadNanos();
     int attemptMicros = (int) Math.min(NANOSECONDS.toMicros(ageNanos), Integer.MAX_VALUE);
-    Contention contention = conflictCount == 0 ? Contention.NONE : new Contention(conflictCount, firstSnapshot, attemptMicros);
+    Contention contention =
+        conflictCount == 0
+            ? Contention.NONE
+            : new Contention(conflictCount, firstSnapshot, attemptMicros);
     commit.commitWithReads(attempt.getSnapshot(), ageNanos, reads, contention);
   }
 
   private void retryAfterAbort(Outcome outcome) {
     if (outcome.verdict() != Verdict.CONFLICT) {
-      String detail = "the writes since snapshot=" + new Position(attempt.getSnapshot()) + " are no longer known";
+      String detail =
+          "the writes since snapshot="
+              + new Position(attempt.getSnapshot())
+              + " are no longer known";
       handleFailure(new NotAppliedException(Reason.SNAPSHOT_TOO_OLD, null, detail));
       return;
     }
@@ -226,10 +245,13 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
   }
 
   private boolean canRetry() {
-    return attemptCount < options.maxAttemptCount() && session.core.environment.getNanoTime() < deadlineNanos;
+    return attemptCount < options.maxAttemptCount()
+        && session.core.environment.getNanoTime() < deadlineNanos;
   }
 
-  /** A retry often decides to write nothing, and a barrier now is cheaper than a validation then. */
+  /**
+   * A retry often decides to write nothing, and a barrier now is cheaper than a validation then.
+   */
   private void retryTransaction() {
     session.core.counters.retries.increment();
     snapshotPolicy.avoidValidation();
@@ -247,18 +269,21 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
   }
 
   private void completeTransaction(Kind kind, long position) {
-    result.complete(new TransactionResult<T>(kind, functionValue, new Position(position), attemptCount));
+    result.complete(
+        new TransactionResult<T>(kind, functionValue, new Position(position), attemptCount));
   }
 
   /** Checks after a barrier that the reads of an attempt without writes are still current. */
   private final class Validation extends Request {
     Validation() {
-      super(TransactionRunner.this.session, options.priority(), TransactionRunner.this.deadlineNanos);
+      super(
+          TransactionRunner.this.session, options.priority(), TransactionRunner.this.deadlineNanos);
     }
 
     @Override
     ClientMessage createMessage(long requestId) {
-      return new ValidateRequest(requestId, priority, attempt.getSnapshot(), attempt.reads.createReadSet());
+      return new ValidateRequest(
+          requestId, priority, attempt.getSnapshot(), attempt.reads.createReadSet());
     }
 
     @Override

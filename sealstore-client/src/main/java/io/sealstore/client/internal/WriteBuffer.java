@@ -95,7 +95,8 @@ final class WriteBuffer implements WriteOperations {
   }
 
   /** Returns the writes in {@code range} of {@code partition}, sorted by {@code order}. */
-  synchronized List<Mutation> collectMutations(Key partition, SortKeyRange range, Comparator<Key> order) {
+  synchronized List<Mutation> collectMutations(
+      Key partition, SortKeyRange range, Comparator<Key> order) {
     List<Mutation> result = new ArrayList<>();
     int offset = partition.getSortKeyOffset();
     for (Mutation mutation : mutations) {
@@ -160,10 +161,18 @@ final class WriteBuffer implements WriteOperations {
     BigInteger secondDelta = BigInteger.valueOf(second.delta());
     BigInteger delta = secondDelta.add(BigInteger.valueOf(first.delta()));
     BigInteger minimum =
-        secondDelta.add(BigInteger.valueOf(first.minimum())).max(BigInteger.valueOf(second.minimum()));
+        secondDelta
+            .add(BigInteger.valueOf(first.minimum()))
+            .max(BigInteger.valueOf(second.minimum()));
     if (delta.bitLength() >= Long.SIZE || minimum.bitLength() >= Long.SIZE) {
       throw new IllegalArgumentException(
-          "the combined delta=" + delta + " or minimum=" + minimum + " of key=" + first.key() + " overflows");
+          "the combined delta="
+              + delta
+              + " or minimum="
+              + minimum
+              + " of key="
+              + first.key()
+              + " overflows");
     }
     return new CounterUpdate(first.key(), delta.longValue(), minimum.longValue());
   }
