@@ -13,6 +13,8 @@ public interface Disk {
     READ,
     /** The layout server's state, which must not wait for the log. */
     LAYOUT,
+    /** A storage node's seal and trim records, which must not delay the log. */
+    STORAGE_STATE,
     /** Preallocation, deletion and scrubbing. */
     BACKGROUND
   }

@@ -4,6 +4,7 @@ import io.sealstore.protocol.log.Ballot;
 import io.sealstore.protocol.log.Health;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
+import java.util.Arrays;
 import java.util.List;
 
 /** Failure detection, layout Paxos, seal and recovery. Wire ids 120 to 159. */
@@ -22,8 +23,7 @@ public sealed interface LayoutMessage extends Message {
   /**
    * What {@code replica} durably holds of the sealed epoch.
    *
-   * @param hasStartRecord whether this disk had recorded the seal of the preceding epoch; this seal
-   *     itself does not create that record
+   * @param startIncarnations the incarnations whose seal of the preceding epoch is on this disk
    * @param highestEpoch the highest epoch of which the disk has a seal, an entry or a marker
    * @param releasedOffset a lower bound of the sequencer's watermark
    * @param entryRuns triples {@code (firstOffset, stride, count)} that list the stored entries
@@ -32,13 +32,21 @@ public sealed interface LayoutMessage extends Message {
   record Sealed(
       long requestId,
       Member replica,
-      boolean hasStartRecord,
+      long[] startIncarnations,
       long highestEpoch,
       long trimOffset,
       long releasedOffset,
       long[] entryRuns,
       long[] markerOffsets)
-      implements LayoutMessage {}
+      implements LayoutMessage {
+    /**
+     * Returns whether the disk has the start record of {@code namedMember}, the incarnation that
+     * the sealed epoch names. Any later incarnation can record a delayed seal (rule 4).
+     */
+    public boolean hasStartRecord(Member namedMember) {
+      return Arrays.stream(startIncarnations).anyMatch(value -> value == namedMember.incarnation());
+    }
+  }
 
   /** Stores an entry of a sealed epoch. It is never acknowledged to the sequencer (rule 5). */
   @WireId(123)

@@ -23,9 +23,18 @@ public sealed interface LogMessage extends Message {
     public static final long NO_OFFSET = 0;
   }
 
-  /** Stores the grantee's entry. A replica acknowledges to the sequencer, not to the sender. */
+  /**
+   * Stores the grantee's entry. A replica acknowledges to the sequencer, not to the sender.
+   *
+   * @param mayUseReserve whether the entry belongs to a checkpoint, which a replica with a full
+   *     disk still accepts because only the trim after it frees space
+   */
   @WireId(72)
-  record Write(long epoch, long offset, byte[] entry) implements LogMessage {}
+  record Write(long epoch, long offset, byte[] entry, boolean mayUseReserve) implements LogMessage {
+    public Write(long epoch, long offset, byte[] entry) {
+      this(epoch, offset, entry, false);
+    }
+  }
 
   /** Stores no-op markers, which override entries (rule 2). */
   @WireId(73)

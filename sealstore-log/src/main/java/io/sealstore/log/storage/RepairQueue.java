@@ -1,0 +1,148 @@
+package io.sealstore.log.storage;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.client.EntryFetcher;
+import io.sealstore.log.client.EntryFetcher.FetchedEntry;
+import io.sealstore.log.client.EntryFetcher.Query;
+import io.sealstore.log.storage.file.LocalLog;
+import io.sealstore.log.storage.file.LogRecord;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Metrics.Counter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches and stores missing entries. Its rate grows with the append rate, so that it catches up
+ * under any load, and it pauses early enough that it never makes the node refuse a new entry.
+ */
+final class RepairQueue {
+  private static final int MAX_BATCH_COUNT = 4;
+  private static final int APPEND_RATE_FACTOR = 2;
+
+  /** Unused budget is kept for at most this long. */
+  private static final long MAX_BURST_NANOS = SECONDS.toNanos(1) / 10;
+
+  private final class Batch implements EntryFetcher.Listener {
+    final Query query;
+    long[] missingOffsets;
+    EntryFetcher.@Nullable Fetch fetch;
+
+    Batch(Query query) {
+      this.query = query;
+      this.missingOffsets = query.offsets();
+    }
+
+    @Override
+    public void handleEntries(String sourceNodeId, List<FetchedEntry> entries) {
+      fetch = null;
+      for (FetchedEntry entry : entries) {
+        storeEntry(query.epoch(), entry);
+      }
+      startFetches();
+    }
+
+    @Override
+    public void handleTrimmed(long trimOffset) {
+      fetch = null;
+      // The node's own trim offset follows when it has copied the anchor.
+      missingOffsets = Arrays.stream(missingOffsets).filter(o -> o >= trimOffset).toArray();
+    }
+  }
+
+  private final Environment environment;
+  private final StorageSettings settings;
+  private final LocalLog log;
+  private final EntryFetcher fetcher;
+  private final LongSupplier appendedBytes;
+  private final List<Batch> batches = new ArrayList<>();
+  private final Counter repairedCount;
+  private final Counter repairedBytes;
+  private long budgetBytes;
+  private long lastRefillNanos;
+  private long lastAppendedBytes;
+
+  RepairQueue(
+      NodeContext context, StorageSettings settings, LocalLog log, LongSupplier appendedBytes) {
+    this.environment = context.environment();
+    this.settings = settings;
+    this.log = log;
+    this.fetcher = new EntryFetcher(context);
+    this.appendedBytes = appendedBytes;
+    this.repairedCount =
+        environment.getMetrics().getCounter("storage_repaired_entries", "Entries from other nodes");
+    this.repairedBytes =
+        environment.getMetrics().getCounter("storage_repaired_bytes", "Bytes from other nodes");
+  }
+
+  boolean hasRoom() {
+    return batches.size() < MAX_BATCH_COUNT;
+  }
+
+  void addBatch(Query query) {
+    batches.add(new Batch(query));
+  }
+
+  void clear() {
+    batches.forEach(this::cancelFetch);
+    batches.clear();
+  }
+
+  /** Adds the budget for the time and the appends since the last call. */
+  void refillBudget() {
+    long nowNanos = environment.getNanoTime();
+    long elapsedNanos = Math.min(nowNanos - lastRefillNanos, MAX_BURST_NANOS);
+    long earnedBytes =
+        Math.ceilDiv(settings.repairBytesPerSecond() * elapsedNanos, SECONDS.toNanos(1))
+            + APPEND_RATE_FACTOR * (appendedBytes.getAsLong() - lastAppendedBytes);
+    budgetBytes = Math.min(budgetBytes, 0) + earnedBytes;
+    lastRefillNanos = nowNanos;
+    lastAppendedBytes = appendedBytes.getAsLong();
+  }
+
+  /** Removes finished batches and continues the others as far as the throttle allows. */
+  void startFetches() {
+    for (Batch batch : batches) {
+      long epoch = batch.query.epoch();
+      if (batch.fetch != null && log.needsEntry(epoch, batch.missingOffsets[0])) {
+        continue;
+      }
+      cancelFetch(batch);
+      batch.missingOffsets =
+          Arrays.stream(batch.missingOffsets).filter(o -> log.needsEntry(epoch, o)).toArray();
+      if (batch.missingOffsets.length > 0 && !isThrottled()) {
+        var query =
+            new Query(epoch, batch.query.stripeIndex(), batch.missingOffsets, batch.query.tags());
+        batch.fetch = fetcher.startFetch(query, environment.getSelf().nodeId(), batch);
+      }
+    }
+    batches.removeIf(batch -> batch.missingOffsets.length == 0);
+  }
+
+  private boolean isThrottled() {
+    return budgetBytes <= 0
+        || log.getBacklogBytes() > settings.maxBacklogBytes() / 8
+        || !log.hasSpace(0, /* mayUseReserve= */ false);
+  }
+
+  private void storeEntry(long epoch, FetchedEntry fetched) {
+    int size = fetched.entry().length;
+    budgetBytes -= size;
+    if (log.needsEntry(epoch, fetched.offset()) && log.hasSpace(size, /* mayUseReserve= */ false)) {
+      repairedCount.increment();
+      repairedBytes.add(size);
+      log.appendRecord(new LogRecord(epoch, fetched.offset(), fetched.entry(), true));
+    }
+  }
+
+  private void cancelFetch(Batch batch) {
+    if (batch.fetch != null) {
+      batch.fetch.cancel();
+      batch.fetch = null;
+    }
+  }
+}

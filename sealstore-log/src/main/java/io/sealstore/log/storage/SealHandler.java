@@ -1,0 +1,105 @@
+package io.sealstore.log.storage;
+
+import io.sealstore.log.client.ReleaseTracker;
+import io.sealstore.log.storage.file.EntryIndex;
+import io.sealstore.log.storage.file.LocalLog;
+import io.sealstore.log.storage.file.LogRecord;
+import io.sealstore.log.storage.file.StorageState;
+import io.sealstore.protocol.log.Entries;
+import io.sealstore.protocol.message.LayoutMessage.Copied;
+import io.sealstore.protocol.message.LayoutMessage.CopyEntry;
+import io.sealstore.protocol.message.LayoutMessage.Seal;
+import io.sealstore.protocol.message.LayoutMessage.Sealed;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.runtime.Metrics.Counter;
+import io.sealstore.protocol.runtime.Peer;
+
+/** A storage node's part of a reconfiguration: seal, report and copy (rules 4 and 5). */
+final class SealHandler {
+  /** Bounds the retries that accumulate while the disk stalls. */
+  private static final int MAX_PENDING_REPLIES = 1 << 16;
+
+  private final Environment environment;
+  private final StorageSettings settings;
+  private final LocalLog log;
+  private final ReleaseTracker releases;
+  private final Counter sealCount;
+  private final Counter backlogSealCount;
+  private final Counter copyCount;
+  private final Counter refusalCount;
+  private int pendingReplyCount;
+
+  SealHandler(
+      Environment environment, StorageSettings settings, LocalLog log, ReleaseTracker releases) {
+    this.environment = environment;
+    this.settings = settings;
+    this.log = log;
+    this.releases = releases;
+    Metrics metrics = environment.getMetrics();
+    sealCount = metrics.getCounter("storage_seals", "Seal requests");
+    backlogSealCount = metrics.getCounter("storage_backlog_seals", "Seals during a pending fsync");
+    copyCount = metrics.getCounter("storage_copied_entries", "Entries stored for a recovery");
+    refusalCount = metrics.getCounter("storage_recovery_refusals", "Seals and copies refused");
+    environment.addMessageHandler(Seal.class, this::handleSeal);
+    environment.addMessageHandler(CopyEntry.class, this::handleCopy);
+  }
+
+  private void handleSeal(Peer sender, Seal seal) {
+    if (pendingReplyCount >= MAX_PENDING_REPLIES) {
+      refusalCount.increment();
+      return;
+    }
+    sealCount.increment();
+    if (log.getBacklogBytes() > 0) {
+      backlogSealCount.increment();
+    }
+    pendingReplyCount++;
+    log.seal(
+        seal.epoch(),
+        () -> {
+          pendingReplyCount--;
+          sender.send(createReport(seal));
+        });
+  }
+
+  private Sealed createReport(Seal seal) {
+    long epoch = seal.epoch();
+    StorageState state = log.getDurableState();
+    EntryIndex index = log.getIndex();
+    return new Sealed(
+        seal.requestId(),
+        environment.getSelf(),
+        state.getStartIncarnations(epoch),
+        Math.max(state.sealedEpoch(), index.getHighestEpoch()),
+        index.getTrimOffset(),
+        releases.getLayout().epoch() == epoch ? releases.getEndOffset() : 0,
+        index.collectEntryRuns(epoch),
+        index.collectMarkerOffsets(epoch));
+  }
+
+  private void handleCopy(Peer sender, CopyEntry copy) {
+    boolean isNeeded = log.needsEntry(copy.epoch(), copy.offset());
+    if (pendingReplyCount >= MAX_PENDING_REPLIES || (isNeeded && !canStore(copy.entry()))) {
+      refusalCount.increment();
+      return;
+    }
+    if (isNeeded) {
+      copyCount.increment();
+      log.appendRecord(new LogRecord(copy.epoch(), copy.offset(), copy.entry(), true));
+    }
+    var reply = new Copied(copy.requestId(), copy.offset(), environment.getSelf());
+    pendingReplyCount++;
+    log.runWhenDurable(
+        () -> {
+          pendingReplyCount--;
+          sender.send(reply);
+        });
+  }
+
+  private boolean canStore(byte[] entry) {
+    return Entries.isWellFormed(entry)
+        && log.getBacklogBytes() < 2 * settings.maxBacklogBytes()
+        && log.hasSpaceForRecovery(entry.length);
+  }
+}

@@ -1,0 +1,31 @@
+package io.sealstore.log.storage;
+
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.client.ReleaseTracker;
+import io.sealstore.log.disk.Disk;
+import io.sealstore.log.storage.file.LocalLog;
+
+/**
+ * The storage role. Until its disk is open it handles only subscriptions; any other message is
+ * lost, and its sender retries.
+ */
+public final class StorageNode {
+  public StorageNode(NodeContext context, Disk disk, StorageSettings settings) {
+    var publisher = new EntryPublisher(context.environment(), settings);
+    LocalLog.open(
+        context,
+        disk,
+        settings.files(),
+        log -> {
+          var releases = new ReleaseTracker(context, /* isContinuous= */ false);
+          var cache = new EntryCache(settings.cacheBytes());
+          var writes = new WriteHandler(context, settings, log, cache, publisher);
+          new ReadHandler(context.environment(), disk, settings, log, cache);
+          new SealHandler(context.environment(), settings, log, releases);
+          new TrimHandler(context, log, releases);
+          new LogRepairer(context, settings, log, releases, writes::getReceivedBytes);
+          new LogScrubber(context, disk, settings, log);
+          context.health().isStorageReady = true;
+        });
+  }
+}

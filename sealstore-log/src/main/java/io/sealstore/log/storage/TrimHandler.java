@@ -1,0 +1,69 @@
+package io.sealstore.log.storage;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.client.ReleaseTracker;
+import io.sealstore.log.storage.file.LocalLog;
+import io.sealstore.log.storage.file.StorageState;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.message.LogMessage.Anchor;
+import io.sealstore.protocol.message.LogMessage.AnchorRequest;
+import io.sealstore.protocol.message.LogMessage.Trim;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Peer;
+import java.util.List;
+
+/**
+ * Keeps the trim offset and the anchor (rule 11). A node that missed a {@link Trim} copies both
+ * from another storage node. It never adopts a bare trim offset, because the anchor would then be
+ * lost as nodes are replaced, and no reader could restore.
+ */
+final class TrimHandler {
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
+
+  /** A node that knows of no later trim asks only on every such tick. */
+  private static final int IDLE_TICK_COUNT = 10;
+
+  private final NodeContext context;
+  private final Environment environment;
+  private final LocalLog log;
+  private final ReleaseTracker releases;
+  private final List<String> storageNodeIds;
+  private long tickCount;
+
+  TrimHandler(NodeContext context, LocalLog log, ReleaseTracker releases) {
+    this.context = context;
+    this.environment = context.environment();
+    this.log = log;
+    this.releases = releases;
+    String selfId = environment.getSelf().nodeId();
+    this.storageNodeIds =
+        context.topology().getNodeIds(Role.STORAGE).stream()
+            .filter(nodeId -> !nodeId.equals(selfId))
+            .toList();
+    environment.addMessageHandler(
+        Trim.class, (_, trim) -> log.trim(trim.trimOffset(), trim.anchorOffset(), trim.anchor()));
+    environment.addMessageHandler(
+        Anchor.class,
+        (_, reply) -> log.trim(reply.trimOffset(), reply.anchorOffset(), reply.anchor()));
+    environment.addMessageHandler(AnchorRequest.class, this::handleAnchorRequest);
+    environment.scheduleRepeatedly(TICK_NANOS, this::pollAnotherNode);
+  }
+
+  private void handleAnchorRequest(Peer sender, AnchorRequest request) {
+    StorageState state = log.getDurableState();
+    sender.send(
+        new Anchor(request.requestId(), state.trimOffset(), state.anchorOffset(), state.anchor()));
+  }
+
+  private void pollAnotherNode() {
+    boolean isBehind = releases.getTrimOffset() > log.getIndex().getTrimOffset();
+    if ((isBehind || ++tickCount % IDLE_TICK_COUNT == 0)
+        && context.layouts().getLayout().isBootstrapped()
+        && !storageNodeIds.isEmpty()) {
+      String nodeId = storageNodeIds.get(environment.getRandom().nextInt(storageNodeIds.size()));
+      environment.getPeer(nodeId).send(new AnchorRequest(environment.createRequestId()));
+    }
+  }
+}

@@ -1,0 +1,236 @@
+package io.sealstore.log.storage.file;
+
+import io.sealstore.protocol.log.Layout;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node holds, by epoch and offset, in about 12 bytes per entry. A page covers consecutive
+ * offsets of one stripe and one epoch. An entry and a marker of one position are independent: a
+ * recovery that misses the marker keeps the entry (rule 5).
+ */
+public final class EntryIndex {
+  private static final int PAGE_SLOTS = 512;
+  private static final long ABSENT = 0;
+  private static final long PENDING = -1;
+
+  private record PageKey(long epoch, int stripeIndex, long pageNumber)
+      implements Comparable<PageKey> {
+    @Override
+    public int compareTo(PageKey other) {
+      if (epoch != other.epoch) {
+        return Long.compare(epoch, other.epoch);
+      }
+      return stripeIndex != other.stripeIndex
+          ? Integer.compare(stripeIndex, other.stripeIndex)
+          : Long.compare(pageNumber, other.pageNumber);
+    }
+  }
+
+  private final class Page {
+    final PageKey key;
+    final long[] extents = new long[PAGE_SLOTS];
+    final @Nullable LogFile[] files = new LogFile[PAGE_SLOTS];
+    final BitSet markers = new BitSet();
+    int entryCount;
+
+    Page(PageKey key) {
+      this.key = key;
+    }
+
+    long getOffset(int slot) {
+      return (key.pageNumber() * PAGE_SLOTS + slot) * stripeCount + key.stripeIndex();
+    }
+
+    @Nullable EntryLocation findEntry(int slot) {
+      LogFile file = files[slot];
+      return file == null
+          ? null
+          : new EntryLocation(key.epoch(), getOffset(slot), file, extents[slot]);
+    }
+
+    void setSlot(int slot, @Nullable LogFile file, long extent) {
+      entryCount += (file == null ? 0 : 1) - (files[slot] == null ? 0 : 1);
+      files[slot] = file;
+      extents[slot] = extent;
+    }
+  }
+
+  private final int stripeCount;
+  private final NavigableMap<PageKey, Page> pages = new TreeMap<>();
+  private @Nullable Page lastUsedPage;
+  private long trimOffset = Layout.FIRST_OFFSET;
+  private long highestEpoch;
+
+  /** {@code stripeCount} affects only the density of the pages, never an answer. */
+  EntryIndex(int stripeCount) {
+    this.stripeCount = stripeCount;
+  }
+
+  /** Returns the offset below which the index holds nothing. */
+  public long getTrimOffset() {
+    return trimOffset;
+  }
+
+  /** Returns the highest epoch of any record that was added, or 0. */
+  public long getHighestEpoch() {
+    return highestEpoch;
+  }
+
+  public boolean hasDurableEntry(long epoch, long offset) {
+    return getExtent(epoch, offset) > ABSENT;
+  }
+
+  /** Returns whether the entry is neither durable nor waiting for an fsync. */
+  public boolean lacksEntry(long epoch, long offset) {
+    return getExtent(epoch, offset) == ABSENT;
+  }
+
+  public boolean hasDurableMarker(long epoch, long offset) {
+    Page page = findPage(epoch, offset);
+    return page != null && page.markers.get(getSlot(offset));
+  }
+
+  /** Returns the location of the entry if it is durable. */
+  public @Nullable EntryLocation findEntry(long epoch, long offset) {
+    Page page = findPage(epoch, offset);
+    return page == null ? null : page.findEntry(getSlot(offset));
+  }
+
+  /** Lists the durable entries of {@code epoch} as triples {@code (firstOffset, stride, count)}. */
+  public long[] collectEntryRuns(long epoch) {
+    var runs = new LongArrayList();
+    for (Page page : getPages(epoch)) {
+      if (page.entryCount == PAGE_SLOTS) {
+        appendRun(runs, page.getOffset(0), PAGE_SLOTS);
+        continue;
+      }
+      for (int slot = 0; slot < PAGE_SLOTS; slot++) {
+        if (page.extents[slot] > ABSENT) {
+          appendRun(runs, page.getOffset(slot), 1);
+        }
+      }
+    }
+    return runs.toLongArray();
+  }
+
+  public long[] collectMarkerOffsets(long epoch) {
+    var offsets = LongStream.builder();
+    for (Page page : getPages(epoch)) {
+      page.markers.stream().forEach(slot -> offsets.add(page.getOffset(slot)));
+    }
+    return offsets.build().toArray();
+  }
+
+  /**
+   * Returns the durable entries that follow {@code previous} in the order of the index, until their
+   * size reaches {@code maxBytes}. With a null {@code previous}, it starts at the first entry.
+   */
+  public List<EntryLocation> collectEntriesAfter(@Nullable EntryLocation previous, long maxBytes) {
+    List<EntryLocation> locations = new ArrayList<>();
+    PageKey firstKey =
+        previous == null ? new PageKey(0, 0, 0) : createKey(previous.epoch(), previous.offset());
+    long totalBytes = 0;
+    for (Page page : pages.tailMap(firstKey, true).values()) {
+      int slot = previous != null && page.key.equals(firstKey) ? getSlot(previous.offset()) + 1 : 0;
+      for (; slot < PAGE_SLOTS; slot++) {
+        EntryLocation location = page.findEntry(slot);
+        if (location != null) {
+          locations.add(location);
+          totalBytes += RecordFormat.getRecordSize(location.getEntrySize());
+          if (totalBytes >= maxBytes) {
+            return locations;
+          }
+        }
+      }
+    }
+    return locations;
+  }
+
+  void markPending(long epoch, long offset) {
+    getOrCreatePage(epoch, offset).setSlot(getSlot(offset), null, PENDING);
+  }
+
+  /** Adds a durable record unless it is trimmed. A later copy of an entry replaces an earlier. */
+  void addRecord(long epoch, long offset, LogFile file, long extent) {
+    highestEpoch = Math.max(highestEpoch, epoch);
+    if (offset < trimOffset) {
+      return;
+    }
+    Page page = getOrCreatePage(epoch, offset);
+    if (Extents.getEntrySize(extent) == 0) {
+      page.markers.set(getSlot(offset));
+    } else {
+      page.setSlot(getSlot(offset), file, extent);
+    }
+  }
+
+  void removeEntry(long epoch, long offset) {
+    getOrCreatePage(epoch, offset).setSlot(getSlot(offset), null, ABSENT);
+  }
+
+  void trim(long newTrimOffset) {
+    trimOffset = newTrimOffset;
+    lastUsedPage = null;
+    pages.values().removeIf(page -> page.getOffset(PAGE_SLOTS - 1) < trimOffset);
+    for (Page page : pages.values()) {
+      for (int slot = 0; page.getOffset(slot) < trimOffset; slot++) {
+        page.setSlot(slot, null, ABSENT);
+        page.markers.clear(slot);
+      }
+    }
+  }
+
+  private void appendRun(LongArrayList runs, long firstOffset, int count) {
+    int countIndex = runs.size() - 1;
+    if (!runs.isEmpty()
+        && runs.getLong(countIndex - 2) + stripeCount * runs.getLong(countIndex) == firstOffset) {
+      runs.setLong(countIndex, runs.getLong(countIndex) + count);
+    } else {
+      runs.addLong(firstOffset);
+      runs.addLong(stripeCount);
+      runs.addLong(count);
+    }
+  }
+
+  private Collection<Page> getPages(long epoch) {
+    return pages.subMap(new PageKey(epoch, 0, 0), new PageKey(epoch, stripeCount, 0)).values();
+  }
+
+  private long getExtent(long epoch, long offset) {
+    Page page = findPage(epoch, offset);
+    return page == null ? ABSENT : page.extents[getSlot(offset)];
+  }
+
+  private @Nullable Page findPage(long epoch, long offset) {
+    if (offset < trimOffset) {
+      return null;
+    }
+    PageKey key = createKey(epoch, offset);
+    if (lastUsedPage == null || lastUsedPage.key.compareTo(key) != 0) {
+      lastUsedPage = pages.get(key);
+    }
+    return lastUsedPage;
+  }
+
+  private Page getOrCreatePage(long epoch, long offset) {
+    Page page = findPage(epoch, offset);
+    return page != null ? page : pages.computeIfAbsent(createKey(epoch, offset), Page::new);
+  }
+
+  private PageKey createKey(long epoch, long offset) {
+    return new PageKey(
+        epoch, Layout.getStripeIndex(offset, stripeCount), offset / stripeCount / PAGE_SLOTS);
+  }
+
+  private int getSlot(long offset) {
+    return (int) (offset / stripeCount % PAGE_SLOTS);
+  }
+}

@@ -1,0 +1,144 @@
+package io.sealstore.log.storage.file;
+
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.disk.Directory;
+import io.sealstore.log.disk.Disk;
+import io.sealstore.log.disk.DiskFile;
+import io.sealstore.log.disk.DiskOwner;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Metrics.Counter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Prepares the next log file in the background. An fsync over written blocks needs no commit of the
+ * file system's journal, so the file is a recycled one or is filled with zeros. Capacities double,
+ * which keeps the zeros proportional to the log.
+ */
+final class FileAllocator {
+  /** Filling pauses this many times as long as a chunk took, so it yields to a busy log. */
+  private static final int PAUSE_FACTOR = 3;
+
+  /** A durable, listed log file without records, and the size at which it counts as full. */
+  record EmptyFile(LogFile file, long capacityBytes) {}
+
+  private final Environment environment;
+  private final DiskOwner owner;
+  private final Disk disk;
+  private final FileSettings settings;
+  private final StateStore state;
+  private final FileCatalog catalog;
+  private final SpaceMonitor space;
+  private final byte[] zeros;
+  private final Counter recycleCount;
+  private final Counter zeroBytes;
+  private long nextFileNumber;
+  private @Nullable EmptyFile nextFile;
+  private boolean isFilling;
+
+  FileAllocator(
+      NodeContext context,
+      Disk disk,
+      FileSettings settings,
+      StateStore state,
+      FileCatalog catalog,
+      SpaceMonitor space,
+      long nextFileNumber) {
+    this.environment = context.environment();
+    this.owner = DiskOwner.of(context);
+    this.disk = disk;
+    this.settings = settings;
+    this.state = state;
+    this.catalog = catalog;
+    this.space = space;
+    this.nextFileNumber = nextFileNumber;
+    this.zeros = new byte[settings.chunkBytes()];
+    this.recycleCount =
+        environment.getMetrics().getCounter("storage_recycled_files", "Log files that were reused");
+    this.zeroBytes =
+        environment.getMetrics().getCounter("storage_zeroed_bytes", "Bytes of preallocation");
+  }
+
+  /** Prepares the first file, and runs {@code onReady} when {@link #takeFile} can return it. */
+  void start(Runnable onReady) {
+    prepareFile(settings.minFileBytes(), onReady);
+  }
+
+  /** Returns the next file, however far it is filled, or null while a task writes to it. */
+  @Nullable EmptyFile takeFile() {
+    EmptyFile file = nextFile;
+    if (file == null || isFilling) {
+      return null;
+    }
+    nextFile = null;
+    prepareFile(Math.min(2 * file.capacityBytes(), settings.maxFileBytes()), () -> {});
+    return file;
+  }
+
+  private void prepareFile(long capacityBytes, Runnable onReady) {
+    var file = new LogFile(nextFileNumber++, environment.getRandom().nextLong(1, Long.MAX_VALUE));
+    LogFile recycledFile = catalog.takeRecyclableFile();
+    if (recycledFile != null) {
+      recycleCount.increment();
+    }
+    var emptyFile =
+        new EmptyFile(file, recycledFile == null ? capacityBytes : settings.maxFileBytes());
+    disk.submit(
+        Disk.Queue.BACKGROUND,
+        directory -> createFile(directory, file, recycledFile),
+        sizeBytes ->
+            state.updateState(
+                old -> old.withFiles(Stream.concat(old.files().stream(), Stream.of(file)).toList()),
+                () -> {
+                  nextFile = emptyFile;
+                  fillChunk(emptyFile, sizeBytes);
+                  onReady.run();
+                }));
+  }
+
+  private long createFile(Directory directory, LogFile file, @Nullable LogFile recycledFile)
+      throws IOException {
+    if (recycledFile != null) {
+      // The recycled file may have been deleted by mistake, in which case this creates it.
+      directory.openFile(recycledFile.getName()).close();
+      directory.renameFile(recycledFile.getName(), file.getName());
+      directory.deleteFile(recycledFile.getIndexName());
+    }
+    try (DiskFile handle = directory.openFile(file.getName())) {
+      byte[] header = LogFile.createHeaderEnvelope(owner).encode(new LogFile.Header());
+      handle.write(ByteBuffer.allocate(LogFile.HEADER_BYTES).put(header).clear(), 0);
+      handle.sync();
+      directory.sync();
+      return handle.getSize();
+    }
+  }
+
+  private void fillChunk(EmptyFile file, long position) {
+    int size = (int) Math.min(zeros.length, file.capacityBytes() - position);
+    // The writer takes an incarnation's first file at once.
+    boolean isFirstFile = file.capacityBytes() == settings.minFileBytes();
+    if (!file.equals(nextFile) || size <= 0 || isFirstFile || !space.hasSpace(size, false)) {
+      return;
+    }
+    isFilling = true;
+    space.recordUsage(size);
+    zeroBytes.add(size);
+    long startNanos = environment.getNanoTime();
+    disk.submit(
+        Disk.Queue.BACKGROUND,
+        directory -> {
+          try (DiskFile handle = directory.openFile(file.file().getName())) {
+            handle.write(ByteBuffer.wrap(zeros, 0, size), position);
+            handle.sync();
+          }
+          return position + size;
+        },
+        endPosition -> {
+          isFilling = false;
+          long pauseNanos = PAUSE_FACTOR * (environment.getNanoTime() - startNanos);
+          environment.schedule(pauseNanos, () -> fillChunk(file, endPosition));
+        });
+  }
+}

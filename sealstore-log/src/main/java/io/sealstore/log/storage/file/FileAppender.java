@@ -1,0 +1,77 @@
+package io.sealstore.log.storage.file;
+
+import io.sealstore.log.disk.Directory;
+import io.sealstore.log.disk.DiskFile;
+import io.sealstore.protocol.log.Entries;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Checksums, writes and fsyncs groups of records. Only tasks of the log queue use it. */
+final class FileAppender {
+  private static final int BLOCK_BYTES = 4096;
+  private static final byte[] ZEROS = new byte[BLOCK_BYTES];
+
+  private final ByteBuffer header = Entries.wrap(new byte[RecordFormat.HEADER_BYTES]);
+  private final ByteBuffer buffer;
+  private @Nullable LogFile openedFile;
+  private @Nullable DiskFile openedHandle;
+  private long bufferPosition;
+
+  FileAppender(int chunkBytes) {
+    this.buffer = ByteBuffer.allocateDirect(chunkBytes);
+  }
+
+  /** Durably writes {@code records} to {@code file}, starting at {@code position}. */
+  void writeGroup(Directory directory, LogFile file, long position, List<LogRecord> records)
+      throws IOException {
+    DiskFile handle = openFile(directory, file);
+    bufferPosition = position;
+    for (LogRecord record : records) {
+      int entrySize = record.entry().length;
+      RecordFormat.encodeHeader(header, file.salt(), record);
+      appendBytes(handle, header.array(), RecordFormat.HEADER_BYTES);
+      appendBytes(handle, record.entry(), entrySize);
+      appendPadding(handle, RecordFormat.ALIGNMENT_BYTES);
+    }
+    // The kernel would first read a partly written block that is not cached. The next group
+    // overwrites this padding, so it takes no space.
+    appendPadding(handle, BLOCK_BYTES);
+    writeBuffer(handle);
+    handle.sync();
+  }
+
+  private DiskFile openFile(Directory directory, LogFile file) throws IOException {
+    if (openedHandle == null || !file.equals(openedFile)) {
+      if (openedHandle != null) {
+        openedHandle.close();
+      }
+      openedHandle = directory.openFile(file.getName());
+      openedFile = file;
+    }
+    return openedHandle;
+  }
+
+  private void appendPadding(DiskFile handle, int alignmentBytes) throws IOException {
+    appendBytes(handle, ZEROS, (int) (-(bufferPosition + buffer.position()) & (alignmentBytes - 1)));
+  }
+
+  private void appendBytes(DiskFile handle, byte[] bytes, int size) throws IOException {
+    for (int index = 0; index < size; ) {
+      if (!buffer.hasRemaining()) {
+        writeBuffer(handle);
+      }
+      int count = Math.min(size - index, buffer.remaining());
+      buffer.put(bytes, index, count);
+      index += count;
+    }
+  }
+
+  private void writeBuffer(DiskFile handle) throws IOException {
+    int size = buffer.position();
+    handle.write(buffer.flip(), bufferPosition);
+    bufferPosition += size;
+    buffer.clear();
+  }
+}

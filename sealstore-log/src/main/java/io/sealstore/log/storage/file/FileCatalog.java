@@ -1,0 +1,131 @@
+package io.sealstore.log.storage.file;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.disk.Disk;
+import io.sealstore.log.disk.DiskOwner;
+import io.sealstore.protocol.runtime.Metrics.Counter;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The finished log files. A trimmed one is kept for recycling if the recent append rate will use it
+ * soon, and is deleted otherwise.
+ */
+final class FileCatalog {
+  private static final long RECYCLING_WINDOW_NANOS = SECONDS.toNanos(20);
+
+  private final NodeContext context;
+  private final Disk disk;
+  private final FileSettings settings;
+  private final StateStore state;
+  private final List<FinishedFile> files;
+  private final Deque<LogFile> recyclableFiles = new ArrayDeque<>();
+  private final Counter deletionCount;
+  private long storedBytes;
+  private int recentFileCount;
+
+  FileCatalog(
+      NodeContext context,
+      Disk disk,
+      FileSettings settings,
+      StateStore state,
+      List<FinishedFile> loadedFiles) {
+    this.context = context;
+    this.disk = disk;
+    this.settings = settings;
+    this.state = state;
+    this.files = new ArrayList<>(loadedFiles);
+    this.storedBytes = files.stream().mapToLong(FinishedFile::sizeBytes).sum();
+    this.deletionCount =
+        context.environment().getMetrics().getCounter("storage_deleted_files", "Deleted log files");
+  }
+
+  long getStoredBytes() {
+    return storedBytes;
+  }
+
+  /** Takes over {@code file}, whose records are all durable, from the writer. */
+  void addFile(LogFile file, FileIndex fileIndex) {
+    DiskOwner owner = DiskOwner.of(context);
+    disk.submit(
+        Disk.Queue.BACKGROUND,
+        directory -> {
+          fileIndex.write(directory, file, owner);
+          return fileIndex.summarize(file);
+        },
+        finishedFile -> {
+          files.add(finishedFile);
+          storedBytes += finishedFile.sizeBytes();
+          retireTrimmedFiles();
+        });
+    recentFileCount++;
+    context
+        .environment()
+        .schedule(
+            RECYCLING_WINDOW_NANOS,
+            () -> {
+              recentFileCount--;
+              deleteSurplusFiles();
+            });
+  }
+
+  @Nullable LogFile takeRecyclableFile() {
+    return recyclableFiles.poll();
+  }
+
+  /** Retires the files whose records are all below the durable trim offset. */
+  void retireTrimmedFiles() {
+    long trimOffset = state.getDurableState().trimOffset();
+    List<FinishedFile> trimmedFiles =
+        files.stream().filter(file -> file.highestOffset() < trimOffset).toList();
+    if (trimmedFiles.isEmpty()) {
+      return;
+    }
+    files.removeIf(file -> file.highestOffset() < trimOffset);
+    Set<LogFile> unlistedFiles = new HashSet<>();
+    for (FinishedFile file : trimmedFiles) {
+      storedBytes -= file.sizeBytes();
+      unlistedFiles.add(file.file());
+    }
+    // A listed file that is missing counts as lost, and a queued read may still refer to a file.
+    state.updateState(
+        old -> old.withFiles(old.files().stream().filter(f -> !unlistedFiles.contains(f)).toList()),
+        () -> disk.submit(Disk.Queue.READ, _ -> trimmedFiles, this::releaseFiles));
+  }
+
+  void deleteSurplusFiles() {
+    int retainedCount = context.health().isDiskFull ? 0 : recentFileCount;
+    while (recyclableFiles.size() > retainedCount) {
+      deleteFile(recyclableFiles.remove());
+    }
+  }
+
+  private void releaseFiles(List<FinishedFile> trimmedFiles) {
+    for (FinishedFile file : trimmedFiles) {
+      if (file.sizeBytes() >= settings.maxFileBytes() / 2) {
+        recyclableFiles.add(file.file());
+      } else {
+        deleteFile(file.file());
+      }
+    }
+    deleteSurplusFiles();
+  }
+
+  private void deleteFile(LogFile file) {
+    disk.submit(
+        Disk.Queue.BACKGROUND,
+        directory -> {
+          directory.deleteFile(file.getName());
+          directory.deleteFile(file.getIndexName());
+          return file;
+        },
+        _ -> deletionCount.increment());
+  }
+}

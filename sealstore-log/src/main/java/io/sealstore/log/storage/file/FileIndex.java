@@ -1,0 +1,112 @@
+package io.sealstore.log.storage.file;
+
+import io.sealstore.log.disk.Directory;
+import io.sealstore.log.disk.DiskFile;
+import io.sealstore.log.disk.DiskOwner;
+import io.sealstore.log.disk.Envelope;
+import io.sealstore.protocol.log.Entries;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Optional;
+
+/**
+ * The records of one log file, in file order. It is stored beside a finished log file so that
+ * start-up need not read the log. The stored form is only a cache: a scan can rebuild it.
+ */
+public final class FileIndex {
+  private static final int FIELD_COUNT = 3;
+
+  /** Triples {@code (epoch, offset, extent)}; see {@link Extents}. */
+  public record Stored(long[] fields) {}
+
+  private long[] fields;
+  private int fieldCount;
+
+  FileIndex() {
+    this(new long[0]);
+  }
+
+  private FileIndex(long[] fields) {
+    this.fields = fields;
+    this.fieldCount = fields.length;
+  }
+
+  /**
+   * Indexes the intact records of a log file. After a torn or damaged record, the scan continues at
+   * the next aligned occurrence of the salt.
+   */
+  static FileIndex scanFile(DiskFile handle, long salt) throws IOException {
+    ByteBuffer contents = Entries.wrap(new byte[Math.toIntExact(handle.getSize())]);
+    handle.read(contents, 0);
+    contents.flip();
+    var index = new FileIndex();
+    int position = LogFile.HEADER_BYTES;
+    while (position < contents.limit()) {
+      if (RecordFormat.isIntact(contents, position, salt)) {
+        int size = RecordFormat.getEntrySize(contents, position);
+        index.addRecord(
+            RecordFormat.getEpoch(contents, position),
+            RecordFormat.getOffset(contents, position),
+            Extents.pack(position, size));
+        position += RecordFormat.getRecordSize(size);
+      } else {
+        position += RecordFormat.ALIGNMENT_BYTES;
+      }
+    }
+    return index;
+  }
+
+  /** Reads the existing index file of {@code file}, or returns empty if it is damaged. */
+  static Optional<FileIndex> read(Directory directory, LogFile file, DiskOwner owner)
+      throws IOException {
+    try (DiskFile handle = directory.openFile(file.getIndexName())) {
+      ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(handle.getSize()));
+      handle.read(contents, 0);
+      return createEnvelope(owner)
+          .decode(file.getIndexName(), contents.array())
+          .map(stored -> new FileIndex(stored.fields()));
+    }
+  }
+
+  /** Stores this index. Every record in it must already be durable. */
+  void write(Directory directory, LogFile file, DiskOwner owner) throws IOException {
+    byte[] contents = createEnvelope(owner).encode(new Stored(Arrays.copyOf(fields, fieldCount)));
+    try (DiskFile handle = directory.openFile(file.getIndexName())) {
+      handle.write(ByteBuffer.wrap(contents), 0);
+      handle.sync();
+    }
+  }
+
+  void addRecord(long epoch, long offset, long extent) {
+    if (fieldCount == fields.length) {
+      fields = Arrays.copyOf(fields, 2 * fieldCount + FIELD_COUNT);
+    }
+    fields[fieldCount++] = epoch;
+    fields[fieldCount++] = offset;
+    fields[fieldCount++] = extent;
+  }
+
+  void copyTo(EntryIndex entryIndex, LogFile file) {
+    for (int index = 0; index < fieldCount; index += FIELD_COUNT) {
+      entryIndex.addRecord(fields[index], fields[index + 1], file, fields[index + 2]);
+    }
+  }
+
+  /** Returns the position after the last record. */
+  long getEndPosition() {
+    return fieldCount == 0 ? LogFile.HEADER_BYTES : Extents.getEndPosition(fields[fieldCount - 1]);
+  }
+
+  FinishedFile summarize(LogFile file) {
+    long highestOffset = 0;
+    for (int index = 0; index < fieldCount; index += FIELD_COUNT) {
+      highestOffset = Math.max(highestOffset, fields[index + 1]);
+    }
+    return new FinishedFile(file, highestOffset, getEndPosition());
+  }
+
+  private static Envelope<Stored> createEnvelope(DiskOwner owner) {
+    return new Envelope<>(Stored.class, LogFile.FORMAT_VERSION, owner);
+  }
+}

@@ -1,0 +1,172 @@
+package io.sealstore.log.storage.file;
+
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.disk.Disk;
+import io.sealstore.log.disk.DiskOwner;
+import io.sealstore.log.storage.file.StorageState.SealRecord;
+import io.sealstore.protocol.runtime.Metrics;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/** The entries, markers, seals and trim offset on one node's disk. It knows no messages. */
+public final class LocalLog {
+  private final NodeContext context;
+  private final EntryIndex index;
+  private final StateStore state;
+  private final FileCatalog catalog;
+  private final SpaceMonitor space;
+  private final LogWriter writer;
+  private final DamageHandler damageHandler;
+
+  private LocalLog(
+      NodeContext context,
+      Disk disk,
+      EntryIndex index,
+      StateStore state,
+      FileCatalog catalog,
+      SpaceMonitor space,
+      LogWriter writer) {
+    this.context = context;
+    this.index = index;
+    this.state = state;
+    this.catalog = catalog;
+    this.space = space;
+    this.writer = writer;
+    this.damageHandler = new DamageHandler(context, disk, index);
+    Metrics metrics = context.environment().getMetrics();
+    metrics.setGauge(
+        "storage_log_bytes",
+        "Size of the records in untrimmed log files",
+        () -> catalog.getStoredBytes() + writer.getCurrentFileBytes());
+    metrics.setGauge("storage_backlog_bytes", "Bytes that await an fsync", writer::getBacklogBytes);
+    metrics.setGauge("storage_trim_offset", "Lower offsets are trimmed", index::getTrimOffset);
+    metrics.setGauge("storage_disk_full", "1 if out of space", () -> space.isDiskFull() ? 1 : 0);
+    catalog.retireTrimmedFiles();
+    publishHealth();
+  }
+
+  /** Recovers the data directory in the background and passes the result to {@code onOpen}. */
+  public static void open(
+      NodeContext context, Disk disk, FileSettings settings, Consumer<LocalLog> onOpen) {
+    DiskOwner owner = DiskOwner.of(context);
+    int stripeCount = context.topology().stripeCount();
+    disk.submit(
+        Disk.Queue.STORAGE_STATE,
+        directory -> new LogLoader(directory, owner, stripeCount).loadLog(settings),
+        loaded -> start(context, disk, settings, loaded, onOpen));
+  }
+
+  private static void start(
+      NodeContext context,
+      Disk disk,
+      FileSettings settings,
+      LogLoader.Result loaded,
+      Consumer<LocalLog> onOpen) {
+    Metrics metrics = context.environment().getMetrics();
+    metrics
+        .getCounter("storage_scanned_files", "Log files read whole at start-up")
+        .add(loaded.scannedFileCount());
+    metrics
+        .getCounter("storage_lost_files", "Log files found deleted or truncated at start-up")
+        .add(loaded.lostFileCount());
+    EntryIndex index = loaded.index();
+    var state = new StateStore(disk, DiskOwner.of(context), loaded.state());
+    var catalog = new FileCatalog(context, disk, settings, state, loaded.files());
+    var space = new SpaceMonitor(context, disk, settings, catalog);
+    var allocator =
+        new FileAllocator(context, disk, settings, state, catalog, space, loaded.nextFileNumber());
+    Runnable startWriter =
+        () -> {
+          var writer =
+              new LogWriter(context.environment(), disk, settings, index, allocator, catalog);
+          onOpen.accept(new LocalLog(context, disk, index, state, catalog, space, writer));
+        };
+    space.start(() -> allocator.start(startWriter));
+  }
+
+  public EntryIndex getIndex() {
+    return index;
+  }
+
+  public StorageState getDurableState() {
+    return state.getDurableState();
+  }
+
+  /** Returns true from the call of {@link #seal} on, before the seal is durable. */
+  public boolean isSealed(long epoch) {
+    return epoch <= state.getLatestState().sealedEpoch();
+  }
+
+  /** Returns whether the entry is neither trimmed, durable nor waiting for an fsync. */
+  public boolean needsEntry(long epoch, long offset) {
+    return offset >= index.getTrimOffset() && index.lacksEntry(epoch, offset);
+  }
+
+  public long getBacklogBytes() {
+    return writer.getBacklogBytes();
+  }
+
+  public boolean hasSpace(int sizeBytes, boolean mayUseReserve) {
+    return space.hasSpace(sizeBytes, mayUseReserve);
+  }
+
+  /** Writes a marker, or an entry for which {@link #needsEntry} holds, with the next group. */
+  public void appendRecord(LogRecord record) {
+    if (!record.isMarker()) {
+      index.markPending(record.epoch(), record.offset());
+    }
+    space.recordUsage(RecordFormat.getRecordSize(record.entry().length));
+    writer.appendRecord(record);
+  }
+
+  /** Passes each group of records to {@code listener} when it is durable. */
+  public void addGroupListener(Consumer<List<LogRecord>> listener) {
+    writer.addListener(listener);
+  }
+
+  /** Runs {@code callback} once every record that was appended so far is durable. */
+  public void runWhenDurable(Runnable callback) {
+    writer.runWhenDurable(callback);
+  }
+
+  /** Seals {@code epoch}, and runs {@code onDurable} after the seal and all records before it. */
+  public void seal(long epoch, Runnable onDurable) {
+    var record = new SealRecord(epoch, context.environment().getSelf().incarnation());
+    state.updateState(
+        old -> old.withSeal(record),
+        () -> {
+          publishHealth();
+          writer.runWhenDurable(onDurable);
+        });
+  }
+
+  /** Keeps the highest trim offset and anchor. Nothing is discarded before they are durable. */
+  public void trim(long trimOffset, long anchorOffset, byte[] anchor) {
+    StorageState latest = state.getLatestState();
+    if (trimOffset > latest.trimOffset() || anchorOffset > latest.anchorOffset()) {
+      state.updateState(old -> old.withTrim(trimOffset, anchorOffset, anchor), this::applyTrim);
+    }
+  }
+
+  /** Reports that {@link EntryReader} found the record at {@code location} damaged. */
+  public void handleDamage(EntryLocation location) {
+    damageHandler.handleDamage(location);
+  }
+
+  /** Passes the offset of each damaged entry that was dropped to {@code listener}. */
+  public void addDamageListener(LongConsumer listener) {
+    damageHandler.addListener(listener);
+  }
+
+  private void applyTrim() {
+    index.trim(state.getDurableState().trimOffset());
+    catalog.retireTrimmedFiles();
+    publishHealth();
+  }
+
+  private void publishHealth() {
+    context.health().sealedEpoch = state.getDurableState().sealedEpoch();
+    context.health().trimOffset = index.getTrimOffset();
+  }
+}

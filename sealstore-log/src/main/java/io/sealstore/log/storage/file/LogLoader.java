@@ -1,0 +1,142 @@
+package io.sealstore.log.storage.file;
+
+import io.sealstore.log.disk.Directory;
+import io.sealstore.log.disk.DiskFile;
+import io.sealstore.log.disk.DiskOwner;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The disk task that opens a data directory. Everything in its result is durable. */
+final class LogLoader {
+  private static final Logger LOG = LoggerFactory.getLogger(LogLoader.class);
+
+  /**
+   * What a data directory holds.
+   *
+   * @param lostFileCount the number of log files that were deleted or truncated
+   */
+  record Result(
+      StorageState state,
+      EntryIndex index,
+      List<FinishedFile> files,
+      long nextFileNumber,
+      int scannedFileCount,
+      int lostFileCount) {}
+
+  private final Directory directory;
+  private final DiskOwner owner;
+  private final NavigableSet<String> names;
+  private final StorageState storedState;
+  private final Set<LogFile> expectedFiles;
+  private final EntryIndex index;
+  private final List<FinishedFile> files = new ArrayList<>();
+  private final Map<LogFile, FileIndex> scannedFiles = new LinkedHashMap<>();
+  private long highestFileNumber;
+  private int lostFileCount;
+
+  LogLoader(Directory directory, DiskOwner owner, int stripeCount) throws IOException {
+    this.directory = directory;
+    this.owner = owner;
+    this.names = new TreeSet<>(directory.listFiles());
+    this.storedState = StateStore.createFile(owner).read(directory).orElse(StorageState.EMPTY);
+    this.expectedFiles = Set.copyOf(storedState.files());
+    this.index = new EntryIndex(stripeCount);
+    index.trim(storedState.trimOffset());
+  }
+
+  Result loadLog(FileSettings settings) throws IOException {
+    for (String name : names) {
+      Optional<LogFile> file = LogFile.parseName(name);
+      if (file.isPresent()) {
+        loadFile(file.get());
+      }
+    }
+    for (LogFile file : storedState.files()) {
+      highestFileNumber = Math.max(highestFileNumber, file.number());
+      if (!names.contains(file.getName())) {
+        reportLoss(file, "is missing");
+      }
+    }
+    // Nothing is changed before this point, so the disk of another node is refused intact.
+    SpaceMonitor.releaseReserveIfExhausted(directory, settings);
+    StorageState state = storedState.withFiles(files.stream().map(FinishedFile::file).toList());
+    if (lostFileCount > 0) {
+      // The lost records may belong to the unsealed epoch. Without its start record this disk
+      // counts as an old one, so more than f such disks make a recovery refuse (rule 4).
+      state = state.withoutSealRecords();
+    }
+    directory.sync();
+    StateStore.createFile(owner).write(directory, state);
+    // A new index file would hide a truncation, so it is written only after the state.
+    rewriteIndexFiles();
+    return new Result(
+        state, index, files, highestFileNumber + 1, scannedFiles.size(), lostFileCount);
+  }
+
+  private void loadFile(LogFile file) throws IOException {
+    try (DiskFile handle = directory.openFile(file.getName())) {
+      checkHeader(handle, file);
+      Optional<FileIndex> storedIndex =
+          names.contains(file.getIndexName())
+              ? FileIndex.read(directory, file, owner)
+              : Optional.empty();
+      long minimumSize = storedIndex.map(FileIndex::getEndPosition).orElse(0L);
+      long size = handle.getSize();
+      boolean isTruncated = size < Math.max(minimumSize, LogFile.HEADER_BYTES);
+      if (isTruncated && expectedFiles.contains(file)) {
+        reportLoss(file, "is truncated to sizeBytes=" + size);
+      }
+      FileIndex fileIndex =
+          storedIndex.isPresent() && !isTruncated ? storedIndex.get() : scanFile(handle, file);
+      fileIndex.copyTo(index, file);
+      files.add(fileIndex.summarize(file));
+      highestFileNumber = Math.max(highestFileNumber, file.number());
+    }
+  }
+
+  /** Throws if the header names another owner. Records stay usable after a damaged header. */
+  private void checkHeader(DiskFile handle, LogFile file) throws IOException {
+    ByteBuffer header = ByteBuffer.allocate(LogFile.HEADER_BYTES);
+    handle.read(header, 0);
+    if (LogFile.createHeaderEnvelope(owner).decode(file.getName(), header.array()).isEmpty()) {
+      LOG.warn("file={} has a damaged header", file.getName());
+    }
+  }
+
+  private FileIndex scanFile(DiskFile handle, LogFile file) throws IOException {
+    // After a process crash, the last group may be only in the page cache.
+    handle.sync();
+    FileIndex fileIndex = FileIndex.scanFile(handle, file.salt());
+    scannedFiles.put(file, fileIndex);
+    return fileIndex;
+  }
+
+  private void rewriteIndexFiles() throws IOException {
+    for (String name : names) {
+      if (name.endsWith(LogFile.INDEX_SUFFIX)) {
+        String logName = name.substring(0, name.length() - LogFile.INDEX_SUFFIX.length());
+        if (LogFile.parseName(logName).isPresent() && !names.contains(logName)) {
+          directory.deleteFile(name);
+        }
+      }
+    }
+    for (Map.Entry<LogFile, FileIndex> scanned : scannedFiles.entrySet()) {
+      scanned.getValue().write(directory, scanned.getKey(), owner);
+    }
+  }
+
+  private void reportLoss(LogFile file, String problem) {
+    lostFileCount++;
+    LOG.warn("file={} {}; its entries will be repaired from other nodes", file.getName(), problem);
+  }
+}

@@ -1,0 +1,72 @@
+package io.sealstore.log.storage.file;
+
+import io.sealstore.log.disk.Disk;
+import io.sealstore.log.disk.DiskOwner;
+import io.sealstore.log.disk.StateFile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** Keeps the {@link StorageState} durable. Updates during one write are combined in the next. */
+final class StateStore {
+  private final Disk disk;
+  private final StateFile<StorageState> file;
+  private StorageState latestState;
+  private StorageState durableState;
+  private List<Runnable> callbacks = new ArrayList<>();
+  private boolean isWriting;
+
+  StateStore(Disk disk, DiskOwner owner, StorageState state) {
+    this.disk = disk;
+    this.file = createFile(owner);
+    this.latestState = state;
+    this.durableState = state;
+  }
+
+  static StateFile<StorageState> createFile(DiskOwner owner) {
+    return new StateFile<>("storage.state", StorageState.class, LogFile.FORMAT_VERSION, owner);
+  }
+
+  /** Returns the state with every update, durable or not. */
+  StorageState getLatestState() {
+    return latestState;
+  }
+
+  StorageState getDurableState() {
+    return durableState;
+  }
+
+  /** Applies {@code change} now and runs {@code onDurable} once its result is on disk. */
+  void updateState(UnaryOperator<StorageState> change, Runnable onDurable) {
+    latestState = change.apply(latestState);
+    callbacks.add(onDurable);
+    startWrite();
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A change without effect returns the same instance.
+  private void startWrite() {
+    if (isWriting || callbacks.isEmpty()) {
+      return;
+    }
+    StorageState state = latestState;
+    List<Runnable> coveredCallbacks = callbacks;
+    callbacks = new ArrayList<>();
+    if (state == durableState) {
+      coveredCallbacks.forEach(Runnable::run);
+      return;
+    }
+    isWriting = true;
+    disk.submit(
+        Disk.Queue.STORAGE_STATE,
+        directory -> {
+          file.write(directory, state);
+          return state;
+        },
+        writtenState -> {
+          durableState = writtenState;
+          coveredCallbacks.forEach(Runnable::run);
+          isWriting = false;
+          startWrite();
+        });
+  }
+}

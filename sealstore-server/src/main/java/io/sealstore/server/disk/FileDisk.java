@@ -1,0 +1,116 @@
+package io.sealstore.server.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.sealstore.log.disk.Disk;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+
+/** One incarnation's exclusive use of a data directory, with one thread for each queue. */
+public final class FileDisk implements Disk, Closeable {
+  private static final String LOCK_FILE_NAME = "lock";
+
+  private final Executor eventLoop;
+  private final Consumer<Throwable> onFailure;
+  private final FileChannel lockChannel;
+  private final FileDirectory directory;
+  private final Map<Queue, ExecutorService> executors = new EnumMap<>(Queue.class);
+  private final AtomicBoolean isStopped = new AtomicBoolean();
+
+  /**
+   * Creates {@code path} if necessary and locks it.
+   *
+   * @param onFailure receives, on {@code eventLoop}, the first exception that escapes a task. No
+   *     task starts or completes afterwards, and the host must end the incarnation.
+   * @throws IOException if the directory is unusable or another node has locked it
+   */
+  public FileDisk(Path path, Executor eventLoop, Consumer<Throwable> onFailure) throws IOException {
+    this.eventLoop = eventLoop;
+    this.onFailure = onFailure;
+    createDirectory(path.toAbsolutePath());
+    this.lockChannel = lockDirectory(path);
+    this.directory = new FileDirectory(path);
+    for (Queue queue : Queue.values()) {
+      var threadFactory = Thread.ofPlatform().name("disk-" + queue).daemon().factory();
+      executors.put(queue, Executors.newSingleThreadExecutor(threadFactory));
+    }
+  }
+
+  @Override
+  public synchronized <T> void submit(Queue queue, Task<T> task, Consumer<T> onCompletion) {
+    ExecutorService executor = executors.get(queue);
+    if (executor != null) {
+      executor.execute(() -> runTask(task, onCompletion));
+    }
+  }
+
+  /** Discards the queued tasks, waits for the running ones, closes all files and unlocks. */
+  @Override
+  public void close() throws IOException {
+    isStopped.set(true);
+    Map<Queue, ExecutorService> closingExecutors;
+    synchronized (this) {
+      closingExecutors = new EnumMap<>(executors);
+      executors.clear();
+    }
+    closingExecutors.values().forEach(ExecutorService::close);
+    try (lockChannel) {
+      directory.closeFiles();
+    }
+  }
+
+  private <T> void runTask(Task<T> task, Consumer<T> onCompletion) {
+    if (isStopped.get()) {
+      return;
+    }
+    try {
+      T result = task.run(directory);
+      eventLoop.execute(
+          () -> {
+            if (!isStopped.get()) {
+              onCompletion.accept(result);
+            }
+          });
+    } catch (IOException | RuntimeException | Error e) {
+      // After a failed fsync, a later one can succeed without having written the data.
+      if (!isStopped.getAndSet(true)) {
+        eventLoop.execute(() -> onFailure.accept(e));
+      }
+    }
+  }
+
+  /** A new directory survives a power loss only after a sync of its parent. */
+  private static void createDirectory(Path path) throws IOException {
+    Path parent = path.getParent();
+    if (parent != null && !Files.isDirectory(path)) {
+      createDirectory(parent);
+      Files.createDirectories(path);
+      new FileDirectory(parent).sync();
+    }
+  }
+
+  private static FileChannel lockDirectory(Path path) throws IOException {
+    FileChannel channel = FileChannel.open(path.resolve(LOCK_FILE_NAME), CREATE, WRITE);
+    try {
+      if (channel.tryLock() == null) {
+        throw new OverlappingFileLockException();
+      }
+      return channel;
+    } catch (OverlappingFileLockException e) {
+      channel.close();
+      throw new IOException("dataDirectory=" + path + " is in use by another running node", e);
+    }
+  }
+}
