@@ -90,11 +90,10 @@ final class SealHandler {
     }
     var reply = new Copied(copy.requestId(), copy.offset(), environment.getSelf());
     pendingReplyCount++;
-    log.runWhenDurable(
-        () -> {
-          pendingReplyCount--;
-          sender.send(reply);
-        });
+    log.runWhenDurable(() -> {
+      pendingReplyCount--;
+      sender.send(reply);
+    });
   }
 
   private boolean canStore(byte[] entry) {

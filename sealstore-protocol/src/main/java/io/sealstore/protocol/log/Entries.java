@@ -38,6 +38,20 @@ public final class Entries {
     return buffer.limit(HEADER_OFFSET + buffer.getInt());
   }
 
+  /** Returns whether the header section and the fragments fill {@code entry} exactly. */
+  public static boolean isWellFormed(byte[] entry) {
+    if (entry.length < HEADER_OFFSET) {
+      return false;
+    }
+    ByteBuffer buffer = wrap(entry);
+    long index = HEADER_OFFSET + Integer.toUnsignedLong(buffer.getInt(0));
+    while (index + FRAGMENT_PREFIX_BYTES <= entry.length) {
+      int size = buffer.getInt((int) index + Short.BYTES);
+      index += FRAGMENT_PREFIX_BYTES + Integer.toUnsignedLong(size);
+    }
+    return index == entry.length;
+  }
+
   /** Returns {@code entry} without the fragments whose tag is outside {@code tags}. */
   public static byte[] selectFragments(byte[] entry, TagRange tags) {
     int size = getHeader(entry).limit();

@@ -77,12 +77,11 @@ public final class FileDisk implements Disk, Closeable {
     }
     try {
       T result = task.run(directory);
-      eventLoop.execute(
-          () -> {
-            if (!isStopped.get()) {
-              onCompletion.accept(result);
-            }
-          });
+      eventLoop.execute(() -> {
+        if (!isStopped.get()) {
+          onCompletion.accept(result);
+        }
+      });
     } catch (IOException | RuntimeException | Error e) {
       // After a failed fsync, a later one can succeed without having written the data.
       if (!isStopped.getAndSet(true)) {

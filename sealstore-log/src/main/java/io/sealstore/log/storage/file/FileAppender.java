@@ -54,7 +54,8 @@ final class FileAppender {
   }
 
   private void appendPadding(DiskFile handle, int alignmentBytes) throws IOException {
-    appendBytes(handle, ZEROS, (int) (-(bufferPosition + buffer.position()) & (alignmentBytes - 1)));
+    appendBytes(
+        handle, ZEROS, (int) (-(bufferPosition + buffer.position()) & (alignmentBytes - 1)));
   }
 
   private void appendBytes(DiskFile handle, byte[] bytes, int size) throws IOException {

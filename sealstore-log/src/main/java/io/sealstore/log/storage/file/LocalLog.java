@@ -111,6 +111,10 @@ public final class LocalLog {
     return space.hasSpace(sizeBytes, mayUseReserve);
   }
 
+  public boolean hasSpaceForRecovery(int sizeBytes) {
+    return space.hasSpaceForRecovery(sizeBytes);
+  }
+
   /** Writes a marker, or an entry for which {@link #needsEntry} holds, with the next group. */
   public void appendRecord(LogRecord record) {
     if (!record.isMarker()) {

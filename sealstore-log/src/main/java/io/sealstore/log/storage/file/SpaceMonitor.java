@@ -8,7 +8,6 @@ import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,16 +24,16 @@ final class SpaceMonitor {
   private final NodeContext context;
   private final Disk disk;
   private final FileSettings settings;
-  private final LongSupplier storedBytes;
+  private final FileCatalog catalog;
   private long freeBytes;
   private long bytesUsedDuringPoll;
   private boolean hasReserveFile;
 
-  SpaceMonitor(NodeContext context, Disk disk, FileSettings settings, LongSupplier storedBytes) {
+  SpaceMonitor(NodeContext context, Disk disk, FileSettings settings, FileCatalog catalog) {
     this.context = context;
     this.disk = disk;
     this.settings = settings;
-    this.storedBytes = storedBytes;
+    this.catalog = catalog;
     context
         .environment()
         .getMetrics()
@@ -73,12 +72,18 @@ final class SpaceMonitor {
     return (mayUseReserve || !isDiskFull()) && freeBytes - sizeBytes >= settings.minFreeBytes();
   }
 
+  /** Markers and a recovery's copies may use half of what even a checkpoint must leave free. */
+  boolean hasSpaceForRecovery(int sizeBytes) {
+    return freeBytes - sizeBytes >= settings.minFreeBytes() / 2;
+  }
+
   /** Counts {@code sizeBytes} as used until the next poll, which may be late on a busy disk. */
   void recordUsage(long sizeBytes) {
     freeBytes -= sizeBytes;
     bytesUsedDuringPoll += sizeBytes;
     if (!isDiskFull() && freeBytes < getRequiredBytes()) {
       context.health().isDiskFull = true;
+      catalog.deleteSurplusFiles();
       LOG.error(
           "The disk is full: freeBytes={} is below requiredBytes={}. Only checkpoint entries are"
               + " accepted until a trim or the operator frees space",
@@ -117,6 +122,6 @@ final class SpaceMonitor {
 
   /** Leaves room for a checkpoint of half the size of the stored log. */
   private long getRequiredBytes() {
-    return 2 * settings.minFreeBytes() + storedBytes.getAsLong() / 2;
+    return 2 * settings.minFreeBytes() + catalog.getStoredBytes() / 2;
   }
 }
