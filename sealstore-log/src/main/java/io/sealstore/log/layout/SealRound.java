@@ -95,6 +95,6 @@ final class SealRound {
 
   private boolean lacksStartRecord(Member member) {
     Sealed reply = replies.get(member.nodeId());
-    return reply != null && !reply.hasStartRecord();
+    return reply != null && !reply.hasStartRecord(member);
   }
 }
