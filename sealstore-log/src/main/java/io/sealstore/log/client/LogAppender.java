@@ -46,6 +46,11 @@ public final class LogAppender {
 
     /** The entry was written, but is probably not in the log. It still may be. */
     void handleLoss();
+
+    /** Returns whether a replica with a full disk must still accept the entry. */
+    default boolean mayUseReserve() {
+      return false;
+    }
   }
 
   private record AwaitingGrant(Append append, long deadlineNanos, long timeoutNanos) {}
@@ -128,7 +133,7 @@ public final class LogAppender {
     byte[] entry = request.append().createEntry(grant);
     if (grant.offset() != Grant.NO_OFFSET) {
       writes.put(request.append(), new Written(grant.epoch(), grant.offset()));
-      var write = new Write(grant.epoch(), grant.offset(), entry);
+      var write = new Write(grant.epoch(), grant.offset(), entry, request.append().mayUseReserve());
       for (Member replica : context.layouts().getLayout().getStripe(grant.offset()).members()) {
         environment.getPeer(replica.nodeId()).send(write);
       }

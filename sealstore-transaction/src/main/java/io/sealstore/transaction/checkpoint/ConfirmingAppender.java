@@ -44,6 +44,11 @@ final class ConfirmingAppender {
     }
 
     @Override
+    public boolean mayUseReserve() {
+      return true;
+    }
+
+    @Override
     public void handleLoss() {
       appender.startAppend(this);
     }
