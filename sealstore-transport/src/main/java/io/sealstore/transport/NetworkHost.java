@@ -38,9 +38,9 @@ import org.slf4j.LoggerFactory;
  * one loop iteration form a batch, after which the environment is flushed and each connection is
  * written once.
  *
- * <p>Any thread may call {@link #execute}, {@link #listen}, {@link #close} and {@link
- * #getTermination}. Everything else, the environment included, belongs to the event loop once the
- * first event has been submitted.
+ * <p>Any thread may call {@link #execute}, {@link #listen}, {@link #close}, {@link #abort} and
+ * {@link #getTermination}. Everything else, the environment included, belongs to the event loop
+ * once the first event has been submitted.
  */
 public final class NetworkHost implements Scheduler, Network, Executor, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NetworkHost.class);
@@ -146,6 +146,11 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     execute(() -> terminate(null));
   }
 
+  /** Terminates the host as if {@code failure} had escaped an event. Does not wait for that. */
+  public void abort(Throwable failure) {
+    execute(() -> terminate(failure));
+  }
+
   @Override
   public long getNanoTime() {
     return System.nanoTime() - originNanos;
@@ -154,7 +159,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   @Override
   public void schedule(long delayNanos, Runnable task) {
     if (isRunning) {
-      eventLoop.schedule(() -> runEvent(task), delayNanos, NANOSECONDS);
+      var unused = eventLoop.schedule(() -> runEvent(task), delayNanos, NANOSECONDS);
     }
   }
 
@@ -238,7 +243,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
 
   private void acceptChannel(Channel channel) {
     if (!isRunning) {
-      channel.close();
+      var unused = channel.close();
       return;
     }
     var peer = new InboundPeer(this, channel.remoteAddress());
@@ -292,7 +297,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     isRunning = false;
     Channel boundChannel = listener;
     if (boundChannel != null) {
-      boundChannel.close();
+      var unused = boundChannel.close();
     }
     List<Peer> peers = new ArrayList<>(inboundPeers);
     peers.addAll(peersByNodeId.values());

@@ -133,7 +133,7 @@ abstract class SocketPeer implements Peer {
       output = null;
     }
     if (closedChannel != null) {
-      closedChannel.close(closedChannel.newPromise());
+      var unused = closedChannel.close();
     }
     recordDisconnect(cause);
     host.reportDisconnect(this);

@@ -1,0 +1,96 @@
+package io.sealstore.transport;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.EventLoopGroup;
+import io.sealstore.protocol.message.LogMessage.Write;
+import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.runtime.Peer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/** Hosts on loopback whose events the test thread can wait for. */
+final class HostFixture implements AutoCloseable {
+  static final String CLUSTER_ID = "test-cluster";
+  static final String SERVER_ID = "server";
+  static final InetSocketAddress ANY_PORT =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+  static final int TIMEOUT_SECONDS = 20;
+
+  /** A host that records the {@link Write}s and disconnects that it receives. */
+  static final class RecordingHost {
+    final NetworkHost host;
+    final BlockingQueue<Write> writes = new LinkedBlockingQueue<>();
+    final BlockingQueue<Peer> disconnects = new LinkedBlockingQueue<>();
+
+    RecordingHost(NetworkHost host) {
+      this.host = host;
+      host.getEnvironment().addMessageHandler(Write.class, (sender, write) -> writes.add(write));
+      host.getEnvironment().addDisconnectHandler(disconnects::add);
+    }
+
+    void sendToServer(Write write) {
+      host.execute(() -> host.getPeer(SERVER_ID).send(write));
+    }
+
+    Throwable getConnectionFailure() {
+      return CompletableFuture.supplyAsync(() -> host.getConnectionFailure(SERVER_ID), host).join();
+    }
+
+    long getMetric(String name) {
+      Metrics metrics = host.getEnvironment().getMetrics();
+      return CompletableFuture.supplyAsync(metrics::collectSamples, host).join().stream()
+          .filter(sample -> sample.name().equals(name))
+          .findFirst()
+          .orElseThrow()
+          .value();
+    }
+  }
+
+  private final EventLoopGroup eventLoops = EventLoops.createGroup("test", 2);
+
+  RecordingHost createHost(String nodeId, String clusterId, InetSocketAddress serverAddress) {
+    var cluster = new ClusterAddresses(clusterId, Map.of(SERVER_ID, serverAddress));
+    return new RecordingHost(new NetworkHost(eventLoops.next(), nodeId, cluster));
+  }
+
+  RecordingHost createClient(InetSocketAddress serverAddress) {
+    return createHost("client", CLUSTER_ID, serverAddress);
+  }
+
+  /** Returns a host, not yet listening, that sends each {@link Write} back. */
+  RecordingHost createEchoServer() {
+    RecordingHost server = createHost(SERVER_ID, CLUSTER_ID, ANY_PORT);
+    server.host.getEnvironment().addMessageHandler(Write.class, Peer::send);
+    return server;
+  }
+
+  static Write createWrite(long offset, int entryBytes) {
+    byte[] entry = new byte[entryBytes];
+    new SplittableRandom(offset).nextBytes(entry);
+    return new Write(1, offset, entry);
+  }
+
+  static <T> T takeNext(BlockingQueue<T> events) throws InterruptedException {
+    T event = events.poll(TIMEOUT_SECONDS, SECONDS);
+    assertThat(event).as("event within timeoutSeconds=%d", TIMEOUT_SECONDS).isNotNull();
+    return event;
+  }
+
+  void assertServerEchoes(InetSocketAddress address) throws InterruptedException {
+    RecordingHost client = createClient(address);
+    client.sendToServer(createWrite(7, 10));
+    assertThat(takeNext(client.writes).offset()).isEqualTo(7);
+  }
+
+  @Override
+  public void close() {
+    EventLoops.shutDownGroup(eventLoops).awaitUninterruptibly();
+  }
+}

@@ -1,0 +1,156 @@
+package io.sealstore.transport;
+
+import static io.sealstore.transport.HostFixture.ANY_PORT;
+import static io.sealstore.transport.HostFixture.CLUSTER_ID;
+import static io.sealstore.transport.HostFixture.createWrite;
+import static io.sealstore.transport.HostFixture.takeNext;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.sealstore.Limits;
+import io.sealstore.protocol.codec.MessageCodec;
+import io.sealstore.protocol.message.LogMessage.Filled;
+import io.sealstore.protocol.message.Message;
+import io.sealstore.transport.HostFixture.RecordingHost;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Writes the wire format of docs/formats.md, and violations of it, to a plain socket. */
+class InvalidInputTest {
+  private final HostFixture fixture = new HostFixture();
+  private final RecordingHost server = fixture.createEchoServer();
+  private final List<Socket> sockets = new ArrayList<>();
+  private InetSocketAddress address;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    address = server.host.listen(ANY_PORT);
+  }
+
+  @AfterEach
+  void closeSockets() throws IOException {
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+    fixture.close();
+  }
+
+  static Stream<Named<ByteBuf>> createInvalidInputs() {
+    return Stream.of(
+        Named.of("HTTP", Unpooled.copiedBuffer("GET / HTTP/1.1\r\n\r\n", UTF_8)),
+        Named.of("wire version", createPreamble().setIntLE(4, MessageCodec.WIRE_VERSION + 1)),
+        Named.of("empty frame", createPreamble().writeIntLE(0)),
+        Named.of("negative size", createPreamble().writeIntLE(-1)),
+        Named.of("oversized frame", createPreamble().writeIntLE(Limits.MAX_FRAME_BYTES + 1)),
+        Named.of("unknown type", createPreamble().writeIntLE(1).writeByte(255)),
+        Named.of(
+            "frame shorter than its message",
+            createPreamble().writeBytes(createFrame(createWrite(1, 8)).setIntLE(0, 20))));
+  }
+
+  @ParameterizedTest
+  @MethodSource("createInvalidInputs")
+  void closesOnlyTheConnectionWithInvalidInput(ByteBuf input) throws Exception {
+    sendBytes(input);
+
+    takeNext(server.disconnects);
+    assertThat(server.writes).isEmpty();
+    assertThat(server.getMetric("transport_protocol_errors_total")).isEqualTo(1);
+    fixture.assertServerEchoes(address);
+  }
+
+  @Test
+  void decodesInputThatArrivesByteByByte() throws Exception {
+    Socket socket = sendBytes(Unpooled.EMPTY_BUFFER);
+    socket.setTcpNoDelay(true);
+    ByteBuf input = createPreamble();
+    input.writeBytes(createFrame(createWrite(1, 5))).writeBytes(createFrame(createWrite(2, 0)));
+
+    while (input.isReadable()) {
+      socket.getOutputStream().write(input.readByte());
+      // A round trip through the event loop lets it read the byte by itself.
+      assertThat(server.getMetric("transport_protocol_errors_total")).isZero();
+    }
+
+    assertThat(takeNext(server.writes).entry()).isEqualTo(createWrite(1, 5).entry());
+    assertThat(takeNext(server.writes).offset()).isEqualTo(2);
+  }
+
+  @Test
+  void allocatesNothingForClaimedFrameSize() throws Exception {
+    long initialBytes = PooledByteBufAllocator.DEFAULT.metric().usedDirectMemory();
+
+    for (int index = 0; index < 20; index++) {
+      ByteBuf input = createPreamble().writeBytes(createFrame(createWrite(index, 0)));
+      sendBytes(input.writeIntLE(Limits.MAX_FRAME_BYTES).writeZero(100));
+      takeNext(server.writes);
+    }
+
+    assertThat(server.getMetric("transport_inbound_connections")).isEqualTo(20);
+    assertThat(PooledByteBufAllocator.DEFAULT.metric().usedDirectMemory() - initialBytes)
+        .isLessThan(Limits.MAX_FRAME_BYTES);
+  }
+
+  @Test
+  void closesConnectionWithUnfinishedHandshake() throws Exception {
+    sendBytes(createPreamble().writerIndex(14));
+
+    takeNext(server.disconnects);
+    assertThat(server.getMetric("transport_inbound_connections")).isZero();
+  }
+
+  @Test
+  void closesConnectionThatDoesNotRead() throws Exception {
+    var reply = createWrite(1, 1 << 20);
+    server
+        .host
+        .getEnvironment()
+        .addMessageHandler(Filled.class, (sender, request) -> sender.send(reply));
+    ByteBuf input = createPreamble();
+    for (int index = 0; index < 200; index++) {
+      input.writeBytes(createFrame(new Filled(1, index)));
+    }
+
+    sendBytes(input);
+
+    assertThat(takeNext(server.disconnects).getQueuedBytes()).isZero();
+    assertThat(server.getMetric("transport_output_overflows_total")).isEqualTo(1);
+    fixture.assertServerEchoes(address);
+  }
+
+  private Socket sendBytes(ByteBuf bytes) throws IOException {
+    var socket = new Socket(address.getAddress(), address.getPort());
+    sockets.add(socket);
+    socket.getOutputStream().write(ByteBufUtil.getBytes(bytes));
+    return socket;
+  }
+
+  private static ByteBuf createPreamble() {
+    return Unpooled.buffer()
+        .writeBytes("SEAL".getBytes(UTF_8))
+        .writeIntLE(MessageCodec.WIRE_VERSION)
+        .writeShortLE(CLUSTER_ID.length())
+        .writeShortLE("client".length())
+        .writeBytes((CLUSTER_ID + "client").getBytes(UTF_8));
+  }
+
+  private static ByteBuf createFrame(Message message) {
+    ByteBuf frame = Unpooled.buffer().writeIntLE(0);
+    MessageCodec.writeMessage(frame, message);
+    return frame.setIntLE(0, frame.readableBytes() - Integer.BYTES);
+  }
+}
