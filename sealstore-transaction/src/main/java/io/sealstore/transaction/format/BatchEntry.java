@@ -1,5 +1,7 @@
 package io.sealstore.transaction.format;
 
+import io.sealstore.Key;
+import io.sealstore.Limits;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.log.Entries;
@@ -121,7 +123,6 @@ public final class BatchEntry {
         boolean isDelete = entry[offset + IS_DELETE_OFFSET] != 0;
         sink.applyMutation(
             position,
-            section.getPartitionHash(writeIndex),
             entry,
             offset + KEY_OFFSET,
             keySize,
@@ -148,10 +149,16 @@ public final class BatchEntry {
     int recordIndex = Bytes.getUnsignedShort(entry, offset);
     int mutationIndex = Bytes.getUnsignedShort(entry, offset + MUTATION_INDEX_OFFSET);
     int keySize = Bytes.getUnsignedShort(entry, offset + KEY_SIZE_OFFSET);
-    if (recordIndex < section.getRecordCount() && KEY_OFFSET + keySize <= size) {
+    int valueSize = size - KEY_OFFSET - keySize;
+    if (recordIndex < section.getRecordCount()
+        && valueSize >= 0
+        && valueSize <= Limits.MAX_VALUE_BYTES) {
       RecordView record = section.getRecord(recordIndex);
-      if (record.getWriteStart() + mutationIndex < record.getWriteEnd()) {
-        return record.getWriteStart() + mutationIndex;
+      int writeIndex = record.getWriteStart() + mutationIndex;
+      int prefixSize = Key.readPrefixSize(entry, offset + KEY_OFFSET);
+      if (writeIndex < record.getWriteEnd()
+          && prefixSize + section.getSortKeySize(writeIndex) == keySize) {
+        return writeIndex;
       }
     }
     throw new MalformedDataException(

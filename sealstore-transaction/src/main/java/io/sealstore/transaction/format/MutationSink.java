@@ -8,11 +8,5 @@ public interface MutationSink {
 
   /** The encoded key and the value are parts of {@code bytes}, which must not be changed. */
   void applyMutation(
-      long position,
-      long partitionHash,
-      byte[] bytes,
-      int keyOffset,
-      int keySize,
-      int valueOffset,
-      int valueSize);
+      long position, byte[] bytes, int keyOffset, int keySize, int valueOffset, int valueSize);
 }

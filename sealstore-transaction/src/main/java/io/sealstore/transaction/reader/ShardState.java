@@ -107,13 +107,7 @@ final class ShardState implements AutoCloseable {
   }
 
   private void applyMutation(
-      long position,
-      long unusedPartitionHash,
-      byte[] bytes,
-      int keyOffset,
-      int keySize,
-      int valueOffset,
-      int valueSize) {
+      long position, byte[] bytes, int keyOffset, int keySize, int valueOffset, int valueSize) {
     if (valueSize == MutationSink.DELETE) {
       store.delete(bytes, keyOffset, keySize, position);
     } else {

@@ -71,13 +71,28 @@ final class ConflictTable {
    */
   @Nullable Outcome findConflict(
       long snapshot, long[] hashes, int start, int end, List<RangeRead> ranges) {
+    // The latest conflict is reported, so that a retry that waits for it sees all of them.
+    long latestPosition = snapshot;
+    long causeHash = 0;
     for (int index = start; index < end; index++) {
-      long position = findWrite(hashes[index], snapshot);
+      long position = findWrite(hashes[index], latestPosition);
       if (position != NO_WRITE) {
-        return new Outcome(Verdict.CONFLICT, position, hashes[index]);
+        latestPosition = position;
+        causeHash = hashes[index];
       }
     }
-    return ranges.isEmpty() ? null : findRangeConflict(snapshot, ranges);
+    remainingRangeSteps = maxRangeSteps;
+    for (int index = 0; index < ranges.size() && remainingRangeSteps >= 0; index++) {
+      long position = findRangeWrite(ranges.get(index), latestPosition);
+      if (position != NO_WRITE) {
+        latestPosition = position;
+        causeHash = ranges.get(index).partitionHash();
+      }
+    }
+    if (latestPosition > snapshot) {
+      return new Outcome(Verdict.CONFLICT, latestPosition, causeHash);
+    }
+    return remainingRangeSteps < 0 ? new Outcome(Verdict.SNAPSHOT_TOO_OLD, 0, 0) : null;
   }
 
   void insertWrites(ConflictSection section, RecordView record, long position) {
@@ -129,22 +144,13 @@ final class ConflictTable {
     return NO_WRITE;
   }
 
-  private @Nullable Outcome findRangeConflict(long snapshot, List<RangeRead> ranges) {
-    remainingRangeSteps = maxRangeSteps;
-    for (RangeRead read : ranges) {
-      long position = findSortKeyWrite(read, snapshot);
-      if (position == NO_WRITE && read.range().contains(EMPTY_SORT_KEY, 0, 0)) {
-        position =
-            findWrite(KeyHashes.hashKey(read.partitionHash(), EMPTY_SORT_KEY, 0, 0), snapshot);
-      }
-      if (position != NO_WRITE) {
-        return new Outcome(Verdict.CONFLICT, position, read.partitionHash());
-      }
-      if (remainingRangeSteps < 0) {
-        return new Outcome(Verdict.SNAPSHOT_TOO_OLD, 0, read.partitionHash());
-      }
+  private long findRangeWrite(RangeRead read, long snapshot) {
+    long position = findSortKeyWrite(read, snapshot);
+    if (!read.range().contains(EMPTY_SORT_KEY, 0, 0)) {
+      return position;
     }
-    return null;
+    long hash = KeyHashes.hashKey(read.partitionHash(), EMPTY_SORT_KEY, 0, 0);
+    return Math.max(position, findWrite(hash, snapshot));
   }
 
   private long findSortKeyWrite(RangeRead read, long snapshot) {

@@ -116,11 +116,6 @@ public final class Replayer {
     return result;
   }
 
-  /** Returns the id of the record at {@code index} of the last batch. */
-  public TransactionId getTransactionId(int index) {
-    return section.getRecord(index).getId();
-  }
-
   /** Returns the verdict that the next record would get. Only a conflict has a position. */
   public Outcome validateReads(long snapshot, ReadSet reads) {
     long[] hashes = reads.keyHashes();
@@ -232,15 +227,14 @@ public final class Replayer {
 
   private void writeCounter(Key key, long value, long position, MutationSink sink) {
     byte[] encodedKey = key.getEncoded();
-    long partitionHash = key.getPartitionHash();
     counters.setValue(key, value);
     conflicts.insertWrite(key, position);
-    if (buckets.contains(BucketRange.getBucket(partitionHash))) {
+    if (buckets.contains(BucketRange.getBucket(key.getPartitionHash()))) {
       int keySize = encodedKey.length;
       byte[] bytes =
           ByteBuffer.allocate(keySize + Long.BYTES).put(encodedKey).putLong(value).array();
       int valueSize = value == 0 ? MutationSink.DELETE : Long.BYTES;
-      sink.applyMutation(position, partitionHash, bytes, 0, keySize, keySize, valueSize);
+      sink.applyMutation(position, bytes, 0, keySize, keySize, valueSize);
     }
   }
 

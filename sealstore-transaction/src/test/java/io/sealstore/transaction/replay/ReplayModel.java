@@ -1,0 +1,129 @@
+package io.sealstore.transaction.replay;
+
+import io.sealstore.Key;
+import io.sealstore.protocol.transaction.CounterUpdate;
+import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.RangeRead;
+import io.sealstore.protocol.transaction.TransactionId;
+import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.protocol.transaction.Verdict;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/** Rules 8 and 9 with unbounded memory and no indexes. */
+final class ReplayModel {
+  private record ClientRow(long sequence, Outcome outcome) {}
+
+  private final int maxCounterCount;
+  private final Map<Key, Long> writePositions = new HashMap<>();
+  private final Map<TransactionId, ClientRow> clientRows = new HashMap<>();
+  private final Map<Key, String> records = new TreeMap<>();
+  private final Map<Key, Long> counters = new HashMap<>();
+
+  ReplayModel(int maxCounterCount) {
+    this.maxCounterCount = maxCounterCount;
+  }
+
+  static String describeVersion(long position, byte[] value) {
+    return position + "=" + HexFormat.of().formatHex(value);
+  }
+
+  Map<Key, String> getRecords() {
+    return records;
+  }
+
+  boolean isFirstCopy(TransactionRecord record) {
+    ClientRow row = clientRows.get(getSlotId(record));
+    return row == null || row.sequence() < record.id().sequence();
+  }
+
+  /** Returns the outcome of {@code record} at {@code position}, without applying it. */
+  Outcome decideRecord(TransactionRecord record, long position) {
+    if (!isFirstCopy(record)) {
+      ClientRow row = clientRows.get(getSlotId(record));
+      return row.sequence() == record.id().sequence()
+          ? row.outcome()
+          : new Outcome(Verdict.UNKNOWN, position, 0);
+    }
+    if (record.isCancellation()) {
+      return new Outcome(Verdict.CANCELLED, position, 0);
+    }
+    var conflict = new Outcome(Verdict.CONFLICT, record.snapshot(), 0);
+    for (long hash : record.reads().keyHashes()) {
+      conflict = selectLaterConflict(conflict, hash, key -> key.getHash() == hash);
+    }
+    for (RangeRead read : record.reads().ranges()) {
+      conflict = selectLaterConflict(conflict, read.partitionHash(), key -> isInRange(key, read));
+    }
+    if (conflict.position() > record.snapshot()) {
+      return conflict;
+    }
+    Key failedKey = updateCounters(record, new HashMap<>(counters));
+    return failedKey == null
+        ? new Outcome(Verdict.COMMITTED, position, 0)
+        : new Outcome(Verdict.OUT_OF_BOUNDS, position, failedKey.getHash());
+  }
+
+  void applyFirstCopy(TransactionRecord record, Outcome outcome) {
+    clientRows.put(getSlotId(record), new ClientRow(record.id().sequence(), outcome));
+    if (outcome.verdict() != Verdict.COMMITTED) {
+      return;
+    }
+    for (Mutation mutation : record.mutations()) {
+      writeRecord(mutation.key(), outcome.position(), mutation.isDelete(), mutation.value());
+    }
+    updateCounters(record, counters);
+    for (CounterUpdate update : record.counterUpdates()) {
+      long value = counters.getOrDefault(update.key(), 0L);
+      byte[] bytes = ByteBuffer.allocate(Long.BYTES).putLong(value).array();
+      writeRecord(update.key(), outcome.position(), value == 0, bytes);
+    }
+  }
+
+  private void writeRecord(Key key, long position, boolean isDelete, byte[] value) {
+    writePositions.put(key, position);
+    records.compute(key, (_, _) -> isDelete ? null : describeVersion(position, value));
+  }
+
+  private Key updateCounters(TransactionRecord record, Map<Key, Long> values) {
+    for (CounterUpdate update : record.counterUpdates()) {
+      BigInteger sum =
+          BigInteger.valueOf(values.getOrDefault(update.key(), 0L))
+              .add(BigInteger.valueOf(update.delta()));
+      values.compute(update.key(), (_, _) -> sum.signum() == 0 ? null : sum.longValue());
+      if (sum.bitLength() >= Long.SIZE
+          || sum.longValue() < update.minimum()
+          || values.size() > maxCounterCount) {
+        return update.key();
+      }
+    }
+    return null;
+  }
+
+  private Outcome selectLaterConflict(Outcome conflict, long causeHash, Predicate<Key> isRead) {
+    long position =
+        writePositions.entrySet().stream()
+            .filter(write -> isRead.test(write.getKey()))
+            .mapToLong(Map.Entry::getValue)
+            .max()
+            .orElse(0);
+    return position > conflict.position()
+        ? new Outcome(Verdict.CONFLICT, position, causeHash)
+        : conflict;
+  }
+
+  private static boolean isInRange(Key key, RangeRead read) {
+    return key.getPartitionHash() == read.partitionHash()
+        && read.range().contains(key.getSortKeyBytes(), 0, key.getSortKeySize());
+  }
+
+  private static TransactionId getSlotId(TransactionRecord record) {
+    return new TransactionId(record.id().clientId(), record.id().slot(), 0);
+  }
+}
