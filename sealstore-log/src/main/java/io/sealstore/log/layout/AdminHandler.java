@@ -93,8 +93,9 @@ final class AdminHandler {
             .placeMembers(
                 Planner.Urgency.DRAIN,
                 (role, member) ->
-                    !member.nodeId().equals(request.nodeId())
-                        || (request.isSequencerOnly() && role != Role.SEQUENCER))
+                    member.nodeId().equals(request.nodeId())
+                        ? request.isSequencerOnly() && role != Role.SEQUENCER
+                        : !selector.isDrained(member))
             .isPresent();
   }
 

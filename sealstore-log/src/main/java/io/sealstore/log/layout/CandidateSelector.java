@@ -84,7 +84,7 @@ final class CandidateSelector {
       boolean isPreferred =
           !isDrained(member)
               && (isNamed
-                  ? shouldStay(role)
+                  ? shouldStay(role, isOutage)
                   : shouldJoin(node.id(), role, named != null, isOutage));
       candidates.add(
           new Candidate(
@@ -99,19 +99,20 @@ final class CandidateSelector {
           && cluster.getLayout().isBootstrapped()
           && !detector.isLost(named)) {
         candidates.addFirst(
-            new Candidate(named, named.nodeId(), shouldStay(role), Candidate.NO_STRIPE));
+            new Candidate(named, named.nodeId(), shouldStay(role, isOutage), Candidate.NO_STRIPE));
       }
     }
     return candidates;
   }
 
-  private boolean isDrained(Member member) {
+  boolean isDrained(Member member) {
     return member.equals(drainedMembers.get(member.nodeId()));
   }
 
-  private boolean shouldStay(Role role) {
-    return role != Role.SEQUENCER
-        || (!stallDetector.isStalled() && handOverEpoch != cluster.getLayout().epoch());
+  /** A stall that is no outage comes from full disks, and another sequencer would not help. */
+  private boolean shouldStay(Role role, boolean isOutage) {
+    boolean isStalled = isOutage && stallDetector.isStalled();
+    return role != Role.SEQUENCER || (!isStalled && handOverEpoch != cluster.getLayout().epoch());
   }
 
   private boolean shouldJoin(String nodeId, Role role, boolean hasRestarted, boolean isOutage) {

@@ -69,6 +69,8 @@ final class Placement {
     }
     for (int index = 0; index < groups.size(); index++) {
       fillGroup(index, minimumSize, Candidate::isPreferred);
+      Group currentGroup = currentGroups.get(index);
+      fillGroup(index, minimumSize, spare -> currentGroup.hasNode(spare.member().nodeId()));
       fillGroup(index, minimumSize, _ -> true);
       if (groups.get(index).size() < minimumSize) {
         return false;

@@ -54,8 +54,8 @@ final class Reconfiguration {
   private final long probeId;
   private final Set<Member> probedMembers = new HashSet<>();
   private final Set<Member> namedReplicas;
-  private final List<Member> plannedReplicas;
   private final ControllerMetrics metrics;
+  private Membership planned;
   private Phase phase = Phase.PREPARING;
   private long progressNanos;
   private long sentNanos;
@@ -81,7 +81,7 @@ final class Reconfiguration {
     this.plan = plan;
     layout = cluster.getLayout();
     namedReplicas = new LinkedHashSet<>(Membership.of(layout).getReplicas());
-    plannedReplicas = plan.membership().getReplicas();
+    planned = plan.membership();
     metrics = ControllerMetrics.register(environment.getMetrics());
     proposer = new Proposer(layout, ballot, monitor::sendMessage);
     sealRound = new SealRound(layout, environment.createRequestId(), monitor::sendMessage);
@@ -172,6 +172,9 @@ final class Reconfiguration {
       metrics.adoptedProposals().increment();
       enterPhase(Phase.ACCEPTING);
     } else if (plan.urgency() == Planner.Urgency.OUTAGE) {
+      // Nodes that failed together with the sequencer may have been detected since the plan was
+      // made.
+      planned = planner.placeMembers(plan.urgency()).orElse(planned);
       startSealing();
     } else {
       enterPhase(Phase.PROBING);
@@ -248,23 +251,23 @@ final class Reconfiguration {
   private boolean isAwaitingLiveMember() {
     return Stream.concat(
             getServersWithoutPromise(),
-            plannedReplicas.stream().filter(member -> !sealRound.hasReplied(member)))
+            planned.getReplicas().stream().filter(member -> !sealRound.hasReplied(member)))
         .anyMatch(monitor::isUp);
   }
 
   private Stream<Member> getServersWithoutPromise() {
-    return plan.membership().layoutServers().members().stream()
+    return planned.layoutServers().members().stream()
         .filter(member -> !proposer.hasPromised(member));
   }
 
   private Stream<Member> getJoiningReplicas() {
-    return plannedReplicas.stream().filter(member -> !namedReplicas.contains(member));
+    return planned.getReplicas().stream().filter(member -> !namedReplicas.contains(member));
   }
 
   private Stream<Member> getUnprobedMembers() {
     return Stream.concat(
-            Stream.of(plan.membership().sequencer()),
-            plannedReplicas.stream().filter(namedReplicas::contains))
+            Stream.of(planned.sequencer()),
+            planned.getReplicas().stream().filter(namedReplicas::contains))
         .filter(member -> !probedMembers.contains(member));
   }
 
@@ -272,7 +275,7 @@ final class Reconfiguration {
     if (!layout.isBootstrapped()) {
       return cluster.getTopology().getNodeIds(Role.STORAGE);
     }
-    return Stream.concat(namedReplicas.stream(), plannedReplicas.stream())
+    return Stream.concat(namedReplicas.stream(), planned.getReplicas().stream())
         .map(Member::nodeId)
         .distinct()
         .toList();
