@@ -39,17 +39,18 @@ final class Handshake extends ByteToMessageDecoder {
   public void channelActive(ChannelHandlerContext context) {
     byte[] clusterIdBytes = clusterId.getBytes(UTF_8);
     byte[] nodeIdBytes = localNodeId.getBytes(UTF_8);
-    context.write(
-        context
-            .alloc()
-            .directBuffer()
-            .writeInt(MAGIC)
-            .writeIntLE(MessageCodec.WIRE_VERSION)
-            .writeShortLE(clusterIdBytes.length)
-            .writeShortLE(nodeIdBytes.length)
-            .writeBytes(clusterIdBytes)
-            .writeBytes(nodeIdBytes),
-        context.voidPromise());
+    var unused =
+        context.write(
+            context
+                .alloc()
+                .directBuffer()
+                .writeInt(MAGIC)
+                .writeIntLE(MessageCodec.WIRE_VERSION)
+                .writeShortLE(clusterIdBytes.length)
+                .writeShortLE(nodeIdBytes.length)
+                .writeBytes(clusterIdBytes)
+                .writeBytes(nodeIdBytes),
+            context.voidPromise());
     timeout =
         context
             .executor()

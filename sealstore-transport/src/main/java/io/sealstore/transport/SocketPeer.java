@@ -82,7 +82,7 @@ abstract class SocketPeer implements Peer {
   }
 
   final boolean usesChannel(Channel candidate) {
-    return channel == candidate;
+    return candidate.equals(channel);
   }
 
   final boolean hasChannel() {
@@ -152,7 +152,7 @@ abstract class SocketPeer implements Peer {
       int sizeBytes = buffer.writerIndex();
       nextBufferBytes = MIN_BUFFER_BYTES + 2 * Math.min(sizeBytes, FULL_BUFFER_BYTES);
       host.sentBytes.add(sizeBytes);
-      channel.write(buffer, channel.voidPromise());
+      var unused = channel.write(buffer, channel.voidPromise());
     }
   }
 

@@ -1,0 +1,35 @@
+package io.sealstore.cli;
+
+import io.sealstore.cli.admin.ClusterAdmin;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code sealstore bootstrap}. */
+@Command(
+    name = "bootstrap",
+    description = "Create the first epoch of a new cluster. An existing cluster stays unchanged.")
+final class BootstrapCommand implements Callable<Integer> {
+  @Mixin ConfigOption config;
+  @Mixin OutputOption output;
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "How long to wait for the nodes (default: ${DEFAULT-VALUE}).")
+  int timeoutSeconds = 60;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (var admin = new ClusterAdmin(config.clusterFile)) {
+      admin.bootstrapCluster(Duration.ofSeconds(timeoutSeconds));
+    }
+    output.printResult(Map.of("bootstrapped", true), "The cluster is bootstrapped.");
+    return ExitCode.OK;
+  }
+}

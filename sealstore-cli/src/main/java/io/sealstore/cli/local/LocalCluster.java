@@ -1,0 +1,196 @@
+package io.sealstore.cli.local;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.sealstore.Key;
+import io.sealstore.cli.admin.ClusterAdmin;
+import io.sealstore.cli.admin.Polling;
+import io.sealstore.cli.admin.StatusReport;
+import io.sealstore.client.ClientConfig;
+import io.sealstore.client.SealstoreClient;
+import io.sealstore.client.config.ClusterConfig;
+import io.sealstore.client.config.NodeConfig;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Consumer;
+
+/**
+ * A cluster with one process per node, whose files are all in one directory. The directory is the
+ * only state, so any later process can continue an interrupted start or stop the nodes.
+ */
+public final class LocalCluster {
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
+
+  private final Path directory;
+  private final Path clusterFile;
+
+  /**
+   * Exists until the first bootstrap ends, so that lost disks never become a new, empty cluster.
+   */
+  private final Path bootstrapMarker;
+
+  public LocalCluster(Path directory) throws IOException {
+    // Processes are recognized by their command line, so every spelling must give the same path.
+    this.directory = directory.toFile().getCanonicalFile().toPath();
+    this.clusterFile = this.directory.resolve("cluster.toml");
+    this.bootstrapMarker = this.directory.resolve("bootstrap.pending");
+  }
+
+  public Path getClusterFile() {
+    return clusterFile;
+  }
+
+  public NodeProcess getNodeProcess(String nodeId) {
+    return new NodeProcess(clusterFile, nodeId);
+  }
+
+  /** Returns the shape of the cluster in the directory, if there is one. */
+  public Optional<LocalTopology> readTopology() {
+    return Files.exists(clusterFile)
+        ? Optional.of(LocalTopology.fromConfig(ClusterConfig.load(clusterFile)))
+        : Optional.empty();
+  }
+
+  /**
+   * Creates the cluster if needed, starts the nodes that are down, and returns when every node
+   * answers and a transaction has committed.
+   *
+   * @param topology for an existing cluster its own, with any base port if no node runs
+   * @param progress receives a line for each step
+   */
+  public void startNodes(LocalTopology topology, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    Files.createDirectories(directory);
+    try (var lockFile = FileChannel.open(directory.resolve("start.lock"), CREATE, WRITE);
+        var _ = lockFile.lock()) {
+      ClusterConfig config = prepareConfig(topology);
+      progress.accept("Starting " + config.nodes().size() + " nodes in " + directory);
+      try (var admin = new ClusterAdmin(clusterFile)) {
+        launchNodes(config, admin);
+        if (Files.exists(bootstrapMarker)) {
+          progress.accept("Bootstrapping the cluster");
+          admin.bootstrapCluster(START_TIMEOUT);
+          Files.delete(bootstrapMarker);
+        }
+        Polling.waitUntil(START_TIMEOUT, () -> findUnavailability(admin.fetchStatus()));
+      }
+      commitProbeTransaction();
+    }
+  }
+
+  /** Stops the nodes, keeps their data, and returns how many were running. */
+  public int stopNodes() throws IOException, InterruptedException {
+    List<ProcessHandle> processes = findProcesses();
+    // Nodes need no orderly shutdown, and SIGKILL also ends one that is paused.
+    processes.forEach(ProcessHandle::destroyForcibly);
+    Polling.waitUntil(
+        STOP_TIMEOUT,
+        () ->
+            findProcesses().stream().findFirst().map(process -> "pid=" + process + " still runs"));
+    return processes.size();
+  }
+
+  private List<ProcessHandle> findProcesses() throws IOException {
+    List<ProcessHandle> processes = new ArrayList<>();
+    for (NodeConfig node : ClusterConfig.load(clusterFile).nodes()) {
+      getNodeProcess(node.id()).findProcess().ifPresent(processes::add);
+    }
+    return processes;
+  }
+
+  private ClusterConfig prepareConfig(LocalTopology topology) throws IOException {
+    if (!Files.exists(clusterFile)) {
+      ClusterConfig config = topology.createConfig(UUID.randomUUID().toString());
+      Files.write(bootstrapMarker, new byte[0]);
+      return saveConfig(config);
+    }
+    ClusterConfig config = ClusterConfig.load(clusterFile);
+    LocalTopology existing = LocalTopology.fromConfig(config);
+    if (existing.equals(topology)) {
+      return config;
+    }
+    if (existing.withBasePort(topology.basePort()).equals(topology) && findProcesses().isEmpty()) {
+      return saveConfig(topology.createConfig(config.clusterId()));
+    }
+    throw new IllegalArgumentException(
+        "dir=%s holds a cluster with %s, not %s; only the base port of a stopped cluster can change"
+            .formatted(directory, existing, topology));
+  }
+
+  private ClusterConfig saveConfig(ClusterConfig config) throws IOException {
+    Path temporaryFile = directory.resolve("cluster.toml.tmp");
+    config.save(temporaryFile);
+    Files.move(temporaryFile, clusterFile, ATOMIC_MOVE);
+    return config;
+  }
+
+  private void launchNodes(ClusterConfig config, ClusterAdmin admin)
+      throws IOException, InterruptedException {
+    Map<String, NodeProcess> launchedNodes = new HashMap<>();
+    try {
+      Polling.waitUntil(START_TIMEOUT, () -> launchMissingNodes(config, admin, launchedNodes));
+    } catch (IOException e) {
+      if (Files.exists(bootstrapMarker)) {
+        stopNodes();
+      }
+      throw e;
+    }
+  }
+
+  /** Runs repeatedly, because a node that was killed a moment ago may still appear to run. */
+  private Optional<String> launchMissingNodes(
+      ClusterConfig config, ClusterAdmin admin, Map<String, NodeProcess> launchedNodes)
+      throws IOException, InterruptedException {
+    Optional<String> pendingReason = Optional.empty();
+    for (StatusReport.Node node : admin.fetchStatus().nodes()) {
+      if (node.up()) {
+        continue;
+      }
+      pendingReason = Optional.of(String.valueOf(node.error()));
+      NodeProcess process = getNodeProcess(node.id());
+      if (process.hasExited()) {
+        NodeProcess failedProcess = launchedNodes.put(node.id(), process);
+        if (failedProcess != null) {
+          throw failedProcess.createStartFailure();
+        }
+        process.launch(JvmSizing.getJvmOptions(config, config.getNode(node.id())));
+      }
+    }
+    return pendingReason;
+  }
+
+  private static Optional<String> findUnavailability(StatusReport status) {
+    if (status.available()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        status.problems().stream()
+            .map(problem -> problem.cause() + " " + problem.remedy())
+            .findFirst()
+            .orElse("the cluster is not available"));
+  }
+
+  /** Deleting an absent record takes the whole commit path and leaves nothing behind. */
+  private void commitProbeTransaction() {
+    Key key = Key.of("sealstore-probe", UUID.randomUUID().toString());
+    try (var client = SealstoreClient.connect(ClientConfig.load(clusterFile))) {
+      client.runTransaction(transaction -> {
+        var _ = transaction.get(key);
+        transaction.delete(key);
+        return true;
+      });
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package io.sealstore.server;
+
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.disk.Disk;
+import io.sealstore.log.layout.HeartbeatSender;
+import io.sealstore.log.layout.LayoutServer;
+import io.sealstore.log.sequencer.Sequencer;
+import io.sealstore.log.storage.StorageNode;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.message.AdminMessage.MetricsReply;
+import io.sealstore.protocol.message.AdminMessage.MetricsRequest;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.transaction.gateway.Gateway;
+import io.sealstore.transaction.reader.Reader;
+import io.sealstore.transaction.replay.ConflictFilter;
+import io.sealstore.transaction.replay.HotKeys;
+import io.sealstore.transaction.replay.ReplayFormat;
+
+/** Starts the roles of one incarnation, for the server and the simulator alike. */
+public final class NodeRoles {
+  private NodeRoles() {}
+
+  /** Starts the roles that the topology gives this node. Their handlers keep them reachable. */
+  public static void start(NodeContext context, Disk disk, NodeSettings settings) {
+    Environment environment = context.environment();
+    environment.addMessageHandler(
+        MetricsRequest.class,
+        (sender, request) ->
+            sender.send(
+                new MetricsReply(
+                    request.requestId(),
+                    environment.getSelf(),
+                    environment.getMetrics().collectSamples())));
+    var node = context.topology().getNode(environment.getSelf().nodeId());
+    // Flush handlers run in reverse, so the order of Role lets a gateway flush before the log does.
+    for (Role role : Role.values()) {
+      if (node.hasRole(role)) {
+        var _ = createRole(role, context, disk, settings);
+      }
+    }
+    var _ = new HeartbeatSender(context, settings.layout());
+  }
+
+  private static Object createRole(
+      Role role, NodeContext context, Disk disk, NodeSettings settings) {
+    return switch (role) {
+      case LAYOUT -> new LayoutServer(context, disk, settings.layout());
+      case SEQUENCER -> createSequencer(context, settings.reader().replayFormat());
+      case STORAGE -> new StorageNode(context, disk, settings.storage());
+      case READER -> new Reader(context, settings.reader());
+      case GATEWAY -> new Gateway(context, settings.gateway());
+    };
+  }
+
+  private static Sequencer createSequencer(NodeContext context, ReplayFormat format) {
+    var hotKeys = new HotKeys(context.environment());
+    return new Sequencer(context, () -> new ConflictFilter(context.environment(), format, hotKeys));
+  }
+}

@@ -1,0 +1,130 @@
+package io.sealstore.server;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.sealstore.client.config.ClusterConfig;
+import io.sealstore.client.config.NodeConfig;
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.disk.Disk;
+import io.sealstore.log.disk.IncompatibleDiskException;
+import io.sealstore.protocol.codec.MessageCodec;
+import io.sealstore.protocol.codec.RecordCodec;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.server.disk.FileDisk;
+import io.sealstore.transport.ClusterAddresses;
+import io.sealstore.transport.EventLoops;
+import io.sealstore.transport.NetworkHost;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one node as a series of incarnations. An exception ends an incarnation, and the next one
+ * starts from the disk alone, exactly as after a crash (rule 3) but with compiled code.
+ */
+public final class NodeServer {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
+  private static final Duration MIN_BACKOFF = Duration.ofMillis(50);
+  private static final Duration MAX_BACKOFF = Duration.ofSeconds(10);
+
+  private final ClusterConfig cluster;
+  private final NodeConfig node;
+  private final Path dataDirectory;
+  private final InetSocketAddress listenAddress;
+  private final BiConsumer<NodeContext, Disk> roleStarter;
+  private final ProcessMetrics processMetrics = new ProcessMetrics();
+  private long restartCount;
+
+  /**
+   * Validates the configuration of {@code nodeId}.
+   *
+   * @param isInsecureAllowed whether the node may listen on an address other than loopback
+   * @param roleStarter starts the roles of each incarnation, on its event loop
+   */
+  public NodeServer(
+      Path clusterFile,
+      String nodeId,
+      boolean isInsecureAllowed,
+      BiConsumer<NodeContext, Disk> roleStarter)
+      throws IOException {
+    this.cluster = ClusterConfig.load(clusterFile);
+    this.node = cluster.getNode(nodeId);
+    this.dataDirectory = node.resolveDataDirectory(clusterFile);
+    this.listenAddress =
+        new InetSocketAddress(InetAddress.getByName(node.address().host()), node.address().port());
+    this.roleStarter = roleStarter;
+    if (!listenAddress.getAddress().isLoopbackAddress() && !isInsecureAllowed) {
+      throw new IllegalArgumentException(
+          "address=%s of node=%s is not a loopback address, and connections are neither encrypted nor authenticated; pass --insecure to listen on it anyway"
+              .formatted(node.address(), nodeId));
+    }
+  }
+
+  /**
+   * Serves until the calling thread is interrupted.
+   *
+   * @throws IOException if the port or the data directory cannot be opened
+   * @throws IncompatibleDiskException if the data belongs to another node, cluster or format
+   */
+  public void serve() throws IOException, InterruptedException {
+    // Building a codec takes milliseconds, and a failover uses many message types for the first
+    // time.
+    MessageCodec.getMessageTypes().forEach(RecordCodec::prepareCodec);
+    EventLoopGroup eventLoops = EventLoops.createGroup(node.id(), 1);
+    try {
+      Duration backoff = MIN_BACKOFF;
+      while (true) {
+        long startNanos = System.nanoTime();
+        Throwable failure = runIncarnation(eventLoops.next());
+        if (failure instanceof IncompatibleDiskException incompatibility) {
+          throw incompatibility;
+        }
+        if (System.nanoTime() - startNanos > MAX_BACKOFF.toNanos()) {
+          backoff = MIN_BACKOFF;
+        }
+        LOG.error(
+            "Incarnation failed; restarting in backoffMillis={}", backoff.toMillis(), failure);
+        restartCount++;
+        Thread.sleep(backoff);
+        backoff = Duration.ofMillis(Math.min(2 * backoff.toMillis(), MAX_BACKOFF.toMillis()));
+      }
+    } finally {
+      EventLoops.shutDownGroup(eventLoops).awaitUninterruptibly();
+    }
+  }
+
+  /** Returns the failure that ended the incarnation, once its disk tasks have ended too. */
+  private Throwable runIncarnation(EventLoop eventLoop) throws IOException, InterruptedException {
+    var addresses = new ClusterAddresses(cluster.clusterId(), cluster.toSocketAddresses());
+    try (var host = new NetworkHost(eventLoop, node.id(), addresses);
+        var disk = new FileDisk(dataDirectory, host, host::abort)) {
+      host.listen(listenAddress);
+      host.execute(() -> startRoles(host.getEnvironment(), disk));
+      host.getTermination().get();
+      throw new IllegalStateException("the host of node=" + node.id() + " was closed");
+    } catch (ExecutionException e) {
+      return e.getCause() == null ? e : e.getCause();
+    }
+  }
+
+  private void startRoles(Environment environment, Disk disk) {
+    processMetrics.registerWith(environment.getMetrics());
+    environment
+        .getMetrics()
+        .getCounter("process_failed_incarnations", "Incarnations that ended with an exception")
+        .add(restartCount);
+    roleStarter.accept(NodeContext.create(environment, cluster.toTopology()), disk);
+    LOG.info(
+        "Started member={} roles={} address={} dataDirectory={}",
+        environment.getSelf(),
+        node.roles(),
+        node.address(),
+        dataDirectory);
+  }
+}

@@ -1,0 +1,70 @@
+package io.sealstore.server;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sealstore.client.config.Address;
+import io.sealstore.client.config.ClusterConfig;
+import io.sealstore.client.config.NodeConfig;
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.disk.Disk;
+import io.sealstore.log.disk.IncompatibleDiskException;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.Member;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 30, unit = SECONDS)
+class NodeServerTest {
+  @TempDir Path directory;
+
+  @Test
+  void restartsAfterFailuresUntilTheDiskIsIncompatible() throws Exception {
+    List<Member> startedMembers = new ArrayList<>();
+    List<Member> stoppedMembers = new ArrayList<>();
+    NodeServer server =
+        createServer((context, disk) -> {
+          Member self = context.environment().getSelf();
+          startedMembers.add(self);
+          context.environment().addShutdownHandler(() -> stoppedMembers.add(self));
+          switch (startedMembers.size()) {
+            case 1 -> throw new IllegalStateException("injected handler failure");
+            case 2 -> submitFailingTask(disk);
+            default -> throw new IncompatibleDiskException("injected incompatibility");
+          }
+        });
+
+    assertThatThrownBy(server::serve).isInstanceOf(IncompatibleDiskException.class);
+
+    assertThat(startedMembers).hasSize(3).doesNotHaveDuplicates().isEqualTo(stoppedMembers);
+  }
+
+  private static void submitFailingTask(Disk disk) {
+    disk.submit(
+        Disk.Queue.LOG,
+        _ -> {
+          throw new IOException("injected fsync failure");
+        },
+        _ -> {});
+  }
+
+  private NodeServer createServer(BiConsumer<NodeContext, Disk> roleStarter) throws IOException {
+    Address address;
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      address = new Address("127.0.0.1", socket.getLocalPort());
+    }
+    var node = new NodeConfig("node", address, List.of(Role.values()), "data", null, null, null);
+    Path clusterFile = directory.resolve("cluster.toml");
+    new ClusterConfig("cluster", 0, 1, 1, List.of(node)).save(clusterFile);
+    return new NodeServer(clusterFile, "node", /* isInsecureAllowed= */ false, roleStarter);
+  }
+}
