@@ -1,7 +1,6 @@
 package io.sealstore.transaction.reader;
 
 import io.sealstore.Position;
-import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.transaction.StateDigests;
 import io.sealstore.transaction.format.MutationSink;
 import io.sealstore.transaction.replay.Replayer;
@@ -103,7 +102,7 @@ final class ShardState implements AutoCloseable {
     appliedOffset = offset;
     int index = (int) (offset % verdictDigests.length);
     verdictDigests[index] = replayer.getDigest();
-    recordDigests[index] = store.getDigest(BucketRange.ALL);
+    recordDigests[index] = store.getDigest();
   }
 
   private void applyMutation(

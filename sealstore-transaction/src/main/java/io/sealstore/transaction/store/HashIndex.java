@@ -5,6 +5,9 @@ import static io.sealstore.transaction.store.NativeMemory.NULL;
 import static io.sealstore.transaction.store.NativeMemory.getLong;
 import static io.sealstore.transaction.store.NativeMemory.setLong;
 
+import io.sealstore.Limits;
+import java.util.Arrays;
+
 /**
  * A multimap from hashes to block addresses. The top bits of a hash select one of many small
  * tables, so a resize moves few entries. The next bits are the tag, which a slot holds beside the
@@ -20,12 +23,16 @@ final class HashIndex {
   private static final int TAG_SHIFT = ADDRESS_BITS - ALIGNMENT_BITS;
   private static final int TAG_BITS = Long.SIZE - TAG_SHIFT;
   private static final long ADDRESS_MASK = (1L << TAG_SHIFT) - 1;
-  private static final int MIN_SLOT_COUNT = 8;
+  private static final int SLOT_COUNT_UNIT = 8;
+  private static final int MAX_SLOT_COUNT = ((1 << TAG_BITS) - 1) * SLOT_COUNT_UNIT;
 
   private final SlabAllocator allocator;
   private final int tableBits;
 
-  /** Per table, in one cache line: its address, and its slot count in the next element. */
+  /**
+   * Per table, its slot count and address, packed like the tag and address of a slot. Every lookup
+   * reads this array, which is faster the more of it stays in the CPU cache.
+   */
   private final long[] tables;
 
   private final int[] entryCounts;
@@ -33,14 +40,12 @@ final class HashIndex {
   HashIndex(SlabAllocator allocator, int tableBits) {
     this.allocator = allocator;
     this.tableBits = tableBits;
-    this.tables = new long[2 << tableBits];
+    this.tables = new long[1 << tableBits];
     this.entryCounts = new int[1 << tableBits];
     // Until its first insertion, every table is this one empty slot.
     long emptyTable = allocator.allocate(Long.BYTES);
     setLong(emptyTable, 0);
-    for (int table = 0; table < entryCounts.length; table++) {
-      tables[2 * table] = emptyTable;
-    }
+    Arrays.fill(tables, emptyTable >>> ALIGNMENT_BITS);
   }
 
   static long getBlock(long slot) {
@@ -54,7 +59,7 @@ final class HashIndex {
   /** Returns the slot at which the search for {@code hash} starts, without reading it. */
   long getHomeSlot(long hash) {
     int table = getTable(hash);
-    return tables[2 * table] + getHomeOffset(getTag(hash), getSlotCount(table));
+    return getAddress(table) + getHomeOffset(getTag(hash), getSlotCount(table));
   }
 
   /** Returns the first slot whose block may have {@code hash}, or {@code NULL}. */
@@ -84,7 +89,7 @@ final class HashIndex {
     int slotCount = getSlotCount(table);
     long gap = slot;
     for (long entry = getLong(gap + Long.BYTES);
-        entry != 0 && tables[2 * table] + getHomeOffset(entry >>> TAG_SHIFT, slotCount) <= gap;
+        entry != 0 && getAddress(table) + getHomeOffset(entry >>> TAG_SHIFT, slotCount) <= gap;
         entry = getLong(gap + Long.BYTES)) {
       setLong(gap, entry);
       gap += Long.BYTES;
@@ -101,7 +106,7 @@ final class HashIndex {
   long collectBlocks(long fromHash, int blockCount, LongList blocks) {
     int table = getTable(fromHash);
     long tableHash = (long) table << (Long.SIZE - tableBits);
-    long end = tables[2 * table] + (long) getSlotCount(table) * Long.BYTES;
+    long end = getAddress(table) + (long) getSlotCount(table) * Long.BYTES;
     long previousTag = -1;
     long slot = findLowerBound(getHomeSlot(fromHash), getTag(fromHash));
     for (; slot < end; slot += Long.BYTES) {
@@ -128,7 +133,7 @@ final class HashIndex {
     while (getLong(gap) != 0) {
       gap += Long.BYTES;
     }
-    if (gap == tables[2 * table] + (slotCount - 1L) * Long.BYTES) {
+    if (gap == getAddress(table) + (slotCount - 1L) * Long.BYTES) {
       return false;
     }
     for (; gap > slot; gap -= Long.BYTES) {
@@ -140,11 +145,12 @@ final class HashIndex {
 
   /** No home slot moves closer to the table's end, so the last slot stays empty. */
   private void growTable(int table) {
-    long oldAddress = tables[2 * table];
+    long oldAddress = getAddress(table);
     int oldSlotCount = getSlotCount(table);
-    int sizeBytes =
-        SlabAllocator.roundUpSize(Math.max(MIN_SLOT_COUNT, oldSlotCount * 3 / 2) * Long.BYTES);
+    int unitCount = oldSlotCount / SLOT_COUNT_UNIT * 3 / 2 + 1;
+    int sizeBytes = SlabAllocator.roundUpSize(unitCount * SLOT_COUNT_UNIT * Long.BYTES);
     int slotCount = sizeBytes / Long.BYTES;
+    Limits.checkLimit("slotCount", slotCount, MAX_SLOT_COUNT);
     long address = allocator.allocate(sizeBytes);
     NativeMemory.clear(address, sizeBytes);
     long nextOffset = 0;
@@ -159,8 +165,7 @@ final class HashIndex {
     if (oldSlotCount > 0) {
       allocator.free(oldAddress, oldSlotCount * Long.BYTES);
     }
-    tables[2 * table] = address;
-    tables[2 * table + 1] = slotCount;
+    tables[table] = (long) (slotCount / SLOT_COUNT_UNIT) << TAG_SHIFT | address >>> ALIGNMENT_BITS;
   }
 
   /** The last sixteenth of a table has no home slots and takes the overflow. */
@@ -192,6 +197,10 @@ final class HashIndex {
   }
 
   private int getSlotCount(int table) {
-    return (int) tables[2 * table + 1];
+    return (int) (tables[table] >>> TAG_SHIFT) * SLOT_COUNT_UNIT;
+  }
+
+  private long getAddress(int table) {
+    return (tables[table] & ADDRESS_MASK) << ALIGNMENT_BITS;
   }
 }

@@ -23,11 +23,11 @@ final class LongList {
     values[size++] = value;
   }
 
-  /** Loads the cache line at each address. */
+  /** Loads the cache line at each address and the next, into which a probe often continues. */
   void prefetchSlots() {
     long bits = 0;
     for (int index = 0; index < size; index++) {
-      bits ^= getLong(values[index]);
+      bits ^= getLong(values[index]) ^ getLong(values[index] + 56);
     }
     loadedBits = bits;
   }

@@ -27,7 +27,7 @@ public final class RecordStore implements AutoCloseable {
   private static final int MAX_ENCODED_KEY_BYTES = 4095;
 
   /** Bounds the pause of one {@link #discardSnapshotsBelow}. */
-  private static final int MAX_DISCARDED_SEGMENT_COUNT = 32;
+  private static final int MAX_DISCARDED_SEGMENT_COUNT = 16;
 
   private static final long LATEST_SNAPSHOT = Long.MAX_VALUE;
 
@@ -141,10 +141,10 @@ public final class RecordStore implements AutoCloseable {
     return new RecordCursor(this, buckets, snapshot, table, resumeToken);
   }
 
-  /** Returns a digest of the keys, versions and values of the live records in {@code buckets}. */
-  public long getDigest(BucketRange buckets) {
+  /** Returns a digest of the keys, versions and values of the live records. */
+  public long getDigest() {
     flushWrites();
-    return totals.getDigest(buckets);
+    return totals.getDigest();
   }
 
   /** Returns the number of live records, without the buffered writes. */

@@ -2,8 +2,6 @@ package io.sealstore.transaction.store;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import io.sealstore.protocol.BucketRange;
-import java.util.Arrays;
 
 /**
  * The count, size and digest of the live records. A digest is the sum of the hashes of each
@@ -12,7 +10,6 @@ import java.util.Arrays;
 final class RecordTotals {
   private static final Hasher64 HASHER = Hashing.xxh3_64();
 
-  private final long[] bucketDigests = new long[BucketRange.BUCKET_COUNT];
   private byte[] valueBuffer = KeySlice.NO_BYTES;
   private long digest;
   private long recordCount;
@@ -32,10 +29,8 @@ final class RecordTotals {
     updateTotals(-1, key, Records.getVersion(record), valueBuffer, 0, valueSize);
   }
 
-  long getDigest(BucketRange buckets) {
-    return buckets.equals(BucketRange.ALL)
-        ? digest
-        : Arrays.stream(bucketDigests, buckets.from(), buckets.to()).sum();
+  long getDigest() {
+    return digest;
   }
 
   long getRecordCount() {
@@ -49,9 +44,7 @@ final class RecordTotals {
   private void updateTotals(
       long sign, KeySlice key, long version, byte[] source, int valueOffset, int valueSize) {
     long valueHash = HASHER.hashBytesToLong(source, valueOffset, valueSize);
-    long delta = sign * HASHER.hashLongLongLongToLong(key.indexHash, version, valueHash);
-    bucketDigests[BucketRange.getBucket(key.partitionHash)] += delta;
-    digest += delta;
+    digest += sign * HASHER.hashLongLongLongToLong(key.indexHash, version, valueHash);
     recordCount += sign;
     dataBytes += sign * (key.size + valueSize);
   }

@@ -15,7 +15,7 @@ import java.util.Set;
  * change. Blocks above an eighth of a page come from the C library.
  */
 final class SlabAllocator implements AutoCloseable {
-  /** This many bytes from the start of any block are mapped, so a prefetch may read them. */
+  /** This many bytes after any block are mapped, so a prefetch may read them. */
   static final int READABLE_BYTES = 128;
 
   /** Classes are 8 bytes apart up to this size, and 8 per power of two above it. */
@@ -61,7 +61,7 @@ final class SlabAllocator implements AutoCloseable {
     int blockBytes = roundUpSize(sizeBytes);
     if (blockBytes > maxSlabBlockBytes) {
       largeBlockBytes += blockBytes;
-      return allocateNative(blockBytes, LARGE_BLOCK_ALIGNMENT);
+      return allocateNative((long) blockBytes + READABLE_BYTES, LARGE_BLOCK_ALIGNMENT);
     }
     int sizeClass = getSizeClass(blockBytes);
     if (openPages[sizeClass] == NULL) {

@@ -10,7 +10,7 @@ package io.sealstore.transaction.store;
  */
 public record StoreSettings(
     int pageBytes, int hashTableBits, int treeNodeBytes, long maxUndoBytes) {
-  public static final StoreSettings DEFAULT = new StoreSettings(512 << 10, 14, 512, 512L << 20);
+  public static final StoreSettings DEFAULT = new StoreSettings(1 << 20, 12, 512, 512L << 20);
 
   /** Returns settings with which a few dozen records cause resizes and splits. */
   public static StoreSettings ofTinySizes(long maxUndoBytes) {

@@ -94,7 +94,7 @@ class RecordStoreModelTest {
       writeLog.forEach(write -> write.accept(copy));
 
       assertThat(buckets).isSorted();
-      assertThat(copy.getDigest(BucketRange.ALL)).isEqualTo(store.getDigest(BucketRange.ALL));
+      assertThat(copy.getDigest()).isEqualTo(store.getDigest());
       assertThat(copy.getDataBytes()).isEqualTo(store.getDataBytes());
       Map<Key, String> records = new TreeMap<>();
       copy.openCursor(BucketRange.ALL).visitRecords(Integer.MAX_VALUE, collectInto(records));
