@@ -53,7 +53,9 @@ final class RequestQueue<R> {
   private final PriorityQueue<Waiter<R>> waiters =
       new PriorityQueue<>(Comparator.comparingLong(waiter -> waiter.awaitedPosition));
   private final List<Waiter<R>> readyWaiters = new ArrayList<>();
-  private long queuedBytes;
+  private long arrivalBytes;
+  private long waiterBytes;
+  private long lastSnapshot;
   private long tickCount;
 
   RequestQueue(Environment environment, long maxBytes, Consumer<Waiter<R>> timeoutHandler) {
@@ -69,12 +71,16 @@ final class RequestQueue<R> {
                 "reader_preferred_timeouts", "Waits for a preferred position that timed out");
   }
 
-  /** Returns false if the queue is full. */
+  /**
+   * Returns false if the queue is full. Requests that need no wait have a bound of their own, so
+   * requests for a position that is never released cannot displace them.
+   */
   boolean tryAdd(Waiter<R> waiter) {
-    if (queuedBytes >= maxBytes) {
+    boolean isReady = waiter.awaitedPosition <= lastSnapshot;
+    if (arrivalBytes + (isReady ? 0 : waiterBytes) >= maxBytes) {
       return false;
     }
-    queuedBytes += waiter.sizeBytes;
+    arrivalBytes += waiter.sizeBytes;
     waiter.arrivalTick = tickCount;
     arrivals.add(waiter);
     return true;
@@ -86,27 +92,26 @@ final class RequestQueue<R> {
   List<Waiter<R>> removeReady(long snapshot) {
     readyWaiters.clear();
     while (!waiters.isEmpty() && waiters.element().awaitedPosition <= snapshot) {
-      markReady(waiters.remove());
+      waiterBytes -= waiters.element().sizeBytes;
+      readyWaiters.add(waiters.remove());
     }
     for (int index = 0; index < arrivals.size(); index++) {
       Waiter<R> waiter = arrivals.get(index);
       if (waiter.awaitedPosition <= snapshot) {
-        markReady(waiter);
+        readyWaiters.add(waiter);
       } else {
         waitCounter.increment();
+        waiterBytes += waiter.sizeBytes;
         waiters.add(waiter);
       }
     }
     arrivals.clear();
+    arrivalBytes = 0;
+    lastSnapshot = snapshot;
     if (!waiters.isEmpty()) {
       timer.arm(TICK_NANOS);
     }
     return readyWaiters;
-  }
-
-  private void markReady(Waiter<R> waiter) {
-    queuedBytes -= waiter.sizeBytes;
-    readyWaiters.add(waiter);
   }
 
   private void handleTick() {
@@ -119,7 +124,7 @@ final class RequestQueue<R> {
         waiter.awaitedPosition = waiter.position;
         waiters.add(waiter);
       } else {
-        queuedBytes -= waiter.sizeBytes;
+        waiterBytes -= waiter.sizeBytes;
         timeoutHandler.accept(waiter);
       }
     }

@@ -133,13 +133,14 @@ final class OrderedIndex {
       return NULL;
     }
     // An append to the tree leaves the node full, so ascending insertion wastes no memory.
-    int splitIndex = isRightmost && index == count ? count : (count + 1) / 2;
+    int leftCount = isRightmost && index == count ? count : (count + 1) / 2;
     long sibling = allocateNode(allocator, nodeBytes, getHeight(node));
-    moveEntries(node, splitIndex, sibling);
-    if (index < splitIndex) {
+    if (index < leftCount) {
+      moveEntries(node, leftCount - 1, sibling);
       insertEntry(node, index, record, child);
     } else {
-      insertEntry(sibling, index - splitIndex, record, child);
+      moveEntries(node, leftCount, sibling);
+      insertEntry(sibling, index - leftCount, record, child);
     }
     return sibling;
   }

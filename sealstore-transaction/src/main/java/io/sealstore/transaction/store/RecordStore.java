@@ -32,6 +32,7 @@ public final class RecordStore implements AutoCloseable {
   private static final long LATEST_SNAPSHOT = Long.MAX_VALUE;
 
   private final SlabAllocator allocator;
+  private final SlabAllocator undoAllocator;
   private final RecordIndex index;
   private final UndoLog undoLog;
   private final RecordTotals totals = new RecordTotals();
@@ -42,9 +43,10 @@ public final class RecordStore implements AutoCloseable {
   private boolean isClosed;
 
   public RecordStore(StoreSettings settings) {
-    allocator = new SlabAllocator(settings.pageBytes());
+    allocator = new SlabAllocator(settings.pageBytes(), /* usesHugePages= */ true);
+    undoAllocator = new SlabAllocator(settings.pageBytes(), /* usesHugePages= */ false);
     index = new RecordIndex(allocator, settings);
-    undoLog = new UndoLog(allocator, index, settings.maxUndoBytes());
+    undoLog = new UndoLog(undoAllocator, index, settings.maxUndoBytes());
     writer = new RecordWriter(allocator, index, undoLog, totals);
   }
 
@@ -164,7 +166,7 @@ public final class RecordStore implements AutoCloseable {
 
   /** Returns the native memory in use, including indexes, undo log and free blocks. */
   public long getMemoryBytes() {
-    return allocator.getMemoryBytes();
+    return allocator.getMemoryBytes() + undoAllocator.getMemoryBytes();
   }
 
   /** Frees the native memory. Later reads and writes throw. */
@@ -172,6 +174,7 @@ public final class RecordStore implements AutoCloseable {
   public void close() {
     isClosed = true;
     allocator.close();
+    undoAllocator.close();
   }
 
   RecordIndex getIndex() {

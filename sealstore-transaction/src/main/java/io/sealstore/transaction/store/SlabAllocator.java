@@ -33,6 +33,7 @@ final class SlabAllocator implements AutoCloseable {
   private static final int PAGE_HEADER_BYTES = 64;
 
   private final int pageBytes;
+  private final int maxChunkAlignment;
   private final int maxSlabBlockBytes;
   private final Set<Long> nativeAllocations = new HashSet<>();
 
@@ -45,7 +46,12 @@ final class SlabAllocator implements AutoCloseable {
   private long carvedBytes;
   private long largeBlockBytes;
 
-  SlabAllocator(int pageBytes) {
+  /**
+   * Huge pages make random access faster, but the first access to one can pause for milliseconds in
+   * a virtual machine (journal/reader-state.md).
+   */
+  SlabAllocator(int pageBytes, boolean usesHugePages) {
+    this.maxChunkAlignment = usesHugePages ? NativeMemory.HUGE_PAGE_BYTES : pageBytes;
     this.pageBytes = pageBytes;
     this.maxSlabBlockBytes = pageBytes / 8;
     this.openPages = new long[getSizeClass(maxSlabBlockBytes) + 1];
@@ -154,11 +160,11 @@ final class SlabAllocator implements AutoCloseable {
     return page;
   }
 
-  /** Chunks double in size, so a small store stays small and a large one gets huge pages. */
+  /** Chunks double in size, so a small store stays small. */
   private long carvePage() {
     if (chunkCursor == chunkEnd) {
       long chunkBytes = Math.clamp(carvedBytes, pageBytes, MAX_CHUNK_BYTES);
-      chunkCursor = allocateNative(chunkBytes, Math.min(chunkBytes, NativeMemory.HUGE_PAGE_BYTES));
+      chunkCursor = allocateNative(chunkBytes, Math.min(chunkBytes, maxChunkAlignment));
       chunkEnd = chunkCursor + chunkBytes;
     }
     carvedBytes += pageBytes;

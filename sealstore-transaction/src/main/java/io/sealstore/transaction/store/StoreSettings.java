@@ -3,14 +3,14 @@ package io.sealstore.transaction.store;
 /**
  * The sizes of a {@link RecordStore}. None of them affects its contents or its traversal order.
  *
- * @param pageBytes the size of an allocator page: a power of two, at least 4096
+ * @param pageBytes the size of an allocator page: a power of two from 4 KiB to 2 MiB
  * @param hashTableBits the base-2 logarithm of the number of tables in a hash index, at least 1
  * @param treeNodeBytes the size of a node of an ordered index: a power of two, at least 64
  * @param maxUndoBytes the bound on the memory of overwritten versions, and so on a snapshot's age
  */
 public record StoreSettings(
     int pageBytes, int hashTableBits, int treeNodeBytes, long maxUndoBytes) {
-  public static final StoreSettings DEFAULT = new StoreSettings(1 << 20, 12, 512, 512L << 20);
+  public static final StoreSettings DEFAULT = new StoreSettings(1 << 20, 12, 512, 384L << 20);
 
   /** Returns settings with which a few dozen records cause resizes and splits. */
   public static StoreSettings ofTinySizes(long maxUndoBytes) {

@@ -1,0 +1,153 @@
+package io.sealstore.transaction.store;
+
+import static io.sealstore.transaction.store.StoreModel.applyWrite;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sealstore.Key;
+import io.sealstore.Limits;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.transaction.Row;
+import io.sealstore.protocol.transaction.SortKeyRange;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RecordStoreTest {
+  private static final Key KEY = Key.of("t", "p");
+
+  private final RecordStore store = new RecordStore(StoreSettings.ofTinySizes(4 << 20));
+
+  @AfterEach
+  void closeStore() {
+    store.close();
+  }
+
+  @Test
+  void keepsVersionsOfTheLargestKeyAndValue() {
+    Key key =
+        Key.of(
+            "t".repeat(Limits.MAX_TABLE_BYTES),
+            new byte[Limits.MAX_PARTITION_KEY_BYTES],
+            new byte[Limits.MAX_SORT_KEY_BYTES]);
+    byte[] value = new byte[Limits.MAX_VALUE_BYTES];
+    new Random(1).nextBytes(value);
+    applyWrite(store, key, value, 1);
+    applyWrite(store, key, null, 2);
+    applyWrite(store, key, new byte[0], 3);
+
+    assertThat(store.get(key, 1).value()).isEqualTo(value);
+    assertThat(store.get(key, 2).isPresent()).isFalse();
+    assertThat(store.get(key, 3).version()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ascending", "descending", "random"})
+  void ordersALargePartitionAndReusesItsMemory(String order) {
+    List<Integer> numbers = new ArrayList<>(IntStream.range(0, 30_000).boxed().toList());
+    if (order.equals("descending")) {
+      Collections.reverse(numbers);
+    } else if (order.equals("random")) {
+      Collections.shuffle(numbers, new Random(1));
+    }
+    long firstRoundBytes = 0;
+    for (int round = 1; round <= 5; round++) {
+      // Each round uses other keys and another size class.
+      Key partition = Key.of("t", "p" + round);
+      for (int number : numbers) {
+        applyWrite(store, createKey(partition, number), new byte[64 - 8 * round], 2L * round);
+      }
+      List<Row> rows =
+          store
+              .scan(
+                  partition, SortKeyRange.ALL, /* isReverse= */ false, 2L * round, 1 << 20, 1 << 30)
+              .rows();
+      assertThat(rows.stream().mapToInt(row -> ByteBuffer.wrap(row.sortKey()).getInt()).toArray())
+          .isEqualTo(IntStream.range(0, numbers.size()).toArray());
+      for (int number : numbers) {
+        applyWrite(store, createKey(partition, number), null, 2L * round + 1);
+      }
+      do {
+        store.discardSnapshotsBelow(2L * round + 1);
+      } while (store.getUndoBytes() > 0);
+      firstRoundBytes = round == 1 ? store.getMemoryBytes() : firstRoundBytes;
+    }
+    assertThat(store.getMemoryBytes()).isLessThan(firstRoundBytes * 11 / 10);
+    assertThat(store.getDigest()).isZero();
+  }
+
+  /** 20,000 keys in 20 hash bits give about 190 pairs that only a key comparison separates. */
+  @Test
+  void separatesKeysWithEqualTags() {
+    List<Key> keys =
+        IntStream.range(0, 20_000).mapToObj(index -> Key.of("t", "p" + index)).toList();
+    for (int index = 0; index < keys.size(); index++) {
+      applyWrite(store, keys.get(index), new byte[0], 1 + index);
+    }
+    for (int index = 0; index < keys.size(); index += 2) {
+      applyWrite(store, keys.get(index), null, 30_000);
+    }
+    do {
+      store.discardSnapshotsBelow(30_000);
+    } while (store.getUndoBytes() > 0);
+    List<Long> versions = new ArrayList<>();
+    RecordCursor cursor = store.openCursor(BucketRange.ALL);
+    for (boolean hasMore = true; hasMore; ) {
+      hasMore = cursor.visitRecords(7, (_, _, _, _, version) -> versions.add(version));
+    }
+
+    long[] expected =
+        IntStream.range(0, keys.size())
+            .mapToLong(index -> index % 2 == 0 ? 0 : 1 + index)
+            .toArray();
+    assertThat(keys.stream().mapToLong(key -> store.get(key, 30_000).version()).toArray())
+        .isEqualTo(expected);
+    assertThat(versions.stream().sorted().toList())
+        .isEqualTo(Arrays.stream(expected).filter(version -> version > 0).boxed().toList());
+  }
+
+  @Test
+  void digestDependsOnKeyValueAndVersion() {
+    assertThat(
+            List.of(
+                computeDigest(KEY, 1, 1),
+                computeDigest(createKey(KEY, 0), 1, 1),
+                computeDigest(KEY, 2, 1),
+                computeDigest(KEY, 1, 2)))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void rejectsMisuse() {
+    applyWrite(store, KEY, new byte[1], 5);
+    store.discardSnapshotsBelow(5);
+
+    assertThatThrownBy(() -> store.get(KEY, 4)).hasMessage("snapshot=4 is below horizon=5");
+    assertThatThrownBy(() -> applyWrite(store, KEY, null, 4))
+        .hasMessage("position=4 is below lastPosition=5");
+    assertThatThrownBy(() -> applyWrite(store, KEY, new byte[Limits.MAX_VALUE_BYTES + 1], 6))
+        .hasMessageContaining("valueSize=1048577");
+    assertThat(store.get(KEY, 6).version()).isEqualTo(5);
+    store.close();
+    assertThatThrownBy(() -> store.get(KEY, 6)).hasMessageContaining("closed");
+  }
+
+  private static long computeDigest(Key key, int value, long version) {
+    try (var store = new RecordStore(StoreSettings.ofTinySizes(0))) {
+      applyWrite(store, key, new byte[] {(byte) value}, version);
+      return store.getDigest();
+    }
+  }
+
+  private static Key createKey(Key partition, int number) {
+    return partition.withSortKey(ByteBuffer.allocate(Integer.BYTES).putInt(number).array());
+  }
+}
