@@ -134,7 +134,8 @@ final class Commit extends Request {
       if (reply.isFromLog()) {
         session.advanceKnownPosition(outcome.position());
       }
-      if (outcome.verdict() == Verdict.COMMITTED) {
+      // A resubmission can return the position of a much earlier copy.
+      if (outcome.verdict() == Verdict.COMMITTED && !hasUnansweredCopy) {
         session.core.recordRecentPosition(
             Position.getSnapshotAt(Position.getOffset(outcome.position())));
       }

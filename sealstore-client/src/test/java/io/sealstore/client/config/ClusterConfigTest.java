@@ -1,0 +1,82 @@
+package io.sealstore.client.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClusterConfigTest {
+  private static final String TEXT =
+      """
+      cluster_id = "test"
+      tolerance = 0
+      stripes = 1
+      shards = 1
+
+      [[nodes]]
+      id = "n1"
+      address = "127.0.0.1:7001"
+      roles = ["layout", "sequencer", "storage", "reader"]
+      data_directory = "data/n1"
+
+      [[nodes]]
+      id = "n2"
+      address = "[::1]:7002"
+      roles = ["gateway"]
+      data_directory = "data/n2"
+      failure_domain = "rack-2"
+      http_address = "localhost:8002"
+      """;
+
+  @Test
+  void loadsAndSavesFile(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("cluster.toml"), TEXT);
+    ClusterConfig config = ClusterConfig.load(file);
+
+    assertThat(config.getNode("n1").resolveDataDirectory(file)).isEqualTo(directory.resolve("data/n1"));
+    assertThat(config.getNode("n2").address()).isEqualTo(new Address("::1", 7002));
+    assertThat(config.toTopology().getNode("n1").failureDomain()).isEqualTo("n1");
+    assertThat(config.toTopology().getNode("n2")).isEqualTo(new Topology.Node("n2", List.of(Role.GATEWAY), "rack-2", 0));
+    config.save(file);
+    assertThat(ClusterConfig.load(file)).isEqualTo(config);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          failure_domain       | failure_zone    | failure_zone
+          stripes = 1          | stripe = 1      | stripe
+          tolerance = 0        | tolerance = -1  | tolerance=-1
+          tolerance = 0        | tolerance = 0.5 | tolerance
+          tolerance = 0        | tolerance = 1   | role=LAYOUT needs 1 group(s) of 3
+          tolerance = 0        | tolerance =     | line: 2
+          stripes = 1          | stripes = 2     | role=STORAGE needs 2 group(s)
+          shards = 1           | shards = 2      | role=READER and shard=1
+          id = "n2"            | id = "n1"       | id=n1 is used more than once
+          id = "n2"            | id = "n 2"      | id="n 2"
+          id = "n2"            | # no id         | nodes[1].id
+          127.0.0.1:7001       | 127.0.0.1       | nodes[0].address
+          localhost:8002       | localhost:80020 | port=80020
+          localhost:8002       | 127.0.0.1:7001  | address=127.0.0.1:7001 is used more than once
+          "gateway"            | "getaway"       | getaway
+          "gateway"            | "reader"        | role=GATEWAY
+          """)
+  void namesTheError(String original, String replacement, String expectedMessage, @TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("cluster.toml"), TEXT.replace(original, replacement));
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> ClusterConfig.load(file))
+        .withMessageContainingAll(file.toString(), expectedMessage);
+  }
+}

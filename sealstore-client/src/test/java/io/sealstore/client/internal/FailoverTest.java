@@ -1,0 +1,135 @@
+package io.sealstore.client.internal;
+
+import static io.sealstore.client.TransactionOptions.DEFAULT;
+import static io.sealstore.client.internal.ScriptedCluster.SNAPSHOT;
+import static io.sealstore.client.internal.ScriptedCluster.createValue;
+import static io.sealstore.client.internal.ScriptedCluster.encodeText;
+import static io.sealstore.client.internal.ScriptedCluster.getFailure;
+import static io.sealstore.client.internal.ScriptedCluster.getValue;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.Key;
+import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.NotAppliedException.Reason;
+import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.Ping;
+import io.sealstore.protocol.message.ClientMessage.Pong;
+import io.sealstore.protocol.message.ClientMessage.ReadReply;
+import io.sealstore.protocol.message.ClientMessage.ReadRequest;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Failure detection, resending and the pairing of replies. */
+class FailoverTest {
+  private final ScriptedCluster cluster = new ScriptedCluster();
+
+  @Test
+  void leavesPausedGatewayWithinOneSecond() {
+    var result = startRead("a");
+    cluster.receiveRequest(ReadRequest.class);
+    cluster.receiveRequest(Ping.class);
+    cluster.answerRead(SNAPSHOT, createValue("v"));
+
+    assertThat(result).isCompleted();
+    assertThat(cluster.getLastGatewayId()).isEqualTo("g1");
+    assertThat(cluster.getNanoTime()).isLessThan(SECONDS.toNanos(1));
+  }
+
+  @Test
+  void leavesUnhealthyGateway() {
+    var result = startRead("a");
+    cluster.receiveRequest(ReadRequest.class);
+    cluster.sendReply(new Pong(cluster.receiveRequest(Ping.class).requestId(), false));
+    cluster.answerRead(SNAPSHOT, createValue("v"));
+
+    assertThat(result).isCompleted();
+    assertThat(cluster.getLastGatewayId()).isEqualTo("g1");
+  }
+
+  @Test
+  void leavesGatewayAfterSecondRefusalAsUnavailable() {
+    var result = startRead("a");
+    cluster.refuseRequest(ReadRequest.class, Refusal.Reason.UNAVAILABLE);
+    cluster.refuseRequest(ReadRequest.class, Refusal.Reason.UNAVAILABLE);
+    assertThat(cluster.getLastGatewayId()).isEqualTo("g0");
+    cluster.answerRead(SNAPSHOT, createValue("v"));
+
+    assertThat(result).isCompleted();
+    assertThat(cluster.getLastGatewayId()).isEqualTo("g1");
+  }
+
+  @Test
+  void resendsLostRequestToHealthyGatewayAndIgnoresLateReply() {
+    var result = startRead("a");
+    ReadRequest first = cluster.receiveRequest(ReadRequest.class);
+    ClientMessage next;
+    while ((next = cluster.receiveRequest(ClientMessage.class)) instanceof Ping) {
+      cluster.sendReply(new Pong(next.requestId(), true));
+    }
+    cluster.sendReply(new ReadReply(first.requestId(), SNAPSHOT, List.of(createValue("late"))));
+    cluster.sendReply(new ReadReply(next.requestId(), SNAPSHOT, List.of(createValue("v"))));
+
+    assertThat(cluster.getLastGatewayId()).isEqualTo("g0");
+    assertThat(getValue(result)).contains(encodeText("v"));
+  }
+
+  @Test
+  void keepsGatewayAfterOwnPause() {
+    var result = startRead("a");
+    ReadRequest request = cluster.receiveRequest(ReadRequest.class);
+    cluster.receiveRequest(Ping.class);
+    cluster.pauseClient(5000);
+    cluster.advanceTime(100);
+    cluster.sendReply(new ReadReply(request.requestId(), SNAPSHOT, List.of(createValue("v"))));
+
+    assertThat(result).isCompleted();
+    assertThat(cluster.hasRequests()).isFalse();
+  }
+
+  @Test
+  void explainsTimeoutAndThenStopsTicking() {
+    var result = startRead("a");
+    cluster.advanceTime(9_990);
+    assertThat(result).isNotDone();
+    cluster.advanceTime(30);
+
+    var failure = getFailure(result, NotAppliedException.class);
+    assertThat(failure.getReason()).isEqualTo(Reason.TIMEOUT);
+    assertThat(failure).hasMessageContaining("did not answer a ping");
+    assertThat(cluster.getTimerCount()).isZero();
+  }
+
+  @Test
+  void pairsRepliesInAnyOrderWithOneTimer() {
+    List<CompletableFuture<Optional<byte[]>>> results = new ArrayList<>();
+    List<ReadRequest> unanswered = new ArrayList<>();
+    var random = new Random(1);
+    for (int round = 0; round < 50; round++) {
+      for (int count = 0; count < 40; count++) {
+        results.add(startRead(Integer.toString(results.size())));
+        unanswered.add(cluster.receiveRequest(ReadRequest.class));
+      }
+      Collections.shuffle(unanswered, random);
+      while (unanswered.size() > (round < 49 ? 10 * round : 0)) {
+        ReadRequest request = unanswered.remove(unanswered.size() - 1);
+        cluster.sendReply(new ReadReply(request.requestId(), SNAPSHOT, List.of(createValue(request.keys().get(0).getPartitionKey()))));
+      }
+    }
+
+    assertThat(cluster.getTimerCount()).isEqualTo(1);
+    for (int index = 0; index < results.size(); index++) {
+      assertThat(getValue(results.get(index))).contains(encodeText(Integer.toString(index)));
+    }
+  }
+
+  private CompletableFuture<Optional<byte[]>> startRead(String partitionKey) {
+    return cluster.client.beginTransaction(DEFAULT).get(Key.of("seat", partitionKey));
+  }
+}

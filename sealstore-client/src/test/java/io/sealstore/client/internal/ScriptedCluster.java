@@ -1,0 +1,186 @@
+package io.sealstore.client.internal;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.Position;
+import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.CommitReply;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.ReadReply;
+import io.sealstore.protocol.message.ClientMessage.ReadRequest;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Scheduler;
+import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.Verdict;
+import io.sealstore.protocol.transaction.VersionedValue;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+
+/** A client on a virtual clock, whose requests the test receives and answers one by one. */
+final class ScriptedCluster implements Scheduler, ClientHost {
+  static final long SNAPSHOT = Position.getSnapshotAt(10);
+  static final long LATER_SNAPSHOT = Position.getSnapshotAt(20);
+  static final long POSITION = Position.pack(15, 3);
+  static final long WALL_CLOCK_MILLIS = 1_000_000_000_000L;
+
+  private record Timer(long dueNanos, Runnable task) {}
+
+  private record Delivery(GatewayPeer peer, ClientMessage message) {}
+
+  private final class GatewayPeer implements Peer {
+    final String gatewayId;
+    long lastRequestId;
+
+    GatewayPeer(String gatewayId) {
+      this.gatewayId = gatewayId;
+    }
+
+    @Override
+    public void send(Message message) {
+      var request = (ClientMessage) message;
+      assertThat(request.requestId()).isGreaterThan(lastRequestId);
+      lastRequestId = request.requestId();
+      deliveries.add(new Delivery(this, request));
+    }
+
+    @Override
+    public long getQueuedBytes() {
+      return 0;
+    }
+
+    @Override
+    public void disconnect() {
+      schedule(0, () -> environment.deliverDisconnect(this));
+    }
+  }
+
+  private final Queue<Timer> timers = new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos));
+  private final Queue<Delivery> deliveries = new ArrayDeque<>();
+  final Environment environment = new Environment("client", this, this::createPeer, new SplittableRandom(1));
+  final GatewayConnection connection = new ClientCore(environment, this, List.of("g0", "g1")).createConnection(0);
+  final AsyncSealstoreClient client = connection.createClient();
+  private GatewayPeer lastPeer = new GatewayPeer("none");
+  private long nowNanos;
+
+  static byte[] encodeText(String text) {
+    return text.getBytes(UTF_8);
+  }
+
+  static VersionedValue createValue(String text) {
+    return new VersionedValue(Position.pack(5, 0), encodeText(text));
+  }
+
+  static <T> T getValue(CompletableFuture<T> future) {
+    assertThat(future).isCompleted();
+    return future.join();
+  }
+
+  static <E extends Throwable> E getFailure(CompletableFuture<?> future, Class<E> type) {
+    assertThat(future).isCompletedExceptionally();
+    Throwable failure = future.handle((value, error) -> error).join();
+    return type.cast(type.isInstance(failure) ? failure : failure.getCause());
+  }
+
+  @Override
+  public long getNanoTime() {
+    return nowNanos;
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    timers.add(new Timer(nowNanos + delayNanos, task));
+  }
+
+  @Override
+  public Peer createPeer(String gatewayId) {
+    return new GatewayPeer(gatewayId);
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return WALL_CLOCK_MILLIS;
+  }
+
+  /** Runs timers until the client sends something, which must have {@code type}. */
+  <M extends ClientMessage> M receiveRequest(Class<M> type) {
+    while (deliveries.isEmpty()) {
+      runNextTimer();
+    }
+    Delivery delivery = deliveries.remove();
+    lastPeer = delivery.peer();
+    return type.cast(delivery.message());
+  }
+
+  boolean hasRequests() {
+    return !deliveries.isEmpty();
+  }
+
+  int getTimerCount() {
+    return timers.size();
+  }
+
+  String getLastGatewayId() {
+    return lastPeer.gatewayId;
+  }
+
+  void sendReply(ClientMessage reply) {
+    environment.deliverMessage(lastPeer, reply);
+  }
+
+  void disconnectGateway() {
+    environment.deliverDisconnect(lastPeer);
+  }
+
+  ReadRequest answerRead(long snapshot, VersionedValue... values) {
+    ReadRequest request = receiveRequest(ReadRequest.class);
+    assertThat(request.keys()).hasSameSizeAs(values);
+    sendReply(new ReadReply(request.requestId(), snapshot, List.of(values)));
+    return request;
+  }
+
+  CommitRequest answerCommit(Verdict verdict, long causeHash, boolean isFromLog) {
+    CommitRequest request = receiveRequest(CommitRequest.class);
+    sendReply(new CommitReply(request.requestId(), new Outcome(verdict, POSITION, causeHash), isFromLog));
+    return request;
+  }
+
+  CommitRequest acceptCommit() {
+    return answerCommit(Verdict.COMMITTED, 0, true);
+  }
+
+  <M extends ClientMessage> M refuseRequest(Class<M> type, Refusal.Reason reason) {
+    M request = receiveRequest(type);
+    sendReply(new Refusal(request.requestId(), reason, "scripted refusal"));
+    return request;
+  }
+
+  void advanceTime(long durationMillis) {
+    long endNanos = nowNanos + MILLISECONDS.toNanos(durationMillis);
+    while (!timers.isEmpty() && timers.element().dueNanos() <= endNanos) {
+      runNextTimer();
+    }
+    nowNanos = endNanos;
+  }
+
+  /** Moves the clock without running timers, as a pause of the client's process does. */
+  void pauseClient(long durationMillis) {
+    nowNanos += MILLISECONDS.toNanos(durationMillis);
+  }
+
+  private void runNextTimer() {
+    Timer timer = timers.remove();
+    nowNanos = Math.max(nowNanos, timer.dueNanos());
+    timer.task().run();
+  }
+}
