@@ -42,10 +42,12 @@ class ClusterConfigTest {
     Path file = Files.writeString(directory.resolve("cluster.toml"), TEXT);
     ClusterConfig config = ClusterConfig.load(file);
 
-    assertThat(config.getNode("n1").resolveDataDirectory(file)).isEqualTo(directory.resolve("data/n1"));
+    assertThat(config.getNode("n1").resolveDataDirectory(file))
+        .isEqualTo(directory.resolve("data/n1"));
     assertThat(config.getNode("n2").address()).isEqualTo(new Address("::1", 7002));
     assertThat(config.toTopology().getNode("n1").failureDomain()).isEqualTo("n1");
-    assertThat(config.toTopology().getNode("n2")).isEqualTo(new Topology.Node("n2", List.of(Role.GATEWAY), "rack-2", 0));
+    assertThat(config.toTopology().getNode("n2"))
+        .isEqualTo(new Topology.Node("n2", List.of(Role.GATEWAY), "rack-2", 0));
     config.save(file);
     assertThat(ClusterConfig.load(file)).isEqualTo(config);
   }
@@ -72,8 +74,11 @@ class ClusterConfigTest {
           "gateway"            | "getaway"       | getaway
           "gateway"            | "reader"        | role=GATEWAY
           """)
-  void namesTheError(String original, String replacement, String expectedMessage, @TempDir Path directory) throws IOException {
-    Path file = Files.writeString(directory.resolve("cluster.toml"), TEXT.replace(original, replacement));
+  void namesTheError(
+      String original, String replacement, String expectedMessage, @TempDir Path directory)
+      throws IOException {
+    Path file =
+        Files.writeString(directory.resolve("cluster.toml"), TEXT.replace(original, replacement));
 
     assertThatIllegalArgumentException()
         .isThrownBy(() -> ClusterConfig.load(file))

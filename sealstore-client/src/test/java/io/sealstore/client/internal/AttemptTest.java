@@ -41,7 +41,8 @@ class AttemptTest {
     tx.put(B, encodeText("later write"));
     cluster.answerRead(SNAPSHOT, createValue("a"));
 
-    assertThat(cluster.answerRead(SNAPSHOT, createValue("b")).selector()).isEqualTo(SnapshotSelector.ofExact(SNAPSHOT));
+    assertThat(cluster.answerRead(SNAPSHOT, createValue("b")).selector())
+        .isEqualTo(SnapshotSelector.ofExact(SNAPSHOT));
     assertThat(getValue(first)).contains(encodeText("a"));
     assertThat(getValue(second)).contains(encodeText("b"));
   }
@@ -57,7 +58,8 @@ class AttemptTest {
     assertThat(getValue(values).get(0)).contains(encodeText("a"));
     assertThat(getValue(values).get(1)).contains(new byte[0]);
     assertThat(getValue(values).get(2)).isEmpty();
-    assertThat(cluster.acceptCommit().transaction().reads().keyHashes()).containsExactlyInAnyOrder(A.getHash(), C.getHash());
+    assertThat(cluster.acceptCommit().transaction().reads().keyHashes())
+        .containsExactlyInAnyOrder(A.getHash(), C.getHash());
   }
 
   @Test
@@ -77,7 +79,9 @@ class AttemptTest {
   void addsOwnDeltaToCounterAndNoConflictForSnapshotRead() {
     tx.addToCounter(A, -2, 0);
     var count = tx.getSnapshotView().getCounter(A);
-    var request = cluster.answerRead(SNAPSHOT, new VersionedValue(1, ByteBuffer.allocate(8).putLong(7).array()));
+    var request =
+        cluster.answerRead(
+            SNAPSHOT, new VersionedValue(1, ByteBuffer.allocate(8).putLong(7).array()));
     var unusedCommit = tx.commit();
 
     assertThat(request.keys()).containsExactly(A.toCounterKey());
@@ -98,25 +102,37 @@ class AttemptTest {
 
   @Test
   void rejectsWritesBeyondLimits() {
-    assertThatIllegalArgumentException().isThrownBy(() -> tx.put(A, new byte[Limits.MAX_VALUE_BYTES + 1])).withMessageContaining("valueBytes=");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> tx.put(A, new byte[Limits.MAX_VALUE_BYTES + 1]))
+        .withMessageContaining("valueBytes=");
     byte[] largeValue = new byte[Limits.MAX_VALUE_BYTES];
     IntStream.range(0, 20).forEach(index -> tx.put(Key.of("t", "k" + index % 7), largeValue));
-    assertThatIllegalArgumentException().isThrownBy(() -> tx.put(A, largeValue)).withMessageContaining("transactionBytes=");
-    IntStream.range(0, Limits.MAX_TRANSACTION_KEYS).forEach(index -> tx.delete(Key.of("t", "k" + index)));
-    assertThatIllegalArgumentException().isThrownBy(() -> tx.delete(A)).withMessageContaining("writeCount=");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> tx.put(A, largeValue))
+        .withMessageContaining("transactionBytes=");
+    IntStream.range(0, Limits.MAX_TRANSACTION_KEYS)
+        .forEach(index -> tx.delete(Key.of("t", "k" + index)));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> tx.delete(A))
+        .withMessageContaining("writeCount=");
   }
 
   @Test
   void readsManyKeysInPartsButRejectsTheirCommit() {
     int keyCount = Limits.MAX_TRANSACTION_KEYS + 1;
-    var values = tx.getAll(IntStream.range(0, keyCount).mapToObj(index -> Key.of("t", "k" + index)).toList());
+    var values =
+        tx.getAll(
+            IntStream.range(0, keyCount).mapToObj(index -> Key.of("t", "k" + index)).toList());
     while (cluster.hasRequests()) {
       ReadRequest request = cluster.receiveRequest(ReadRequest.class);
-      cluster.sendReply(new ReadReply(request.requestId(), SNAPSHOT, Collections.nCopies(request.keys().size(), ABSENT)));
+      cluster.sendReply(
+          new ReadReply(
+              request.requestId(), SNAPSHOT, Collections.nCopies(request.keys().size(), ABSENT)));
     }
     tx.delete(A);
 
     assertThat(getValue(values)).hasSize(keyCount);
-    assertThat(getFailure(tx.commit(), IllegalArgumentException.class)).hasMessageContaining("readCount=20001");
+    assertThat(getFailure(tx.commit(), IllegalArgumentException.class))
+        .hasMessageContaining("readCount=20001");
   }
 }

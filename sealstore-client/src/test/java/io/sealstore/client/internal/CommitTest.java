@@ -46,7 +46,8 @@ class CommitTest {
     assertThat(getValue(result).position()).isEqualTo(new Position(POSITION));
 
     var unusedSecond = startBlindWrite();
-    assertThat(cluster.acceptCommit().transaction().originPosition()).isEqualTo(Position.getSnapshotAt(15));
+    assertThat(cluster.acceptCommit().transaction().originPosition())
+        .isEqualTo(Position.getSnapshotAt(15));
 
     cluster.advanceTime(1500);
     var unusedThird = startBlindWrite();
@@ -63,11 +64,13 @@ class CommitTest {
     cluster.advanceTime(5000);
     var result = tx.commit();
     cluster.answerRead(LATER_SNAPSHOT);
-    TransactionRecord record = cluster.answerCommit(Verdict.SNAPSHOT_TOO_OLD, 0, true).transaction();
+    TransactionRecord record =
+        cluster.answerCommit(Verdict.SNAPSHOT_TOO_OLD, 0, true).transaction();
 
     assertThat(record.snapshot()).isEqualTo(SNAPSHOT);
     assertThat(record.originPosition()).isEqualTo(LATER_SNAPSHOT);
-    assertThat(getFailure(result, NotAppliedException.class).getReason()).isEqualTo(Reason.SNAPSHOT_TOO_OLD);
+    assertThat(getFailure(result, NotAppliedException.class).getReason())
+        .isEqualTo(Reason.SNAPSHOT_TOO_OLD);
   }
 
   @Test
@@ -106,10 +109,15 @@ class CommitTest {
     cluster.answerRead(SNAPSHOT);
     int copyCount = 0;
     for (; !result.isDone(); copyCount++) {
-      assertThat(cluster.refuseRequest(CommitRequest.class, Refusal.Reason.OVERLOADED).isResubmission()).isFalse();
+      assertThat(
+              cluster
+                  .refuseRequest(CommitRequest.class, Refusal.Reason.OVERLOADED)
+                  .isResubmission())
+          .isFalse();
     }
     assertThat(copyCount).isEqualTo(21);
-    assertThat(getFailure(result, NotAppliedException.class).getReason()).isEqualTo(Reason.OVERLOADED);
+    assertThat(getFailure(result, NotAppliedException.class).getReason())
+        .isEqualTo(Reason.OVERLOADED);
   }
 
   @Test
@@ -123,7 +131,8 @@ class CommitTest {
     var committed = cluster.client.resolveOutcome(DEFAULT, transactionId);
     CommitRequest lookup = cluster.acceptCommit();
     assertThat(lookup.isResubmission()).isTrue();
-    assertThat(lookup.transaction()).isEqualTo(TransactionRecord.ofCancellation(record.id(), SNAPSHOT));
+    assertThat(lookup.transaction())
+        .isEqualTo(TransactionRecord.ofCancellation(record.id(), SNAPSHOT));
     assertThat(getValue(committed)).contains(new Position(POSITION));
 
     var cancelled = cluster.client.resolveOutcome(DEFAULT, transactionId);
@@ -132,10 +141,15 @@ class CommitTest {
 
     var forgotten = cluster.client.resolveOutcome(DEFAULT, transactionId);
     cluster.answerCommit(Verdict.UNKNOWN, 0, true);
-    assertThat(getFailure(forgotten, OutcomeUnknownException.class)).hasMessageContaining("forgotten");
+    assertThat(getFailure(forgotten, OutcomeUnknownException.class))
+        .hasMessageContaining("forgotten");
 
-    String mistypedId = transactionId.substring(0, 9) + (transactionId.charAt(9) == '0' ? '1' : '0') + transactionId.substring(10);
-    assertThatIllegalArgumentException().isThrownBy(() -> cluster.client.resolveOutcome(DEFAULT, mistypedId).join());
+    String mistypedId =
+        transactionId.substring(0, 9)
+            + (transactionId.charAt(9) == '0' ? '1' : '0')
+            + transactionId.substring(10);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> cluster.client.resolveOutcome(DEFAULT, mistypedId).join());
   }
 
   @Test
@@ -163,12 +177,15 @@ class CommitTest {
     cluster.environment.shutDown();
 
     assertThat(getFailure(inFlight, OutcomeUnknownException.class)).hasMessageContaining("closed");
-    assertThat(getFailure(startBlindWrite(), NotAppliedException.class).getReason()).isEqualTo(Reason.CLOSED);
+    assertThat(getFailure(startBlindWrite(), NotAppliedException.class).getReason())
+        .isEqualTo(Reason.CLOSED);
   }
 
   @Test
   void retriesConditionalTransactionUntilItsConditionFails() {
-    var result = cluster.client.commitConditionally(DEFAULT, Map.of(KEY, 7L), writes -> writes.put(KEY, value));
+    var result =
+        cluster.client.commitConditionally(
+            DEFAULT, Map.of(KEY, 7L), writes -> writes.put(KEY, value));
     cluster.answerRead(SNAPSHOT);
     CommitRequest first = cluster.answerCommit(Verdict.CONFLICT, KEY.getHash(), false);
     CommitRequest second = cluster.answerCommit(Verdict.CANCELLED, KEY.getHash(), false);
@@ -188,9 +205,11 @@ class CommitTest {
     tx.addToCounter(KEY, 3, Long.MIN_VALUE);
     var result = tx.commit();
     cluster.answerRead(SNAPSHOT);
-    CommitRequest request = cluster.answerCommit(Verdict.OUT_OF_BOUNDS, KEY.toCounterKey().getHash(), true);
+    CommitRequest request =
+        cluster.answerCommit(Verdict.OUT_OF_BOUNDS, KEY.toCounterKey().getHash(), true);
 
-    assertThat(request.transaction().counterUpdates()).containsExactly(new CounterUpdate(KEY.toCounterKey(), -2, 3));
+    assertThat(request.transaction().counterUpdates())
+        .containsExactly(new CounterUpdate(KEY.toCounterKey(), -2, 3));
     assertThat(getFailure(result, NotAppliedException.class).getKey()).contains(KEY);
   }
 

@@ -119,7 +119,11 @@ class FailoverTest {
       Collections.shuffle(unanswered, random);
       while (unanswered.size() > (round < 49 ? 10 * round : 0)) {
         ReadRequest request = unanswered.remove(unanswered.size() - 1);
-        cluster.sendReply(new ReadReply(request.requestId(), SNAPSHOT, List.of(createValue(request.keys().get(0).getPartitionKey()))));
+        cluster.sendReply(
+            new ReadReply(
+                request.requestId(),
+                SNAPSHOT,
+                List.of(createValue(request.keys().get(0).getPartitionKey()))));
       }
     }
 

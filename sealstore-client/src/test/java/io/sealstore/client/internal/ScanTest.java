@@ -36,7 +36,8 @@ import org.junit.jupiter.api.Test;
 /** Compares range scans with a sorted map, and follows the pages of table scans. */
 class ScanTest {
   /** Includes the empty sort key and keys that are each other's immediate successors. */
-  private static final List<String> SORT_KEYS = List.of("", "\0", "a", "a\0", "aa", "b", "c", "d", "e");
+  private static final List<String> SORT_KEYS =
+      List.of("", "\0", "a", "a\0", "aa", "b", "c", "d", "e");
 
   @Test
   void matchesSortedMapAndTracksExactlyTheObservedRange() {
@@ -59,11 +60,13 @@ class ScanTest {
     var result = cluster.client.scanTable(DEFAULT, "t", page -> handlerStage);
     var row = new TableRow(Key.of("t", "a"), 1, new byte[0]);
 
-    assertThat(answerPage(cluster, 0, "", "x", row).selector().mode()).isEqualTo(SnapshotSelector.Mode.FRESH);
+    assertThat(answerPage(cluster, 0, "", "x", row).selector().mode())
+        .isEqualTo(SnapshotSelector.Mode.FRESH);
     assertThat(cluster.hasRequests()).isFalse();
     handlerStage.complete(true);
     answerPage(cluster, 1, "", "");
-    assertThat(answerPage(cluster, 0, "x", "", row).selector()).isEqualTo(SnapshotSelector.ofExact(SNAPSHOT));
+    assertThat(answerPage(cluster, 0, "x", "", row).selector())
+        .isEqualTo(SnapshotSelector.ofExact(SNAPSHOT));
     assertThat(getValue(result).value()).isEqualTo(SNAPSHOT);
   }
 
@@ -74,9 +77,11 @@ class ScanTest {
     TableRow expired = createIdempotencyRow("expired", 25);
     TableRow recent = createIdempotencyRow("recent", 23);
     answerPage(cluster, 0, "", "", expired, recent, createIdempotencyRow("reused", 25));
-    cluster.answerRead(SNAPSHOT, new VersionedValue(1, expired.value()), new VersionedValue(2, recent.value()));
+    cluster.answerRead(
+        SNAPSHOT, new VersionedValue(1, expired.value()), new VersionedValue(2, recent.value()));
 
-    assertThat(cluster.acceptCommit().transaction().mutations()).containsExactly(Mutation.ofDelete(expired.key()));
+    assertThat(cluster.acceptCommit().transaction().mutations())
+        .containsExactly(Mutation.ofDelete(expired.key()));
     answerPage(cluster, 1, "", "");
     assertThat(getValue(result)).isEqualTo(1);
   }
@@ -87,25 +92,38 @@ class ScanTest {
     AsyncTransaction tx = cluster.client.beginTransaction(DEFAULT);
     tx.put(Key.of("t", "q", "b"), encodeText("other partition"));
     NavigableMap<String, String> stored = new TreeMap<>();
-    SORT_KEYS.stream().filter(sortKey -> random.nextBoolean()).forEach(sortKey -> stored.put(sortKey, "stored"));
+    SORT_KEYS.stream()
+        .filter(sortKey -> random.nextBoolean())
+        .forEach(sortKey -> stored.put(sortKey, "stored"));
     NavigableMap<String, String> merged = writeRandomKeys(tx, stored, random);
     String from = SORT_KEYS.get(random.nextInt(4));
     String to = SORT_KEYS.get(random.nextInt(SORT_KEYS.size()));
-    ScanQuery query = ScanQuery.ofPartition("t", "p").withRange(from, to).withLimit(1 + random.nextInt(5));
+    ScanQuery query =
+        ScanQuery.ofPartition("t", "p").withRange(from, to).withLimit(1 + random.nextInt(5));
     query = random.nextBoolean() ? query.withReverseOrder() : query;
     var range = new SortKeyRange(query.getFrom(), query.getTo());
 
     ScanPage firstPage = runScan(cluster, tx.scan(query), stored, random);
     List<String> actual = new ArrayList<>();
-    for (ScanPage page = firstPage; ; page = runScan(cluster, tx.getSnapshotView().scan(page.nextQuery().get()), stored, random)) {
+    for (ScanPage page = firstPage;
+        ;
+        page =
+            runScan(cluster, tx.getSnapshotView().scan(page.nextQuery().get()), stored, random)) {
       assertThat(page.records()).hasSizeLessThanOrEqualTo(query.getLimit());
-      page.records().forEach(record -> actual.add(record.key().getSortKey() + Arrays.toString(record.value())));
+      page.records()
+          .forEach(
+              record -> actual.add(record.key().getSortKey() + Arrays.toString(record.value())));
       if (page.nextQuery().isEmpty()) {
         break;
       }
     }
-    assertThat(actual).as("seed=%d", seed).isEqualTo(
-        selectKeys(merged, range, query.isReverse()).map(sortKey -> sortKey + Arrays.toString(encodeText(merged.getOrDefault(sortKey, "")))).toList());
+    assertThat(actual)
+        .as("seed=%d", seed)
+        .isEqualTo(
+            selectKeys(merged, range, query.isReverse())
+                .map(sortKey ->
+                    sortKey + Arrays.toString(encodeText(merged.getOrDefault(sortKey, ""))))
+                .toList());
 
     var unusedCommit = tx.commit();
     if (cluster.connection.core.getRecentPosition(0) == ClientCore.NO_POSITION) {
@@ -120,7 +138,8 @@ class ScanTest {
     }
   }
 
-  private static NavigableMap<String, String> writeRandomKeys(AsyncTransaction tx, NavigableMap<String, String> stored, Random random) {
+  private static NavigableMap<String, String> writeRandomKeys(
+      AsyncTransaction tx, NavigableMap<String, String> stored, Random random) {
     NavigableMap<String, String> merged = new TreeMap<>(stored);
     for (int count = random.nextInt(6); count > 0; count--) {
       String sortKey = SORT_KEYS.get(random.nextInt(SORT_KEYS.size()));
@@ -145,19 +164,28 @@ class ScanTest {
 
   /** Answers with replies that are cut short at random. */
   private static ScanPage runScan(
-      ScriptedCluster cluster, CompletableFuture<ScanPage> page, NavigableMap<String, String> stored, Random random) {
+      ScriptedCluster cluster,
+      CompletableFuture<ScanPage> page,
+      NavigableMap<String, String> stored,
+      Random random) {
     while (cluster.hasRequests()) {
       ScanRequest request = cluster.receiveRequest(ScanRequest.class);
       int rowLimit = Math.min(request.limit(), 1 + random.nextInt(4));
-      List<Row> rows = selectKeys(stored, request.range(), request.isReverse()).limit(rowLimit)
-          .map(sortKey -> new Row(encodeText(sortKey), 1, encodeText("stored"))).toList();
-      cluster.sendReply(new ScanReply(request.requestId(), SNAPSHOT, rows, rows.size() == rowLimit));
+      List<Row> rows =
+          selectKeys(stored, request.range(), request.isReverse())
+              .limit(rowLimit)
+              .map(sortKey -> new Row(encodeText(sortKey), 1, encodeText("stored")))
+              .toList();
+      cluster.sendReply(
+          new ScanReply(request.requestId(), SNAPSHOT, rows, rows.size() == rowLimit));
     }
     return getValue(page);
   }
 
-  private static Stream<String> selectKeys(NavigableMap<String, String> map, SortKeyRange range, boolean isReverse) {
-    return (isReverse ? map.descendingKeySet() : map.keySet()).stream().filter(sortKey -> containsKey(range, sortKey));
+  private static Stream<String> selectKeys(
+      NavigableMap<String, String> map, SortKeyRange range, boolean isReverse) {
+    return (isReverse ? map.descendingKeySet() : map.keySet())
+        .stream().filter(sortKey -> containsKey(range, sortKey));
   }
 
   private static boolean containsKey(SortKeyRange range, String sortKey) {
@@ -165,16 +193,25 @@ class ScanTest {
   }
 
   private static TableRow createIdempotencyRow(String idempotencyKey, int ageHours) {
-    byte[] value = ByteBuffer.allocate(9).put((byte) 1).putLong(WALL_CLOCK_MILLIS - ageHours * 3_600_000L).array();
+    byte[] value =
+        ByteBuffer.allocate(9)
+            .put((byte) 1)
+            .putLong(WALL_CLOCK_MILLIS - ageHours * 3_600_000L)
+            .array();
     return new TableRow(IdempotencyRecords.createKey(idempotencyKey), 1, value);
   }
 
   private static TableScanRequest answerPage(
-      ScriptedCluster cluster, int expectedShard, String expectedToken, String nextToken, TableRow... rows) {
+      ScriptedCluster cluster,
+      int expectedShard,
+      String expectedToken,
+      String nextToken,
+      TableRow... rows) {
     TableScanRequest request = cluster.receiveRequest(TableScanRequest.class);
     assertThat(request.shard()).isEqualTo(expectedShard);
     assertThat(request.resumeToken()).isEqualTo(encodeText(expectedToken));
-    cluster.sendReply(new TableScanReply(request.requestId(), SNAPSHOT, 2, List.of(rows), encodeText(nextToken)));
+    cluster.sendReply(
+        new TableScanReply(request.requestId(), SNAPSHOT, 2, List.of(rows), encodeText(nextToken)));
     return request;
   }
 }

@@ -65,10 +65,13 @@ final class ScriptedCluster implements Scheduler, ClientHost {
     }
   }
 
-  private final Queue<Timer> timers = new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos));
+  private final Queue<Timer> timers =
+      new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos));
   private final Queue<Delivery> deliveries = new ArrayDeque<>();
-  final Environment environment = new Environment("client", this, this::createPeer, new SplittableRandom(1));
-  final GatewayConnection connection = new ClientCore(environment, this, List.of("g0", "g1")).createConnection(0);
+  final Environment environment =
+      new Environment("client", this, this::createPeer, new SplittableRandom(1));
+  final GatewayConnection connection =
+      new ClientCore(environment, this, List.of("g0", "g1")).createConnection(0);
   final AsyncSealstoreClient client = connection.createClient();
   private GatewayPeer lastPeer = new GatewayPeer("none");
   private long nowNanos;
@@ -151,7 +154,8 @@ final class ScriptedCluster implements Scheduler, ClientHost {
 
   CommitRequest answerCommit(Verdict verdict, long causeHash, boolean isFromLog) {
     CommitRequest request = receiveRequest(CommitRequest.class);
-    sendReply(new CommitReply(request.requestId(), new Outcome(verdict, POSITION, causeHash), isFromLog));
+    sendReply(
+        new CommitReply(request.requestId(), new Outcome(verdict, POSITION, causeHash), isFromLog));
     return request;
   }
 

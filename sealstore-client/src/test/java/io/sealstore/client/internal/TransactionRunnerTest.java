@@ -41,7 +41,8 @@ class TransactionRunnerTest {
   @Test
   void skipsBarrierAndThenReadsOwnCommit() {
     var result = cluster.client.runTransaction(TransactionRunnerTest::holdSeat);
-    assertThat(cluster.answerRead(SNAPSHOT, FREE).selector()).isEqualTo(new SnapshotSelector(Mode.AT_LEAST, 0, 0));
+    assertThat(cluster.answerRead(SNAPSHOT, FREE).selector())
+        .isEqualTo(new SnapshotSelector(Mode.AT_LEAST, 0, 0));
     var record = cluster.acceptCommit().transaction();
     assertThat(record.reads().keyHashes()).containsExactly(SEAT.getHash());
     assertThat(record.originPosition()).isEqualTo(SNAPSHOT).isEqualTo(record.snapshot());
@@ -49,7 +50,8 @@ class TransactionRunnerTest {
 
     var unusedOwn = cluster.client.runTransaction(TransactionRunnerTest::holdSeat);
     assertThat(cluster.receiveRequest(ReadRequest.class).selector().position()).isEqualTo(POSITION);
-    var unusedOther = cluster.connection.createClient().runTransaction(TransactionRunnerTest::holdSeat);
+    var unusedOther =
+        cluster.connection.createClient().runTransaction(TransactionRunnerTest::holdSeat);
     assertThat(cluster.receiveRequest(ReadRequest.class).selector().position()).isZero();
   }
 
@@ -58,9 +60,12 @@ class TransactionRunnerTest {
     var result = cluster.client.runTransaction(TransactionRunnerTest::holdSeat);
     cluster.answerRead(SNAPSHOT, FREE);
     cluster.answerCommit(Verdict.CONFLICT, SEAT.getHash(), /* isFromLog= */ false);
-    assertThat(cluster.answerRead(SNAPSHOT, FREE).selector()).isEqualTo(new SnapshotSelector(Mode.FRESH, SNAPSHOT, POSITION));
-    var contention = cluster.answerCommit(Verdict.CONFLICT, SEAT.getHash(), /* isFromLog= */ true).contention();
-    assertThat(cluster.answerRead(LATER_SNAPSHOT, HELD).selector()).isEqualTo(new SnapshotSelector(Mode.AT_LEAST, POSITION, 0));
+    assertThat(cluster.answerRead(SNAPSHOT, FREE).selector())
+        .isEqualTo(new SnapshotSelector(Mode.FRESH, SNAPSHOT, POSITION));
+    var contention =
+        cluster.answerCommit(Verdict.CONFLICT, SEAT.getHash(), /* isFromLog= */ true).contention();
+    assertThat(cluster.answerRead(LATER_SNAPSHOT, HELD).selector())
+        .isEqualTo(new SnapshotSelector(Mode.AT_LEAST, POSITION, 0));
 
     assertThat(contention.conflictCount()).isEqualTo(1);
     assertThat(contention.firstSnapshot()).isEqualTo(SNAPSHOT);
@@ -71,7 +76,9 @@ class TransactionRunnerTest {
 
   @Test
   void namesConflictingKeyAfterLastAttempt() {
-    var result = cluster.client.runTransaction(DEFAULT.withMaxAttemptCount(1), TransactionRunnerTest::holdSeat);
+    var result =
+        cluster.client.runTransaction(
+            DEFAULT.withMaxAttemptCount(1), TransactionRunnerTest::holdSeat);
     cluster.answerRead(SNAPSHOT, FREE);
     cluster.answerCommit(Verdict.CONFLICT, SEAT.getHash(), true);
 
@@ -96,14 +103,17 @@ class TransactionRunnerTest {
     cluster.answerRead(SNAPSHOT, VersionedValue.ABSENT);
     answerValidation(Verdict.CONFLICT);
 
-    assertThat(cluster.answerRead(LATER_SNAPSHOT, FREE).selector()).isEqualTo(new SnapshotSelector(Mode.AT_LEAST, LATER_SNAPSHOT, 0));
+    assertThat(cluster.answerRead(LATER_SNAPSHOT, FREE).selector())
+        .isEqualTo(new SnapshotSelector(Mode.AT_LEAST, LATER_SNAPSHOT, 0));
     assertThat(getValue(result).value()).isEqualTo(FREE.value());
   }
 
   @Test
   void returnsValidatedExceptionWithoutCommitting() {
     var exception = new IllegalStateException("declined");
-    var result = cluster.client.runTransaction(tx -> holdSeat(tx).thenCompose(isHeld -> CompletableFuture.<Boolean>failedFuture(exception)));
+    var result =
+        cluster.client.runTransaction(tx ->
+            holdSeat(tx).thenCompose(isHeld -> CompletableFuture.<Boolean>failedFuture(exception)));
     cluster.answerRead(SNAPSHOT, FREE);
     answerValidation(Verdict.COMMITTED);
 
@@ -113,24 +123,31 @@ class TransactionRunnerTest {
 
   @Test
   void usesBarrierInsteadOfValidationUnlessStale() {
-    var results = new CompletableFuture<?>[] {
-      cluster.client.runReadOnly(tx -> tx.get(SEAT)),
-      cluster.client.runTransaction(DEFAULT.withReadMode(ReadMode.BARRIER), tx -> tx.get(SEAT)),
-      cluster.client.beginTransaction(DEFAULT).get(SEAT)
-    };
+    var results =
+        new CompletableFuture<?>[] {
+          cluster.client.runReadOnly(tx -> tx.get(SEAT)),
+          cluster.client.runTransaction(DEFAULT.withReadMode(ReadMode.BARRIER), tx -> tx.get(SEAT)),
+          cluster.client.beginTransaction(DEFAULT).get(SEAT)
+        };
     for (CompletableFuture<?> result : results) {
       assertThat(cluster.answerRead(SNAPSHOT, FREE).selector().mode()).isEqualTo(Mode.FRESH);
       assertThat(result).isCompleted();
     }
-    var stale = cluster.client.runReadOnly(DEFAULT.withReadMode(ReadMode.STALE).withMinimumPosition(new Position(POSITION)), tx -> tx.get(SEAT));
-    assertThat(cluster.answerRead(LATER_SNAPSHOT, FREE).selector()).isEqualTo(new SnapshotSelector(Mode.AT_LEAST, POSITION, 0));
+    var stale =
+        cluster.client.runReadOnly(
+            DEFAULT.withReadMode(ReadMode.STALE).withMinimumPosition(new Position(POSITION)),
+            tx -> tx.get(SEAT));
+    assertThat(cluster.answerRead(LATER_SNAPSHOT, FREE).selector())
+        .isEqualTo(new SnapshotSelector(Mode.AT_LEAST, POSITION, 0));
     assertThat(stale).isCompleted();
   }
 
   @Test
   void repeatsResultThatDependsOnUnvalidatedSnapshotRead() {
     Key other = Key.of("seat", "b");
-    var result = cluster.client.runTransaction(tx -> tx.get(SEAT).thenCompose(seat -> tx.getSnapshotView().get(other)));
+    var result =
+        cluster.client.runTransaction(
+            tx -> tx.get(SEAT).thenCompose(seat -> tx.getSnapshotView().get(other)));
     cluster.answerRead(SNAPSHOT, FREE);
     cluster.answerRead(SNAPSHOT, FREE);
     assertThat(cluster.answerRead(LATER_SNAPSHOT, FREE).selector().mode()).isEqualTo(Mode.FRESH);
@@ -141,10 +158,13 @@ class TransactionRunnerTest {
 
   @Test
   void neverCommitsAfterFailedReadThatFunctionIgnored() {
-    var result = cluster.client.runTransaction(tx -> tx.get(SEAT).handle((value, error) -> {
-      tx.delete(SEAT);
-      return error == null;
-    }));
+    var result =
+        cluster.client.runTransaction(tx ->
+            tx.get(SEAT)
+                .handle((value, error) -> {
+                  tx.delete(SEAT);
+                  return error == null;
+                }));
     cluster.refuseRequest(ReadRequest.class, Refusal.Reason.SNAPSHOT_TOO_OLD);
     assertThat(cluster.answerRead(SNAPSHOT, FREE).selector().mode()).isEqualTo(Mode.FRESH);
     cluster.acceptCommit();
@@ -155,7 +175,9 @@ class TransactionRunnerTest {
   @Test
   void returnsFirstPositionWhenIdempotencyKeyLosesRace() {
     Key recordKey = IdempotencyRecords.createKey("order-1");
-    var result = cluster.client.runTransaction(DEFAULT.withIdempotencyKey("order-1"), TransactionRunnerTest::holdSeat);
+    var result =
+        cluster.client.runTransaction(
+            DEFAULT.withIdempotencyKey("order-1"), TransactionRunnerTest::holdSeat);
     cluster.answerRead(SNAPSHOT, VersionedValue.ABSENT);
     cluster.answerRead(SNAPSHOT, FREE);
     var record = cluster.answerCommit(Verdict.CONFLICT, recordKey.getHash(), true).transaction();
@@ -169,19 +191,22 @@ class TransactionRunnerTest {
   }
 
   private static CompletableFuture<Boolean> holdSeat(AsyncTransaction tx) {
-    return tx.get(SEAT).thenApply(seat -> {
-      boolean isFree = Arrays.equals(seat.orElseThrow(), FREE.value());
-      if (isFree) {
-        tx.put(SEAT, HELD.value());
-      }
-      return isFree;
-    });
+    return tx.get(SEAT)
+        .thenApply(seat -> {
+          boolean isFree = Arrays.equals(seat.orElseThrow(), FREE.value());
+          if (isFree) {
+            tx.put(SEAT, HELD.value());
+          }
+          return isFree;
+        });
   }
 
   private void answerValidation(Verdict verdict) {
     ValidateRequest request = cluster.receiveRequest(ValidateRequest.class);
     assertThat(request.snapshot()).isEqualTo(SNAPSHOT);
     assertThat(request.reads().keyHashes()).containsExactly(SEAT.getHash());
-    cluster.sendReply(new ValidateReply(request.requestId(), LATER_SNAPSHOT, new Outcome(verdict, POSITION, SEAT.getHash())));
+    cluster.sendReply(
+        new ValidateReply(
+            request.requestId(), LATER_SNAPSHOT, new Outcome(verdict, POSITION, SEAT.getHash())));
   }
 }
