@@ -42,7 +42,7 @@ final class ReplayBenchmark {
           "%.2fM records/s, committed=%d of %d, mutations=%d, logBytesPerRecord=%d,"
               + " tableBytes=%d, snapshotMicros=%d%n",
           recordCount * 1e3 / (endNanos - startNanos),
-          metrics.getCounter("replay_committed", "").getCount(),
+          metrics.getCounter("replay_commits", "").getCount(),
           recordCount,
           mutationCount,
           replayer.getLogBytes() / recordCount,

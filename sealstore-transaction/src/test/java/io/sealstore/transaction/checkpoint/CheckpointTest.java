@@ -1,0 +1,194 @@
+package io.sealstore.transaction.checkpoint;
+
+import static io.sealstore.transaction.checkpoint.ReaderCluster.getReaderId;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.transaction.reader.ReaderSettings;
+import io.sealstore.transaction.replay.RandomRecords;
+import io.sealstore.transaction.replay.ReplayFormat;
+import io.sealstore.transaction.store.StoreSettings;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs readers through checkpoints, trims and restores while random batches are appended. */
+class CheckpointTest {
+  private static final int MIN_LOG_BYTES = 60_000;
+  private static final int MAX_BATCH_COUNT = 20_000;
+  private static final String FIRST_REPLICA = getReaderId(0, 0);
+  private static final String SECOND_REPLICA = getReaderId(0, 1);
+  private static final ReaderSettings SETTINGS =
+      new ReaderSettings(
+          new ReplayFormat(4, 20, 600, 10, 100, 4),
+          StoreSettings.ofTinySizes(1 << 16),
+          new CheckpointSettings(
+              MIN_LOG_BYTES, 200, 10_000, MILLISECONDS.toNanos(300), MILLISECONDS.toNanos(100)),
+          1 << 20,
+          1 << 20,
+          MILLISECONDS.toNanos(500),
+          1024);
+
+  private final ReaderCluster cluster = new ReaderCluster(SETTINGS);
+  private final RandomRecords generator = new RandomRecords(1);
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void keepsLogSizeFlatWithOneWriterPerShard() {
+    cluster.startReaders(2, 2);
+    long maxStoredBytes = 0;
+    for (int round = 0; round < 200; round++) {
+      appendBatches(20);
+      maxStoredBytes = Math.max(maxStoredBytes, cluster.log.getStoredBytes());
+    }
+
+    assertThat(maxStoredBytes).isLessThan(4 * MIN_LOG_BYTES);
+    assertThat(cluster.sumReaderMetrics("checkpoint_starts_total")).isGreaterThan(20);
+    assertThat(cluster.sumReaderMetrics("checkpoint_takeovers_total")).isZero();
+    assertThat(cluster.sumReaderMetrics("checkpoint_abandons_total")).isZero();
+    assertThat(cluster.sumReaderMetrics("restore_starts_total")).isZero();
+    cluster.assertReadersEqualReference();
+  }
+
+  @ParameterizedTest(name = "from {0} to {1} shards")
+  @CsvSource({"1, 1", "1, 3", "3, 1", "2, 3", "3, 2"})
+  void restoresAllReadersWithAnyShardCount(int oldShardCount, int newShardCount) {
+    cluster.startReaders(oldShardCount, 1);
+    appendUntilTrimmed();
+
+    cluster.startReaders(newShardCount, 1);
+    appendBatches(30);
+
+    cluster.assertReadersEqualReference();
+    assertThat(cluster.sumReaderMetrics("restore_starts_total")).isEqualTo(newShardCount);
+    assertThat(cluster.sumReaderMetrics("restore_log_scans_total")).isZero();
+    appendUntilTrimmed();
+    cluster.assertReadersEqualReference();
+  }
+
+  @Test
+  void findsManifestsWithoutAnchors() {
+    cluster.startReaders(2, 1);
+    appendUntilTrimmed();
+    cluster.log.returnsAnchors = false;
+
+    cluster.startReaders(1, 1);
+
+    cluster.assertReadersEqualReference();
+    assertThat(cluster.sumReaderMetrics("restore_log_scans_total")).isEqualTo(1);
+  }
+
+  @Test
+  void takesOverFromWriterThatStallsAndRestoresThatWriter() {
+    cluster.startReaders(1, 2);
+    appendUntil(() -> getMetric(FIRST_REPLICA, "checkpoint_written_bytes_total") > 500);
+    cluster.network.setIsolated(FIRST_REPLICA, true);
+
+    appendUntilTrimmed();
+    cluster.network.setIsolated(FIRST_REPLICA, false);
+
+    cluster.assertReadersEqualReference();
+    assertThat(getMetric(SECOND_REPLICA, "checkpoint_takeovers_total")).isPositive();
+    assertThat(getMetric(FIRST_REPLICA, "checkpoint_abandons_total")).isEqualTo(1);
+    assertThat(getMetric(FIRST_REPLICA, "restore_starts_total")).isEqualTo(1);
+  }
+
+  @Test
+  void restartsRestoreThatTrimOvertakes() {
+    cluster.startReaders(1, 2);
+    appendUntilTrimmed();
+    cluster.startReader(SECOND_REPLICA);
+    cluster.network.runUntil(() -> getMetric(SECOND_REPLICA, "reader_records") > 0);
+    cluster.network.setIsolated(SECOND_REPLICA, true);
+    assertThat(getMetric(SECOND_REPLICA, "reader_applied_offset")).isZero();
+
+    appendUntilTrimmed();
+    cluster.network.setIsolated(SECOND_REPLICA, false);
+
+    cluster.assertReadersEqualReference();
+    assertThat(getMetric(SECOND_REPLICA, "restore_starts_total")).isEqualTo(2);
+  }
+
+  @Test
+  void checkpointsAllShardsAndTrimsOnRequestDespiteHoles() {
+    cluster.log.lostWriteInterval = 3;
+    cluster.startReaders(3, 2);
+    appendBatches(50);
+    long endOffset = cluster.log.getNextOffset();
+
+    long trimOffset = cluster.requestCheckpoint(SECOND_REPLICA).trimOffset();
+
+    assertThat(trimOffset).isGreaterThan(endOffset).isEqualTo(cluster.log.getTrimOffset());
+    assertThat(cluster.sumReaderMetrics("append_losses_total")).isPositive();
+    cluster.startReaders(3, 2);
+    cluster.assertReadersEqualReference();
+  }
+
+  @Test
+  void checkpointsEmptyStore() {
+    cluster.startReaders(1, 1);
+    cluster.requestCheckpoint(FIRST_REPLICA);
+
+    cluster.startReaders(1, 1);
+    appendBatches(10);
+
+    cluster.assertReadersEqualReference();
+    assertThat(getMetric(FIRST_REPLICA, "restore_starts_total")).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void convergesAfterRandomRestartsPartitionsAndResharding(long seed) {
+    var random = new Random(seed);
+    cluster.log.lostWriteInterval = 11;
+    for (int round = 0; round < 4; round++) {
+      int shardCount = 1 + random.nextInt(3);
+      cluster.startReaders(shardCount, 2);
+      for (int fault = 0; fault < 5; fault++) {
+        String readerId = getReaderId(random.nextInt(shardCount), random.nextInt(2));
+        cluster.log.returnsAnchors = random.nextInt(4) > 0;
+        if (random.nextBoolean()) {
+          cluster.startReader(readerId);
+        } else {
+          cluster.network.setIsolated(readerId, true);
+        }
+        appendBatches(random.nextInt(400));
+        cluster.network.setIsolated(readerId, false);
+      }
+      cluster.assertReadersEqualReference();
+    }
+    assertThat(cluster.log.getTrimOffset()).isGreaterThan(1);
+  }
+
+  /** Appends until everything that is in the log now has been trimmed. */
+  private void appendUntilTrimmed() {
+    long endOffset = cluster.log.getNextOffset();
+    appendUntil(() -> cluster.log.getTrimOffset() > endOffset);
+  }
+
+  private void appendUntil(BooleanSupplier condition) {
+    for (int count = 0; !condition.getAsBoolean(); count++) {
+      assertThat(count).isLessThan(MAX_BATCH_COUNT);
+      appendBatches(1);
+    }
+  }
+
+  private void appendBatches(int batchCount) {
+    for (int index = 0; index < batchCount; index++) {
+      cluster.appendBatch(generator.createBatch(cluster.log.getNextOffset()));
+      cluster.network.runFor(MILLISECONDS.toNanos(2));
+    }
+  }
+
+  private long getMetric(String readerId, String name) {
+    return cluster.network.getMetric(readerId, name);
+  }
+}

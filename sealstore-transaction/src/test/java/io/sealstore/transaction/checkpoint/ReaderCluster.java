@@ -1,0 +1,131 @@
+package io.sealstore.transaction.checkpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.log.NodeContext;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.message.AdminMessage;
+import io.sealstore.protocol.message.AdminMessage.CheckpointReply;
+import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
+import io.sealstore.protocol.message.AdminMessage.DigestReply;
+import io.sealstore.protocol.message.AdminMessage.DigestRequest;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.transaction.StateDigests;
+import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.transaction.TestNetwork;
+import io.sealstore.transaction.format.BatchEntry;
+import io.sealstore.transaction.format.MutationSink;
+import io.sealstore.transaction.reader.Reader;
+import io.sealstore.transaction.reader.ReaderSettings;
+import io.sealstore.transaction.replay.Replayer;
+import io.sealstore.transaction.store.RecordStore;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Readers on a {@link MemoryLog}, and a reference state that replays without checkpoints. */
+final class ReaderCluster implements AutoCloseable {
+  final TestNetwork network = new TestNetwork();
+  final MemoryLog log = new MemoryLog(network.startNode("log"));
+
+  private final ReaderSettings settings;
+  private final Environment operator = network.startNode("operator");
+  private final List<AdminMessage> replies = new ArrayList<>();
+  private final Replayer referenceReplayer;
+  private final RecordStore referenceStore;
+  private Topology topology = createTopology(1, 0);
+
+  ReaderCluster(ReaderSettings settings) {
+    this.settings = settings;
+    this.referenceReplayer = new Replayer(settings.replayFormat(), BucketRange.ALL, new Metrics());
+    this.referenceStore = new RecordStore(settings.store());
+    operator.addMessageHandler(DigestReply.class, (_, reply) -> replies.add(reply));
+    operator.addMessageHandler(CheckpointReply.class, (_, reply) -> replies.add(reply));
+  }
+
+  static String getReaderId(int shard, int replica) {
+    return "reader-" + shard + "-" + replica;
+  }
+
+  /** Replaces all readers by empty ones. */
+  void startReaders(int shardCount, int replicaCount) {
+    topology.getNodeIds(Role.READER).forEach(network::stopNode);
+    topology = createTopology(shardCount, replicaCount);
+    topology.getNodeIds(Role.READER).forEach(this::startReader);
+  }
+
+  void startReader(String nodeId) {
+    var context = NodeContext.create(network.startNode(nodeId), topology);
+    new Reader(context, settings);
+    context.layouts().adoptLayout(log.getLayout());
+  }
+
+  void appendBatch(List<TransactionRecord> batch) {
+    byte[] entry = BatchEntry.encode(1, 1, batch);
+    referenceReplayer.applyBatch(log.getNextOffset(), entry, this::applyReferenceMutation);
+    referenceStore.flushWrites();
+    log.appendEntry(entry);
+  }
+
+  CheckpointReply requestCheckpoint(String readerId) {
+    return (CheckpointReply) exchangeMessages(readerId, new CheckpointRequest(1));
+  }
+
+  long sumReaderMetrics(String name) {
+    return topology.getNodeIds(Role.READER).stream()
+        .mapToLong(nodeId -> network.getMetric(nodeId, name))
+        .sum();
+  }
+
+  /** Waits until every reader has applied the log, and compares them with the reference. */
+  void assertReadersEqualReference() {
+    long lastOffset = log.getNextOffset() - 1;
+    for (Topology.Node node : topology.getNodes(Role.READER)) {
+      network.runUntil(
+          () ->
+              network.getMetric(node.id(), "reader_applied_offset") >= lastOffset
+                  && network.getMetric(node.id(), "reader_serving") == 1);
+      StateDigests digests =
+          ((DigestReply) exchangeMessages(node.id(), new DigestRequest(1, 0))).digests();
+      BucketRange buckets = BucketRange.ofShard(node.shard(), topology.shardCount());
+      assertThat(digests.verdictDigest()).isEqualTo(referenceReplayer.getDigest());
+      assertThat(digests.recordDigest()).isEqualTo(referenceStore.getDigest(buckets));
+    }
+    assertThat(sumReaderMetrics("reader_digest_mismatches_total")).isZero();
+  }
+
+  @Override
+  public void close() {
+    network.close();
+    referenceStore.close();
+  }
+
+  private AdminMessage exchangeMessages(String nodeId, AdminMessage request) {
+    operator.getPeer(nodeId).send(request);
+    network.runUntil(() -> !replies.isEmpty());
+    return replies.removeFirst();
+  }
+
+  private void applyReferenceMutation(
+      long position, byte[] bytes, int keyOffset, int keySize, int valueOffset, int valueSize) {
+    if (valueSize == MutationSink.DELETE) {
+      referenceStore.delete(bytes, keyOffset, keySize, position);
+    } else {
+      referenceStore.put(bytes, keyOffset, keySize, valueOffset, valueSize, position);
+    }
+  }
+
+  private static Topology createTopology(int shardCount, int replicaCount) {
+    List<Topology.Node> nodes = new ArrayList<>();
+    nodes.add(new Topology.Node("log", List.of(Role.SEQUENCER, Role.STORAGE), "log", 0));
+    for (int shard = 0; shard < shardCount; shard++) {
+      for (int replica = 0; replica < replicaCount; replica++) {
+        String nodeId = getReaderId(shard, replica);
+        nodes.add(new Topology.Node(nodeId, List.of(Role.READER), nodeId, shard));
+      }
+    }
+    return new Topology("cluster", 0, 1, shardCount, nodes);
+  }
+}
