@@ -57,7 +57,8 @@ class ConflictFilterTest {
     Outcome[] refusals = FilterFormat.decodeRefusals(filter.filterRequest(1, input).output(), 4);
 
     List<Outcome> outcomes =
-        new TestShard(FORMAT, BucketRange.ALL).applyBatch(1, List.of(records.get(0), records.get(2)));
+        new TestShard(FORMAT, BucketRange.ALL)
+            .applyBatch(1, List.of(records.get(0), records.get(2)));
     assertThat(refusals)
         .containsExactly(
             null,
@@ -70,7 +71,8 @@ class ConflictFilterTest {
   void passesResubmissionWithoutRecordingItsConflictingWrites() {
     submitRecord(createUpdate(1, 0, SEAT));
 
-    assertThat(submit(new Submission(createUpdate(1, 0, SEAT), true, Priority.LOW, Contention.NONE)))
+    assertThat(
+            submit(new Submission(createUpdate(1, 0, SEAT), true, Priority.LOW, Contention.NONE)))
         .isNull();
     assertThat(submitRecord(createUpdate(2, 1, SEAT))).isNull();
   }
@@ -108,7 +110,8 @@ class ConflictFilterTest {
 
     assertThat(submitRecord(createUpdate(3, 1, OTHER_SEAT)))
         .isEqualTo(new Outcome(Verdict.CONFLICT, Position.getSnapshotAt(1), OTHER_SEAT.getHash()));
-    assertThat(submitRetry(createRecord(2, 1, readKeys(SEAT, OTHER_SEAT), SEAT), STARVING)).isNull();
+    assertThat(submitRetry(createRecord(2, 1, readKeys(SEAT, OTHER_SEAT), SEAT), STARVING))
+        .isNull();
     assertThat(submitRecord(createUpdate(3, 1, OTHER_SEAT))).isNull();
   }
 

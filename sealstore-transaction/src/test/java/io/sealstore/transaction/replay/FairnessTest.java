@@ -109,7 +109,8 @@ class FairnessTest {
       }
       long snapshotOffset = releasedOffset;
       firstSnapshot = conflictCount == 0 ? Position.getSnapshotAt(snapshotOffset) : firstSnapshot;
-      long thinkNanos = environment.getRandom().nextLong(meanThinkNanos / 2, meanThinkNanos * 3 / 2);
+      long thinkNanos =
+          environment.getRandom().nextLong(meanThinkNanos / 2, meanThinkNanos * 3 / 2);
       environment.schedule(
           2 * HOP_NANOS + thinkNanos, () -> submitRecord(snapshotOffset, startNanos));
     }
@@ -127,7 +128,8 @@ class FairnessTest {
                   : Contention.NONE);
       byte[] input = FilterFormat.encodeInput(List.of(submission));
       Outcome refusal =
-          FilterFormat.decodeRefusals(filter.filterRequest(releaseNanos.size(), input).output(), 1)[0];
+          FilterFormat.decodeRefusals(filter.filterRequest(releaseNanos.size(), input).output(), 1)[
+              0];
       if (refusal == null) {
         commitCount++;
         conflictCount = 0;
