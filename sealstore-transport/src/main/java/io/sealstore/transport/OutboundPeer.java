@@ -70,7 +70,7 @@ final class OutboundPeer extends SocketPeer {
     try {
       InetSocketAddress remoteAddress = resolveAddress();
       Channel channel = Sockets.createChannel();
-      host.getEventLoop().register(channel);
+      var unused = host.getEventLoop().register(channel);
       attachChannel(channel);
       channel
           .connect(remoteAddress)

@@ -21,6 +21,8 @@ class MessageCodecTest {
   private static final String MESSAGE_TYPES =
       "io.sealstore.protocol.codec.MessageCodec#getMessageTypes";
 
+  public record Numbers(long[] values) {}
+
   private final ValueGenerator generator = new ValueGenerator(/* seed= */ 1);
 
   @ParameterizedTest
@@ -70,10 +72,9 @@ class MessageCodecTest {
   @ParameterizedTest
   @ValueSource(strings = {"ffffffff07", "ffffffff0f", "8080808010", "ffffffffffffffffff01"})
   void rejectsSizeBeyondInputBeforeAllocating(String encodedSize) {
-    ByteBuf input = Unpooled.buffer().writeBytes(encodeMessage(new Write(1, 2, new byte[0])));
-    input.writerIndex(input.writerIndex() - 1).writeBytes(HexFormat.of().parseHex(encodedSize));
+    byte[] input = HexFormat.of().parseHex(encodedSize);
 
-    assertThatThrownBy(() -> MessageCodec.readMessage(input))
+    assertThatThrownBy(() -> RecordCodec.decode(Numbers.class, input))
         .isInstanceOf(MalformedDataException.class)
         .hasMessageContaining("exceeds remainingBytes=");
   }
