@@ -3,7 +3,7 @@
 #include "layout_actions.pml"
 
 #ifndef RESTART_LIMIT
-#define RESTART_LIMIT 0      /* restarts with an intact disk; three are a power loss */
+#define RESTART_LIMIT 0      /* restarts with an intact disk */
 #endif
 #ifndef DISK_FAULT_LIMIT
 #define DISK_FAULT_LIMIT 0
@@ -40,7 +40,11 @@ proctype inject_restarts() provided (restart_count < RESTART_LIMIT) {
     do
     :: atomic {
         if
+#ifdef WITH_POWER_LOSS
+        STEP(restart_server(0); restart_server(1); restart_server(2))
+#else
         ANY(NODE_COUNT, restart_server)
+#endif
         fi;
         restart_count++
     }
