@@ -29,6 +29,8 @@ import picocli.CommandLine.ScopeType;
       RecordCommands.Delete.class,
       RecordCommands.Scan.class,
       CheckpointCommand.class,
+      BenchCommand.class,
+      DemoCommand.class,
     })
 public final class SealstoreCommand implements IVersionProvider {
   public static void main(String[] arguments) {
@@ -37,6 +39,7 @@ public final class SealstoreCommand implements IVersionProvider {
         new CommandLine(new SealstoreCommand())
             // Otherwise a key or a value that starts with @ would name a file of arguments.
             .setExpandAtFiles(false)
+            .setCaseInsensitiveEnumValuesAllowed(true)
             .setParameterExceptionHandler((error, _) -> reportUsageError(error, isJson))
             .setExecutionExceptionHandler((error, _, _) -> reportFailure(error, isJson))
             .execute(arguments));

@@ -1,0 +1,182 @@
+package io.sealstore.bench;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.sealstore.bench.Workload.Visitor;
+import io.sealstore.bench.store.Store.Result;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** Starts the visits of the clients on one event loop and records their results. */
+public final class Driver {
+  private static final long ARRIVAL_TICK_NANOS = MICROSECONDS.toNanos(200);
+  private static final long BACKOFF_NANOS = MILLISECONDS.toNanos(10);
+
+  /** Bounds the generator's memory when the store stalls. Further arrivals count as timeouts. */
+  private static final int MAX_OPEN_VISITS = 250_000;
+
+  private final ScheduledExecutorService eventLoop;
+  private final RandomGenerator random;
+  private final Violations violations;
+  private final long originNanos;
+  private final List<Visitor> visitors = new ArrayList<>();
+  private final BitSet commitMillis = new BitSet();
+  private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
+  private Statistics statistics = new Statistics();
+  private double meanArrivalGapNanos;
+  private double nextArrivalNanos;
+  private boolean isStopping;
+  private int openVisitCount;
+  private long transactionCount;
+  private long hotTransactionCount;
+
+  Driver(
+      ScheduledExecutorService eventLoop,
+      RandomGenerator random,
+      Violations violations,
+      long originNanos) {
+    this.eventLoop = eventLoop;
+    this.random = random;
+    this.violations = violations;
+    this.originNanos = originNanos;
+  }
+
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  /** Returns whether fewer than {@code share} of this driver's transactions have been hot. */
+  public boolean isHotShareBelow(double share) {
+    return hotTransactionCount < share * transactionCount;
+  }
+
+  public void reportViolation(String description) {
+    violations.addViolation(description);
+  }
+
+  /** Ends a visit. In a closed loop, the visitor's next one starts at once. */
+  public void finishVisit(Visitor visitor, long nowNanos) {
+    openVisitCount--;
+    if (isStopping) {
+      completeIfDrained();
+    } else if (meanArrivalGapNanos == 0) {
+      startVisit(visitor, nowNanos);
+    }
+  }
+
+  void addVisitor(Visitor visitor) {
+    visitors.add(visitor);
+  }
+
+  /** Starts Poisson arrivals at {@code visitsPerClientSecond}, or with 0 a closed loop. */
+  void startVisits(double visitsPerClientSecond) {
+    eventLoop.execute(() -> {
+      if (visitsPerClientSecond == 0) {
+        visitors.forEach(visitor -> startVisit(visitor, System.nanoTime()));
+      } else {
+        meanArrivalGapNanos = SECONDS.toNanos(1) / (visitsPerClientSecond * visitors.size());
+        nextArrivalNanos = (double) (System.nanoTime() - originNanos);
+        startDueVisits();
+      }
+    });
+  }
+
+  /** Starts no further visit. The result completes when the open ones have ended. */
+  CompletableFuture<Boolean> stopVisits() {
+    eventLoop.execute(() -> {
+      isStopping = true;
+      completeIfDrained();
+    });
+    return completion;
+  }
+
+  /** Returns the statistics since the previous call, or throws if the run has failed. */
+  CompletableFuture<Statistics> takeStatistics() {
+    var _ = completion.getNow(false);
+    return callOnEventLoop(() -> {
+      Statistics taken = statistics;
+      statistics = new Statistics();
+      return taken;
+    });
+  }
+
+  /** Returns the milliseconds since the origin in which a commit was acknowledged. */
+  BitSet copyCommitMillis() {
+    return callOnEventLoop(() -> (BitSet) commitMillis.clone()).join();
+  }
+
+  void countTransaction(LatencyClass latencyClass) {
+    transactionCount++;
+    hotTransactionCount += latencyClass == LatencyClass.HOT ? 1 : 0;
+  }
+
+  void recordResult(Result result, int conflictCount, long nowNanos) {
+    statistics.recordResult(result, conflictCount);
+    if (result == Result.COMMITTED) {
+      commitMillis.set((int) NANOSECONDS.toMillis(nowNanos - originNanos));
+    }
+  }
+
+  void recordLatency(LatencyClass latencyClass, long latencyNanos) {
+    statistics.recordLatency(latencyClass, latencyNanos);
+  }
+
+  void runAfterBackoff(Runnable task) {
+    var _ = eventLoop.schedule(() -> runGuarded(task), BACKOFF_NANOS, NANOSECONDS);
+  }
+
+  void failRun(Throwable error) {
+    completion.completeExceptionally(error);
+  }
+
+  private void startDueVisits() {
+    if (isStopping) {
+      return;
+    }
+    long elapsedNanos = System.nanoTime() - originNanos;
+    while (nextArrivalNanos <= elapsedNanos) {
+      if (openVisitCount < MAX_OPEN_VISITS) {
+        startVisit(
+            visitors.get(random.nextInt(visitors.size())), originNanos + (long) nextArrivalNanos);
+      } else {
+        statistics.recordResult(Result.TIMED_OUT, 0);
+        statistics.recordLatency(LatencyClass.COLD, Long.MAX_VALUE);
+      }
+      nextArrivalNanos += meanArrivalGapNanos * random.nextExponential();
+    }
+    long delayNanos = Math.max(ARRIVAL_TICK_NANOS, (long) nextArrivalNanos - elapsedNanos);
+    var _ = eventLoop.schedule(() -> runGuarded(this::startDueVisits), delayNanos, NANOSECONDS);
+  }
+
+  private void startVisit(Visitor visitor, long arrivalNanos) {
+    openVisitCount++;
+    visitor.startVisit(arrivalNanos);
+  }
+
+  private void completeIfDrained() {
+    if (openVisitCount == 0) {
+      completion.complete(true);
+    }
+  }
+
+  /** A scheduled task's exception would otherwise stay unseen in its future. */
+  private void runGuarded(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException error) {
+      failRun(error);
+    }
+  }
+
+  private <T> CompletableFuture<T> callOnEventLoop(Supplier<T> supplier) {
+    return CompletableFuture.supplyAsync(supplier, eventLoop);
+  }
+}

@@ -1,0 +1,21 @@
+package io.sealstore.bench;
+
+import io.sealstore.bench.store.Store;
+import java.util.function.Consumer;
+
+/** The data, the clients and the invariants of a benchmark. An instance serves one run. */
+public interface Workload {
+  /** One client's behavior. It runs on its driver's event loop and may have several visits open. */
+  interface Visitor {
+    /** Starts a sequence of {@link Step}s, which ends with {@link Driver#finishVisit}. */
+    void startVisit(long arrivalNanos);
+  }
+
+  /** Loads whatever data is absent. */
+  void prepareData(Store store, Consumer<String> progress);
+
+  Visitor createVisitor(Driver driver, Store.Client client);
+
+  /** Checks the store, after the last visit, against what the visitors were told. */
+  void auditData(Store store, Violations violations);
+}

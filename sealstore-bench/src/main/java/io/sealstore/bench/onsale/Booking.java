@@ -1,0 +1,133 @@
+package io.sealstore.bench.onsale;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.sealstore.Key;
+import io.sealstore.bench.store.Store;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.random.RandomGenerator;
+
+/**
+ * Some seats with their hold and payment records. Every transaction of the workload moves one
+ * booking from one {@link Status} to another.
+ */
+record Booking(long holdId, int[] seats) {
+  static final String HOLD_TABLE = "hold";
+  static final String PAYMENT_TABLE = "payment";
+
+  private static final int HOLD_BYTES = 96;
+  private static final int PAYMENT_BYTES = 128;
+  private static final byte[] NO_SORT_KEY = {};
+
+  /** The value of a hold record. */
+  record Hold(Booking booking, Status status) {
+    static Hold decode(byte[] value) {
+      ByteBuffer buffer = ByteBuffer.wrap(value);
+      long holdId = buffer.getLong();
+      Status status = Status.decode(buffer.get());
+      int[] seats = new int[buffer.get()];
+      Arrays.setAll(seats, _ -> buffer.getInt());
+      return new Hold(new Booking(holdId, seats), status);
+    }
+  }
+
+  /** Returns a buffer of random padding, whose start the caller overwrites. */
+  static ByteBuffer allocateValue(int sizeBytes, RandomGenerator random) {
+    ByteBuffer buffer = ByteBuffer.allocate(sizeBytes);
+    while (buffer.hasRemaining()) {
+      buffer.putLong(random.nextLong());
+    }
+    return buffer.clear();
+  }
+
+  /** Returns the hold id in the value of a payment record. */
+  static long decodePayment(byte[] value) {
+    return ByteBuffer.wrap(value).getLong();
+  }
+
+  static Key createKey(String table, long holdId) {
+    return Key.of(table, HexFormat.of().toHexDigits(holdId).getBytes(US_ASCII), NO_SORT_KEY);
+  }
+
+  /** Returns the keys of the records that exist in {@code status}: seats, hold, then payment. */
+  List<Key> listKeys(Stadium stadium, Status status) {
+    List<Key> keys = new ArrayList<>(seats.length + 2);
+    for (int seat : seats) {
+      keys.add(stadium.getSeatKey(seat));
+    }
+    if (status != Status.FREE) {
+      keys.add(createKey(HOLD_TABLE, holdId));
+    }
+    if (status == Status.PAID) {
+      keys.add(createKey(PAYMENT_TABLE, holdId));
+    }
+    return keys;
+  }
+
+  /**
+   * Returns whether {@code values}, read at {@link #listKeys}, show this booking in {@code status}.
+   */
+  boolean isInStatus(Status status, List<Optional<byte[]>> values) {
+    for (int index = 0; index < values.size(); index++) {
+      if (values.get(index).isEmpty() || !isExpectedValue(status, index, values.get(index).get())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Writes the change from {@code from}, whose {@link #listKeys} are {@code keys}, to {@code to}.
+   */
+  void writeStatus(
+      Status from, Status to, List<Key> keys, Store.Writes writes, RandomGenerator random) {
+    for (int index = 0; index < seats.length; index++) {
+      writes.put(keys.get(index), createSeatValue(index, to).encode(random));
+    }
+    if (to == Status.FREE) {
+      keys.subList(seats.length, keys.size()).forEach(writes::delete);
+      return;
+    }
+    Key holdKey = from == Status.FREE ? createKey(HOLD_TABLE, holdId) : keys.get(seats.length);
+    writes.put(holdKey, encodeHold(to, random));
+    if (to == Status.PAID) {
+      writes.put(
+          createKey(PAYMENT_TABLE, holdId),
+          allocateValue(PAYMENT_BYTES, random).putLong(holdId).array());
+    }
+  }
+
+  private boolean isExpectedValue(Status status, int index, byte[] value) {
+    if (index < seats.length) {
+      return SeatValue.decode(value).equals(createSeatValue(index, status));
+    }
+    if (index > seats.length) {
+      return decodePayment(value) == holdId;
+    }
+    Hold hold = Hold.decode(value);
+    return hold.status() == status
+        && hold.booking().holdId() == holdId
+        && Arrays.equals(hold.booking().seats(), seats);
+  }
+
+  private SeatValue createSeatValue(int index, Status status) {
+    return new SeatValue(seats[index], status, status == Status.FREE ? 0 : holdId);
+  }
+
+  private byte[] encodeHold(Status status, RandomGenerator random) {
+    ByteBuffer buffer =
+        allocateValue(HOLD_BYTES, random)
+            .putLong(holdId)
+            .put(status.encode())
+            .put((byte) seats.length);
+    for (int seat : seats) {
+      buffer.putInt(seat);
+    }
+    return buffer.array();
+  }
+}

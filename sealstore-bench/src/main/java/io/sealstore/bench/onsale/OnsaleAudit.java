@@ -1,0 +1,105 @@
+package io.sealstore.bench.onsale;
+
+import io.sealstore.bench.Violations;
+import io.sealstore.bench.store.Store;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+
+/**
+ * Checks every seat, hold and payment against each other and against what the clients were told.
+ */
+final class OnsaleAudit {
+  private final int runNumber;
+  private final Violations violations;
+  private final Map<Long, Set<Status>> unseenExpectations = new HashMap<>();
+
+  /** By seat, the hold that lists it. */
+  private final long[] holdIds;
+
+  private final BitSet paidSeats = new BitSet();
+  private final BitSet seenSeats = new BitSet();
+  private final LongStream.Builder paidHoldIds = LongStream.builder();
+
+  OnsaleAudit(
+      int eventCount, int runNumber, List<Booker.Expectation> expectations, Violations violations) {
+    this.runNumber = runNumber;
+    this.violations = violations;
+    this.holdIds = new long[eventCount * Stadium.SEATS_PER_EVENT];
+    expectations.forEach(
+        expected -> unseenExpectations.put(expected.holdId(), expected.statuses()));
+  }
+
+  void auditStore(Store store) {
+    store.scanTable(Booking.HOLD_TABLE, (_, value) -> checkHold(Booking.Hold.decode(value)));
+    unseenExpectations.forEach(
+        (holdId, statuses) -> checkExpectation(holdId, Status.FREE, statuses));
+
+    LongStream.Builder paymentIds = LongStream.builder();
+    store.scanTable(
+        Booking.PAYMENT_TABLE, (_, value) -> paymentIds.add(Booking.decodePayment(value)));
+    checkPayments(paidHoldIds.build().sorted().toArray(), paymentIds.build().sorted().toArray());
+
+    store.scanTable(Stadium.SEAT_TABLE, (_, value) -> checkSeat(SeatValue.decode(value)));
+    if (seenSeats.nextClearBit(0) < holdIds.length) {
+      violations.addViolation("seat=" + seenSeats.nextClearBit(0) + " is missing");
+    }
+  }
+
+  private void checkHold(Booking.Hold hold) {
+    long holdId = hold.booking().holdId();
+    for (int seat : hold.booking().seats()) {
+      if (holdIds[seat] != 0) {
+        violations.addViolation(
+            "seat=%d is in two holds, %x and %x".formatted(seat, holdIds[seat], holdId));
+      }
+      holdIds[seat] = holdId;
+      paidSeats.set(seat, hold.status() == Status.PAID);
+    }
+    if (hold.status() == Status.PAID) {
+      paidHoldIds.add(holdId);
+    }
+    if (OnsaleWorkload.getRunNumber(holdId) == runNumber) {
+      Set<Status> statuses = unseenExpectations.remove(holdId);
+      checkExpectation(holdId, hold.status(), statuses == null ? Set.of(Status.FREE) : statuses);
+    }
+  }
+
+  private void checkExpectation(long holdId, Status actual, Set<Status> expected) {
+    if (!expected.contains(actual)) {
+      violations.addViolation(
+          "holdId=%x is %s, but its client was told %s".formatted(holdId, actual, expected));
+    }
+  }
+
+  private void checkPayments(long[] expectedIds, long[] actualIds) {
+    int index = Arrays.mismatch(expectedIds, actualIds);
+    if (index >= 0) {
+      boolean isMissing =
+          index < expectedIds.length
+              && (index == actualIds.length || expectedIds[index] < actualIds[index]);
+      violations.addViolation(
+          isMissing
+              ? "holdId=%x is paid but has no payment".formatted(expectedIds[index])
+              : "holdId=%x has a payment but no paid hold".formatted(actualIds[index]));
+    }
+  }
+
+  private void checkSeat(SeatValue actual) {
+    int seat = actual.seat();
+    seenSeats.set(seat);
+    Status status =
+        holdIds[seat] == 0 ? Status.FREE : paidSeats.get(seat) ? Status.PAID : Status.HELD;
+    var expected = new SeatValue(seat, status, holdIds[seat]);
+    if (!actual.equals(expected)) {
+      violations.addViolation("the seat record is " + actual + ", but the holds imply " + expected);
+    }
+    if (OnsaleData.isInitiallyPaid(seat) && actual.holdId() != OnsaleData.getInitialHoldId(seat)) {
+      violations.addViolation("seat=" + seat + " has lost its initial booking");
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package io.sealstore.bench.onsale;
+
+import io.sealstore.Key;
+import io.sealstore.bench.store.BlockingOperations;
+import io.sealstore.bench.store.Store;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Loads the initial data, and prepares a store that earlier runs have used for another run. */
+final class OnsaleData {
+  private static final Key EVENT_COUNT_KEY = Key.of("bench", "onsale-event-count");
+  private static final Key RUN_COUNT_KEY = Key.of("bench", "onsale-run-count");
+  private static final int LOADER_COUNT = 32;
+  private static final int PROGRESS_INTERVAL_SECTIONS = 6000;
+
+  private final Store store;
+  private final Stadium stadium;
+  private final BlockingOperations operations;
+
+  OnsaleData(Store store, Stadium stadium) {
+    this.store = store;
+    this.stadium = stadium;
+    this.operations = new BlockingOperations(store);
+  }
+
+  /** Returns whether the aligned pair of {@code seat} starts paid, which a third of them do. */
+  static boolean isInitiallyPaid(int seat) {
+    return seat >= Stadium.HOT_SEAT_COUNT && new SplittableRandom(seat / 2).nextInt(3) == 0;
+  }
+
+  static long getInitialHoldId(int seat) {
+    return seat / 2 + 1L;
+  }
+
+  /** Loads the events that are absent, and returns how many the store then has. */
+  int loadEvents(Consumer<String> progress) {
+    int loadedCount = decodeCount(operations.readValues(List.of(EVENT_COUNT_KEY)));
+    if (loadedCount >= stadium.getEventCount()) {
+      return loadedCount;
+    }
+    long startNanos = System.nanoTime();
+    progress.accept("loading events " + loadedCount + " to " + (stadium.getEventCount() - 1));
+    var nextSection = new AtomicInteger(loadedCount * Stadium.SECTIONS_PER_EVENT);
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      IntStream.range(0, LOADER_COUNT)
+          .mapToObj(
+              _ -> CompletableFuture.runAsync(() -> loadSections(nextSection, progress), executor))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+    operations.runTransaction(
+        List.of(),
+        (_, writes) -> writes.put(EVENT_COUNT_KEY, encodeCount(stadium.getEventCount())));
+    progress.accept("loaded in " + (System.nanoTime() - startNanos) / 1_000_000 + " ms");
+    return stadium.getEventCount();
+  }
+
+  /** Returns a number, from 1, that no other run on this store has. */
+  int allocateRunNumber() {
+    return 1
+        + decodeCount(
+            operations.runTransaction(
+                List.of(RUN_COUNT_KEY),
+                (values, writes) ->
+                    writes.put(RUN_COUNT_KEY, encodeCount(decodeCount(values) + 1))));
+  }
+
+  /** Releases the holds that an interrupted run has left on hot seats. */
+  void releaseHotSeats() {
+    List<Key> seatKeys =
+        IntStream.range(0, Stadium.HOT_SEAT_COUNT).mapToObj(stadium::getSeatKey).toList();
+    operations.readValues(seatKeys).stream()
+        .flatMap(Optional::stream)
+        .mapToLong(value -> SeatValue.decode(value).holdId())
+        .filter(holdId -> holdId != 0)
+        .distinct()
+        .forEach(this::releaseHold);
+  }
+
+  private void releaseHold(long holdId) {
+    operations.runTransaction(
+        List.of(Booking.createKey(Booking.HOLD_TABLE, holdId)),
+        (values, writes) ->
+            values
+                .getFirst()
+                .map(value -> Booking.Hold.decode(value).booking())
+                .ifPresent(booking ->
+                    booking.writeStatus(
+                        Status.HELD,
+                        Status.FREE,
+                        booking.listKeys(stadium, Status.HELD),
+                        writes,
+                        new SplittableRandom(holdId))));
+  }
+
+  private void loadSections(AtomicInteger nextSection, Consumer<String> progress) {
+    var loader = new BlockingOperations(store);
+    int sectionCount = stadium.getEventCount() * Stadium.SECTIONS_PER_EVENT;
+    for (int next = nextSection.getAndIncrement();
+        next < sectionCount;
+        next = nextSection.getAndIncrement()) {
+      int section = next;
+      if (section > 0 && section % PROGRESS_INTERVAL_SECTIONS == 0) {
+        progress.accept("loaded " + 100L * section / sectionCount + "%");
+      }
+      // Reading a seat keeps a delayed copy of this transaction from overwriting later bookings.
+      loader.runTransaction(
+          List.of(stadium.getSeatKey(section * Stadium.SEATS_PER_SECTION)),
+          (values, writes) -> {
+            if (values.getFirst().isEmpty()) {
+              writeSection(section, writes);
+            }
+          });
+    }
+  }
+
+  private void writeSection(int section, Store.Writes writes) {
+    var random = new SplittableRandom(section);
+    int firstSeat = section * Stadium.SEATS_PER_SECTION;
+    for (int seat = firstSeat; seat < firstSeat + Stadium.SEATS_PER_SECTION; seat += 2) {
+      var pair = new Booking(getInitialHoldId(seat), new int[] {seat, seat + 1});
+      Status status = isInitiallyPaid(seat) ? Status.PAID : Status.FREE;
+      pair.writeStatus(Status.FREE, status, pair.listKeys(stadium, Status.FREE), writes, random);
+    }
+  }
+
+  private static int decodeCount(List<Optional<byte[]>> values) {
+    return values.getFirst().map(value -> ByteBuffer.wrap(value).getInt()).orElse(0);
+  }
+
+  private static byte[] encodeCount(int count) {
+    return ByteBuffer.allocate(Integer.BYTES).putInt(count).array();
+  }
+}

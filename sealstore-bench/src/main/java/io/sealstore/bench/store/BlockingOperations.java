@@ -1,0 +1,68 @@
+package io.sealstore.bench.store;
+
+import io.sealstore.Key;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+
+/**
+ * Runs the idempotent transactions of loading and auditing, which may block and may be repeated.
+ */
+public final class BlockingOperations {
+  private static final int MAX_TRY_COUNT = 10;
+
+  private final Store.Connection connection;
+  private final Store.Client client;
+
+  public BlockingOperations(Store store) {
+    this.connection = store.createConnection();
+    this.client = connection.createClient();
+  }
+
+  /** Returns the current values of {@code keys}. */
+  public List<Optional<byte[]>> readValues(List<Key> keys) {
+    return runTransaction(keys, (_, _) -> {});
+  }
+
+  /** Runs {@code decision} until it succeeds, and returns the values that it last read. */
+  public List<Optional<byte[]>> runTransaction(
+      List<Key> readKeys, BiConsumer<List<Optional<byte[]>>, Store.Writes> decision) {
+    var result = new CompletableFuture<List<Optional<byte[]>>>();
+    var operation =
+        new Store.Operation() {
+          private List<Optional<byte[]>> lastValues = List.of();
+          private int tryCount;
+
+          @Override
+          public List<Key> getReadKeys() {
+            return readKeys;
+          }
+
+          @Override
+          public void decide(List<Optional<byte[]>> values, Store.Writes writes) {
+            lastValues = values;
+            decision.accept(values, writes);
+          }
+
+          @Override
+          public void handleResult(Store.Result outcome, int conflictCount) {
+            if (outcome == Store.Result.COMMITTED || outcome == Store.Result.DECLINED) {
+              result.complete(lastValues);
+            } else if (++tryCount < MAX_TRY_COUNT) {
+              client.runOperation(this);
+            } else {
+              handleError(
+                  new IllegalStateException("result=" + outcome + " after tryCount=" + tryCount));
+            }
+          }
+
+          @Override
+          public void handleError(Throwable error) {
+            result.completeExceptionally(error);
+          }
+        };
+    connection.getEventLoop().execute(() -> client.runOperation(operation));
+    return result.join();
+  }
+}

@@ -1,0 +1,76 @@
+package io.sealstore.bench.store;
+
+import io.sealstore.Key;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BiConsumer;
+
+/** A transactional store under test. */
+public interface Store extends AutoCloseable {
+  /** A connection, whose clients must be called on its event loop. */
+  interface Connection {
+    ScheduledExecutorService getEventLoop();
+
+    /** Returns a client whose reads include its own commits. */
+    Client createClient();
+  }
+
+  /** One independent user of the store. */
+  interface Client {
+    /** Runs {@code operation}, retrying conflicts, and reports its end on the event loop. */
+    void runOperation(Operation operation);
+  }
+
+  /** The writes of one attempt. */
+  interface Writes {
+    void put(Key key, byte[] value);
+
+    void delete(Key key);
+  }
+
+  /** How an operation ended. */
+  enum Result {
+    COMMITTED,
+    /** The last attempt wrote nothing. */
+    DECLINED,
+    /** The store was overloaded, and nothing was applied. */
+    REJECTED,
+    /** The deadline passed, and nothing was applied. */
+    TIMED_OUT,
+    /** The writes may have been applied. */
+    UNKNOWN
+  }
+
+  /** An interactive transaction: one round of reads, a decision in the client, and a commit. */
+  interface Operation {
+    List<Key> getReadKeys();
+
+    /** Decides on the values of the read keys. It runs once per attempt. */
+    void decide(List<Optional<byte[]>> values, Writes writes);
+
+    /** Returns whether a store with priorities should prefer this operation under overload. */
+    default boolean isUrgent() {
+      return false;
+    }
+
+    void handleResult(Result result, int conflictCount);
+
+    /** The store or {@link #decide} failed in a way that no fault explains. */
+    void handleError(Throwable error);
+  }
+
+  /** What the servers have done between two calls of {@link #measureUsage}. */
+  record Usage(long cpuMicros, long logRecordCount) {}
+
+  Connection createConnection();
+
+  /** Visits every record of {@code table} on the calling thread. */
+  void scanTable(String table, BiConsumer<Key, byte[]> visitor);
+
+  /** Returns the usage since the previous call. */
+  Usage measureUsage();
+
+  @Override
+  void close();
+}

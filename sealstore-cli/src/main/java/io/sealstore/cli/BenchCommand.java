@@ -1,0 +1,80 @@
+package io.sealstore.cli;
+
+import io.sealstore.bench.BenchOptions;
+import io.sealstore.bench.BenchReport;
+import io.sealstore.bench.Benchmark;
+import io.sealstore.bench.WorkloadType;
+import io.sealstore.bench.store.SealstoreStore;
+import io.sealstore.client.ClientConfig;
+import io.sealstore.client.ReadMode;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code sealstore bench}. */
+@Command(name = "bench", description = "Load a workload's data if absent, run it and audit it.")
+final class BenchCommand implements Callable<Integer> {
+  @Mixin ConfigOption config;
+  @Mixin OutputOption output;
+
+  @Parameters(paramLabel = "WORKLOAD", description = "One of: ${COMPLETION-CANDIDATES}.")
+  WorkloadType workloadType = WorkloadType.ONSALE;
+
+  @Option(names = "--scale", paramLabel = "S", description = "Data size; 1 is 40M records (0.1).")
+  double scale = 0.1;
+
+  @Option(names = "--clients", paramLabel = "N", description = "Independent clients (1024).")
+  int clientCount = 1024;
+
+  @Option(names = "--connections", paramLabel = "N", description = "Shared by them (one each).")
+  @Nullable Integer connectionCount;
+
+  @Option(names = "--rate", paramLabel = "R", description = "Visits per second (closed loop).")
+  double visitsPerSecond;
+
+  @Option(names = "--duration", paramLabel = "SECONDS", description = "Measured time (15).")
+  int durationSeconds = 15;
+
+  @Option(names = "--warm-up", paramLabel = "SECONDS", description = "Unmeasured time (5).")
+  int warmUpSeconds = 5;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Seed of the visits (1).")
+  long seed = 1;
+
+  @Option(names = "--threads", paramLabel = "N", description = "Client threads (CPUs / 3).")
+  int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 3);
+
+  @Option(names = "--read-mode", paramLabel = "MODE", description = "optimistic or barrier.")
+  ReadMode readMode = ReadMode.OPTIMISTIC;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    return runBenchmark(config.clusterFile, output);
+  }
+
+  /** Runs this benchmark, prints its report and returns the exit code. */
+  int runBenchmark(Path clusterFile, OutputOption reportOutput) throws InterruptedException {
+    var options =
+        new BenchOptions(
+            scale,
+            clientCount,
+            connectionCount == null ? clientCount : connectionCount,
+            visitsPerSecond,
+            Duration.ofSeconds(warmUpSeconds),
+            Duration.ofSeconds(durationSeconds),
+            seed);
+    try (var store = new SealstoreStore(ClientConfig.load(clusterFile), threadCount, readMode)) {
+      BenchReport report =
+          new Benchmark(store, workloadType.createWorkload(options), options, System.err::println)
+              .runBenchmark();
+      reportOutput.printResult(report, report.formatText());
+      return report.auditPassed() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+  }
+}

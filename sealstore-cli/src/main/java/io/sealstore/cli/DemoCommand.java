@@ -1,0 +1,57 @@
+package io.sealstore.cli;
+
+import io.sealstore.cli.local.LocalCluster;
+import io.sealstore.cli.local.LocalTopology;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code sealstore demo}. */
+@Command(
+    name = "demo",
+    description = "Run and audit an on-sale on a temporary cluster that is sized for this machine.")
+final class DemoCommand implements Callable<Integer> {
+  /** {@code /tmp} is often in memory, where an fsync would do nothing. */
+  private static final Path PARENT_DIRECTORY = Path.of("/var/tmp");
+
+  private static final int CLIENTS_PER_CPU = 64;
+  private static final int MAX_CPU_COUNT = 16;
+
+  @Mixin OutputOption output;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Path directory = Files.createTempDirectory(PARENT_DIRECTORY, "sealstore-demo-");
+    var cluster = new LocalCluster(directory);
+    // The nodes are detached processes, so they must also be stopped after an interrupt.
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> removeCluster(cluster, directory)));
+    cluster.startNodes(LocalTopology.createDefault(1).withFreePorts(), System.err::println);
+
+    int cpuCount = Math.min(Runtime.getRuntime().availableProcessors(), MAX_CPU_COUNT);
+    var bench = new BenchCommand();
+    bench.scale = cpuCount >= 8 ? 0.1 : 0.01;
+    bench.clientCount = CLIENTS_PER_CPU * cpuCount;
+    bench.threadCount = Math.max(1, cpuCount / 4);
+    bench.connectionCount = 2 * bench.threadCount;
+    bench.durationSeconds = 10;
+    return bench.runBenchmark(cluster.getClusterFile(), output);
+  }
+
+  private static void removeCluster(LocalCluster cluster, Path directory) {
+    try {
+      cluster.stopNodes();
+      try (Stream<Path> paths = Files.walk(directory)) {
+        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+          Files.delete(path);
+        }
+      }
+    } catch (IOException | InterruptedException e) {
+      System.err.println("sealstore: could not remove directory=" + directory + ": " + e);
+    }
+  }
+}
