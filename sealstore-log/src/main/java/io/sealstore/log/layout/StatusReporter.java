@@ -55,6 +55,7 @@ final class StatusReporter {
       int outageCount = problems.size();
       addReplicationProblems(layout, problems);
       isFullyReplicated = problems.size() == outageCount;
+      addMissingStripes(layout, problems);
     } else {
       problems.add(
           new Problem(
@@ -164,6 +165,18 @@ final class StatusReporter {
     for (int index = 0; index < layout.stripes().size(); index++) {
       addGroupProblem(
           "Stripe " + index, layout.stripes().get(index), Health::repairedEpoch, problems);
+    }
+  }
+
+  private void addMissingStripes(Layout layout, List<Problem> problems) {
+    int stripeCount = cluster.getTopology().stripeCount();
+    if (layout.stripes().size() < stripeCount) {
+      problems.add(
+          new Problem(
+              "The log has %s of the configured stripeCount=%s stripes."
+                  .formatted(layout.stripes().size(), stripeCount),
+              "Start %s spare storage nodes in distinct failure domains for each missing stripe."
+                  .formatted(2 * layout.tolerance() + 1)));
     }
   }
 

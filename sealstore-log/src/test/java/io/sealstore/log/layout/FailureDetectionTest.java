@@ -59,21 +59,20 @@ class FailureDetectionTest {
   }
 
   @Test
-  void keepsEpochAfterAllLayoutServersWerePaused() {
-    network.setFilter((senderId, _, _) -> senderId.startsWith("l"));
-    List.of("l1", "l2", "l3").forEach(nodeId -> network.getProcess(nodeId).pauseProcess(5000));
-    network.advanceTime(5100);
-    network.setFilter((_, _, _) -> true);
+  void doesNotCountOwnPauseAsSilence() {
+    network.getProcess("q1").pauseProcess(620);
+    network.advanceTime(200);
+    List.of("l1", "l2", "l3").forEach(nodeId -> network.getProcess(nodeId).pauseProcess(350));
     network.advanceTime(5000);
 
     assertThat(cluster.getLayout().epoch()).isEqualTo(1);
   }
 
   @Test
-  void keepsEpochWhenIsolatedLayoutServersReconnectToEachOtherFirst() {
+  void keepsSequencerThatReconnectsLastAfterFullPartition() {
     network.setFilter((senderId, receiverId, _) -> senderId.equals(receiverId));
     network.advanceTime(5000);
-    network.setFilter((senderId, _, _) -> senderId.startsWith("l"));
+    network.setFilter((senderId, _, _) -> !senderId.equals("q1"));
     network.advanceTime(300);
     network.setFilter((_, _, _) -> true);
     network.advanceTime(5000);

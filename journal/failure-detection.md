@@ -1,0 +1,72 @@
+# Failure detection
+
+## Problem
+
+Three targets pull against each other: commits resume within 300 ms after the sequencer is killed and within 1 s
+after it is paused; there is no epoch change without a fault, on machines that stall for 100-200 ms; and no partition
+or flapping node causes a loop of epoch changes. A single timeout cannot meet the first two: it would have to be below
+300 ms, and above one heartbeat interval plus one stall, which is 300 ms.
+
+## Design
+
+The options in this section were compared by reasoning. The next section has what was measured.
+
+| Evidence | Detected after | Why it is safe to act |
+|---|---|---|
+| A connection closes, and the reconnect fails | two connection attempts | Only a dead process or host refuses. A broken connection alone proves nothing. |
+| Silence | 500 ms | One 100 ms interval plus stalls of 200 ms on the sender leave 200 ms of slack. |
+| Another incarnation knows the current epoch | one heartbeat | A delayed heartbeat of an earlier incarnation carries an earlier epoch. |
+| A named replica is sealed | one heartbeat | A seal is irreversible, so somebody must finish it. |
+| Offsets are outstanding and the watermark stands still | 1 s, doubled up to 16 s while new sequencers release nothing | Covers a sequencer that is cut off from storage only. Full disks are excluded. |
+
+- **Star, not gossip.** Every node sends heartbeats to at most 3(2f+1) nodes with the layout role, so the traffic is
+  linear in the node count. Gossip in the style of SWIM spreads the load better, but needs several rounds to reach the
+  few nodes that act on it. An accrual detector was rejected because stalls are rare outliers: a distribution learned
+  in a quiet minute shortens the timeout just before the next stall.
+- **f+1 layout servers must suspect a node.** If each controller acted on its own view, one bad link would make one
+  controller remove a node and the next add it again. The exchange costs one message delay.
+- **The observer's clock stops with its process** (`ObserverClock` advances by at most 50 ms per tick). Restarting all
+  timeouts after each stall is simpler, but on a machine that stalls often it would postpone detection forever.
+- **An isolated layout server suspects nobody.** Otherwise two servers that reconnect to each other first would agree
+  that everybody else is dead.
+- **A heartbeat of an old epoch does not count.** It is answered with the layout. A node that can send but not receive
+  therefore drops out at the next epoch change and is not added again.
+- **Quarantine counts removals from the layout, not crashes.** From the third removal, with less than 32 s between
+  removals, a node waits 2, 4, 8 and then 16 s. Counting crashes misses loops that have no crash, such as a slow disk
+  that misses each seal, or controllers with different configurations. During an outage groups ignore the quarantine,
+  so repeated power losses do not shrink them.
+
+The transport's reconnect backoff grows to 100 ms while a node is down, and only a successful connection resets it.
+A layout server otherwise sends on the node's own connection, so the next kill of that node would have been detected
+100 ms late. It now opens its connection as soon as the node returns. This was found by reading the transport.
+
+## Measurements
+
+These come from the scenario harness of the layout tests: real layout servers in virtual time, with fake storage,
+0.25 ms per message and 2 ms per disk task. They count protocol steps, and are not commit gaps of real processes. Each
+mechanism was disabled alone.
+
+| Scenario | With | Without | Mechanism |
+|---|---|---|---|
+| Sequencer killed, until the next layout is decided | 8.75 ms | 481 ms | failed reconnect |
+| Sequencer paused, likewise | 481 ms | | |
+| Only one layout server hears a replica; epoch changes in 300 s | 1 | 41 | f+1 suspicions |
+| A replica restarts every 1.5 s; epoch changes in 300 s | 46 | 200 | quarantine |
+| A spare never records the seal; epoch changes in 300 s | 0 | 272 | probing ([reconfiguration](reconfiguration.md)) |
+
+Thirty minutes with 1% message loss and a pause of up to 200 ms on six nodes every second cause no epoch change. A
+one-off run of 400 random schedules of kills, restarts, pauses, one-way cuts and loss went through 4,343 epochs. No two
+nodes learned different layouts for one epoch, and each cluster was available 5 s after the last fault.
+
+Disabling the observer's clock or the isolation rule at first failed no test. Both tests silenced the storage nodes
+along with the sequencer, and a controller that hears no storage does not seal. Their replacements delay the sequencer
+alone, and each fails without its mechanism.
+
+With 1,003 nodes in 330 stripes, the harness needs 0.32 s of CPU per second of idle virtual time and 70-77 ms per
+failover, for all nodes together on one thread of a shared, busy machine. With 106 nodes it needs 0.036 s per second,
+so the idle cost is linear. Each layout server plans the whole placement on every tick; that has not been optimized.
+
+## Not detected
+
+A sequencer that reaches the layout servers and storage, but no gateway, has no outstanding offsets and looks idle.
+A replica that sends heartbeats but receives nothing stays a member until the next epoch change.
