@@ -32,7 +32,8 @@ final class EntryPublisher {
         .getMetrics()
         .setGauge("storage_subscriptions", "Subscriptions to new entries", subscriptions::size);
     environment.addMessageHandler(SubscribeEntries.class, this::handleSubscribe);
-    environment.addDisconnectHandler(peer -> subscriptions.removeIf(old -> old.peer() == peer));
+    environment.addDisconnectHandler(
+        peer -> subscriptions.removeIf(old -> old.peer().equals(peer)));
   }
 
   void publishEntry(long epoch, long offset, byte[] entry) {
@@ -53,7 +54,8 @@ final class EntryPublisher {
   }
 
   private void handleSubscribe(Peer sender, SubscribeEntries request) {
-    subscriptions.removeIf(old -> old.peer() == sender && old.id() == request.subscriptionId());
+    subscriptions.removeIf(
+        old -> old.peer().equals(sender) && old.id() == request.subscriptionId());
     if (request.isActive()) {
       subscriptions.add(new Subscription(sender, request.subscriptionId(), request.tags()));
       subscriptions.sort(TAG_ORDER);
