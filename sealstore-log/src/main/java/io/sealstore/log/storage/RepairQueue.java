@@ -50,7 +50,8 @@ final class RepairQueue {
     public void handleTrimmed(long trimOffset) {
       fetch = null;
       // The node's own trim offset follows when it has copied the anchor.
-      missingOffsets = Arrays.stream(missingOffsets).filter(o -> o >= trimOffset).toArray();
+      missingOffsets =
+          Arrays.stream(missingOffsets).filter(offset -> offset >= trimOffset).toArray();
     }
   }
 
@@ -108,12 +109,16 @@ final class RepairQueue {
   void startFetches() {
     for (Batch batch : batches) {
       long epoch = batch.query.epoch();
-      if (batch.fetch != null && log.needsEntry(epoch, batch.missingOffsets[0])) {
+      boolean isFirstMissing =
+          batch.missingOffsets.length > 0 && log.needsEntry(epoch, batch.missingOffsets[0]);
+      if (isFirstMissing && (batch.fetch != null || isThrottled())) {
         continue;
       }
       cancelFetch(batch);
       batch.missingOffsets =
-          Arrays.stream(batch.missingOffsets).filter(o -> log.needsEntry(epoch, o)).toArray();
+          Arrays.stream(batch.missingOffsets)
+              .filter(offset -> log.needsEntry(epoch, offset))
+              .toArray();
       if (batch.missingOffsets.length > 0 && !isThrottled()) {
         var query =
             new Query(epoch, batch.query.stripeIndex(), batch.missingOffsets, batch.query.tags());

@@ -93,8 +93,8 @@ final class FileAllocator {
                 old -> old.withFiles(Stream.concat(old.files().stream(), Stream.of(file)).toList()),
                 () -> {
                   nextFile = emptyFile;
-                  fillChunk(emptyFile, sizeBytes);
                   onReady.run();
+                  fillChunk(emptyFile, sizeBytes);
                 }));
   }
 
@@ -117,9 +117,8 @@ final class FileAllocator {
 
   private void fillChunk(EmptyFile file, long position) {
     int size = (int) Math.min(zeros.length, file.capacityBytes() - position);
-    // The writer takes an incarnation's first file at once.
-    boolean isFirstFile = file.capacityBytes() == settings.minFileBytes();
-    if (!file.equals(nextFile) || size <= 0 || isFirstFile || !space.hasSpace(size, false)) {
+
+    if (!file.equals(nextFile) || size <= 0 || !space.hasAmpleSpace()) {
       return;
     }
     isFilling = true;

@@ -72,7 +72,7 @@ final class FileCatalog {
             RECYCLING_WINDOW_NANOS,
             () -> {
               recentFileCount--;
-              deleteSurplusFiles();
+              deleteRecyclableFiles(recentFileCount);
             });
   }
 
@@ -96,12 +96,13 @@ final class FileCatalog {
     }
     // A listed file that is missing counts as lost, and a queued read may still refer to a file.
     state.updateState(
-        old -> old.withFiles(old.files().stream().filter(f -> !unlistedFiles.contains(f)).toList()),
+        old ->
+            old.withFiles(
+                old.files().stream().filter(file -> !unlistedFiles.contains(file)).toList()),
         () -> disk.submit(Disk.Queue.READ, _ -> trimmedFiles, this::releaseFiles));
   }
 
-  void deleteSurplusFiles() {
-    int retainedCount = context.health().isDiskFull ? 0 : recentFileCount;
+  void deleteRecyclableFiles(int retainedCount) {
     while (recyclableFiles.size() > retainedCount) {
       deleteFile(recyclableFiles.remove());
     }
@@ -115,7 +116,7 @@ final class FileCatalog {
         deleteFile(file.file());
       }
     }
-    deleteSurplusFiles();
+    deleteRecyclableFiles(recentFileCount);
   }
 
   private void deleteFile(LogFile file) {

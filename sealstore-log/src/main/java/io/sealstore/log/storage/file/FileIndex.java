@@ -15,6 +15,9 @@ import java.util.Optional;
  * start-up need not read the log. The stored form is only a cache: a scan can rebuild it.
  */
 public final class FileIndex {
+  private static final int EPOCH_FIELD = 0;
+  private static final int OFFSET_FIELD = 1;
+  private static final int EXTENT_FIELD = 2;
   private static final int FIELD_COUNT = 3;
 
   /** Triples {@code (epoch, offset, extent)}; see {@link Extents}. */
@@ -89,7 +92,11 @@ public final class FileIndex {
 
   void copyTo(EntryIndex entryIndex, LogFile file) {
     for (int index = 0; index < fieldCount; index += FIELD_COUNT) {
-      entryIndex.addRecord(fields[index], fields[index + 1], file, fields[index + 2]);
+      entryIndex.addRecord(
+          fields[index + EPOCH_FIELD],
+          fields[index + OFFSET_FIELD],
+          file,
+          fields[index + EXTENT_FIELD]);
     }
   }
 
@@ -98,12 +105,31 @@ public final class FileIndex {
     return fieldCount == 0 ? LogFile.HEADER_BYTES : Extents.getEndPosition(fields[fieldCount - 1]);
   }
 
-  FinishedFile summarize(LogFile file) {
-    long highestOffset = 0;
-    for (int index = 0; index < fieldCount; index += FIELD_COUNT) {
-      highestOffset = Math.max(highestOffset, fields[index + 1]);
+  /** Returns the number of ranges without an intact record that precede an intact one. */
+  int countGaps() {
+    int gapCount = 0;
+    long expectedPosition = LogFile.HEADER_BYTES;
+    for (int index = EXTENT_FIELD; index < fieldCount; index += FIELD_COUNT) {
+      gapCount += Extents.getPosition(fields[index]) == expectedPosition ? 0 : 1;
+      expectedPosition = Extents.getEndPosition(fields[index]);
     }
-    return new FinishedFile(file, highestOffset, getEndPosition());
+    return gapCount;
+  }
+
+  long getHighestEpoch() {
+    return findMaximum(EPOCH_FIELD);
+  }
+
+  FinishedFile summarize(LogFile file) {
+    return new FinishedFile(file, findMaximum(OFFSET_FIELD), getEndPosition());
+  }
+
+  private long findMaximum(int field) {
+    long maximum = 0;
+    for (int index = field; index < fieldCount; index += FIELD_COUNT) {
+      maximum = Math.max(maximum, fields[index]);
+    }
+    return maximum;
   }
 
   private static Envelope<Stored> createEnvelope(DiskOwner owner) {

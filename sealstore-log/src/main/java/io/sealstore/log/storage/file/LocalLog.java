@@ -70,6 +70,9 @@ public final class LocalLog {
     metrics
         .getCounter("storage_lost_files", "Log files found deleted or truncated at start-up")
         .add(loaded.lostFileCount());
+    metrics
+        .getCounter("storage_skipped_ranges", "Torn or damaged ranges skipped at start-up")
+        .add(loaded.skippedRangeCount());
     EntryIndex index = loaded.index();
     var state = new StateStore(disk, DiskOwner.of(context), loaded.state());
     var catalog = new FileCatalog(context, disk, settings, state, loaded.files());
@@ -82,7 +85,7 @@ public final class LocalLog {
               new LogWriter(context.environment(), disk, settings, index, allocator, catalog);
           onOpen.accept(new LocalLog(context, disk, index, state, catalog, space, writer));
         };
-    space.start(() -> allocator.start(startWriter));
+    space.pollRepeatedly(() -> allocator.start(startWriter));
   }
 
   public EntryIndex getIndex() {

@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
 public record LogFile(long number, long salt) {
   static final int FORMAT_VERSION = 1;
 
-  /** The position of the first record. The header has a block to itself and is never rewritten. */
+  /** The position of the first record. The header has a block to itself. */
   static final int HEADER_BYTES = 4096;
 
   static final String INDEX_SUFFIX = ".index";

@@ -31,6 +31,7 @@ final class LogLoader {
       List<FinishedFile> files,
       long nextFileNumber,
       int scannedFileCount,
+      int skippedRangeCount,
       int lostFileCount) {}
 
   private final Directory directory;
@@ -42,7 +43,9 @@ final class LogLoader {
   private final List<FinishedFile> files = new ArrayList<>();
   private final Map<LogFile, FileIndex> scannedFiles = new LinkedHashMap<>();
   private long highestFileNumber;
+  private int skippedRangeCount;
   private int lostFileCount;
+  private long highestLostEpoch;
 
   LogLoader(Directory directory, DiskOwner owner, int stripeCount) throws IOException {
     this.directory = directory;
@@ -64,37 +67,40 @@ final class LogLoader {
     for (LogFile file : storedState.files()) {
       highestFileNumber = Math.max(highestFileNumber, file.number());
       if (!names.contains(file.getName())) {
-        reportLoss(file, "is missing");
+        reportLoss(file, readStoredIndex(file), "is missing");
       }
     }
     // Nothing is changed before this point, so the disk of another node is refused intact.
     SpaceMonitor.releaseReserveIfExhausted(directory, settings);
-    StorageState state = storedState.withFiles(files.stream().map(FinishedFile::file).toList());
-    if (lostFileCount > 0) {
-      // The lost records may belong to the unsealed epoch. Without its start record this disk
-      // counts as an old one, so more than f such disks make a recovery refuse (rule 4).
-      state = state.withoutSealRecords();
-    }
+    // Without the start record of an epoch whose records it lost, this disk counts as an old one.
+    // More than f such disks then make a recovery refuse instead of deciding no-ops (rule 4).
+    StorageState state =
+        storedState
+            .withFiles(files.stream().map(FinishedFile::file).toList())
+            .withoutStartRecords(highestLostEpoch);
     directory.sync();
     StateStore.createFile(owner).write(directory, state);
     // A new index file would hide a truncation, so it is written only after the state.
     rewriteIndexFiles();
     return new Result(
-        state, index, files, highestFileNumber + 1, scannedFiles.size(), lostFileCount);
+        state,
+        index,
+        files,
+        highestFileNumber + 1,
+        scannedFiles.size(),
+        skippedRangeCount,
+        lostFileCount);
   }
 
   private void loadFile(LogFile file) throws IOException {
     try (DiskFile handle = directory.openFile(file.getName())) {
       checkHeader(handle, file);
-      Optional<FileIndex> storedIndex =
-          names.contains(file.getIndexName())
-              ? FileIndex.read(directory, file, owner)
-              : Optional.empty();
+      Optional<FileIndex> storedIndex = readStoredIndex(file);
       long minimumSize = storedIndex.map(FileIndex::getEndPosition).orElse(0L);
       long size = handle.getSize();
       boolean isTruncated = size < Math.max(minimumSize, LogFile.HEADER_BYTES);
       if (isTruncated && expectedFiles.contains(file)) {
-        reportLoss(file, "is truncated to sizeBytes=" + size);
+        reportLoss(file, storedIndex, "is truncated to sizeBytes=" + size);
       }
       FileIndex fileIndex =
           storedIndex.isPresent() && !isTruncated ? storedIndex.get() : scanFile(handle, file);
@@ -102,6 +108,12 @@ final class LogLoader {
       files.add(fileIndex.summarize(file));
       highestFileNumber = Math.max(highestFileNumber, file.number());
     }
+  }
+
+  private Optional<FileIndex> readStoredIndex(LogFile file) throws IOException {
+    return names.contains(file.getIndexName())
+        ? FileIndex.read(directory, file, owner)
+        : Optional.empty();
   }
 
   /** Throws if the header names another owner. Records stay usable after a damaged header. */
@@ -118,6 +130,11 @@ final class LogLoader {
     handle.sync();
     FileIndex fileIndex = FileIndex.scanFile(handle, file.salt());
     scannedFiles.put(file, fileIndex);
+    int gapCount = fileIndex.countGaps();
+    if (gapCount > 0) {
+      skippedRangeCount += gapCount;
+      LOG.warn("file={} has rangeCount={} torn or damaged ranges", file.getName(), gapCount);
+    }
     return fileIndex;
   }
 
@@ -135,7 +152,9 @@ final class LogLoader {
     }
   }
 
-  private void reportLoss(LogFile file, String problem) {
+  private void reportLoss(LogFile file, Optional<FileIndex> storedIndex, String problem) {
+    long highestEpoch = storedIndex.map(FileIndex::getHighestEpoch).orElse(Long.MAX_VALUE);
+    highestLostEpoch = Math.max(highestLostEpoch, highestEpoch);
     lostFileCount++;
     LOG.warn("file={} {}; its entries will be repaired from other nodes", file.getName(), problem);
   }

@@ -50,8 +50,8 @@ final class SpaceMonitor {
     return freeBytes;
   }
 
-  /** Starts polling, and runs {@code onFirstResult} when the free space is known. */
-  void start(Runnable onFirstResult) {
+  /** Polls the free space, and runs {@code onFirstResult} once it is known. */
+  void pollRepeatedly(Runnable onFirstResult) {
     bytesUsedDuringPoll = 0;
     boolean hadReserveFile = hasReserveFile;
     disk.submit(
@@ -60,7 +60,7 @@ final class SpaceMonitor {
         measuredBytes -> {
           handleMeasurement(measuredBytes);
           onFirstResult.run();
-          context.environment().schedule(POLL_INTERVAL_NANOS, () -> start(() -> {}));
+          context.environment().schedule(POLL_INTERVAL_NANOS, () -> pollRepeatedly(() -> {}));
         });
   }
 
@@ -77,13 +77,18 @@ final class SpaceMonitor {
     return freeBytes - sizeBytes >= settings.minFreeBytes() / 2;
   }
 
+  /** Returns whether preallocated and recyclable files cannot be the cause of a refusal. */
+  boolean hasAmpleSpace() {
+    return freeBytes >= getRequiredBytes() + settings.minFreeBytes() + 2L * settings.maxFileBytes();
+  }
+
   /** Counts {@code sizeBytes} as used until the next poll, which may be late on a busy disk. */
   void recordUsage(long sizeBytes) {
     freeBytes -= sizeBytes;
     bytesUsedDuringPoll += sizeBytes;
     if (!isDiskFull() && freeBytes < getRequiredBytes()) {
       context.health().isDiskFull = true;
-      catalog.deleteSurplusFiles();
+
       LOG.error(
           "The disk is full: freeBytes={} is below requiredBytes={}. Only checkpoint entries are"
               + " accepted until a trim or the operator frees space",
@@ -118,6 +123,9 @@ final class SpaceMonitor {
       LOG.info("The disk has space again: freeBytes={}", freeBytes);
     }
     recordUsage(0);
+    if (!hasAmpleSpace()) {
+      catalog.deleteRecyclableFiles(0);
+    }
   }
 
   /** Leaves room for a checkpoint of half the size of the stored log. */

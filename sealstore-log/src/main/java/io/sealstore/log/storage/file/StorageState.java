@@ -44,8 +44,11 @@ public record StorageState(
     return new StorageState(seal.epoch(), records, trimOffset, anchorOffset, anchor, files);
   }
 
-  StorageState withoutSealRecords() {
-    return new StorageState(sealedEpoch, List.of(), trimOffset, anchorOffset, anchor, files);
+  /** Drops the start records of {@code highestEpoch} and all earlier epochs. */
+  StorageState withoutStartRecords(long highestEpoch) {
+    List<SealRecord> records =
+        sealRecords.stream().filter(record -> record.epoch() >= highestEpoch).toList();
+    return new StorageState(sealedEpoch, records, trimOffset, anchorOffset, anchor, files);
   }
 
   /** Keeps the highest trim offset and the highest anchor. Returns this state if neither rises. */

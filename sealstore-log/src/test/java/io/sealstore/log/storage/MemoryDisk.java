@@ -1,0 +1,153 @@
+package io.sealstore.log.storage;
+
+import io.sealstore.log.disk.Directory;
+import io.sealstore.log.disk.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
+/** A directory in memory that separates what is durable from what is only written. */
+final class MemoryDisk implements Directory {
+  private static final int SECTOR_BYTES = 512;
+
+  final class MemoryFile implements DiskFile {
+    private byte[] contents = new byte[0];
+    private byte[] durableContents = new byte[0];
+
+    @Override
+    public long getSize() {
+      return contents.length;
+    }
+
+    @Override
+    public void read(ByteBuffer target, long position) {
+      int size = (int) Math.min(target.remaining(), contents.length - position);
+      if (size > 0) {
+        target.put(contents, (int) position, size);
+        readBytes += size;
+        readCount++;
+      }
+    }
+
+    @Override
+    public void write(ByteBuffer source, long position) throws IOException {
+      int endPosition = (int) position + source.remaining();
+      if (endPosition > contents.length) {
+        if (endPosition - contents.length > getFreeBytes()) {
+          throw new IOException("No space left on device");
+        }
+        contents = Arrays.copyOf(contents, endPosition);
+      }
+      source.get(contents, (int) position, source.remaining());
+    }
+
+    @Override
+    public void sync() throws IOException {
+      checkSync();
+      durableContents = contents.clone();
+    }
+
+    @Override
+    public void close() {}
+
+    void truncate(int size) {
+      contents = Arrays.copyOf(contents, size);
+      durableContents = contents.clone();
+    }
+
+    void flipBit(int position) {
+      contents[position] ^= 1;
+      durableContents = contents.clone();
+    }
+
+    private void losePower(RandomGenerator random) {
+      int size = random.nextBoolean() ? contents.length : durableContents.length;
+      byte[] survivingContents = Arrays.copyOf(durableContents, size);
+      for (int position = 0; position < size; position += SECTOR_BYTES) {
+        if (random.nextBoolean()) {
+          int count = Math.min(SECTOR_BYTES, size - position);
+          System.arraycopy(contents, position, survivingContents, position, count);
+        }
+      }
+      contents = survivingContents;
+      durableContents = survivingContents.clone();
+    }
+  }
+
+  private Map<String, MemoryFile> files = new TreeMap<>();
+  private Map<String, MemoryFile> durableFiles = new TreeMap<>();
+  long capacityBytes = 1L << 40;
+  long syncsUntilFailure = Long.MAX_VALUE;
+  long readBytes;
+  long readCount;
+
+  @Override
+  public List<String> listFiles() {
+    return List.copyOf(files.keySet());
+  }
+
+  @Override
+  public MemoryFile openFile(String name) {
+    return files.computeIfAbsent(name, _ -> new MemoryFile());
+  }
+
+  @Override
+  public void renameFile(String sourceName, String targetName) {
+    files.put(targetName, files.remove(sourceName));
+  }
+
+  @Override
+  public void deleteFile(String name) {
+    files.remove(name);
+  }
+
+  @Override
+  public void sync() throws IOException {
+    checkSync();
+    durableFiles = new TreeMap<>(files);
+  }
+
+  @Override
+  public long getFreeBytes() {
+    return Math.max(0, capacityBytes - getUsedBytes());
+  }
+
+  long getUsedBytes() {
+    return files.values().stream().mapToLong(MemoryFile::getSize).sum();
+  }
+
+  List<String> listLogFiles() {
+    return files.keySet().stream().filter(name -> name.endsWith(".log")).toList();
+  }
+
+  /** Keeps a random subset of the unsynced sectors, and all or none of the unsynced names. */
+  void losePower(RandomGenerator random) {
+    files = new TreeMap<>(random.nextBoolean() ? files : durableFiles);
+    durableFiles = new TreeMap<>(files);
+    files.values().forEach(file -> file.losePower(random));
+  }
+
+  /** Flips a bit at {@code distance} from the first occurrence of {@code entry} in a log file. */
+  void corruptEntry(byte[] entry, int distance) {
+    for (String name : listLogFiles()) {
+      byte[] contents = files.get(name).contents;
+      for (int position = 0; position + entry.length <= contents.length; position++) {
+        if (Arrays.equals(contents, position, position + entry.length, entry, 0, entry.length)) {
+          files.get(name).flipBit(position + distance);
+          return;
+        }
+      }
+    }
+    throw new AssertionError("no log file contains the entry");
+  }
+
+  private void checkSync() throws IOException {
+    if (syncsUntilFailure-- <= 0) {
+      throw new IOException("Input/output error");
+    }
+  }
+}

@@ -1,0 +1,158 @@
+package io.sealstore.log.storage;
+
+import static io.sealstore.log.storage.StorageFixture.ENTRY_BYTES;
+import static io.sealstore.log.storage.StorageFixture.SETTINGS;
+import static io.sealstore.log.storage.StorageFixture.createEntry;
+import static io.sealstore.log.storage.StorageFixture.createWrite;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sealstore.log.disk.IncompatibleDiskException;
+import io.sealstore.log.storage.StorageFixture.Node;
+import io.sealstore.protocol.log.Segment;
+import io.sealstore.protocol.message.LayoutMessage.Sealed;
+import io.sealstore.protocol.message.LogMessage.Trim;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Opening a data directory after a crash or with damaged files. */
+class RecoveryTest {
+  private final StorageFixture fixture = new StorageFixture(4);
+  private final Node node = fixture.startMember(SETTINGS);
+
+  static IntStream createSyncCounts() {
+    return IntStream.range(0, 200);
+  }
+
+  /** The run includes file switches, trims and recycling, and ends inside any of their fsyncs. */
+  @ParameterizedTest
+  @MethodSource("createSyncCounts")
+  void keepsAcknowledgedEntriesAcrossPowerLoss(int syncCount) {
+    fixture.random.setSeed(syncCount);
+    fixture.expectsFailure = true;
+    node.disk.syncsUntilFailure = syncCount;
+    for (long offset = 1; node.failure == null; offset += 3) {
+      node.deliver(createWrite(1, offset), createWrite(1, offset + 2), createWrite(1, offset + 1));
+      if (offset % 60 == 1) {
+        node.deliver(new Trim(offset - 20, offset, new byte[] {1}));
+      }
+      fixture.runFor(1);
+    }
+    assertThat(node.failure).isInstanceOf(UncheckedIOException.class);
+    fixture.expectsFailure = false;
+    node.disk.syncsUntilFailure = Long.MAX_VALUE;
+    node.disk.losePower(fixture.random);
+
+    Node restarted = node.restart();
+    Sealed sealed = restarted.seal(1);
+    assertThat(sealed.hasStartRecord(node.getSelf())).isTrue();
+    assertThat(sealed.trimOffset()).isGreaterThanOrEqualTo(node.health.trimOffset);
+    for (long offset : node.takeAcknowledgedOffsets()) {
+      byte[] expectedEntry = offset < sealed.trimOffset() ? new byte[0] : createEntry(1, offset);
+      assertThat(restarted.readEntries(1, offset)).containsExactly(expectedEntry);
+    }
+  }
+
+  @Test
+  void readsOnlyUnfinishedFilesWhole() {
+    node.writeEntries(1, 1, 1001);
+    node.disk.readBytes = 0;
+
+    Node restarted = node.restart();
+    assertThat(restarted.getMetric("storage_scanned_files_total")).isEqualTo(2);
+    assertThat(node.disk.readBytes).isLessThan(1000 * ENTRY_BYTES / 3);
+    assertThat(restarted.seal(1).entryRuns()).containsExactly(1, 1, 1000);
+  }
+
+  /** The distances hit the salt, epoch, offset, size (twice) and checksum fields, and the entry. */
+  @ParameterizedTest
+  @ValueSource(ints = {-32, -24, -16, -8, -5, -4, 500})
+  void losesOnlyDamagedRecord(int distance) {
+    node.writeEntries(1, 1, 4);
+    node.disk.corruptEntry(createEntry(1, 2), distance);
+
+    Node restarted = node.restart();
+    assertThat(restarted.seal(1).entryRuns()).containsExactly(1, 1, 1, 3, 1, 1);
+    assertThat(restarted.getMetric("storage_skipped_ranges_total")).isEqualTo(1);
+  }
+
+  @Test
+  void losesNothingToDamagedHeaderOrIndexFile() {
+    node.writeEntries(1, 1, 21);
+    String name = node.disk.listLogFiles().getFirst();
+    node.disk.openFile(name).flipBit(14);
+    node.disk.openFile(name + ".index").flipBit(40);
+
+    Sealed sealed = node.restart().seal(1);
+    assertThat(sealed.entryRuns()).containsExactly(1, 1, 20);
+    assertThat(sealed.hasStartRecord(node.getSelf())).isTrue();
+  }
+
+  @Test
+  void countsAsOldDiskAfterTruncation() {
+    node.writeEntries(1, 1, 21);
+    node.disk.openFile(node.disk.listLogFiles().getFirst()).truncate(4096 + 1500);
+
+    Sealed sealed = node.restart().restart().seal(1);
+    assertThat(sealed.entryRuns()).containsExactly(1, 1, 1, 4, 1, 17);
+    assertThat(sealed.hasStartRecord(node.getSelf())).isFalse();
+  }
+
+  @Test
+  void countsAsOldDiskAfterDeletionOfUnfinishedFile() {
+    node.writeEntries(1, 1, 3);
+    node.disk.deleteFile(node.disk.listLogFiles().getFirst());
+
+    Node restarted = node.restart();
+    assertThat(restarted.getMetric("storage_lost_files_total")).isEqualTo(1);
+    assertThat(restarted.seal(1).hasStartRecord(node.getSelf())).isFalse();
+  }
+
+  @Test
+  void keepsStartRecordIfLostFileHeldOnlyEarlierEpochs() {
+    node.writeEntries(1, 1, 21);
+    node.seal(1);
+    node.deliver(fixture.createLayout(2, List.of(new Segment(1, 1, 21, 1, new long[0])), node));
+    node.disk.deleteFile(node.disk.listLogFiles().getFirst());
+
+    Node restarted = node.restart();
+    assertThat(restarted.seal(1).hasStartRecord(node.getSelf())).isFalse();
+    assertThat(restarted.seal(2).hasStartRecord(node.getSelf())).isTrue();
+  }
+
+  @Test
+  void keepsEntriesButNoStartRecordAfterDamagedStateFile() {
+    node.writeEntries(1, 1, 21);
+    node.disk.openFile("storage.state").flipBit(30);
+
+    Sealed sealed = node.restart().seal(1);
+    assertThat(sealed.entryRuns()).containsExactly(1, 1, 20);
+    assertThat(sealed.hasStartRecord(node.getSelf())).isFalse();
+  }
+
+  @Test
+  void refusesDiskOfAnotherNodeWithoutChangingIt() {
+    node.writeEntries(1, 1, 3);
+    List<String> names = node.disk.listFiles();
+
+    assertThatThrownBy(() -> fixture.startNode("b", node.disk, SETTINGS))
+        .isInstanceOf(IncompatibleDiskException.class)
+        .hasMessageContainingAll("nodeId=a", "nodeId=b");
+    assertThat(node.disk.listFiles()).isEqualTo(names);
+  }
+
+  @Test
+  void refusesLogFilesOfAnotherCluster() {
+    node.disk.deleteFile("storage.state");
+    fixture.clusterId = "other";
+
+    assertThatThrownBy(node::restart)
+        .isInstanceOf(IncompatibleDiskException.class)
+        .hasMessageContainingAll("clusterId=cluster", "clusterId=other");
+  }
+}

@@ -1,0 +1,127 @@
+package io.sealstore.log.storage;
+
+import static io.sealstore.log.storage.StorageFixture.SETTINGS;
+import static io.sealstore.log.storage.StorageFixture.createEntry;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.log.storage.StorageFixture.Node;
+import io.sealstore.log.storage.file.DamagedEntryException;
+import io.sealstore.protocol.log.Segment;
+import io.sealstore.protocol.message.LogMessage.Anchor;
+import io.sealstore.protocol.message.LogMessage.AnchorRequest;
+import io.sealstore.protocol.message.LogMessage.Release;
+import io.sealstore.protocol.message.LogMessage.Trim;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Catching up, scrubbing and checksum failures (rules 3 and 6). */
+class RepairTest {
+  private final StorageFixture fixture = new StorageFixture(6);
+
+  @Test
+  void copiesItsStripeOfSealedSegmentFromFormerMember() {
+    fixture.stripeCount = 2;
+    Node formerMember = fixture.startMember(SETTINGS);
+    formerMember.writeEntries(1, 1, 401);
+    Node spare = fixture.startNode("b");
+
+    spare.deliver(
+        fixture.createLayout(2, List.of(new Segment(1, 1, 401, 2, new long[] {10})), spare));
+    fixture.runFor(200);
+    assertThat(spare.health.repairedEpoch).as("while the throttle delays the repair").isZero();
+
+    fixture.runFor(800);
+    assertThat(spare.health.repairedEpoch).isEqualTo(2);
+    assertThat(spare.seal(1).entryRuns()).containsExactly(2, 2, 4, 12, 2, 195);
+    assertThat(spare.readEntries(1, 400)).containsExactly(createEntry(1, 400));
+  }
+
+  @Test
+  void outrunsAppendRateAboveIdleRepairRate() {
+    fixture.startMember(SETTINGS).writeEntries(1, 1, 2001);
+    Node spare = fixture.startNode("b");
+    spare.deliver(fixture.createLayout(2, List.of(createSegment(2001)), spare));
+
+    spare.writeEntries(2, 2001, 3201);
+
+    assertThat(spare.health.repairedEpoch).isEqualTo(2);
+    assertThat(spare.takeAcknowledgedOffsets()).hasSize(1200);
+  }
+
+  @Test
+  void repairsReleasedEntryWithoutAcknowledgingIt() {
+    Node source = fixture.startNode("a");
+    Node member = fixture.startNode("b");
+    source.deliver(fixture.createLayout(1, List.of(), source, member));
+    member.deliver(fixture.createLayout(1, List.of(), source, member));
+    member.deliver(new Release(1, 1, 3, new long[] {1}, 1));
+    fixture.runFor(500);
+    assertThat(member.health.repairedEpoch).as("within the grace period").isEqualTo(1);
+    fixture.runFor(600);
+    assertThat(member.health.repairedEpoch).isZero();
+
+    source.writeEntries(1, 1, 4);
+    fixture.runFor(3000);
+    assertThat(member.health.repairedEpoch).isEqualTo(1);
+    assertThat(member.takeAcknowledgedOffsets()).isEmpty();
+    assertThat(member.seal(1).entryRuns()).containsExactly(2, 1, 1);
+  }
+
+  @Test
+  void copiesAnchorWhenTrimOvertakesRepair() {
+    Node source = fixture.startMember(SETTINGS);
+    source.writeEntries(1, 1, 101);
+    source.deliver(new Trim(80, 90, new byte[] {7}));
+    Node spare = fixture.startNode("b");
+
+    spare.deliver(fixture.createLayout(2, List.of(createSegment(101)), spare));
+    fixture.runFor(20_000);
+
+    assertThat(spare.health.repairedEpoch).isEqualTo(2);
+    assertThat(spare.sendRequest(new AnchorRequest(1), Anchor.class).anchor()).containsExactly(7);
+    assertThat(spare.seal(1).entryRuns()).containsExactly(80, 1, 21);
+  }
+
+  @Test
+  void scrubsAndRepairsDecidedSegment() {
+    Node source = fixture.startMember(SETTINGS);
+    source.writeEntries(1, 1, 51);
+    Node member =
+        fixture.startNode("b", new MemoryDisk(), StorageFixture.createSettings(0, 40_000));
+    member.deliver(fixture.createLayout(2, List.of(createSegment(51)), member));
+    fixture.runFor(1000);
+
+    member.disk.corruptEntry(createEntry(1, 20), 100);
+    member.disk.deleteFile(member.disk.listLogFiles().getFirst());
+    fixture.runFor(3000);
+
+    assertThat(member.health.repairedEpoch).isEqualTo(2);
+    assertThat(member.getMetric("storage_damaged_entries_total")).isGreaterThan(1);
+    Node restarted = member.restart();
+    for (long offset = 1; offset <= 50; offset++) {
+      assertThat(restarted.readEntries(1, offset)).containsExactly(createEntry(1, offset));
+    }
+  }
+
+  @Test
+  void endsIncarnationOnceForDamageInUndecidedSegment() {
+    Node member = fixture.startMember(SETTINGS);
+    member.writeEntries(1, 1, 21);
+    member.seal(1);
+    member.disk.corruptEntry(createEntry(1, 2), 100);
+
+    fixture.expectsFailure = true;
+    assertThat(member.readEntries(1, 1, 2)).containsExactly(createEntry(1, 1), new byte[0]);
+    assertThat(member.failure).isInstanceOf(DamagedEntryException.class);
+
+    fixture.expectsFailure = false;
+    Node restarted = member.restart();
+    restarted.deliver(fixture.createLayout(1, List.of(), member));
+    fixture.runFor(1000);
+    assertThat(restarted.seal(1).entryRuns()).containsExactly(1, 1, 1, 3, 1, 18);
+  }
+
+  private static Segment createSegment(long endOffset) {
+    return new Segment(1, 1, endOffset, 1, new long[0]);
+  }
+}

@@ -1,0 +1,125 @@
+package io.sealstore.log.storage;
+
+import static io.sealstore.log.storage.StorageFixture.SETTINGS;
+import static io.sealstore.log.storage.StorageFixture.createEntry;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.log.disk.Disk.Queue;
+import io.sealstore.log.storage.StorageFixture.Node;
+import io.sealstore.protocol.message.LogMessage.Anchor;
+import io.sealstore.protocol.message.LogMessage.AnchorRequest;
+import io.sealstore.protocol.message.LogMessage.Trim;
+import io.sealstore.protocol.message.LogMessage.Write;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Trimming, recycling and running out of space. */
+class TrimTest {
+  private static final byte[] ANCHOR = {4, 2};
+
+  private final StorageFixture fixture = new StorageFixture(5);
+  private final Node node = fixture.startMember(SETTINGS);
+
+  @Test
+  void discardsNothingBeforeTrimIsDurable() {
+    node.writeEntries(1, 1, 101);
+    fixture.runFor(10);
+    List<String> names = node.disk.listLogFiles();
+    node.stallQueue(Queue.STORAGE_STATE, 50);
+    node.deliver(new Trim(90, 95, ANCHOR));
+    fixture.runFor(40);
+    assertThat(node.disk.listLogFiles()).isEqualTo(names);
+    assertThat(requestAnchor(node).anchorOffset()).isZero();
+
+    fixture.runFor(20);
+    assertThat(node.disk.listLogFiles()).doesNotContain(names.getFirst());
+    assertThat(node.readEntries(1, 89, 90)).containsExactly(new byte[0], createEntry(1, 90));
+  }
+
+  @Test
+  void keepsHighestTrimOffsetAndHighestAnchor() {
+    node.deliver(
+        new Trim(5, 30, ANCHOR), new Trim(10, 20, new byte[1]), new Trim(7, 25, new byte[1]));
+    fixture.runFor(5);
+    node.writeEntries(1, 9, 11);
+    assertThat(node.takeAcknowledgedOffsets()).containsExactly(10);
+
+    assertThat(requestAnchor(node.restart()))
+        .usingRecursiveComparison()
+        .isEqualTo(new Anchor(1, 10, 30, ANCHOR));
+  }
+
+  @Test
+  void neverReadsPreviousRecordsOfRecycledFile() {
+    node.writeEntries(1, 1, 101);
+    node.deliver(new Trim(101, 101, ANCHOR));
+    for (long offset = 101; node.getMetric("storage_recycled_files_total") == 0; offset++) {
+      node.writeEntries(1, offset, offset + 1);
+    }
+    fixture.runFor(30_000);
+    // Without the trim offset, only the salt hides the previous records.
+    node.disk.deleteFile("storage.state");
+
+    long[] runs = node.restart().seal(1).entryRuns();
+    assertThat(runs).hasSize(3);
+    assertThat(runs[0]).isGreaterThan(70);
+  }
+
+  @Test
+  void releasesRecyclableFilesWhenIdle() {
+    node.writeEntries(1, 1, 501);
+    node.deliver(new Trim(501, 501, ANCHOR));
+    fixture.runFor(10);
+    assertThat(node.disk.listLogFiles()).hasSizeGreaterThan(10);
+
+    fixture.runFor(30_000);
+    assertThat(node.disk.listLogFiles()).hasSize(2);
+  }
+
+  @Test
+  void preallocatesLittleForIdleNode() {
+    fixture.runFor(60_000);
+
+    assertThat(node.getMetric("storage_zeroed_bytes_total"))
+        .isBetween(1L, 2L * SETTINGS.files().minFileBytes());
+  }
+
+  @Test
+  void acceptsCheckpointOnFullDiskAndResumesAfterTrim() {
+    node.disk.capacityBytes = 1_000_000;
+    node.writeEntries(1, 1, 1001);
+    assertThat(node.health.isDiskFull).isTrue();
+    assertThat(node.takeAcknowledgedOffsets()).hasSizeBetween(400, 600);
+
+    for (long offset = 1001; offset <= 1200; offset++) {
+      node.deliver(new Write(1, offset, createEntry(1, offset), /* mayUseReserve= */ true));
+      fixture.runFor(1);
+    }
+    assertThat(node.takeAcknowledgedOffsets()).hasSize(200);
+
+    node.deliver(new Trim(1001, 1200, ANCHOR));
+    fixture.runFor(300);
+    node.writeEntries(1, 1201, 1202);
+    assertThat(node.health.isDiskFull).isFalse();
+    assertThat(node.takeAcknowledgedOffsets()).containsExactly(1201);
+  }
+
+  @Test
+  void sealsAndTrimsAfterAnotherProgramFillsFileSystem() {
+    node.writeEntries(1, 1, 101);
+    fixture.runFor(10);
+    node.disk.capacityBytes = node.disk.getUsedBytes();
+    fixture.runFor(200);
+    node.deliver(new Write(1, 101, createEntry(1, 101), /* mayUseReserve= */ true));
+
+    assertThat(node.health.isDiskFull).isTrue();
+    assertThat(node.seal(1).entryRuns()).containsExactly(1, 1, 100);
+    node.deliver(new Trim(90, 95, ANCHOR));
+    fixture.runFor(200);
+    assertThat(node.disk.getFreeBytes()).isGreaterThan(50_000);
+  }
+
+  private static Anchor requestAnchor(Node target) {
+    return target.sendRequest(new AnchorRequest(1), Anchor.class);
+  }
+}

@@ -1,0 +1,139 @@
+package io.sealstore.server.disk;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sealstore.log.disk.Disk.Queue;
+import io.sealstore.log.disk.Disk.Task;
+import io.sealstore.log.disk.DiskFile;
+import io.sealstore.log.disk.DiskOwner;
+import io.sealstore.log.disk.IncompatibleDiskException;
+import io.sealstore.log.disk.StateFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The disk on real files. The test's thread is the event loop. */
+class FileDiskTest {
+  private static final DiskOwner OWNER = new DiskOwner("cluster", "node");
+
+  @TempDir Path path;
+  private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
+  private final List<Throwable> failures = new ArrayList<>();
+
+  @Test
+  void readsWhatWasWrittenUpToEndOfFile() throws Exception {
+    byte[] bytes = new byte[3_000_001];
+    new Random(1).nextBytes(bytes);
+    try (FileDisk disk = openDisk()) {
+      ByteBuffer contents =
+          runTask(
+              disk,
+              directory -> {
+                try (DiskFile file = directory.openFile("file")) {
+                  file.write(ByteBuffer.wrap(bytes).position(1), 10);
+                  file.sync();
+                  ByteBuffer target = ByteBuffer.allocate(2 * bytes.length).put(bytes[0]);
+                  file.read(target, 10);
+                  return target.flip();
+                }
+              });
+
+      assertThat(contents).isEqualTo(ByteBuffer.wrap(bytes));
+    }
+  }
+
+  @Test
+  void keepsStateFileAndRefusesAnotherVersion() throws Exception {
+    var value = new DiskOwner("any", "record");
+    var stateFile = new StateFile<>("state", DiskOwner.class, 1, OWNER);
+    try (FileDisk disk = openDisk()) {
+      runTask(
+          disk,
+          directory -> {
+            stateFile.write(directory, value);
+            return value;
+          });
+    }
+    try (FileDisk disk = openDisk()) {
+      Optional<DiskOwner> storedValue = runTask(disk, stateFile::read);
+      assertThat(storedValue).contains(value);
+
+      disk.submit(Queue.LOG, new StateFile<>("state", DiskOwner.class, 2, OWNER)::read, _ -> {});
+      runNextEvent();
+      assertThat(failures).singleElement().isInstanceOf(IncompatibleDiskException.class);
+    }
+  }
+
+  @Test
+  void refusesLockedDirectory() throws Exception {
+    try (FileDisk _ = openDisk()) {
+      assertThatThrownBy(this::openDisk)
+          .isInstanceOf(IOException.class)
+          .hasMessageContaining("in use");
+    }
+  }
+
+  @Test
+  void runsQueuesConcurrently() throws Exception {
+    var signal = new CompletableFuture<String>().orTimeout(30, SECONDS);
+    List<String> results = new ArrayList<>();
+    try (FileDisk disk = openDisk()) {
+      disk.submit(Queue.LOG, _ -> signal.join(), results::add);
+      disk.submit(Queue.LOG, _ -> "second", results::add);
+      disk.submit(Queue.READ, _ -> "first", signal::complete);
+      for (int count = 0; count < 3; count++) {
+        runNextEvent();
+      }
+    }
+
+    assertThat(results).containsExactly("first", "second");
+  }
+
+  @Test
+  void completesNothingAfterFailure() throws Exception {
+    List<String> results = new ArrayList<>();
+    try (FileDisk disk = openDisk()) {
+      disk.<String>submit(
+          Queue.LOG,
+          _ -> {
+            throw new IOException("fsync failed");
+          },
+          results::add);
+      disk.submit(Queue.LOG, _ -> "later", results::add);
+      runNextEvent();
+    }
+    events.forEach(Runnable::run);
+
+    assertThat(failures).singleElement().isInstanceOf(IOException.class);
+    assertThat(results).isEmpty();
+  }
+
+  private FileDisk openDisk() throws IOException {
+    return new FileDisk(path.resolve("nested/data"), events::add, failures::add);
+  }
+
+  private <T> T runTask(FileDisk disk, Task<T> task) throws InterruptedException {
+    List<T> results = new ArrayList<>();
+    disk.submit(Queue.LOG, task, results::add);
+    runNextEvent();
+    assertThat(failures).isEmpty();
+    return results.getFirst();
+  }
+
+  private void runNextEvent() throws InterruptedException {
+    Runnable event = events.poll(30, SECONDS);
+    assertThat(event).isNotNull();
+    event.run();
+  }
+}

@@ -1,0 +1,162 @@
+package io.sealstore.server.disk;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.storage.StorageNode;
+import io.sealstore.log.storage.StorageSettings;
+import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.log.Entries;
+import io.sealstore.protocol.log.Group;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.TagRange;
+import io.sealstore.protocol.message.LogMessage.Acknowledge;
+import io.sealstore.protocol.message.LogMessage.ReadEntries;
+import io.sealstore.protocol.message.LogMessage.StoredEntries;
+import io.sealstore.protocol.message.LogMessage.Trim;
+import io.sealstore.protocol.message.LogMessage.Write;
+import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Scheduler;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.LongStream;
+
+/**
+ * Times one storage node on real files, without a network: closed-loop writes, a restart, then
+ * reads. Arguments: an empty directory, entryBytes, entryCount, the number of outstanding writes,
+ * and the number of entries that trims retain (0 for no trims).
+ */
+public final class StorageBenchmark implements Scheduler, Peer {
+  private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
+  private final Queue<Message> replies = new ArrayDeque<>();
+  private final Environment environment = new Environment("node", this, _ -> this, new Random());
+  private final NodeContext context =
+      NodeContext.create(environment, new Topology("benchmark", 1, 1, 1, List.of()));
+  private final FileDisk disk;
+
+  private StorageBenchmark(Path path) throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    disk =
+        new FileDisk(
+            path,
+            events::add,
+            failure -> {
+              throw new IllegalStateException(failure);
+            });
+    new StorageNode(context, disk, StorageSettings.DEFAULT);
+    while (!context.health().isStorageReady) {
+      events.take().run();
+    }
+    System.out.printf("open: %d ms%n", NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+  }
+
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    Path path = Path.of(arguments[0]);
+    int[] numbers = Arrays.stream(arguments).skip(1).mapToInt(Integer::parseInt).toArray();
+    var writer = new StorageBenchmark(path);
+    writer.writeEntries(numbers[0], numbers[1], numbers[2], numbers[3]);
+    writer.disk.close();
+    var reader = new StorageBenchmark(path);
+    reader.readEntries(numbers[1]);
+    reader.disk.close();
+  }
+
+  private void writeEntries(int entryBytes, int entryCount, int windowSize, int retainedCount)
+      throws InterruptedException {
+    var group = new Group(List.of(environment.getSelf()));
+    var layout = new Layout(1, 0, 1, 1, environment.getSelf(), group, List.of(group), List.of());
+    context.layouts().adoptLayout(layout);
+    byte[] entry = Entries.allocateEntry(entryBytes - Entries.HEADER_OFFSET, 0).array();
+    long[] latencyNanos = new long[entryCount];
+    long startNanos = System.nanoTime();
+    int sentCount = 0;
+    for (int acknowledgedCount = 0; acknowledgedCount < entryCount; ) {
+      while (sentCount < Math.min(entryCount, acknowledgedCount + windowSize)) {
+        latencyNanos[sentCount++] = -System.nanoTime();
+        environment.deliverMessage(this, new Write(1, sentCount, entry, false));
+        if (retainedCount > 0 && sentCount % retainedCount == 0) {
+          environment.deliverMessage(this, new Trim(sentCount - retainedCount, 1, new byte[1]));
+        }
+      }
+      for (long offset : waitForReply(Acknowledge.class).entryOffsets()) {
+        latencyNanos[(int) offset - 1] += System.nanoTime();
+        acknowledgedCount++;
+      }
+    }
+    printRate("write", entryCount, (long) entryCount * entryBytes, startNanos);
+    Arrays.sort(latencyNanos);
+    System.out.printf(
+        "latency: p50 %d us, p99 %d us%n",
+        latencyNanos[entryCount / 2] / 1000,
+        latencyNanos[entryCount - entryCount / 100 - 1] / 1000);
+  }
+
+  private void readEntries(int lastOffset) throws InterruptedException {
+    long firstOffset = context.health().trimOffset;
+    long totalBytes = 0;
+    long startNanos = System.nanoTime();
+    for (long offset = firstOffset; offset <= lastOffset; ) {
+      long[] offsets = LongStream.rangeClosed(offset, lastOffset).limit(2048).toArray();
+      environment.deliverMessage(this, new ReadEntries(1, 1, offsets, TagRange.ALL));
+      for (byte[] entry : waitForReply(StoredEntries.class).entries()) {
+        if (entry.length == 0) {
+          throw new IllegalStateException("offset=" + offset + " is missing");
+        }
+        totalBytes += entry.length;
+        offset++;
+      }
+    }
+    printRate("read", lastOffset - firstOffset + 1, totalBytes, startNanos);
+  }
+
+  private static void printRate(String name, long entryCount, long totalBytes, long startNanos) {
+    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    System.out.printf(
+        "%s: %.0f entries/s, %.0f MB/s%n", name, entryCount / seconds, totalBytes / seconds / 1e6);
+  }
+
+  private <M extends Message> M waitForReply(Class<M> type) throws InterruptedException {
+    while (true) {
+      environment.flush();
+      Message reply = replies.poll();
+      if (type.isInstance(reply)) {
+        return type.cast(reply);
+      } else if (reply == null) {
+        events.take().run();
+      }
+    }
+  }
+
+  @Override
+  public long getNanoTime() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public void schedule(long delayNanos, Runnable task) {
+    CompletableFuture.delayedExecutor(delayNanos, NANOSECONDS, events::add).execute(task);
+  }
+
+  @Override
+  public void send(Message message) {
+    replies.add(message);
+  }
+
+  @Override
+  public long getQueuedBytes() {
+    return 0;
+  }
+
+  @Override
+  public void disconnect() {}
+}
