@@ -221,7 +221,8 @@ final class StorageFixture {
 
   private final Map<String, Node> nodes = new HashMap<>();
   private final PriorityQueue<Event> events =
-      new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparing(Event::sequence));
+      new PriorityQueue<>(
+          Comparator.comparingLong(Event::nanos).thenComparingLong(Event::sequence));
   private long nowNanos;
   private long eventCount;
 
