@@ -1,0 +1,120 @@
+# Reader state: an off-heap multi-version store
+
+## The problem
+
+A commit of the `onsale` workload costs a reader about 3.5 writes and 4.5 point reads, on 4 to 40 million records.
+Snapshots must stay readable for seconds, no operation may pause the event loop for long, and memory should stay
+within 1.5 times the size of the keys and values.
+
+The cost is memory latency. A C loop over 1 GiB on the test machine (an AMD EPYC virtual machine) measured:
+
+| | 4 KiB pages | Huge pages |
+|---|---|---|
+| Dependent random load | 505 ns | 312 ns |
+| Independent random load | 18 ns | 9 ns |
+| First access, per MiB | 0.7 ms | 3.3 ms |
+
+A point operation needs one slot and one record. That is two dependent misses (620 ns) one at a time, and about five
+cache lines (45 ns) if the misses of a batch overlap. So the design minimizes dependent misses and batches the rest.
+
+## The design
+
+- Records live in size-class slabs, with a 16-byte header, and are overwritten in place. An empty page can change its
+  class, so a change of value sizes does not strand memory. Pages are not returned to the operating system.
+- The old version moves to an undo log of 384 MiB. A reference into it needs no validity check: a snapshot at or
+  above the horizon follows only references that are still valid. An insertion writes no undo entry.
+- A hash index has 4,096 tables that grow separately, so a resize moves about 10,000 slots at 40 million records.
+  The slots are sorted by hash. That gives a traversal order, (partition hash, key), that no resize or replica changes.
+  Checkpoints and table scans resume by position in that order and hold no pointer between steps.
+- Each partition with sort keys has a B+ tree of record addresses. Only an insertion, a purge or a change of size class
+  touches it.
+
+Rejected by reasoning, not built: objects on the heap (three or more per record for the collector to trace); one
+ordered tree for everything (about five dependent misses per point read); a new block per version (an index update per
+write, and compaction).
+
+## Measurements
+
+`RecordStoreBenchmark` uses uniformly random keys. The machine was shared and busy (load average 5 to 9), and the same
+build varied by up to 2x between runs, so ranges cover all runs and small differences mean nothing.
+
+```sh
+mvn -q -Pquick -pl sealstore-transaction -am test-compile
+java -Xmx512m -XX:+UseSerialGC --enable-native-access=ALL-UNNAMED \
+  -cp sealstore-protocol/target/classes:sealstore-transaction/target/classes:sealstore-transaction/target/test-classes:$HASH4J_JAR \
+  io.sealstore.transaction.store.RecordStoreBenchmark 40000000
+```
+
+Nanoseconds per operation. "Single" is without the batched prefetch. The first four columns predate the undo log's
+move to small pages, and its cost is not separated from the noise: the final runs are slower, and were not repeated
+alternately. Huge pages were turned off with `PR_SET_THP_DISABLE`.
+
+| | 4M (3 runs) | 4M, small pages (3) | 40M (1) | 40M, small pages (1) | 40M, final (3) | RocksDB 4M (1) | RocksDB 40M (1) |
+|---|---|---|---|---|---|---|---|
+| Read, batched | 200-390 | 337-396 | 285 | 448 | 312-428 | 8,320 | 19,026 |
+| Read, single | 492-774 | 654-996 | 797 | 1,337 | 877-917 | 7,496 | 14,066 |
+| Overwrite, batched | 255-376 | 288-476 | 319 | 581 | 390-452 | 3,421 | 4,088 |
+| Overwrite, single | 655-865 | 1,011-1,241 | 867 | 1,487 | 991-1,076 | 4,023 | 4,468 |
+| Insert or delete, no sort key | 212-662 | 372-408 | 554 | 392 | 435-797 | 1,093 | 1,266 |
+| Load seats in order | 379-936 | 479-1,027 | 646 | 592 | 411-756 | 631 | 1,187 |
+| Scan, per row | 69-87 | 57-80 | 79 | 117 | 107-128 | 623 | 985 |
+| Random insert, 1M keys in one partition | 2,209-3,681 | 2,410-3,968 | 2,649 | 3,500 | 2,381-3,187 | 3,265 | 4,526 |
+| Checkpoint traversal | 273-396 | 287-387 | 135 | 192 | 148-169 | | |
+| Restore | 405-752 | 407-518 | 1,005 | 967 | 780-1,078 | | |
+
+RocksDB is rocksdbjni 11.1.2 under the same benchmark with a quarter of the operations: no write-ahead log, no
+compression, Bloom filters, a 3 GiB block cache (less than the 40M data set; the rest was in the page cache), write
+batches and `multiGet` of 64, and no old versions. Its two background threads are not counted. A commit's eight
+operations cost 2 to 3.5 us here and 45 to 80 us there. RocksDB's advantage, data larger than memory, is not worth that
+factor; more shards add memory instead.
+
+Memory after loading 40M records is 158 bytes per record, 1.38 times the keys and values, and the ratio is the same at
+4M. A full undo log adds 0.09. A tombstone keeps its block until it is purged, so after 2M consecutive deletes the
+total was 1.56. At 4M records the undo log can be almost as large as the keys and values.
+
+What each technique gains by itself:
+
+- **Batched prefetch: 2 to 3 times.** Java has no prefetch instruction, so a short loop loads the slots of 64 keys and
+  a second loop their records. With 2,000 records, all in cache, an earlier build took 74 ns per read and 209 ns per
+  overwrite, so the operations are still well above the 45 ns floor, partly in computation.
+- **Huge pages: 1.6 to 1.8 times at 40M** (one run each), less at 4M. The first comparison, at 4M, showed almost
+  nothing and nearly removed them. Their price was not expected: in this virtual machine the first access to a huge
+  page pauses for 7 to 10 ms, probably because the hypervisor must back it. The undo log grows fastest and is written
+  sequentially, so it now uses small pages. At 40M its p99.9 per 1,024 overwrites fell from 7.3 ms to 2.1-3.8 ms. Growth of
+  the records still pauses once per 2 MiB, and page faults are about half of the restore time.
+- **A small hash directory: up to 2 times on overwrites.** The first version had 16,384 tables with 16 bytes each, on
+  the wrong guess that 256 KiB stays in the second-level cache. A profile put a tenth of the samples on that one load.
+  In simultaneous runs at 4M, 4,096 tables took 241 ns per overwrite against 409 and 496; later runs of the large
+  directory took 322 and 440, so the gain is smaller on average. The directory is now 32 KiB.
+- **Digests.** Without any digest an overwrite took 231-250 ns, with one sum 255-376 ns, and with a sum per bucket
+  407-430 ns. Nothing needed the sums per bucket, so they were removed.
+- Loading the cache line after each home slot as well showed no difference beyond the noise. It stays because a probe
+  that crosses a line is otherwise a dependent miss (reasoned).
+
+## A bug that the model test missed
+
+Random operations against sorted maps passed at once. A test that inserts 30,000 keys in descending order did not: a
+split divided a node before inserting, which left a node of three entries full again. The tree's height grew with every
+few insertions until it overflowed its 8 bits. Only the tiny test nodes were affected, but the simulator uses those. A
+split now balances the nodes including the new entry.
+
+## Snapshots and table scans
+
+A snapshot is readable for 60 s, or until the undo log is full. At an estimated 310 bytes per commit that is 1.3 million
+commits, or 5 s at 250,000 commits/s on one shard. The time limit exists because scans step over tombstones, which
+would otherwise stay for hours on an idle cluster.
+
+Each page of a table scan renews its snapshot's 60 s, but not the byte bound. So an export must finish before its shard
+has taken about 1.3 million commits, and otherwise fails with `SNAPSHOT_TOO_OLD`, never with mixed data. At an assumed
+500,000 rows/s, 30 million records on one shard tolerate 20,000 commits/s. Eight shards, read in parallel, have eight
+times the undo log and an eighth of the rows each, which covers the peak. Letting an export grow the undo log was
+rejected, because a slow client could then exhaust a reader's memory.
+
+## Comparing readers
+
+Once a second a reader compares its digests at one offset with the other replicas of its shard and with two readers of
+other shards. Two details came from thinking through two replicas. A reader with other verdicts has no vote on records,
+or it would force its correct replica to reload too. And in a tie the reader tells the other to reload as well;
+otherwise the correct one could always be first, and reload forever. The comparison detects a divergence within about a
+second, and does not prevent answers or a checkpoint from the diverged state meanwhile. A value that is corrupted in
+memory changes the digest only when it is overwritten or deleted.
