@@ -44,7 +44,7 @@ final class ClientTable {
       long sum = 0;
       for (int index = 0; index < section.getRecordCount(); index++) {
         RecordView record = section.getRecord(index);
-        sum += newest.loadHomeRow(getKey(record.getClientId(), record.getSlot()));
+        sum += newest.loadHomeSlot(getKey(record.getClientId(), record.getSlot()));
       }
       prefetchSum = sum;
     }
@@ -93,10 +93,8 @@ final class ClientTable {
   void insertRow(
       RecordView record, long position, Verdict verdict, long outcomePosition, long causeHash) {
     HashGeneration generation = rows.prepareInsert(position);
-    int row =
-        generation.putRow(
-            getKey(record.getClientId(), record.getSlot()),
-            outcomePosition << VERDICT_BITS | verdict.ordinal());
+    int row = generation.putRow(getKey(record.getClientId(), record.getSlot()));
+    generation.setValue(row, OUTCOME_COLUMN, outcomePosition << VERDICT_BITS | verdict.ordinal());
     generation.setValue(row, SEQUENCE_COLUMN, record.getSequence());
     generation.setValue(row, CAUSE_HASH_COLUMN, causeHash);
   }
@@ -104,7 +102,7 @@ final class ClientTable {
   private @Nullable HashGeneration findGeneration(long key, long originPosition) {
     for (int age = 0; rows.hasRowsAbove(age, originPosition); age++) {
       HashGeneration generation = rows.getGeneration(age);
-      if (generation.getValue(generation.findRow(key), OUTCOME_COLUMN) != 0) {
+      if (generation.findRow(key) != HashGeneration.NO_ROW) {
         return generation;
       }
     }

@@ -51,7 +51,7 @@ final class ConflictTable {
       long[] hashes = section.getWriteHashes();
       long sum = 0;
       for (int index = 0; index < section.getWriteCount(); index++) {
-        sum += newest.loadHomeRow(hashes[index]);
+        sum += newest.loadHomeSlot(hashes[index]);
       }
       prefetchSum = sum;
     }
@@ -74,11 +74,15 @@ final class ConflictTable {
     // The latest conflict is reported, so that a retry that waits for it sees all of them.
     long latestPosition = snapshot;
     long causeHash = 0;
-    for (int index = start; index < end; index++) {
-      long position = findWrite(hashes[index], latestPosition);
-      if (position != NO_WRITE) {
-        latestPosition = position;
-        causeHash = hashes[index];
+    // Generations are the outer loop, so that many reads share the cached index of each.
+    for (int age = 0; start < end && writes.hasRowsAbove(age, latestPosition); age++) {
+      HashGeneration generation = writes.getGeneration(age);
+      for (int index = start; index < end; index++) {
+        long position = findPosition(generation, hashes[index]);
+        if (position > latestPosition) {
+          latestPosition = position;
+          causeHash = hashes[index];
+        }
       }
     }
     remainingRangeSteps = maxRangeSteps;
@@ -124,7 +128,8 @@ final class ConflictTable {
       byte[] bytes,
       int sortKeyOffset,
       int sortKeySize) {
-    writes.prepareInsert(position).putRow(hash, position);
+    HashGeneration generation = writes.prepareInsert(position);
+    generation.setValue(generation.putRow(hash), POSITION_COLUMN, position);
     if (sortKeySize > 0) {
       sortKeys
           .prepareInsert(position)
@@ -135,13 +140,17 @@ final class ConflictTable {
   /** Returns the position of the last write of {@code hash} if it is above {@code snapshot}. */
   private long findWrite(long hash, long snapshot) {
     for (int age = 0; writes.hasRowsAbove(age, snapshot); age++) {
-      HashGeneration generation = writes.getGeneration(age);
-      long position = generation.getValue(generation.findRow(hash), POSITION_COLUMN);
+      long position = findPosition(writes.getGeneration(age), hash);
       if (position != NO_WRITE) {
         return position > snapshot ? position : NO_WRITE;
       }
     }
     return NO_WRITE;
+  }
+
+  private static long findPosition(HashGeneration generation, long hash) {
+    int row = generation.findRow(hash);
+    return row == HashGeneration.NO_ROW ? NO_WRITE : generation.getValue(row, POSITION_COLUMN);
   }
 
   private long findRangeWrite(RangeRead read, long snapshot) {

@@ -3,12 +3,14 @@ package io.sealstore.transaction.replay;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A bounded history. When the newest generation is full, the oldest is evicted whole (rule 8). */
 final class Generations<G extends Generation> {
   private final int maxGenerationCount;
   private final Supplier<G> factory;
   private final List<G> newestFirst = new ArrayList<>();
+  private @Nullable G newest;
   private long evictedPosition;
 
   Generations(int maxGenerationCount, Supplier<G> factory) {
@@ -41,20 +43,19 @@ final class Generations<G extends Generation> {
 
   /** Returns the generation to which the caller must add one row at {@code position}. */
   G prepareInsert(long position) {
-    if (newestFirst.isEmpty() || newestFirst.getFirst().isFull()) {
-      addGeneration();
-    }
-    G newest = newestFirst.getFirst();
-    newest.highestPosition = position;
-    return newest;
+    G generation = newest == null || newest.isFull() ? addGeneration() : newest;
+    generation.highestPosition = position;
+    return generation;
   }
 
   G addGeneration() {
     if (newestFirst.size() == maxGenerationCount) {
       evictedPosition = newestFirst.removeLast().highestPosition;
     }
-    newestFirst.addFirst(factory.get());
-    return newestFirst.getFirst();
+    G generation = factory.get();
+    newestFirst.addFirst(generation);
+    newest = generation;
+    return generation;
   }
 
   /** Returns the current rows, oldest generation first. Only the newest generation is copied. */

@@ -1,37 +1,56 @@
 package io.sealstore.transaction.replay;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
- * An exact open-addressing table that is at most half full. A row is a key, a value that is never
- * 0, and any further values.
+ * An exact table of rows that consist of a key and further values. Rows are stored in the order of
+ * their insertion, and only the small open-addressing index is accessed at random: a slot holds a
+ * row number and a fingerprint of its key, so looking up an absent key rarely touches a row.
  */
 final class HashGeneration extends Generation {
-  private static final long INDEX_MULTIPLIER = 0x9E3779B97F4A7C15L;
+  static final int NO_ROW = -1;
+
+  private static final long KEY_MULTIPLIER = 0x9E3779B97F4A7C15L;
+  private static final int EMPTY_SLOT = 0;
 
   private final int rowWidth;
-  private final int maxRowCount;
   private final long[] cells;
+
+  /**
+   * At most half full. The bits that address a slot also hold its row number, which starts at 1.
+   */
+  private final int[] slots;
+
   private int rowCount;
 
   HashGeneration(int rowWidth, int maxRowCount) {
-    this(rowWidth, maxRowCount, new long[2 * maxRowCount * rowWidth]);
+    this(
+        rowWidth,
+        new long[maxRowCount * rowWidth],
+        new int[Integer.highestOneBit(4 * maxRowCount - 1)]);
   }
 
-  private HashGeneration(int rowWidth, int maxRowCount, long[] cells) {
+  private HashGeneration(int rowWidth, long[] cells, int[] slots) {
     this.rowWidth = rowWidth;
-    this.maxRowCount = maxRowCount;
     this.cells = cells;
+    this.slots = slots;
   }
 
-  /** Returns the row of {@code key}, or else an empty row, whose first value is 0. */
+  /** Returns the row of {@code key}, or {@link #NO_ROW}. */
   int findRow(long key) {
-    int row = getHomeRow(key);
-    while (cells[row] != key && cells[row + 1] != 0) {
-      row += rowWidth;
-      row = row == cells.length ? 0 : row;
+    int slot = slots[findSlotIndex(key)];
+    return slot == EMPTY_SLOT ? NO_ROW : getRow(slot);
+  }
+
+  /** Returns the row of {@code key}, which is added if it is absent. */
+  int putRow(long key) {
+    int slotIndex = findSlotIndex(key);
+    if (slots[slotIndex] == EMPTY_SLOT) {
+      cells[rowCount * rowWidth] = key;
+      slots[slotIndex] = getFingerprint(key) | ++rowCount;
     }
-    return row;
+    return getRow(slots[slotIndex]);
   }
 
   /** Returns the value at {@code column} of {@code row}. The first value is at column 1. */
@@ -43,28 +62,20 @@ final class HashGeneration extends Generation {
     cells[row + column] = value;
   }
 
-  /** Sets the first value of {@code key} and returns its row. */
-  int putRow(long key, long firstValue) {
-    int row = findRow(key);
-    rowCount += cells[row + 1] == 0 ? 1 : 0;
-    cells[row] = key;
-    cells[row + 1] = firstValue;
-    return row;
-  }
-
   /** Loads the cache line at which the search for {@code key} starts. */
-  long loadHomeRow(long key) {
-    return cells[getHomeRow(key)];
+  int loadHomeSlot(long key) {
+    return slots[getHomeSlotIndex(key)];
   }
 
   @Override
   boolean isFull() {
-    return rowCount >= maxRowCount;
+    return rowCount * rowWidth == cells.length;
   }
 
   @Override
   HashGeneration takeSnapshot() {
-    var copy = new HashGeneration(rowWidth, maxRowCount, cells.clone());
+    // An export needs no index.
+    var copy = new HashGeneration(rowWidth, Arrays.copyOf(cells, rowCount * rowWidth), new int[0]);
     copy.rowCount = rowCount;
     copy.highestPosition = highestPosition;
     return copy;
@@ -72,26 +83,18 @@ final class HashGeneration extends Generation {
 
   @Override
   int exportRows(int cursor, int maxBytes, ByteBuffer output) {
-    int endPosition = output.position() + maxBytes;
-    int row = cursor;
-    for (; row < cells.length && output.position() < endPosition; row += rowWidth) {
-      if (cells[row + 1] != 0) {
-        for (int column = 0; column < rowWidth; column++) {
-          output.putLong(cells[row + column]);
-        }
-      }
-    }
-    return row == cells.length ? -1 : row;
+    int endRow = Math.min(rowCount, cursor + Math.ceilDiv(maxBytes, rowWidth * Long.BYTES));
+    int cellCount = (endRow - cursor) * rowWidth;
+    output.asLongBuffer().put(cells, cursor * rowWidth, cellCount);
+    output.position(output.position() + cellCount * Long.BYTES);
+    return endRow == rowCount ? -1 : endRow;
   }
 
   @Override
   void importRows(ByteBuffer input) {
     while (input.hasRemaining()) {
-      if (isFull()) {
-        throw new IllegalStateException("imported rows exceed maxRowCount=" + maxRowCount);
-      }
-      int row = putRow(input.getLong(), input.getLong());
-      for (int column = 2; column < rowWidth; column++) {
+      int row = putRow(input.getLong());
+      for (int column = 1; column < rowWidth; column++) {
         cells[row + column] = input.getLong();
       }
     }
@@ -102,7 +105,31 @@ final class HashGeneration extends Generation {
     return rowCount * rowWidth * Long.BYTES;
   }
 
-  private int getHomeRow(long key) {
-    return (int) Math.unsignedMultiplyHigh(key * INDEX_MULTIPLIER, 2L * maxRowCount) * rowWidth;
+  /** Returns the index of the slot of {@code key}, or of the empty slot where it belongs. */
+  private int findSlotIndex(long key) {
+    int mask = slots.length - 1;
+    int fingerprint = getFingerprint(key);
+    for (int index = getHomeSlotIndex(key); ; index = (index + 1) & mask) {
+      int slot = slots[index];
+      if (slot == EMPTY_SLOT || ((slot & ~mask) == fingerprint && cells[getRow(slot)] == key)) {
+        return index;
+      }
+    }
+  }
+
+  private int getHomeSlotIndex(long key) {
+    return mixKey(key) & (slots.length - 1);
+  }
+
+  private int getFingerprint(long key) {
+    return mixKey(key) & -slots.length;
+  }
+
+  private int getRow(int slot) {
+    return ((slot & (slots.length - 1)) - 1) * rowWidth;
+  }
+
+  private static int mixKey(long key) {
+    return (int) ((key * KEY_MULTIPLIER) >>> Integer.SIZE);
   }
 }

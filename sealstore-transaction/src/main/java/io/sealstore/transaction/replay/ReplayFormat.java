@@ -18,9 +18,9 @@ public record ReplayFormat(
     int clientsPerGeneration,
     int maxRangeSteps,
     int maxCounterCount) {
-  /** Every generation is just under 4 MiB, and the conflict table holds five million writes. */
+  /** The current indexes fit a 1 MiB cache, and the conflict table holds five million writes. */
   public static final ReplayFormat DEFAULT =
-      new ReplayFormat(40, 130_000, 4_000_000, 65_000, 1 << 16, 1 << 18);
+      new ReplayFormat(80, 1 << 16, 2_000_000, 1 << 15, 1 << 16, 1 << 18);
 
   public ReplayFormat {
     checkMinimum("generationCount", generationCount, 2);

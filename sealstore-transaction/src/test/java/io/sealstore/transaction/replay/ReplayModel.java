@@ -10,8 +10,12 @@ import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -43,8 +47,11 @@ final class ReplayModel {
     return row == null || row.sequence() < record.id().sequence();
   }
 
-  /** Returns the outcome of {@code record} at {@code position}, without applying it. */
-  Outcome decideRecord(TransactionRecord record, long position) {
+  /**
+   * Returns the outcome of {@code record} at {@code position}, without applying it. Among the reads
+   * that conflict with the same record, it names {@code preferredCauseHash} if it can.
+   */
+  Outcome decideRecord(TransactionRecord record, long position, long preferredCauseHash) {
     if (!isFirstCopy(record)) {
       ClientRow row = clientRows.get(getSlotId(record));
       return row.sequence() == record.id().sequence()
@@ -54,15 +61,19 @@ final class ReplayModel {
     if (record.isCancellation()) {
       return new Outcome(Verdict.CANCELLED, position, 0);
     }
-    var conflict = new Outcome(Verdict.CONFLICT, record.snapshot(), 0);
+    List<Outcome> lastWrites = new ArrayList<>();
     for (long hash : record.reads().keyHashes()) {
-      conflict = selectLaterConflict(conflict, hash, key -> key.getHash() == hash);
+      lastWrites.add(findLastWrite(hash, key -> key.getHash() == hash));
     }
     for (RangeRead read : record.reads().ranges()) {
-      conflict = selectLaterConflict(conflict, read.partitionHash(), key -> isInRange(key, read));
+      lastWrites.add(findLastWrite(read.partitionHash(), key -> isInRange(key, read)));
     }
-    if (conflict.position() > record.snapshot()) {
-      return conflict;
+    lastWrites.removeIf(write -> write.position() <= record.snapshot());
+    if (!lastWrites.isEmpty()) {
+      return Collections.max(
+          lastWrites,
+          Comparator.comparingLong(Outcome::position)
+              .thenComparing(write -> write.causeHash() == preferredCauseHash));
     }
     Key failedKey = updateCounters(record, new HashMap<>(counters));
     return failedKey == null
@@ -106,16 +117,14 @@ final class ReplayModel {
     return null;
   }
 
-  private Outcome selectLaterConflict(Outcome conflict, long causeHash, Predicate<Key> isRead) {
+  private Outcome findLastWrite(long causeHash, Predicate<Key> isRead) {
     long position =
         writePositions.entrySet().stream()
             .filter(write -> isRead.test(write.getKey()))
             .mapToLong(Map.Entry::getValue)
             .max()
             .orElse(0);
-    return position > conflict.position()
-        ? new Outcome(Verdict.CONFLICT, position, causeHash)
-        : conflict;
+    return new Outcome(Verdict.CONFLICT, position, causeHash);
   }
 
   private static boolean isInRange(Key key, RangeRead read) {

@@ -97,7 +97,9 @@ class ReplayerModelTest {
         boolean isFirstCopy = model.isFirstCopy(record);
         boolean mayBeInexact = isFirstCopy || outcome.verdict() == Verdict.UNKNOWN;
         if (!mayBeInexact || !inexactVerdicts.contains(outcome.verdict())) {
-          assertThat(outcome).isEqualTo(model.decideRecord(record, Position.pack(offset, index)));
+          assertThat(outcome)
+              .isEqualTo(
+                  model.decideRecord(record, Position.pack(offset, index), outcome.causeHash()));
         }
         if (isFirstCopy && outcome.verdict() != Verdict.UNKNOWN) {
           model.applyFirstCopy(record, outcome);
