@@ -1,5 +1,6 @@
 package io.sealstore.server;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.sealstore.client.config.ClusterConfig;
@@ -15,6 +16,7 @@ import io.sealstore.transport.ClusterAddresses;
 import io.sealstore.transport.EventLoops;
 import io.sealstore.transport.NetworkHost;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -32,6 +34,7 @@ public final class NodeServer {
   private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
   private static final Duration MIN_BACKOFF = Duration.ofMillis(50);
   private static final Duration MAX_BACKOFF = Duration.ofSeconds(10);
+  private static final int RESERVED_DESCRIPTOR_COUNT = 512;
 
   private final ClusterConfig cluster;
   private final NodeConfig node;
@@ -77,7 +80,7 @@ public final class NodeServer {
     // time.
     MessageCodec.getMessageTypes().forEach(RecordCodec::prepareCodec);
     EventLoopGroup eventLoops = EventLoops.createGroup(node.id(), 1);
-    try {
+    try (var _ = new IdempotencySweeper(cluster, node.id())) {
       Duration backoff = MIN_BACKOFF;
       while (true) {
         long startNanos = System.nanoTime();
@@ -104,13 +107,22 @@ public final class NodeServer {
     var addresses = new ClusterAddresses(cluster.clusterId(), cluster.toSocketAddresses());
     try (var host = new NetworkHost(eventLoop, node.id(), addresses);
         var disk = new FileDisk(dataDirectory, host, host::abort)) {
-      host.listen(listenAddress);
+      host.listen(listenAddress, getMaxConnectionCount());
       host.execute(() -> startRoles(host.getEnvironment(), disk));
       host.getTermination().get();
       throw new IllegalStateException("the host of node=" + node.id() + " was closed");
     } catch (ExecutionException e) {
       return e.getCause() == null ? e : e.getCause();
     }
+  }
+
+  /** Leaves file descriptors for files and for a connection to every other node. */
+  private long getMaxConnectionCount() {
+    long descriptorCount =
+        ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+            .getMaxFileDescriptorCount();
+    return Math.max(
+        descriptorCount / 2, descriptorCount - RESERVED_DESCRIPTOR_COUNT - cluster.nodes().size());
   }
 
   private void startRoles(Environment environment, Disk disk) {

@@ -55,6 +55,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   final Metrics.Counter outputOverflows;
   private final Metrics.Counter receivedMessages;
   private final Metrics.Counter protocolErrors;
+  private final Metrics.Counter refusedConnections;
   private final Metrics.Counter eventBatches;
 
   private final SingleThreadEventLoop eventLoop;
@@ -90,6 +91,8 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     receivedMessages = metrics.getCounter("transport_received_messages", "Messages delivered");
     protocolErrors =
         metrics.getCounter("transport_protocol_errors", "Connections closed for invalid input");
+    refusedConnections =
+        metrics.getCounter("transport_refused_connections", "Connections beyond the limit");
     eventBatches = metrics.getCounter("transport_event_batches", "Batches of events");
     metrics.setGauge("transport_inbound_connections", "Accepted connections", inboundPeers::size);
     peersByNodeId.put(nodeId, new LocalPeer(this));
@@ -107,8 +110,17 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     return termination;
   }
 
-  /** Accepts connections on {@code address} and returns the bound one. Not for the event loop. */
+  /** Calls {@link #listen(InetSocketAddress, long)} without a limit. */
   public InetSocketAddress listen(InetSocketAddress address) throws IOException {
+    return listen(address, Long.MAX_VALUE);
+  }
+
+  /**
+   * Accepts up to {@code maxConnectionCount} concurrent connections on {@code address}, and returns
+   * the bound address. Blocks, so the event loop must not call it.
+   */
+  public InetSocketAddress listen(InetSocketAddress address, long maxConnectionCount)
+      throws IOException {
     ChannelFuture binding =
         Sockets.createServerBootstrap()
             .group(eventLoop)
@@ -116,7 +128,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
                 new ChannelInitializer<Channel>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    acceptChannel(channel);
+                    acceptChannel(channel, maxConnectionCount);
                   }
                 })
             .bind(address)
@@ -241,8 +253,9 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     }
   }
 
-  private void acceptChannel(Channel channel) {
-    if (!isRunning) {
+  private void acceptChannel(Channel channel, long maxConnectionCount) {
+    if (!isRunning || inboundPeers.size() >= maxConnectionCount) {
+      refusedConnections.increment();
       var unused = channel.close();
       return;
     }

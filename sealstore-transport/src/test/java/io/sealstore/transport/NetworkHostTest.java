@@ -191,6 +191,19 @@ class NetworkHostTest {
   }
 
   @Test
+  void refusesConnectionsBeyondTheLimit() throws Exception {
+    RecordingHost limitedServer = fixture.createEchoServer();
+    InetSocketAddress limitedAddress = limitedServer.host.listen(ANY_PORT, 1);
+    fixture.assertServerEchoes(limitedAddress);
+    RecordingHost secondClient = fixture.createClient(limitedAddress);
+
+    secondClient.sendToServer(createWrite(1, 0));
+
+    takeNext(secondClient.disconnects);
+    assertThat(limitedServer.getMetric("transport_refused_connections_total")).isEqualTo(1);
+  }
+
+  @Test
   void namesAddressThatIsInUse() {
     assertThatThrownBy(() -> fixture.createEchoServer().host.listen(address))
         .isInstanceOf(IOException.class)

@@ -1,0 +1,53 @@
+package io.sealstore.server;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.sealstore.client.ClientConfig;
+import io.sealstore.client.SealstoreClient;
+import io.sealstore.client.config.ClusterConfig;
+import io.sealstore.client.internal.IdempotencyRecords;
+import io.sealstore.protocol.Role;
+import java.util.Random;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes expired idempotency records every hour, as an ordinary client on the first f+1 gateways.
+ */
+final class IdempotencySweeper implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(IdempotencySweeper.class);
+  private static final long INTERVAL_SECONDS = 3600;
+
+  private final ScheduledExecutorService executor =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("idempotency-sweeper").daemon().factory());
+
+  IdempotencySweeper(ClusterConfig cluster, String nodeId) {
+    int gatewayIndex = cluster.toTopology().getNodeIds(Role.GATEWAY).indexOf(nodeId);
+    if (0 <= gatewayIndex && gatewayIndex <= cluster.tolerance()) {
+      long delaySeconds = new Random().nextLong(INTERVAL_SECONDS / 2, INTERVAL_SECONDS);
+      var _ =
+          executor.scheduleWithFixedDelay(
+              () -> deleteExpiredRecords(cluster), delaySeconds, INTERVAL_SECONDS, SECONDS);
+    }
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+  }
+
+  private static void deleteExpiredRecords(ClusterConfig cluster) {
+    try (var client = SealstoreClient.connect(new ClientConfig(cluster))) {
+      long recordCount =
+          IdempotencyRecords.deleteExpiredRecords(
+                  client.getAsyncClient(), System.currentTimeMillis())
+              .join();
+      LOG.info("Deleted recordCount={} expired idempotency records", recordCount);
+    } catch (RuntimeException e) {
+      LOG.warn("The sweep of idempotency records failed; the next one will continue it", e);
+    }
+  }
+}
