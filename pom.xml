@@ -35,7 +35,7 @@
     <lint.phase>process-test-classes</lint.phase>
     <!-- Wire messages are records with array components, and heap buffers wrap whole arrays. -->
     <errorprone.options>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:ByteBufferBackingArray:OFF -XepOpt:NullAway:OnlyNullMarked=true</errorprone.options>
-    <errorprone.main>${errorprone.options} -Xep:NullAway:ERROR -XepOpt:NullAway:JSpecifyMode=true</errorprone.main>
+    <errorprone.main>${errorprone.options} -Xep:NullAway:ERROR -XepOpt:NullAway:JSpecifyMode=true -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.ArgGroup</errorprone.main>
     <errorprone.test>${errorprone.options} -Xep:NullAway:OFF</errorprone.test>
   </properties>
 

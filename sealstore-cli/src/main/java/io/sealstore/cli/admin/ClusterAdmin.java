@@ -58,7 +58,7 @@ public final class ClusterAdmin implements AutoCloseable {
         .max(
             Comparator.<ClusterStatus>comparingLong(status -> status.layout().epoch())
                 .thenComparing(ClusterStatus::isAvailable)
-                .thenComparing(ClusterStatus::watermark))
+                .thenComparingLong(ClusterStatus::watermark))
         .map(status -> StatusReport.create(status, nodes))
         .orElseGet(() -> StatusReport.createWithoutLayout(nodes));
   }

@@ -25,13 +25,14 @@ public final class Polling {
   public static void waitUntil(Duration timeout, Condition condition)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
-    Optional<String> pendingReason;
-    while ((pendingReason = condition.findPendingReason()).isPresent()) {
+    Optional<String> pendingReason = condition.findPendingReason();
+    while (pendingReason.isPresent()) {
       if (System.nanoTime() - startNanos > timeout.toNanos()) {
         throw new IOException(
             "timeoutSeconds=" + timeout.toSeconds() + " elapsed: " + pendingReason.get());
       }
       Thread.sleep(INTERVAL);
+      pendingReason = condition.findPendingReason();
     }
   }
 }

@@ -30,7 +30,7 @@ import java.util.function.Consumer;
  * only state, so any later process can continue an interrupted start or stop the nodes.
  */
 public final class LocalCluster {
-  private static final Duration START_TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
 
   private final Path directory;

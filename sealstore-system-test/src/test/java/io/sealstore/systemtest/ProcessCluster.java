@@ -1,0 +1,125 @@
+package io.sealstore.systemtest;
+
+import static io.sealstore.systemtest.CommandResult.runCommand;
+
+import io.sealstore.cli.admin.Polling;
+import io.sealstore.cli.local.LocalCluster;
+import io.sealstore.cli.local.LocalTopology;
+import io.sealstore.client.ClientConfig;
+import io.sealstore.client.SealstoreClient;
+import io.sealstore.client.config.ClusterConfig;
+import io.sealstore.client.config.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/** A cluster of real processes on free loopback ports, driven through {@code bin/sealstore}. */
+final class ProcessCluster implements AutoCloseable {
+  static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  private final Path directory;
+  private final LocalCluster localCluster;
+  private final LocalTopology topology;
+
+  /** Starts nothing yet. */
+  ProcessCluster(Path directory, LocalTopology topology) throws IOException {
+    this.directory = directory;
+    this.localCluster = new LocalCluster(directory);
+    this.topology = topology.withFreePorts();
+  }
+
+  /** Returns a serving cluster of the default topology. */
+  static ProcessCluster startCluster(Path directory, int tolerance) throws Exception {
+    var cluster = new ProcessCluster(directory, LocalTopology.createDefault(tolerance));
+    try {
+      cluster.startNodes();
+    } catch (AssertionError e) {
+      cluster.close();
+      throw e;
+    }
+    return cluster;
+  }
+
+  int getBasePort() {
+    return topology.basePort();
+  }
+
+  Path getClusterFile() {
+    return localCluster.getClusterFile();
+  }
+
+  NodeConfig getNode(String nodeId) {
+    return ClusterConfig.load(getClusterFile()).getNode(nodeId);
+  }
+
+  Object[] getStartArguments() {
+    return new Object[] {
+      "local",
+      "start",
+      "--dir=" + directory,
+      "--base-port=" + topology.basePort(),
+      "--tolerance=" + topology.tolerance(),
+      "--stripes=" + topology.stripeCount(),
+      "--spares=" + topology.spareCount(),
+      "--shards=" + topology.shardCount(),
+      "--reader-replicas=" + topology.readerReplicaCount(),
+      "--gateways=" + topology.gatewayCount()
+    };
+  }
+
+  /** Starts the nodes that are down and waits until the cluster serves. */
+  void startNodes() throws Exception {
+    runCommand(getStartArguments()).assertSuccess();
+  }
+
+  CommandResult stopNodes() throws Exception {
+    return runCommand("local", "stop", "--dir", directory);
+  }
+
+  /** Runs a subcommand with this cluster's {@code --config}. */
+  CommandResult runSubcommand(String subcommand, Object... arguments) throws Exception {
+    Stream<Object> prefix = Stream.of(subcommand, "--config", getClusterFile());
+    return runCommand(Stream.concat(prefix, Arrays.stream(arguments)).toArray());
+  }
+
+  SealstoreClient connectClient() {
+    return SealstoreClient.connect(ClientConfig.load(getClusterFile()));
+  }
+
+  JsonNode fetchStatus() throws Exception {
+    return runSubcommand("status", "--json").parseJson();
+  }
+
+  void waitUntilStatus(Predicate<JsonNode> condition) throws Exception {
+    Polling.waitUntil(
+        TIMEOUT,
+        () -> {
+          JsonNode status =
+              runCommand("status", "--config", getClusterFile(), "--json").parseJson();
+          return condition.test(status) ? Optional.empty() : Optional.of("status=" + status);
+        });
+  }
+
+  Optional<ProcessHandle> findProcess(String nodeId) throws IOException {
+    return localCluster.getNodeProcess(nodeId).findProcess();
+  }
+
+  /** Sends SIGKILL and waits until the node has exited. */
+  void killNode(String nodeId) throws Exception {
+    findProcess(nodeId).orElseThrow().destroyForcibly();
+    Polling.waitUntil(TIMEOUT, () -> findProcess(nodeId).map(_ -> nodeId + " still runs"));
+  }
+
+  @Override
+  public void close() throws IOException, InterruptedException {
+    if (Files.exists(getClusterFile())) {
+      localCluster.stopNodes();
+    }
+  }
+}

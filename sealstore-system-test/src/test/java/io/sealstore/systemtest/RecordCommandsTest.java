@@ -1,0 +1,135 @@
+package io.sealstore.systemtest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.sealstore.Limits;
+import io.sealstore.client.config.Address;
+import io.sealstore.client.config.ClusterConfig;
+import io.sealstore.client.config.NodeConfig;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Valid and invalid requests to one cluster without faults. */
+class RecordCommandsTest {
+  @TempDir static Path directory;
+  private static ProcessCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = ProcessCluster.startCluster(directory, /* tolerance= */ 0);
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void putsGetsScansAndDeletes() throws Exception {
+    cluster
+        .runSubcommand("put", "seat", "event", "--sort-key=b", "--value", "@held")
+        .assertSuccess();
+    cluster.runSubcommand("put", "seat", "event", "--sort-key=a", "--value=free").assertSuccess();
+
+    assertThat(cluster.runSubcommand("get", "seat", "event", "--sort-key=b").assertSuccess())
+        .isEqualTo("@held\n");
+    assertThat(cluster.runSubcommand("scan", "seat", "event").assertSuccess())
+        .isEqualTo("a\tfree\nb\t@held\n");
+
+    cluster.runSubcommand("delete", "seat", "event", "--sort-key=a").assertSuccess();
+
+    cluster.runSubcommand("get", "seat", "event", "--sort-key=a").assertFailure("not found");
+    JsonNode scan = cluster.runSubcommand("scan", "seat", "event", "--json").parseJson();
+    assertThat(scan.findValuesAsString("sortKey")).containsExactly("b");
+  }
+
+  @Test
+  void acceptsValueAtTheLimitAndRejectsLargerOne() throws Exception {
+    String value = "v".repeat(Limits.MAX_VALUE_BYTES);
+    Path file = Files.writeString(directory.resolve("value"), value);
+    cluster.runSubcommand("put", "blob", "key", "--value-file", file).assertSuccess();
+
+    Files.writeString(file, value + "v");
+    cluster
+        .runSubcommand("put", "blob", "key", "--value-file", file)
+        .assertFailure("=" + (Limits.MAX_VALUE_BYTES + 1), "limit of " + Limits.MAX_VALUE_BYTES);
+
+    assertThat(cluster.runSubcommand("get", "blob", "key").assertSuccess()).isEqualTo(value + "\n");
+  }
+
+  @Test
+  void rejectsInvalidArguments() throws Exception {
+    cluster.runSubcommand("get", "table", "k".repeat(1025)).assertFailure("partitionKeyBytes=1025");
+    cluster.runSubcommand("delete", "$system", "key").assertFailure("reserved");
+    cluster.runSubcommand("put", "table", "key").assertFailure("--value");
+  }
+
+  @Test
+  void keepsRecordsAcrossCheckpointAndRepeatedBootstrap() throws Exception {
+    cluster.runSubcommand("put", "payment", "key", "--value=paid").assertSuccess();
+
+    cluster.runSubcommand("bootstrap").assertSuccess();
+    JsonNode checkpoint = cluster.runSubcommand("checkpoint", "--json").parseJson();
+
+    long trimPosition = checkpoint.get("trimPosition").asLong();
+    cluster.waitUntilStatus(status -> status.get("trimPosition").asLong() >= trimPosition);
+    cluster.killNode("reader-1");
+    cluster.startNodes();
+    assertThat(cluster.runSubcommand("get", "payment", "key").assertSuccess()).isEqualTo("paid\n");
+  }
+
+  @Test
+  void survivesMalformedAndOversizedFramesOnEveryNode() throws Exception {
+    long epoch = cluster.fetchStatus().get("epoch").asLong();
+
+    for (NodeConfig node : ClusterConfig.load(cluster.getClusterFile()).nodes()) {
+      for (ByteBuf input :
+          List.of(
+              Unpooled.buffer().writeIntLE(Limits.MAX_FRAME_BYTES + 1),
+              Unpooled.buffer().writeIntLE(3).writeMedium(0x010203),
+              Unpooled.copiedBuffer("GET / HTTP/1.1\r\n\r\n", UTF_8))) {
+        assertNodeClosesConnection(node.address(), ByteBufUtil.getBytes(input));
+      }
+    }
+
+    cluster.runSubcommand("put", "table", "key", "--value=value").assertSuccess();
+    assertThat(cluster.fetchStatus().get("epoch").asLong()).isEqualTo(epoch);
+  }
+
+  @Test
+  void namesBothClusterIdsOnMismatch() throws Exception {
+    String clusterId = ClusterConfig.load(cluster.getClusterFile()).clusterId();
+    Path otherFile = directory.resolve("other.toml");
+    Files.writeString(
+        otherFile, Files.readString(cluster.getClusterFile()).replace(clusterId, "other"));
+
+    CommandResult.runCommand("get", "--config", otherFile, "table", "key")
+        .assertFailure("clusterId=" + clusterId + ", expected other");
+  }
+
+  /** Completes the handshake by returning the node's own preamble, then sends {@code frames}. */
+  private static void assertNodeClosesConnection(Address address, byte[] frames)
+      throws IOException {
+    try (var socket = new Socket(address.host(), address.port())) {
+      socket.setSoTimeout((int) ProcessCluster.TIMEOUT.toMillis());
+      ByteBuf output = Unpooled.buffer().writeBytes(socket.getInputStream().readNBytes(12));
+      int textBytes = output.getUnsignedShortLE(8) + output.getUnsignedShortLE(10);
+      output.writeBytes(socket.getInputStream().readNBytes(textBytes)).writeBytes(frames);
+      socket.getOutputStream().write(ByteBufUtil.getBytes(output));
+
+      assertThat(socket.getInputStream().read()).as("end of stream").isEqualTo(-1);
+    }
+  }
+}
