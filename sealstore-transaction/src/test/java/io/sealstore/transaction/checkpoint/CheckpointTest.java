@@ -75,6 +75,21 @@ class CheckpointTest {
   }
 
   @Test
+  void declaresNoFuzzySnapshotReadableAfterRestoringCheckpointsWithDifferentStarts() {
+    cluster.startReaders(2, 1);
+    appendUntilTrimmed();
+    long startOffset = getMetric(FIRST_REPLICA, "checkpoint_start_offset");
+    cluster.network.setIsolated(getReaderId(1, 0), true);
+    appendUntil(() -> getMetric(FIRST_REPLICA, "checkpoint_start_offset") > startOffset);
+    appendBatches(50);
+
+    cluster.startReaders(1, 1);
+    cluster.assertReadersEqualReference();
+
+    cluster.assertReadableSnapshotsEqualReference(FIRST_REPLICA);
+  }
+
+  @Test
   void findsManifestsWithoutAnchors() {
     cluster.startReaders(2, 1);
     appendUntilTrimmed();

@@ -24,6 +24,9 @@ import io.sealstore.transaction.replay.Replayer;
 import io.sealstore.transaction.store.RecordStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import io.sealstore.protocol.message.AdminMessage.AdminFailure;
 
 /** Readers on a {@link MemoryLog}, and a reference state that replays without checkpoints. */
 final class ReaderCluster implements AutoCloseable {
@@ -35,6 +38,7 @@ final class ReaderCluster implements AutoCloseable {
   private final List<AdminMessage> replies = new ArrayList<>();
   private final Replayer referenceReplayer;
   private final RecordStore referenceStore;
+  private final NavigableMap<Long, Long> referenceDigestsByOffset = new TreeMap<>();
   private Topology topology = createTopology(1, 0);
 
   ReaderCluster(ReaderSettings settings) {
@@ -42,6 +46,7 @@ final class ReaderCluster implements AutoCloseable {
     this.referenceReplayer = new Replayer(settings.replayFormat(), BucketRange.ALL, new Metrics());
     this.referenceStore = new RecordStore(settings.store());
     operator.addMessageHandler(DigestReply.class, (_, reply) -> replies.add(reply));
+    operator.addMessageHandler(AdminFailure.class, (_, reply) -> replies.add(reply));
     operator.addMessageHandler(CheckpointReply.class, (_, reply) -> replies.add(reply));
   }
 
@@ -66,6 +71,7 @@ final class ReaderCluster implements AutoCloseable {
     byte[] entry = BatchEntry.encode(1, 1, batch);
     referenceReplayer.applyBatch(log.getNextOffset(), entry, this::applyReferenceMutation);
     referenceStore.flushWrites();
+    referenceDigestsByOffset.put(log.getNextOffset(), referenceStore.getDigest());
     log.appendEntry(entry);
   }
 
@@ -95,6 +101,19 @@ final class ReaderCluster implements AutoCloseable {
     int replicaCount = topology.getNodes(Role.READER).size() / topology.shardCount();
     assertThat(digestSum).isEqualTo(replicaCount * referenceStore.getDigest());
     assertThat(sumReaderMetrics("reader_digest_mismatches_total")).isZero();
+  }
+
+  /** Compares each snapshot that the only shard's reader declares readable with the reference. */
+  void assertReadableSnapshotsEqualReference(String readerId) {
+    int readableCount = 0;
+    for (var expected : referenceDigestsByOffset.entrySet()) {
+      if (exchangeMessages(readerId, new DigestRequest(1, expected.getKey()))
+          instanceof DigestReply reply) {
+        assertThat(reply.digests().recordDigest()).isEqualTo(expected.getValue());
+        readableCount++;
+      }
+    }
+    assertThat(readableCount).isPositive();
   }
 
   @Override
