@@ -7,6 +7,7 @@ import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.message.AdminMessage;
+import io.sealstore.protocol.message.AdminMessage.AdminFailure;
 import io.sealstore.protocol.message.AdminMessage.CheckpointReply;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.AdminMessage.DigestReply;
@@ -26,7 +27,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import io.sealstore.protocol.message.AdminMessage.AdminFailure;
 
 /** Readers on a {@link MemoryLog}, and a reference state that replays without checkpoints. */
 final class ReaderCluster implements AutoCloseable {

@@ -62,13 +62,13 @@ final class OnsaleRecords {
   }
 
   /** Draws the event by Zipf(0.8), and the section uniformly. */
-  String pickSection() {
+  private String pickSection() {
     double weight = random.nextDouble(cumulativeWeights[EVENT_COUNT - 1]);
     int event = Math.abs(Arrays.binarySearch(cumulativeWeights, weight) + 1);
     return "event-" + event + "/section-" + random.nextInt(100);
   }
 
-  static Key createSeat(String section, int seatIndex) {
+  private static Key createSeat(String section, int seatIndex) {
     return Key.of("seat", section, "r" + (10 + seatIndex / 25) + "/s" + (10 + seatIndex % 25));
   }
 

@@ -13,10 +13,10 @@ import java.util.List;
 /**
  * Measures how many onsale-shaped transactions one core decides per second, without a record store.
  * The arguments are the shard count and the age of each snapshot in transactions. Run it with the
- * test classpath and {@code -Xms6g}.
+ * test classpath and {@code -Xms3g -XX:+AlwaysPreTouch}.
  */
 final class ReplayBenchmark {
-  static final int BATCH_SIZE = 128;
+  private static final int BATCH_SIZE = 128;
   private static final int ENTRY_COUNT = 24_000;
   private static final int RUN_COUNT = 7;
 
@@ -51,7 +51,7 @@ final class ReplayBenchmark {
     }
   }
 
-  static List<byte[]> createEntries(BucketRange buckets, int snapshotAge) {
+  private static List<byte[]> createEntries(BucketRange buckets, int snapshotAge) {
     var generator = new OnsaleRecords();
     var tags = new TagRange(buckets.from(), buckets.to());
     List<byte[]> entries = new ArrayList<>();
