@@ -2,7 +2,7 @@
 
 Every reader decides every transaction, so replay on one core is the ceiling of the whole design. The target was 4M
 onsale-shaped transactions/s, with about 5 s of history at 1M writes/s. **The target was missed: replay reaches 2.0 to
-2.7M/s** on the machine below.
+2.6M/s** on the machine below.
 
 ## Method
 
