@@ -74,7 +74,8 @@ class ClientApiTest {
     Position position = putValue(key, "1");
     try (var other = SealstoreClient.connect(config)) {
       var stale = DEFAULT.withReadMode(ReadMode.STALE).withMinimumPosition(position);
-      assertThat(other.runReadOnly(stale, tx -> tx.getRecord(key)).value().orElseThrow().version()).isEqualTo(position.value());
+      assertThat(other.runReadOnly(stale, tx -> tx.getRecord(key)).value().orElseThrow().version())
+          .isEqualTo(position.value());
       putValue(key, "2");
       assertThat(other.runTransaction(tx -> tx.get(key)).value()).contains(encodeText("2"));
       client.runTransaction(tx -> {
@@ -89,10 +90,12 @@ class ClientApiTest {
   void rethrowsExceptionOfFunctionAndDiscardsItsWrites() {
     Key key = Key.of("exception", "a");
     var exception = new ArithmeticException("declined");
-    assertThatThrownBy(() -> client.runTransaction(tx -> {
-      tx.put(key, tx.get(key).orElse(encodeText("1")));
-      throw exception;
-    })).isSameAs(exception);
+    assertThatThrownBy(() ->
+            client.runTransaction(tx -> {
+              tx.put(key, tx.get(key).orElse(encodeText("1")));
+              throw exception;
+            }))
+        .isSameAs(exception);
     assertThat(client.runReadOnly(tx -> tx.get(key)).value()).isEmpty();
   }
 
@@ -120,7 +123,8 @@ class ClientApiTest {
     forward.put(Key.of("scan", "p", "a"), encodeText("a"));
     ScanPage page = forward.scan(query);
     assertThat(getSortKeys(page)).containsExactly("a", "d");
-    assertThat(getSortKeys(forward.getSnapshotView().scan(page.nextQuery().orElseThrow()))).containsExactly("f", "h");
+    assertThat(getSortKeys(forward.getSnapshotView().scan(page.nextQuery().orElseThrow())))
+        .containsExactly("f", "h");
     assertThat(getSortKeys(reverse.scan(query.withReverseOrder()))).containsExactly("h", "f");
     putValue(Key.of("scan", "p", "g"), "phantom");
 
@@ -130,7 +134,10 @@ class ClientApiTest {
 
   @Test
   void readsValuesThatExceedOneReply() {
-    List<Key> keys = IntStream.range(0, 12).mapToObj(index -> Key.of("large", "p" + index % 3, "k" + index)).toList();
+    List<Key> keys =
+        IntStream.range(0, 12)
+            .mapToObj(index -> Key.of("large", "p" + index % 3, "k" + index))
+            .toList();
     keys.forEach(key -> putValue(key, key.toString().repeat(Limits.MAX_VALUE_BYTES / 16)));
 
     List<Optional<byte[]>> values = client.runReadOnly(tx -> tx.getAll(keys)).value();
@@ -138,34 +145,59 @@ class ClientApiTest {
       byte[] expected = encodeText(keys.get(index).toString().repeat(Limits.MAX_VALUE_BYTES / 16));
       assertThat(Arrays.mismatch(values.get(index).orElseThrow(), expected)).isEqualTo(-1);
     }
-    assertThat(getSortKeys(client.runReadOnly(tx -> tx.scan(ScanQuery.ofPartition("large", "p0"))).value())).containsExactly("k0", "k3", "k6", "k9");
+    assertThat(
+            getSortKeys(
+                client.runReadOnly(tx -> tx.scan(ScanQuery.ofPartition("large", "p0"))).value()))
+        .containsExactly("k0", "k3", "k6", "k9");
   }
 
   @Test
   void exportsTableOfLargestTransactionAtOneSnapshot() {
-    List<Key> keys = IntStream.range(0, Limits.MAX_TRANSACTION_KEYS).mapToObj(index -> Key.of("export", "p" + index)).toList();
-    Position position = client.runTransaction(LONG_TIMEOUT, tx -> {
-      assertThat(tx.getAll(keys)).allMatch(Optional::isEmpty);
-      keys.forEach(key -> tx.put(key, new byte[300]));
-      return true;
-    }).position();
+    List<Key> keys =
+        IntStream.range(0, Limits.MAX_TRANSACTION_KEYS)
+            .mapToObj(index -> Key.of("export", "p" + index))
+            .toList();
+    Position position =
+        client
+            .runTransaction(
+                LONG_TIMEOUT,
+                tx -> {
+                  assertThat(tx.getAll(keys)).allMatch(Optional::isEmpty);
+                  keys.forEach(key -> tx.put(key, new byte[300]));
+                  return true;
+                })
+            .position();
 
     List<VersionedRecord> records = new ArrayList<>();
-    Position snapshot = client.scanTable("export", page -> {
-      records.addAll(page);
-      IntStream.range(0, 5).forEach(index -> putValue(keys.get((records.size() + index) % keys.size()), "changed"));
-    });
+    Position snapshot =
+        client.scanTable(
+            "export",
+            page -> {
+              records.addAll(page);
+              IntStream.range(0, 5)
+                  .forEach(index ->
+                      putValue(keys.get((records.size() + index) % keys.size()), "changed"));
+            });
     assertThat(snapshot).isGreaterThan(position);
-    assertThat(records.stream().map(VersionedRecord::key).sorted().toList()).isEqualTo(keys.stream().sorted().toList());
+    assertThat(records.stream().map(VersionedRecord::key).sorted().toList())
+        .isEqualTo(keys.stream().sorted().toList());
     assertThat(records).allMatch(record -> record.version() == position.value());
   }
 
   @Test
   void commitsOnlyAtExpectedVersion() {
     Key key = Key.of("conditional", "a");
-    Position created = client.commitConditionally(Map.of(key, ABSENT_VERSION), writes -> writes.put(key, encodeText("1"))).position();
-    assertNotApplied(() -> client.commitConditionally(Map.of(key, ABSENT_VERSION), writes -> writes.delete(key)), Reason.CONDITION_FAILED, key);
-    client.commitConditionally(Map.of(key, created.value()), writes -> writes.put(key, encodeText("2")));
+    Position created =
+        client
+            .commitConditionally(
+                Map.of(key, ABSENT_VERSION), writes -> writes.put(key, encodeText("1")))
+            .position();
+    assertNotApplied(
+        () -> client.commitConditionally(Map.of(key, ABSENT_VERSION), writes -> writes.delete(key)),
+        Reason.CONDITION_FAILED,
+        key);
+    client.commitConditionally(
+        Map.of(key, created.value()), writes -> writes.put(key, encodeText("2")));
 
     assertThat(client.runReadOnly(tx -> tx.get(key)).value()).contains(encodeText("2"));
   }
@@ -186,17 +218,27 @@ class ClientApiTest {
     var options = DEFAULT.withIdempotencyKey("order-1");
     List<TransactionResult<Boolean>> results = new ArrayList<>();
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      var futures = IntStream.range(0, 20).mapToObj(index -> threads.submit(() -> addToCounter(options, counter, 1))).toList();
+      var futures =
+          IntStream.range(0, 20)
+              .mapToObj(index -> threads.submit(() -> addToCounter(options, counter, 1)))
+              .toList();
       for (Future<TransactionResult<Boolean>> future : futures) {
         results.add(future.get());
       }
     }
     assertThat(results).filteredOn(result -> !result.isDuplicate()).hasSize(1);
-    assertThat(results).map(TransactionResult::position).containsOnly(results.getFirst().position());
+    assertThat(results)
+        .map(TransactionResult::position)
+        .containsOnly(results.getFirst().position());
 
     long nowMillis = System.currentTimeMillis();
-    assertThat(IdempotencyRecords.deleteExpiredRecords(client.getAsyncClient(), nowMillis).join()).isZero();
-    assertThat(IdempotencyRecords.deleteExpiredRecords(client.getAsyncClient(), nowMillis + Duration.ofHours(25).toMillis()).join()).isOne();
+    assertThat(IdempotencyRecords.deleteExpiredRecords(client.getAsyncClient(), nowMillis).join())
+        .isZero();
+    assertThat(
+            IdempotencyRecords.deleteExpiredRecords(
+                    client.getAsyncClient(), nowMillis + Duration.ofHours(25).toMillis())
+                .join())
+        .isOne();
     assertThat(addToCounter(options, counter, 1).isDuplicate()).isFalse();
     assertThat(client.runReadOnly(tx -> tx.getCounter(counter)).value()).isEqualTo(2);
   }
@@ -205,13 +247,26 @@ class ClientApiTest {
   void losesNoIncrementWhileEitherGatewayIsPaused() throws Exception {
     Key key = Key.of("increment", "a");
     try (var pool = ClientPool.open(config, 2)) {
-      List<ClientConnection> connections = IntStream.range(0, 4).mapToObj(index -> pool.createConnection()).toList();
+      List<ClientConnection> connections =
+          IntStream.range(0, 4).mapToObj(index -> pool.createConnection()).toList();
       for (String gatewayId : List.of("gateway-1", "gateway-2")) {
-        var increments = IntStream.range(0, 40).mapToObj(index -> connections.get(index % 4).createClient()
-            .runTransaction(LONG_TIMEOUT, tx -> tx.get(key).thenApply(value -> {
-              tx.put(key, new byte[] {(byte) (value.orElse(new byte[1])[0] + 1)});
-              return true;
-            }))).toArray(CompletableFuture<?>[]::new);
+        var increments =
+            IntStream.range(0, 40)
+                .mapToObj(index ->
+                    connections
+                        .get(index % 4)
+                        .createClient()
+                        .runTransaction(
+                            LONG_TIMEOUT,
+                            tx ->
+                                tx.get(key)
+                                    .thenApply(value -> {
+                                      tx.put(
+                                          key,
+                                          new byte[] {(byte) (value.orElse(new byte[1])[0] + 1)});
+                                      return true;
+                                    })))
+                .toArray(CompletableFuture<?>[]::new);
         CompletableFuture.anyOf(increments).join();
         sendSignal("STOP", gatewayId);
         try {
@@ -233,14 +288,23 @@ class ClientApiTest {
     sendSignal("STOP", "gateway-2");
     String transactionId;
     try {
-      transactionId = assertThatExceptionOfType(OutcomeUnknownException.class).isThrownBy(tx::commit).actual().getTransactionId();
+      transactionId =
+          assertThatExceptionOfType(OutcomeUnknownException.class)
+              .isThrownBy(tx::commit)
+              .actual()
+              .getTransactionId();
     } finally {
       sendSignal("CONT", "gateway-1");
       sendSignal("CONT", "gateway-2");
     }
     try (var other = SealstoreClient.connect(config)) {
       Optional<Position> position = other.resolveOutcome(transactionId);
-      assertThat(other.runReadOnly(read -> read.getRecord(key)).value().map(record -> new Position(record.version()))).isEqualTo(position);
+      assertThat(
+              other
+                  .runReadOnly(read -> read.getRecord(key))
+                  .value()
+                  .map(record -> new Position(record.version())))
+          .isEqualTo(position);
       assertThat(client.resolveOutcome(transactionId)).isEqualTo(position);
     }
   }
@@ -249,13 +313,22 @@ class ClientApiTest {
   void explainsMisuse() {
     Key key = Key.of("misuse", "a");
     ClusterConfig actual = config.cluster();
-    var wrongCluster = new ClusterConfig("another", actual.tolerance(), actual.stripes(), actual.shards(), actual.nodes());
+    var wrongCluster =
+        new ClusterConfig(
+            "another", actual.tolerance(), actual.stripes(), actual.shards(), actual.nodes());
     SealstoreClient other = SealstoreClient.connect(new ClientConfig(wrongCluster));
-    assertThatThrownBy(() -> other.runReadOnly(DEFAULT.withTimeout(Duration.ofSeconds(2)), tx -> tx.get(key))).hasMessageContaining("clusterId");
+    assertThatThrownBy(
+            () -> other.runReadOnly(DEFAULT.withTimeout(Duration.ofSeconds(2)), tx -> tx.get(key)))
+        .hasMessageContaining("clusterId");
     other.close();
-    assertThatThrownBy(() -> other.runReadOnly(tx -> tx.get(key))).hasMessageContaining("reason=CLOSED");
-    var blockingInFunction = client.getAsyncClient().runReadOnly(tx -> CompletableFuture.completedFuture(putValue(key, "1")));
-    assertThatThrownBy(blockingInFunction::join).hasMessageContaining("blocking call on event loop");
+    assertThatThrownBy(() -> other.runReadOnly(tx -> tx.get(key)))
+        .hasMessageContaining("reason=CLOSED");
+    var blockingInFunction =
+        client
+            .getAsyncClient()
+            .runReadOnly(tx -> CompletableFuture.completedFuture(putValue(key, "1")));
+    assertThatThrownBy(blockingInFunction::join)
+        .hasMessageContaining("blocking call on event loop");
   }
 
   private static Transaction beginWriting() {
@@ -270,22 +343,28 @@ class ClientApiTest {
     return tx.commit();
   }
 
-  private static TransactionResult<Boolean> addToCounter(TransactionOptions options, Key key, long delta) {
-    return client.runTransaction(options, tx -> {
-      tx.addToCounter(key, delta, 0);
-      return true;
-    });
+  private static TransactionResult<Boolean> addToCounter(
+      TransactionOptions options, Key key, long delta) {
+    return client.runTransaction(
+        options,
+        tx -> {
+          tx.addToCounter(key, delta, 0);
+          return true;
+        });
   }
 
-  private static void assertNotApplied(ThrowingCallable call, Reason expectedReason, Key expectedKey) {
+  private static void assertNotApplied(
+      ThrowingCallable call, Reason expectedReason, Key expectedKey) {
     var failure = assertThatExceptionOfType(NotAppliedException.class).isThrownBy(call).actual();
     assertThat(failure.getReason()).isEqualTo(expectedReason);
     assertThat(failure.getKey()).contains(expectedKey);
   }
 
-  private static void sendSignal(String signal, String nodeId) throws IOException, InterruptedException {
+  private static void sendSignal(String signal, String nodeId)
+      throws IOException, InterruptedException {
     long pid = cluster.getNodeProcess(nodeId).findProcess().orElseThrow().pid();
-    assertThat(new ProcessBuilder("bash", "-c", "kill -" + signal + " " + pid).start().waitFor()).isZero();
+    assertThat(new ProcessBuilder("bash", "-c", "kill -" + signal + " " + pid).start().waitFor())
+        .isZero();
   }
 
   private static List<String> getSortKeys(ScanPage page) {
