@@ -60,7 +60,7 @@ public record TransactionOptions(
       Limits.checkLimit(
           "idempotencyKeyBytes",
           idempotencyKey.getBytes(UTF_8).length,
-          Limits.MAX_PARTITION_KEY_BYTES);
+          Limits.MAX_SORT_KEY_BYTES);
     }
   }
 

@@ -3,7 +3,7 @@ package io.sealstore.client.internal;
 import static io.sealstore.client.internal.ClientCore.NO_POSITION;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.sealstore.Limits;
+import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
@@ -44,12 +44,8 @@ final class TableScan extends Request {
       String table,
       Function<List<VersionedRecord>, CompletionStage<?>> pageHandler) {
     super(session, options.priority(), session.computeDeadlineNanos(options));
-    if (table.isEmpty()) {
-      throw new IllegalArgumentException("table is empty");
-    }
-    Limits.checkLimit("tableBytes", table.getBytes(UTF_8).length, Limits.MAX_TABLE_BYTES);
     this.options = options;
-    this.table = table;
+    this.table = Key.of(table, "").getTable(); // Key validates the name.
     this.pageHandler = pageHandler;
     this.snapshotPolicy = new SnapshotPolicy(session, options);
     snapshotPolicy.avoidValidation();

@@ -69,9 +69,10 @@ class FailoverTest {
   void resendsLostRequestToHealthyGatewayAndIgnoresLateReply() {
     var result = startRead("a");
     ReadRequest first = cluster.receiveRequest(ReadRequest.class);
-    ClientMessage next;
-    while ((next = cluster.receiveRequest(ClientMessage.class)) instanceof Ping) {
+    ClientMessage next = cluster.receiveRequest(Ping.class);
+    while (next instanceof Ping) {
       cluster.sendReply(new Pong(next.requestId(), true));
+      next = cluster.receiveRequest(ClientMessage.class);
     }
     cluster.sendReply(new ReadReply(first.requestId(), SNAPSHOT, List.of(createValue("late"))));
     cluster.sendReply(new ReadReply(next.requestId(), SNAPSHOT, List.of(createValue("v"))));

@@ -71,18 +71,22 @@ class ScanTest {
   }
 
   @Test
-  void sweepsOnlyIdempotencyRecordsThatAreStillExpired() {
+  void sweepsExpiredIdempotencyRecordsAndConflictsOnlyOnThem() {
     var cluster = new ScriptedCluster();
     var result = IdempotencyRecords.deleteExpiredRecords(cluster.client, WALL_CLOCK_MILLIS);
-    TableRow expired = createIdempotencyRow("expired", 25);
-    TableRow recent = createIdempotencyRow("recent", 23);
-    answerPage(cluster, 0, "", "", expired, recent, createIdempotencyRow("reused", 25));
-    cluster.answerRead(
-        SNAPSHOT, new VersionedValue(1, expired.value()), new VersionedValue(2, recent.value()));
+    List<Row> rows = List.of(createIdempotencyRow("expired", 25), createIdempotencyRow("recent", 23));
+    ScanRequest scan = cluster.receiveRequest(ScanRequest.class);
+    cluster.sendReply(new ScanReply(scan.requestId(), SNAPSHOT, rows, false));
+    cluster.answerRead(SNAPSHOT, new VersionedValue(1, rows.get(0).value()));
+    var record = cluster.acceptCommit().transaction();
+    while (cluster.hasRequests()) {
+      cluster.sendReply(new ScanReply(cluster.receiveRequest(ScanRequest.class).requestId(), SNAPSHOT, List.of(), false));
+    }
 
-    assertThat(cluster.acceptCommit().transaction().mutations())
-        .containsExactly(Mutation.ofDelete(expired.key()));
-    answerPage(cluster, 1, "", "");
+    Key expiredKey = scan.partition().withSortKey(encodeText("expired"));
+    assertThat(record.mutations()).containsExactly(Mutation.ofDelete(expiredKey));
+    assertThat(record.reads().keyHashes()).containsExactly(expiredKey.getHash());
+    assertThat(record.reads().ranges()).isEmpty();
     assertThat(getValue(result)).isEqualTo(1);
   }
 
@@ -192,13 +196,13 @@ class ScanTest {
     return range.contains(encodeText(sortKey), 0, sortKey.length());
   }
 
-  private static TableRow createIdempotencyRow(String idempotencyKey, int ageHours) {
+  private static Row createIdempotencyRow(String idempotencyKey, int ageHours) {
     byte[] value =
         ByteBuffer.allocate(9)
             .put((byte) 1)
             .putLong(WALL_CLOCK_MILLIS - ageHours * 3_600_000L)
             .array();
-    return new TableRow(IdempotencyRecords.createKey(idempotencyKey), 1, value);
+    return new Row(encodeText(idempotencyKey), 1, value);
   }
 
   private static TableScanRequest answerPage(
