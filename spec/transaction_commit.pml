@@ -72,6 +72,13 @@ inline send_CommitRequest(message) {
   pendingRequest.body.sequence = lastSequence;
   pendingRequest.body.originPosition = knownPosition;
   pendingRequest.body.snapshot = knownPosition;
+#ifdef WITH_RENEWED_ORIGIN
+  /* A long transaction: it read the initial state, and its origin position is a later one. */
+  if
+  :: pendingRequest.body.readKeys != 0 -> pendingRequest.body.snapshot = 0; pendingRequest.expectedVersion = 0
+  :: else
+  fi;
+#endif
   copy_message(message, pendingRequest)
 }
 

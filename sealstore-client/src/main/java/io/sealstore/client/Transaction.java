@@ -28,8 +28,8 @@ public final class Transaction extends ReadTransaction implements WriteOperation
   }
 
   /**
-   * Returns a view of this attempt whose reads add no conflict. They use the same snapshot, but
-   * if the transaction writes, what they return can be older than its beginning or its commit.
+   * Returns a view of this attempt whose reads add no conflict. They use the same snapshot, but if
+   * the transaction writes, what they return can be older than its beginning or its commit.
    */
   public ReadTransaction getSnapshotView() {
     return new ReadTransaction(transaction.getSnapshotView());

@@ -58,9 +58,7 @@ public record TransactionOptions(
         throw new IllegalArgumentException("idempotencyKey is empty or has an unpaired surrogate");
       }
       Limits.checkLimit(
-          "idempotencyKeyBytes",
-          idempotencyKey.getBytes(UTF_8).length,
-          Limits.MAX_SORT_KEY_BYTES);
+          "idempotencyKeyBytes", idempotencyKey.getBytes(UTF_8).length, Limits.MAX_SORT_KEY_BYTES);
     }
   }
 

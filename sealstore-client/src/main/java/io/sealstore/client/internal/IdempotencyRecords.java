@@ -32,7 +32,8 @@ public final class IdempotencyRecords {
   private static final byte FORMAT_VERSION = 1;
   private static final int VALUE_BYTES = 1 + Long.BYTES;
   private static final int PAGE_SIZE = 500;
-  private static final TransactionOptions SWEEP_OPTIONS = TransactionOptions.DEFAULT.withPriority(Priority.LOW);
+  private static final TransactionOptions SWEEP_OPTIONS =
+      TransactionOptions.DEFAULT.withPriority(Priority.LOW);
 
   private IdempotencyRecords() {}
 
@@ -40,12 +41,15 @@ public final class IdempotencyRecords {
    * Deletes the records that were written more than the retention time before {@code
    * wallClockMillis}, and returns their number. Concurrent and interrupted sweeps are harmless.
    */
-  public static CompletableFuture<Long> deleteExpiredRecords(AsyncSealstoreClient client, long wallClockMillis) {
+  public static CompletableFuture<Long> deleteExpiredRecords(
+      AsyncSealstoreClient client, long wallClockMillis) {
     long cutoffMillis = wallClockMillis - TransactionOptions.IDEMPOTENCY_KEY_RETENTION.toMillis();
     CompletableFuture<Long> deletedCount = completedFuture(0L);
     for (int partition = 0; partition < PARTITION_COUNT; partition++) {
-      ScanQuery query = ScanQuery.ofPartition(createKey(partition, new byte[0])).withLimit(PAGE_SIZE);
-      deletedCount = deletedCount.thenCompose(count -> sweepRange(client, query, cutoffMillis, count));
+      ScanQuery query =
+          ScanQuery.ofPartition(createKey(partition, new byte[0])).withLimit(PAGE_SIZE);
+      deletedCount =
+          deletedCount.thenCompose(count -> sweepRange(client, query, cutoffMillis, count));
     }
     return deletedCount;
   }
@@ -58,7 +62,8 @@ public final class IdempotencyRecords {
   }
 
   static void putRecord(WriteOperations writes, String idempotencyKey, long wallClockMillis) {
-    byte[] value = ByteBuffer.allocate(VALUE_BYTES).put(FORMAT_VERSION).putLong(wallClockMillis).array();
+    byte[] value =
+        ByteBuffer.allocate(VALUE_BYTES).put(FORMAT_VERSION).putLong(wallClockMillis).array();
     writes.put(createKey(idempotencyKey), value);
   }
 
@@ -72,10 +77,15 @@ public final class IdempotencyRecords {
     return client
         .<SweptPage>runTransaction(
             SWEEP_OPTIONS,
-            tx -> tx.getSnapshotView().scan(query).thenCompose(page -> sweepPage(tx, page, cutoffMillis)))
+            tx ->
+                tx.getSnapshotView()
+                    .scan(query)
+                    .thenCompose(page -> sweepPage(tx, page, cutoffMillis)))
         .thenCompose(result -> {
           long deletedCount = previousCount + result.value().deletedCount();
-          return result.value().nextQuery()
+          return result
+              .value()
+              .nextQuery()
               .map(nextQuery -> sweepRange(client, nextQuery, cutoffMillis, deletedCount))
               .orElse(completedFuture(deletedCount));
         });
@@ -85,16 +95,23 @@ public final class IdempotencyRecords {
    * The scan adds no conflict, so new keys do not abort the sweep. The expired keys are read again
    * with one, because another sweep may delete a key that a new transaction then uses.
    */
-  private static CompletableFuture<SweptPage> sweepPage(AsyncTransaction tx, ScanPage page, long cutoffMillis) {
+  private static CompletableFuture<SweptPage> sweepPage(
+      AsyncTransaction tx, ScanPage page, long cutoffMillis) {
     List<Key> expiredKeys =
-        page.records().stream().filter(record -> isExpired(record.value(), cutoffMillis)).map(VersionedRecord::key).toList();
-    return tx.getAll(expiredKeys).thenApply(values -> {
-      expiredKeys.forEach(tx::delete);
-      return new SweptPage(expiredKeys.size(), page.nextQuery());
-    });
+        page.records().stream()
+            .filter(record -> isExpired(record.value(), cutoffMillis))
+            .map(VersionedRecord::key)
+            .toList();
+    return tx.getAll(expiredKeys)
+        .thenApply(values -> {
+          expiredKeys.forEach(tx::delete);
+          return new SweptPage(expiredKeys.size(), page.nextQuery());
+        });
   }
 
   private static boolean isExpired(byte[] value, long cutoffMillis) {
-    return value.length == VALUE_BYTES && value[0] == FORMAT_VERSION && ByteBuffer.wrap(value).getLong(1) < cutoffMillis;
+    return value.length == VALUE_BYTES
+        && value[0] == FORMAT_VERSION
+        && ByteBuffer.wrap(value).getLong(1) < cutoffMillis;
   }
 }

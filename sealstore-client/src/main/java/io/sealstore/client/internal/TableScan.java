@@ -1,7 +1,6 @@
 package io.sealstore.client.internal;
 
 import static io.sealstore.client.internal.ClientCore.NO_POSITION;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.sealstore.Key;
 import io.sealstore.Position;

@@ -74,13 +74,16 @@ class ScanTest {
   void sweepsExpiredIdempotencyRecordsAndConflictsOnlyOnThem() {
     var cluster = new ScriptedCluster();
     var result = IdempotencyRecords.deleteExpiredRecords(cluster.client, WALL_CLOCK_MILLIS);
-    List<Row> rows = List.of(createIdempotencyRow("expired", 25), createIdempotencyRow("recent", 23));
+    List<Row> rows =
+        List.of(createIdempotencyRow("expired", 25), createIdempotencyRow("recent", 23));
     ScanRequest scan = cluster.receiveRequest(ScanRequest.class);
     cluster.sendReply(new ScanReply(scan.requestId(), SNAPSHOT, rows, false));
     cluster.answerRead(SNAPSHOT, new VersionedValue(1, rows.get(0).value()));
     var record = cluster.acceptCommit().transaction();
     while (cluster.hasRequests()) {
-      cluster.sendReply(new ScanReply(cluster.receiveRequest(ScanRequest.class).requestId(), SNAPSHOT, List.of(), false));
+      cluster.sendReply(
+          new ScanReply(
+              cluster.receiveRequest(ScanRequest.class).requestId(), SNAPSHOT, List.of(), false));
     }
 
     Key expiredKey = scan.partition().withSortKey(encodeText("expired"));
