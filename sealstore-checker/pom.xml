@@ -16,5 +16,9 @@
       <groupId>io.sealstore</groupId>
       <artifactId>sealstore-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
   </dependencies>
 </project>

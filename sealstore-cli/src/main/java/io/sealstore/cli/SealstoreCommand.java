@@ -30,6 +30,7 @@ import picocli.CommandLine.ScopeType;
       RecordCommands.Scan.class,
       CheckpointCommand.class,
       BenchCommand.class,
+      CheckCommand.class,
       DemoCommand.class,
     })
 public final class SealstoreCommand implements IVersionProvider {
