@@ -74,8 +74,18 @@ final class HistoryBuilder {
 
     private Operation buildOperation() {
       return new Operation(
-          id, client, type, status, invokeNanos, completeNanos, position, reads, appendedKeys,
-          counterDelta, counterValue, lookups);
+          id,
+          client,
+          type,
+          status,
+          invokeNanos,
+          completeNanos,
+          position,
+          reads,
+          appendedKeys,
+          counterDelta,
+          counterValue,
+          lookups);
     }
   }
 

@@ -96,7 +96,8 @@ class HistoryCheckerTest {
     history.addFinalRead().withRead(X, 10, 1).withRead(Y, 20, 2);
     assertAnomalies(NON_SERIALIZABLE_COMMIT, DEPENDENCY_CYCLE);
     assertThat(checkHistory().formatSummary())
-        .contains("VIOLATED", "-READ_WRITE-> operation=", "Promise 5. No append is lost silently: holds");
+        .contains(
+            "VIOLATED", "-READ_WRITE-> operation=", "Promise 5. No append is lost silently: holds");
   }
 
   @Test

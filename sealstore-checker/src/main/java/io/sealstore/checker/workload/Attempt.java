@@ -49,7 +49,10 @@ final class Attempt {
           List<ListRead> lists = new ArrayList<>();
           for (int index = 0; index < keys.length; index++) {
             lists.add(
-                records.get(index).map(table::decodeRecord).orElse(ListRead.ofAbsentKey(keys[index])));
+                records
+                    .get(index)
+                    .map(table::decodeRecord)
+                    .orElse(ListRead.ofAbsentKey(keys[index])));
           }
           reads.addAll(lists);
           return lists;

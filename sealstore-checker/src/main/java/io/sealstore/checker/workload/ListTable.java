@@ -75,7 +75,9 @@ final class ListTable {
     return new ListRead(key, record.version(), elements);
   }
 
-  /** Returns the value of {@code list} after an append, and replaces its partition if it is long. */
+  /**
+   * Returns the value of {@code list} after an append, and replaces its partition if it is long.
+   */
   byte[] appendElement(ListRead list, int element) {
     if (list.elements().length >= MAX_LIST_SIZE) {
       replacePartition(list.key() / LISTS_PER_PARTITION);

@@ -54,10 +54,11 @@ final class RecordingClient {
     UnknownOutcome unknownOutcome = null;
     try {
       TransactionResult<?> result =
-          call.apply(() -> {
-                attempts.add(recorder.createAttempt());
-                return attempts.getLast();
-              })
+          call.apply(
+                  () -> {
+                    attempts.add(recorder.createAttempt());
+                    return attempts.getLast();
+                  })
               .get(REPLY_TIMEOUT.toNanos(), NANOSECONDS);
       position = result.position().value();
       status =
@@ -73,7 +74,8 @@ final class RecordingClient {
     long completeNanos = recorder.getElapsedNanos();
     for (Attempt retried : attempts.subList(0, attempts.size() - 1)) {
       recorder.operations.add(
-          retried.createOperation(clientIndex, type, Status.ABORTED, invokeNanos, completeNanos, 0));
+          retried.createOperation(
+              clientIndex, type, Status.ABORTED, invokeNanos, completeNanos, 0));
     }
     Operation operation =
         attempts

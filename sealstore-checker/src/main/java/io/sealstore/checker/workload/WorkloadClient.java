@@ -71,8 +71,8 @@ final class WorkloadClient {
         (attempt, transaction) ->
             attempt
                 .readLists(transaction, keys)
-                .thenAccept(lists ->
-                    attempt.appendToLists(transaction, lists.subList(0, appendCount))));
+                .thenAccept(
+                    lists -> attempt.appendToLists(transaction, lists.subList(0, appendCount))));
   }
 
   private Operation runScanAppend() throws InterruptedException {
@@ -89,8 +89,7 @@ final class WorkloadClient {
   private Operation runConditionalAppend() throws InterruptedException {
     int[] keys = selectKeys();
     Operation read =
-        runReadOnly(
-            Type.READ, ReadMode.BARRIER, (attempt, view) -> attempt.readLists(view, keys));
+        runReadOnly(Type.READ, ReadMode.BARRIER, (attempt, view) -> attempt.readLists(view, keys));
     if (read.status() != Status.READ_ONLY) {
       return read;
     }
@@ -142,7 +141,9 @@ final class WorkloadClient {
         mode,
         (attempt, view) ->
             CompletableFuture.allOf(
-                attempt.readLists(view, keys), scan.apply(attempt, view), attempt.readCounter(view)));
+                attempt.readLists(view, keys),
+                scan.apply(attempt, view),
+                attempt.readCounter(view)));
   }
 
   private <T> Operation runReadWrite(
@@ -157,11 +158,14 @@ final class WorkloadClient {
   }
 
   private <T> Operation runReadOnly(
-      Type type, ReadMode mode, BiFunction<Attempt, AsyncReadTransaction, CompletionStage<T>> function)
+      Type type,
+      ReadMode mode,
+      BiFunction<Attempt, AsyncReadTransaction, CompletionStage<T>> function)
       throws InterruptedException {
     TransactionOptions options = selectOptions().withReadMode(mode);
     return calls.recordCall(
-        type, attempts -> client.runReadOnly(options, view -> function.apply(attempts.get(), view)));
+        type,
+        attempts -> client.runReadOnly(options, view -> function.apply(attempts.get(), view)));
   }
 
   private int[] selectKeys() {
