@@ -7,7 +7,6 @@ import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.RecvByteBufAllocator;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -34,9 +33,6 @@ final class Sockets {
 
   private static final int KEEPALIVE_IDLE_SECONDS = 10;
 
-  /** With Netty's default, the long iterations of a busy loop starve the accept queue. */
-  private static final int MAX_ACCEPTS_PER_ITERATION = 1024;
-
   /** Reading at most 1 MiB from a connection per iteration bounds the delay of all others. */
   private static final RecvByteBufAllocator READ_SIZES =
       new AdaptiveRecvByteBufAllocator(1024, 2048, 256 << 10).maxMessagesPerRead(4);
@@ -55,9 +51,7 @@ final class Sockets {
         .channel(
             Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
         .option(ChannelOption.SO_REUSEADDR, true)
-        .option(
-            ChannelOption.RECVBUF_ALLOCATOR,
-            new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION));
+        .option(ChannelOption.RECVBUF_ALLOCATOR, new AcceptPolicy());
   }
 
   static void configureChannel(Channel channel) {

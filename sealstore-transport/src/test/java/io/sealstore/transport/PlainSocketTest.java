@@ -15,12 +15,14 @@ import io.sealstore.Limits;
 import io.sealstore.protocol.codec.MessageCodec;
 import io.sealstore.protocol.message.LogMessage.Filled;
 import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.transport.HostFixture.RecordingHost;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,7 +32,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Writes the wire format of docs/formats.md, and violations of it, to a plain socket. */
-class InvalidInputTest {
+class PlainSocketTest {
   private final HostFixture fixture = new HostFixture();
   private final RecordingHost server = fixture.createEchoServer();
   private final List<Socket> sockets = new ArrayList<>();
@@ -130,6 +132,30 @@ class InvalidInputTest {
     assertThat(takeNext(server.disconnects).getQueuedBytes()).isZero();
     assertThat(server.getMetric("transport_output_overflows_total")).isEqualTo(1);
     fixture.assertServerEchoes(address);
+  }
+
+  @Test
+  void acceptsAllWaitingConnectionsInOneIteration() throws Exception {
+    var isLoopBlocked = new CompletableFuture<Boolean>();
+    var areSocketsOpen = new CompletableFuture<Boolean>();
+    var samples = new CompletableFuture<List<Metrics.Sample>>();
+    Metrics metrics = server.host.getEnvironment().getMetrics();
+    server.host.execute(() -> {
+      isLoopBlocked.complete(true);
+      areSocketsOpen.join();
+      server.host.schedule(0, () -> samples.complete(metrics.collectSamples()));
+    });
+
+    isLoopBlocked.join();
+    for (int index = 0; index < 50; index++) {
+      sendBytes(Unpooled.EMPTY_BUFFER);
+    }
+    areSocketsOpen.complete(true);
+
+    assertThat(samples.join())
+        .filteredOn(sample -> sample.name().equals("transport_inbound_connections"))
+        .extracting(Metrics.Sample::value)
+        .containsExactly(50L);
   }
 
   private Socket sendBytes(ByteBuf bytes) throws IOException {
