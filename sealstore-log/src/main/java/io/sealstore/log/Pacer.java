@@ -7,6 +7,9 @@ import io.sealstore.protocol.runtime.Environment;
  * a busy sender waits briefly for a larger batch, while an idle one does not wait at all.
  */
 public final class Pacer {
+  /** A smaller batch shows that there is little to wait for, and shortens the next interval. */
+  private static final int FULL_INTERVAL_ITEMS = 8;
+
   private final Environment environment;
   private final long intervalNanos;
   private final OnDemandTimer wakeUpTimer;
@@ -18,14 +21,17 @@ public final class Pacer {
     this.wakeUpTimer = new OnDemandTimer(environment, () -> {});
   }
 
-  /** Returns whether a batch may start now. If not, the flush handlers run again when it may. */
-  public boolean tryStartBatch() {
+  /**
+   * Returns whether a batch of {@code itemCount} items may start now. If not, the flush handlers run
+   * again when it may.
+   */
+  public boolean tryStartBatch(int itemCount) {
     long nowNanos = environment.getNanoTime();
     if (nowNanos < nextBatchNanos) {
       wakeUpTimer.arm(nextBatchNanos - nowNanos);
       return false;
     }
-    nextBatchNanos = nowNanos + intervalNanos;
+    nextBatchNanos = nowNanos + intervalNanos * Math.min(itemCount - 1, FULL_INTERVAL_ITEMS) / FULL_INTERVAL_ITEMS;
     return true;
   }
 }

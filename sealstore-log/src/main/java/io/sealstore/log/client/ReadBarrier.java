@@ -80,7 +80,7 @@ public final class ReadBarrier {
     if (round == null
         && !waitingCallbacks.isEmpty()
         && layout.isBootstrapped()
-        && pacer.tryStartBatch()) {
+        && pacer.tryStartBatch(waitingCallbacks.size())) {
       // Any stripe will do. The incarnation spreads the nodes over them.
       Group stripe = layout.getStripe(environment.getSelf().incarnation());
       round = new Round(environment.createRequestId(), layout, stripe, waitingCallbacks);

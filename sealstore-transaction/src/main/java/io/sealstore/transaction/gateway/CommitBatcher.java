@@ -79,7 +79,7 @@ final class CommitBatcher {
   private void startBatches() {
     while (!queue.isEmpty()
         && appender.getAwaitingGrantCount() < MAX_GRANT_REQUESTS
-        && (queuedBytes >= settings.maxBatchBytes() || pacer.tryStartBatch())) {
+        && (queuedBytes >= settings.maxBatchBytes() || pacer.tryStartBatch(queue.size()))) {
       List<Commit> commits =
           new ArrayList<>(Math.min(queue.size(), Position.MAX_RECORDS_PER_ENTRY));
       int batchBytes = 0;
