@@ -31,11 +31,9 @@ final class JvmSizing {
     int gcThreadCount =
         Math.clamp(Runtime.getRuntime().availableProcessors() / config.nodes().size(), 1, 2);
     long targetMebibytes = shareMebibytes * getHeapShares(node);
-    // ZGC aims at the soft limit, and exceeds it rather than stall the event loop.
     return String.join(
         " ",
-        "-Xms" + MIN_SHARE_MEBIBYTES + "m",
-        "-XX:SoftMaxHeapSize=" + targetMebibytes + "m",
+        "-Xms" + targetMebibytes / 2 + "m",
         "-Xmx" + Math.max(MIN_HEAP_LIMIT_MEBIBYTES, 2 * targetMebibytes) + "m",
         "-XX:ConcGCThreads=" + gcThreadCount,
         "-XX:ParallelGCThreads=" + gcThreadCount,
