@@ -67,7 +67,7 @@ public final class StorageBenchmark implements Scheduler, Peer {
     writer.writeEntries(numbers[0], numbers[1], numbers[2], numbers[3]);
     writer.disk.close();
     var reader = new StorageBenchmark(path);
-    reader.readEntries(numbers[1]);
+    reader.readEntries(numbers[0], numbers[1]);
     reader.disk.close();
   }
 
@@ -101,22 +101,27 @@ public final class StorageBenchmark implements Scheduler, Peer {
         latencyNanos[entryCount - entryCount / 100 - 1] / 1000);
   }
 
-  private void readEntries(int lastOffset) throws InterruptedException {
+  /** Keeps four requests outstanding, each of which fits into one reply. */
+  private void readEntries(int entryBytes, int lastOffset) throws InterruptedException {
+    int batchSize = Math.max(1, StorageSettings.DEFAULT.maxReplyBytes() / entryBytes);
     long firstOffset = context.health().trimOffset;
-    long totalBytes = 0;
+    long requestOffset = firstOffset;
     long startNanos = System.nanoTime();
     for (long offset = firstOffset; offset <= lastOffset; ) {
-      long[] offsets = LongStream.rangeClosed(offset, lastOffset).limit(2048).toArray();
-      environment.deliverMessage(this, new ReadEntries(1, 1, offsets, TagRange.ALL));
+      while (requestOffset <= lastOffset && requestOffset < offset + 4L * batchSize) {
+        long[] offsets = LongStream.rangeClosed(requestOffset, lastOffset).limit(batchSize).toArray();
+        environment.deliverMessage(this, new ReadEntries(1, 1, offsets, TagRange.ALL));
+        requestOffset += offsets.length;
+      }
       for (byte[] entry : waitForReply(StoredEntries.class).entries()) {
-        if (entry.length == 0) {
-          throw new IllegalStateException("offset=" + offset + " is missing");
+        if (entry.length != entryBytes) {
+          throw new IllegalStateException("offset=" + offset + " has sizeBytes=" + entry.length);
         }
-        totalBytes += entry.length;
         offset++;
       }
     }
-    printRate("read", lastOffset - firstOffset + 1, totalBytes, startNanos);
+    long entryCount = lastOffset - firstOffset + 1;
+    printRate("read", entryCount, entryCount * entryBytes, startNanos);
   }
 
   private static void printRate(String name, long entryCount, long totalBytes, long startNanos) {
