@@ -4,10 +4,12 @@ import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** A directory in memory that separates what is durable from what is only written. */
@@ -80,6 +82,7 @@ final class MemoryDisk implements Directory {
 
   private Map<String, MemoryFile> files = new TreeMap<>();
   private Map<String, MemoryFile> durableFiles = new TreeMap<>();
+  private final List<Consumer<Map<String, MemoryFile>>> unsyncedChanges = new ArrayList<>();
   long capacityBytes = 1L << 40;
   long syncsUntilFailure = Long.MAX_VALUE;
   long readBytes;
@@ -92,23 +95,32 @@ final class MemoryDisk implements Directory {
 
   @Override
   public MemoryFile openFile(String name) {
-    return files.computeIfAbsent(name, _ -> new MemoryFile());
+    if (!files.containsKey(name)) {
+      var file = new MemoryFile();
+      changeNames(names -> names.put(name, file));
+    }
+    return files.get(name);
   }
 
   @Override
   public void renameFile(String sourceName, String targetName) {
-    files.put(targetName, files.remove(sourceName));
+    MemoryFile file = files.get(sourceName);
+    changeNames(names -> {
+      names.remove(sourceName);
+      names.put(targetName, file);
+    });
   }
 
   @Override
   public void deleteFile(String name) {
-    files.remove(name);
+    changeNames(names -> names.remove(name));
   }
 
   @Override
   public void sync() throws IOException {
     checkSync();
     durableFiles = new TreeMap<>(files);
+    unsyncedChanges.clear();
   }
 
   @Override
@@ -124,10 +136,15 @@ final class MemoryDisk implements Directory {
     return files.keySet().stream().filter(name -> name.endsWith(".log")).toList();
   }
 
-  /** Keeps a random subset of the unsynced sectors, and all or none of the unsynced names. */
+  /** Keeps a random subset of the unsynced sectors and name changes. */
   void losePower(RandomGenerator random) {
-    files = new TreeMap<>(random.nextBoolean() ? files : durableFiles);
-    durableFiles = new TreeMap<>(files);
+    for (Consumer<Map<String, MemoryFile>> change : unsyncedChanges) {
+      if (random.nextBoolean()) {
+        change.accept(durableFiles);
+      }
+    }
+    unsyncedChanges.clear();
+    files = new TreeMap<>(durableFiles);
     files.values().forEach(file -> file.losePower(random));
   }
 
@@ -143,6 +160,11 @@ final class MemoryDisk implements Directory {
       }
     }
     throw new AssertionError("no log file contains the entry");
+  }
+
+  private void changeNames(Consumer<Map<String, MemoryFile>> change) {
+    change.accept(files);
+    unsyncedChanges.add(change);
   }
 
   private void checkSync() throws IOException {

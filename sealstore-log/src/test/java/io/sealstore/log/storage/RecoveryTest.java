@@ -14,6 +14,7 @@ import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import io.sealstore.protocol.message.LogMessage.Trim;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,7 +34,6 @@ class RecoveryTest {
   @ParameterizedTest
   @MethodSource("createSyncCounts")
   void keepsAcknowledgedEntriesAcrossPowerLoss(int syncCount) {
-    fixture.random.setSeed(syncCount);
     fixture.expectsFailure = true;
     node.disk.syncsUntilFailure = syncCount;
     for (long offset = 1; node.failure == null; offset += 3) {
@@ -46,7 +46,7 @@ class RecoveryTest {
     assertThat(node.failure).isInstanceOf(UncheckedIOException.class);
     fixture.expectsFailure = false;
     node.disk.syncsUntilFailure = Long.MAX_VALUE;
-    node.disk.losePower(fixture.random);
+    node.disk.losePower(new SplittableRandom(syncCount));
 
     Node restarted = node.restart();
     Sealed sealed = restarted.seal(1);

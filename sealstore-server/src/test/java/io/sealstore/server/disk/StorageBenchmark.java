@@ -109,7 +109,8 @@ public final class StorageBenchmark implements Scheduler, Peer {
     long startNanos = System.nanoTime();
     for (long offset = firstOffset; offset <= lastOffset; ) {
       while (requestOffset <= lastOffset && requestOffset < offset + 4L * batchSize) {
-        long[] offsets = LongStream.rangeClosed(requestOffset, lastOffset).limit(batchSize).toArray();
+        long[] offsets =
+            LongStream.rangeClosed(requestOffset, lastOffset).limit(batchSize).toArray();
         environment.deliverMessage(this, new ReadEntries(1, 1, offsets, TagRange.ALL));
         requestOffset += offsets.length;
       }

@@ -1,0 +1,62 @@
+# Making the log's fsync cheap
+
+## Problem
+
+Every commit waits for one `fdatasync` on f+1 storage nodes. When a write extends a file, ext4 must also commit its
+journal, so the way a log file gets its blocks is on the critical path.
+
+## Options
+
+A C loop of `pwrite` and `fdatasync` on ext4 in a shared virtual machine, 60 to 200 writes per cell, sizes 104 bytes
+short of a block multiple except for `O_DIRECT`. Each cell is the range of the median over three alternating runs,
+in microseconds.
+
+| Blocks come from | 4 KiB | 16 KiB | 256 KiB | 1 MiB |
+|---|---|---|---|---|
+| Appending | 313-442 | 322-404 | 463-597 | 916-1,034 |
+| `fallocate` | 295-358 | 278-361 | 422-524 | 800-998 |
+| Written before, still cached | 116-155 | 121-144 | 192-250 | 480-553 |
+| Written before, evicted | 173-206 | 189-236 | 307-376 | 638-708 |
+| The same, each write padded to the block's end | 121-141 | 129-152 | 240-303 | 528-675 |
+| Written before, `O_DIRECT` | 110-122 | 110-121 | 177-220 | 291-401 |
+
+Twenty minutes later, at a load average of about 20 on 32 cores, the 4 KiB column was 665-965 appending, 372-378
+overwriting and 220-291 with `O_DIRECT`.
+
+- `fallocate` gains little: unwritten extents still need a journal commit when they are first written.
+- Overwriting is 2 to 3 times faster than appending for groups up to 256 KiB.
+- An evicted file, which is what a recycled one usually is, loses a third or more of that gain for small groups,
+  presumably because the kernel reads a partly written block first. Padding each write with zeros to the end of its
+  block removes the loss. The next group starts right after the last record, so the padding costs no space.
+- `O_DIRECT` saves a further 5 to 35 microseconds for small groups on a quiet machine, and more under load or for large
+  groups. It was not adopted: it would add alignment rules to the disk interface, tmpfs may lack it, and a reader that is
+  seconds behind would read from the device instead of the page cache. It is the next thing to try if the fsync shows up
+  in a profile of commit latency.
+
+## Decision
+
+Buffered, padded overwrites. The next file is a renamed trimmed one if there is any, and is otherwise filled with zeros.
+The following points were reasoned, not measured by themselves:
+
+- Zeros double the bytes written until the first trim. Filling therefore pauses three times as long as each 512 KiB chunk
+  took, and the writer takes the next file however far it is filled. A saturated disk degrades to appending.
+- Capacities double from 1 MiB, so an idle node writes 2 MiB of zeros and 2 MiB of reserve, not gigabytes.
+- The writer never waits for a file: if the next one is not ready, the current one grows.
+- There is no group timer. The next group starts when the previous one completes, so groups grow with the load.
+
+## Result
+
+`StorageBenchmark`: one node on real files with no network, closed loop, at a load average of 18 to 24 on 32 shared
+cores. Ranges of three runs.
+
+| Entry size | Outstanding writes | Written | p50 | p99 | Read back from the page cache |
+|---|---|---|---|---|---|
+| 1 KB | 1 | 920-1,800 entries/s | 0.40-0.81 ms | 2.7-4.3 ms | |
+| 16 KB, with trims | 8 | 74-95 MB/s | 0.96-1.2 ms | 4.9-7.4 ms | |
+| 1 KB | 4,000 | 428-489 MB/s | 6.5-7.7 ms | 16-20 ms | 1,360-1,480 MB/s |
+| 16 KB | 400 | 738-778 MB/s | 7.6-7.8 ms | 14-16 ms | 1,340-1,690 MB/s |
+| 9 MB | 3 | 727-926 MB/s | 29-35 ms | 37-58 ms | 1,000-1,200 MB/s |
+
+A single write takes up to twice the bare fsync of the same minutes; it includes two thread wake-ups on a busy machine.
+The 1 KB and 16 KB reads have four requests outstanding. With one, 16 KB entries were read at only 620-690 MB/s (in the
+shorter runs with trims), so a catching-up reader should pipeline. Reads from a cold page cache were not measured.
