@@ -59,6 +59,17 @@ public final class Key implements Comparable<Key> {
    *     table} is empty or starts with one of the reserved characters {@code $} and {@code #}
    */
   public static Key of(String table, byte[] partitionKey, byte[] sortKey) {
+    byte[] tableBytes = encodeTable(table);
+    checkSizes(tableBytes.length, partitionKey.length, sortKey.length);
+    return encodeKey(tableBytes, partitionKey, sortKey);
+  }
+
+  /** Internal. Rejects a name that {@link #of(String, byte[], byte[])} rejects. */
+  public static void checkTable(String table) {
+    checkSizes(encodeTable(table).length, 0, 0);
+  }
+
+  private static byte[] encodeTable(String table) {
     byte[] tableBytes = encodeText("table", table);
     if (table.isEmpty()
         || tableBytes[0] == SYSTEM_TABLE_PREFIX
@@ -66,8 +77,7 @@ public final class Key implements Comparable<Key> {
       throw new IllegalArgumentException(
           "table=\"" + table + "\" is empty or starts with a reserved character, $ or #");
     }
-    checkSizes(tableBytes.length, partitionKey.length, sortKey.length);
-    return encodeKey(tableBytes, partitionKey, sortKey);
+    return tableBytes;
   }
 
   /** Internal. Returns a key in the reserved table {@code "$" + name}. */
@@ -97,6 +107,24 @@ public final class Key implements Comparable<Key> {
         bytes,
         HEADER_BYTES,
         HEADER_BYTES + bytes[0]);
+  }
+
+  /**
+   * Internal. Returns whether the encoded key is a record or a counter of the UTF-8 {@code table}.
+   */
+  public static boolean isInTable(byte[] bytes, int keyOffset, byte[] table) {
+    int endOffset = keyOffset + HEADER_BYTES + bytes[keyOffset];
+    return Arrays.equals(bytes, findTableName(bytes, keyOffset), endOffset, table, 0, table.length);
+  }
+
+  /** Internal. Returns whether the encoded key is a record or a counter of a reserved table. */
+  public static boolean isInSystemTable(byte[] bytes, int keyOffset) {
+    return bytes[findTableName(bytes, keyOffset)] == SYSTEM_TABLE_PREFIX;
+  }
+
+  private static int findTableName(byte[] bytes, int keyOffset) {
+    int offset = keyOffset + HEADER_BYTES;
+    return bytes[offset] == COUNTER_TABLE_PREFIX && bytes[keyOffset] > 1 ? offset + 1 : offset;
   }
 
   /** Returns the table name. */
@@ -134,6 +162,12 @@ public final class Key implements Comparable<Key> {
   /** Internal. Returns the key of the record that holds the counter with this name. */
   public Key toCounterKey() {
     byte[] tableBytes = ((char) COUNTER_TABLE_PREFIX + getTable()).getBytes(UTF_8);
+    return encodeKey(tableBytes, getPartitionKeyBytes(), getSortKeyBytes());
+  }
+
+  /** Internal. The inverse of {@link #toCounterKey}. */
+  public Key toCounterName() {
+    byte[] tableBytes = Arrays.copyOfRange(encoded, HEADER_BYTES + 1, HEADER_BYTES + encoded[0]);
     return encodeKey(tableBytes, getPartitionKeyBytes(), getSortKeyBytes());
   }
 

@@ -5,6 +5,7 @@ import io.sealstore.Position;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
@@ -65,4 +66,15 @@ public interface AsyncSealstoreClient {
       TransactionOptions options,
       String table,
       Function<List<VersionedRecord>, CompletionStage<?>> pageHandler);
+
+  /**
+   * Reads the page of the change feed that follows {@code after}. See {@link
+   * SealstoreClient#openChangeFeed(TransactionOptions, Position, Set)} and {@link
+   * ChangeFeed#readPage}.
+   */
+  CompletableFuture<ChangePage> readChanges(
+      TransactionOptions options, Position after, Set<String> tables);
+
+  /** See {@link SealstoreClient#fetchLatestPosition}. */
+  CompletableFuture<Position> fetchLatestPosition(TransactionOptions options);
 }

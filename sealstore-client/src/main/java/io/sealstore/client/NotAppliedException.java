@@ -26,6 +26,8 @@ public final class NotAppliedException extends SealstoreException {
     TIMEOUT,
     /** The cluster can never accept the request. */
     INVALID_REQUEST,
+    /** The log no longer holds the changes after the position of a change feed. */
+    POSITION_TRIMMED,
     /** The client was closed while no commit was in flight. */
     CLOSED
   }

@@ -10,6 +10,7 @@ import io.sealstore.Position;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -161,6 +162,27 @@ public final class SealstoreClient implements AutoCloseable {
       TransactionOptions options, String table, Consumer<List<VersionedRecord>> pageHandler) {
     return awaitCallRunningTasks(caller ->
         client.scanTable(options, table, page -> runAsync(() -> pageHandler.accept(page), caller)));
+  }
+
+  /** Calls {@link #openChangeFeed(TransactionOptions, Position, Set)} with the default options. */
+  public ChangeFeed openChangeFeed(Position after, Set<String> tables) {
+    return openChangeFeed(TransactionOptions.DEFAULT, after, tables);
+  }
+
+  /**
+   * Returns a feed of the transactions that commit above {@code after}, each exactly once and in
+   * log order. The timeout applies to each page and should exceed a second.
+   *
+   * @param after any position that this cluster has returned, or 0 for the start of the log
+   * @param tables the tables whose records and counters are selected, or none to select all
+   */
+  public ChangeFeed openChangeFeed(TransactionOptions options, Position after, Set<String> tables) {
+    return new ChangeFeed(client, options, after, tables);
+  }
+
+  /** Returns a position that is at or above that of every commit acknowledged before the call. */
+  public Position fetchLatestPosition() {
+    return awaitCall(() -> client.fetchLatestPosition(TransactionOptions.DEFAULT));
   }
 
   /** Closes the connection and ends the thread. See {@link ClientPool#close}. */

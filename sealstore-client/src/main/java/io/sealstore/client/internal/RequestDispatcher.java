@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.ChangeReply;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
@@ -49,6 +50,7 @@ final class RequestDispatcher {
     environment.addMessageHandler(ReadReply.class, this::handleReply);
     environment.addMessageHandler(ScanReply.class, this::handleReply);
     environment.addMessageHandler(TableScanReply.class, this::handleReply);
+    environment.addMessageHandler(ChangeReply.class, this::handleReply);
     environment.addMessageHandler(CommitReply.class, this::handleReply);
     environment.addMessageHandler(ValidateReply.class, this::handleReply);
     environment.addMessageHandler(Refusal.class, this::handleReply);
@@ -163,6 +165,7 @@ final class RequestDispatcher {
         }
       }
       case SNAPSHOT_TOO_OLD -> request.handleFailure(Reason.SNAPSHOT_TOO_OLD, refusal.detail());
+      case POSITION_TRIMMED -> request.handleFailure(Reason.POSITION_TRIMMED, refusal.detail());
       case INVALID_REQUEST -> request.handleFailure(Reason.INVALID_REQUEST, refusal.detail());
     }
   }

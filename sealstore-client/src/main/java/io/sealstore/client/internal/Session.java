@@ -5,6 +5,7 @@ import io.sealstore.Position;
 import io.sealstore.client.AsyncReadTransaction;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.AsyncTransaction;
+import io.sealstore.client.ChangePage;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.VersionedRecord;
@@ -14,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
@@ -90,6 +92,17 @@ final class Session implements AsyncSealstoreClient {
       String table,
       Function<List<VersionedRecord>, CompletionStage<?>> pageHandler) {
     return new TableScan(this, options, table, pageHandler).startScan();
+  }
+
+  @Override
+  public CompletableFuture<ChangePage> readChanges(
+      TransactionOptions options, Position after, Set<String> tables) {
+    return new ChangeRead(this, options, after, tables).startRequest();
+  }
+
+  @Override
+  public CompletableFuture<Position> fetchLatestPosition(TransactionOptions options) {
+    return new LatestPositionRead(this, options).startRequest();
   }
 
   /** Returns the deadline of a call that starts now. Any thread may call this. */

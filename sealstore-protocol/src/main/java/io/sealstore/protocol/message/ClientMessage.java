@@ -2,6 +2,7 @@ package io.sealstore.protocol.message;
 
 import io.sealstore.Key;
 import io.sealstore.Limits;
+import io.sealstore.protocol.transaction.ChangeRow;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.Outcome;
@@ -12,6 +13,7 @@ import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SortKeyRange;
 import io.sealstore.protocol.transaction.TableRow;
 import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.protocol.transaction.VerdictRange;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.util.List;
 
@@ -133,7 +135,9 @@ public sealed interface ClientMessage extends Message {
       /** The versions of the snapshot have been discarded. Restart the transaction. */
       SNAPSHOT_TOO_OLD,
       /** The request can never succeed. */
-      INVALID_REQUEST
+      INVALID_REQUEST,
+      /** The log no longer holds the changes after the position. */
+      POSITION_TRIMMED
     }
   }
 
@@ -165,5 +169,36 @@ public sealed interface ClientMessage extends Message {
   @WireId(13)
   record TableScanReply(
       long requestId, long snapshot, int shardCount, List<TableRow> rows, byte[] resumeToken)
+      implements ClientMessage {}
+
+  /**
+   * Reads the next committed writes above {@code afterPosition} to {@code tables}, or to all tables
+   * if there are none. At the head of the log it waits for up to a second.
+   */
+  @WireId(14)
+  record ChangeRequest(long requestId, Priority priority, long afterPosition, List<String> tables)
+      implements ClientMessage {
+    private static final int MAX_TABLE_COUNT = 64;
+
+    public ChangeRequest {
+      if (afterPosition < 0) {
+        throw new IllegalArgumentException("position=" + afterPosition + " is negative");
+      }
+      Limits.checkLimit("tableCount", tables.size(), MAX_TABLE_COUNT);
+      tables.forEach(Key::checkTable);
+    }
+  }
+
+  /** Holds every selected write through {@code position}, in log order, and may be empty. */
+  @WireId(15)
+  record ChangeReply(long requestId, long position, List<ChangeRow> rows)
+      implements ClientMessage {}
+
+  /**
+   * A reader's answer to {@link ReaderMessage.VerdictRequest}, which no client receives. {@code
+   * range} is empty if the reader has not applied the offset or it is below {@code firstOffset}.
+   */
+  @WireId(16)
+  record VerdictReply(long requestId, long snapshot, long firstOffset, VerdictRange range)
       implements ClientMessage {}
 }

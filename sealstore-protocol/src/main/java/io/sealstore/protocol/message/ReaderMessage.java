@@ -48,4 +48,8 @@ public sealed interface ReaderMessage extends Message {
   /** Between readers: no majority confirmed {@code digests}, so a reader that has them reloads. */
   @WireId(47)
   record DisputeDigests(StateDigests digests) implements ReaderMessage {}
+
+  /** Reads the verdicts from {@code fromOffset} on, and waits up to a second for that offset. */
+  @WireId(50)
+  record VerdictRequest(long requestId, long fromOffset) implements ReaderMessage {}
 }

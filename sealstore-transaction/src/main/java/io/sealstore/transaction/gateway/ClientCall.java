@@ -1,6 +1,7 @@
 package io.sealstore.transaction.gateway;
 
 import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.ChangeReply;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
@@ -28,6 +29,7 @@ record ClientCall(AdmissionControl.Session session, long requestId, long sizeByt
           case TableScanReply page ->
               new TableScanReply(
                   requestId, page.snapshot(), page.shardCount(), page.rows(), page.resumeToken());
+          case ChangeReply page -> new ChangeReply(requestId, page.position(), page.rows());
           case Refusal refusal -> new Refusal(requestId, refusal.reason(), refusal.detail());
           default -> throw new IllegalArgumentException("reply=" + reply + " is not from a reader");
         });

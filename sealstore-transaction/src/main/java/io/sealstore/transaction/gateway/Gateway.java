@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.sealstore.Key;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.client.ReadBarrier;
+import io.sealstore.protocol.message.ClientMessage.ChangeRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.Ping;
 import io.sealstore.protocol.message.ClientMessage.Pong;
@@ -31,6 +32,7 @@ public final class Gateway {
   private final ReaderPool readers;
   private final ReadBarrier barrier;
   private final ReadRouter router;
+  private final ChangeFeedService feed;
   private final CommitBatcher batcher;
   private final ConditionChecker conditionChecker;
 
@@ -39,13 +41,15 @@ public final class Gateway {
     this.admission = new AdmissionControl(environment, settings.maxInFlightBytes());
     this.readers = new ReaderPool(context);
     this.barrier = new ReadBarrier(context, settings.barrierIntervalNanos());
-    this.router =
-        new ReadRouter(readers, new ReaderCalls(environment, readers), barrier, environment);
+    var calls = new ReaderCalls(environment, readers);
+    this.router = new ReadRouter(readers, calls, barrier, environment);
+    this.feed = new ChangeFeedService(context, readers, calls, barrier);
     this.batcher = new CommitBatcher(context, settings, readers);
     this.conditionChecker = new ConditionChecker(router, batcher);
     environment.addMessageHandler(ReadRequest.class, this::handleReadRequest);
     environment.addMessageHandler(ScanRequest.class, this::handleScanRequest);
     environment.addMessageHandler(TableScanRequest.class, this::handleTableScanRequest);
+    environment.addMessageHandler(ChangeRequest.class, this::handleChangeRequest);
     environment.addMessageHandler(ValidateRequest.class, this::handleValidateRequest);
     environment.addMessageHandler(CommitRequest.class, this::handleCommitRequest);
     environment.addMessageHandler(Ping.class, this::handlePing);
@@ -81,6 +85,15 @@ public final class Gateway {
         admitRead(client, request.requestId(), request.priority(), request.selector(), sizeBytes);
     if (call != null) {
       router.routeTableScan(request, call::sendReply);
+    }
+  }
+
+  private void handleChangeRequest(Peer client, ChangeRequest request) {
+    long sizeBytes = (long) request.tables().size() * AdmissionControl.KEY_OVERHEAD_BYTES;
+    ClientCall call =
+        admission.admit(client, request.requestId(), request.priority(), true, sizeBytes);
+    if (call != null) {
+      feed.readChanges(request, call::sendReply);
     }
   }
 

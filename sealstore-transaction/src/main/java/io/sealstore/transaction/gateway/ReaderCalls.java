@@ -8,6 +8,7 @@ import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.ScanReply;
 import io.sealstore.protocol.message.ClientMessage.TableScanReply;
 import io.sealstore.protocol.message.ClientMessage.ValidateReply;
+import io.sealstore.protocol.message.ClientMessage.VerdictReply;
 import io.sealstore.protocol.message.ReaderMessage;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
@@ -55,6 +56,8 @@ final class ReaderCalls {
         TableScanReply.class, (sender, reply) -> handleReply(sender, reply, reply.snapshot()));
     environment.addMessageHandler(
         ValidateReply.class, (sender, reply) -> handleReply(sender, reply, reply.snapshot()));
+    environment.addMessageHandler(
+        VerdictReply.class, (sender, reply) -> handleReply(sender, reply, reply.snapshot()));
     environment.addMessageHandler(Refusal.class, this::handleRefusal);
     environment.scheduleRepeatedly(ReaderPool.POLL_INTERVAL_NANOS, this::checkCalls);
   }
@@ -65,8 +68,14 @@ final class ReaderCalls {
     RemoteReader reader = readers.findReader(shard);
     if (reader == null) {
       onReply.accept(createUnavailableRefusal(shard));
-      return;
+    } else {
+      startCall(reader, requestId, message, onReply);
     }
+  }
+
+  /** Starts at {@code reader}, and moves like any call to a healthier replica of its shard. */
+  void startCall(
+      RemoteReader reader, long requestId, ReaderMessage message, Consumer<ClientMessage> onReply) {
     calls.put(requestId, new Call(requestId, message, onReply, reader));
     reader.callCount++;
     reader.peer.send(message);

@@ -10,12 +10,14 @@ import io.sealstore.protocol.message.ReaderMessage.ReaderProgress;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.transaction.gateway.RemoteReader.Health;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Polls all readers, and chooses which of them serve each shard and which send verdicts. */
@@ -80,6 +82,11 @@ final class ReaderPool {
       best = reader != null && isPreferable(reader, best) ? reader : best;
     }
     return best == null ? 0 : best.shard;
+  }
+
+  /** Returns the serving readers, as of the last poll with the healthiest first. */
+  Queue<RemoteReader> listServingReaders() {
+    return new ArrayDeque<>(readers.stream().filter(reader -> reader.isServing).toList());
   }
 
   boolean hasReaderForEveryShard() {

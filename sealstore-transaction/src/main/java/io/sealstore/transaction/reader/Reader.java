@@ -38,6 +38,7 @@ public final class Reader {
   private final ReadService reads;
   private final InspectionService inspections;
   private final VerdictPublisher verdicts;
+  private final VerdictService verdictService;
   private final ReleaseTracker releases;
   private final LogTailer tailer;
   private final Checkpoints checkpoints;
@@ -61,6 +62,7 @@ public final class Reader {
     // Added before the tailer's flush handler so that it runs after it, on the newest snapshot.
     environment.addFlushHandler(this::answerRequests);
     this.releases = new ReleaseTracker(context, /* isContinuous= */ true);
+    this.verdictService = new VerdictService(environment, releases, () -> state);
     var tags = new TagRange(shard.buckets().from(), shard.buckets().to());
     var fetcher = new EntryFetcher(context);
     var listener = new LogListener();
@@ -111,6 +113,7 @@ public final class Reader {
       reads.refuseRequests();
     }
     inspections.answerRequests();
+    verdictService.answerRequests();
   }
 
   private void discardOldSnapshots() {

@@ -1,6 +1,7 @@
 package io.sealstore.transaction.reader;
 
 import io.sealstore.Position;
+import io.sealstore.protocol.transaction.EntryVerdicts;
 import io.sealstore.protocol.transaction.StateDigests;
 import io.sealstore.transaction.format.MutationSink;
 import io.sealstore.transaction.replay.Replayer;
@@ -9,9 +10,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Everything that a reader derives from a prefix of the log. A reload replaces it as a whole. */
 final class ShardState implements AutoCloseable {
+  private static final long MAX_HISTORY_BYTES = 256 << 20;
+
   private final int shard;
   private final Replayer replayer;
   private final RecordStore store;
+  private final VerdictHistory history = new VerdictHistory(MAX_HISTORY_BYTES);
   private final MutationSink sink = this::applyMutation;
 
   /** Rings, indexed by offset. */
@@ -39,6 +43,7 @@ final class ShardState implements AutoCloseable {
   void finishRestore(long restoredOffset, long readableOffset) {
     firstReadableOffset = readableOffset;
     store.discardSnapshotsBelow(Position.getSnapshotAt(readableOffset));
+    history.discardBelow(restoredOffset + 1);
     recordAppliedOffset(restoredOffset);
   }
 
@@ -48,6 +53,10 @@ final class ShardState implements AutoCloseable {
 
   RecordStore getStore() {
     return store;
+  }
+
+  VerdictHistory getHistory() {
+    return history;
   }
 
   long getAppliedOffset() {
@@ -66,6 +75,10 @@ final class ShardState implements AutoCloseable {
     checkNextOffset(offset);
     replayer.applyBatch(offset, entry, sink);
     store.flushWrites();
+    EntryVerdicts verdicts = replayer.collectVerdicts();
+    if (verdicts != null) {
+      history.addVerdicts(verdicts);
+    }
     recordAppliedOffset(offset);
   }
 

@@ -5,6 +5,7 @@ import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.transaction.EntryVerdicts;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.RangeRead;
 import io.sealstore.protocol.transaction.ReadSet;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** Decides every record of the log, in order, and emits one shard's committed mutations. */
@@ -42,6 +44,10 @@ public final class Replayer {
   /** For each record of the last batch, its outcome, or null if that copy committed. */
   private final List<@Nullable Outcome> outcomes = new ArrayList<>();
 
+  /** The counter results of the last batch, see {@link EntryVerdicts}. */
+  private final LongArrayList counterValues = new LongArrayList();
+
+  private int skippedCount;
   private long batchOffset;
   private long logBytes;
   private long digest;
@@ -83,10 +89,13 @@ public final class Replayer {
     conflicts.prefetchRows(section);
     clients.prefetchRows(section);
     outcomes.clear();
+    counterValues.clear();
+    skippedCount = 0;
     for (int index = 0; index < section.getRecordCount(); index++) {
       long position = Position.pack(offset, index);
       Outcome outcome = applyRecord(section.getRecord(index), position, sink);
       outcomes.add(outcome);
+      skippedCount += outcome != null ? 1 : 0;
       updateDigest(position, outcome);
     }
     recordCounter.add(outcomes.size());
@@ -114,6 +123,21 @@ public final class Replayer {
               : new Outcome(Verdict.COMMITTED, Position.pack(batchOffset, index), 0));
     }
     return result;
+  }
+
+  /** Returns null if every record of the last batch committed and none updated a counter. */
+  public @Nullable EntryVerdicts collectVerdicts() {
+    if (skippedCount == 0 && counterValues.isEmpty()) {
+      return null;
+    }
+    List<EntryVerdicts.SkippedRecord> skippedRecords = new ArrayList<>(skippedCount);
+    for (int index = 0; index < outcomes.size(); index++) {
+      Outcome outcome = outcomes.get(index);
+      if (outcome != null) {
+        skippedRecords.add(new EntryVerdicts.SkippedRecord(index, outcome));
+      }
+    }
+    return new EntryVerdicts(batchOffset, skippedRecords, counterValues.toLongArray());
   }
 
   /** Returns the verdict that the next record would get. Only a conflict has a position. */
@@ -228,6 +252,7 @@ public final class Replayer {
   private void writeCounter(Key key, long value, long position, MutationSink sink) {
     byte[] encodedKey = key.getEncoded();
     counters.setValue(key, value);
+    counterValues.addLong(value);
     conflicts.insertWrite(key, position);
     if (buckets.contains(BucketRange.getBucket(key.getPartitionHash()))) {
       int keySize = encodedKey.length;

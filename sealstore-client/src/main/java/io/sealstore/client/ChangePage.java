@@ -1,0 +1,13 @@
+package io.sealstore.client;
+
+import io.sealstore.Position;
+import java.util.List;
+
+/**
+ * The next transactions of a change feed, in log order.
+ *
+ * @param transactions possibly none
+ * @param resumePosition the page is complete through this position. It also advances past writes to
+ *     other tables, so store it rather than the position of the last transaction.
+ */
+public record ChangePage(List<CommittedTransaction> transactions, Position resumePosition) {}

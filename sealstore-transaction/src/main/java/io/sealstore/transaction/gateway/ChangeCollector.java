@@ -1,0 +1,105 @@
+package io.sealstore.transaction.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.sealstore.Key;
+import io.sealstore.Position;
+import io.sealstore.protocol.message.ClientMessage.ChangeRequest;
+import io.sealstore.protocol.transaction.ChangeRow;
+import io.sealstore.protocol.transaction.CounterUpdate;
+import io.sealstore.protocol.transaction.EntryVerdicts;
+import io.sealstore.protocol.transaction.EntryVerdicts.SkippedRecord;
+import io.sealstore.transaction.format.BatchEntry;
+import io.sealstore.transaction.format.ConflictSection.RecordView;
+import io.sealstore.transaction.format.MutationSink;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Joins batches with their verdicts into the committed writes that one request selects. */
+final class ChangeCollector {
+  /** Exceeds the encoded size of a row without its key and value. */
+  private static final int ROW_OVERHEAD_BYTES = 32;
+
+  private final BatchEntry batch;
+  private final long afterPosition;
+  private final List<byte[]> tables;
+  private final MutationSink sink = this::addMutation;
+  private final List<ChangeRow> rows = new ArrayList<>();
+  private long sizeBytes;
+
+  /** {@code batch} is a decoder for all buckets. */
+  ChangeCollector(BatchEntry batch, ChangeRequest request) {
+    this.batch = batch;
+    this.afterPosition = request.afterPosition();
+    this.tables = request.tables().stream().map(table -> table.getBytes(UTF_8)).toList();
+  }
+
+  List<ChangeRow> getRows() {
+    return rows;
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  void addBatch(byte[] entry, EntryVerdicts verdicts) {
+    batch.decodeEntry(entry);
+    List<SkippedRecord> skippedRecords = verdicts.skippedRecords();
+    int skippedIndex = 0;
+    int counterIndex = 0;
+    for (int index = 0; index < batch.getSection().getRecordCount(); index++) {
+      if (skippedIndex < skippedRecords.size()
+          && skippedRecords.get(skippedIndex).index() == index) {
+        skippedIndex++;
+        continue;
+      }
+      RecordView record = batch.getSection().getRecord(index);
+      long position = Position.pack(verdicts.offset(), index);
+      batch.emitMutations(record, position, sink);
+      if (!record.getCounterUpdates().isEmpty()) {
+        for (Key key : listCounterKeys(record)) {
+          addCounter(position, key, verdicts.counterValues()[counterIndex++]);
+        }
+      }
+    }
+  }
+
+  private static List<Key> listCounterKeys(RecordView record) {
+    return record.getCounterUpdates().stream().map(CounterUpdate::key).distinct().toList();
+  }
+
+  private void addCounter(long position, Key key, long value) {
+    if (isSelected(position, key.getEncoded(), 0)) {
+      byte[] bytes = ByteBuffer.allocate(Long.BYTES).putLong(value).array();
+      addRow(new ChangeRow(position, key, false, bytes));
+    }
+  }
+
+  private void addMutation(
+      long position, byte[] bytes, int keyOffset, int keySize, int valueOffset, int valueSize) {
+    if (isSelected(position, bytes, keyOffset)) {
+      Key key = Key.wrapEncoded(Arrays.copyOfRange(bytes, keyOffset, keyOffset + keySize));
+      byte[] value = Arrays.copyOfRange(bytes, valueOffset, valueOffset + Math.max(0, valueSize));
+      addRow(new ChangeRow(position, key, valueSize == MutationSink.DELETE, value));
+    }
+  }
+
+  private void addRow(ChangeRow row) {
+    rows.add(row);
+    sizeBytes += ROW_OVERHEAD_BYTES + row.key().getEncoded().length + row.value().length;
+  }
+
+  private boolean isSelected(long position, byte[] bytes, int keyOffset) {
+    if (position <= afterPosition || Key.isInSystemTable(bytes, keyOffset)) {
+      return false;
+    }
+    for (int index = 0; index < tables.size(); index++) {
+      if (Key.isInTable(bytes, keyOffset, tables.get(index))) {
+        return true;
+      }
+    }
+    return tables.isEmpty();
+  }
+}

@@ -1,0 +1,174 @@
+package io.sealstore.transaction.gateway;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.sealstore.Position;
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.OnDemandTimer;
+import io.sealstore.log.client.EntryFetcher;
+import io.sealstore.log.client.ReadBarrier;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.ChangeReply;
+import io.sealstore.protocol.message.ClientMessage.ChangeRequest;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.ClientMessage.VerdictReply;
+import io.sealstore.protocol.message.ReaderMessage.VerdictRequest;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.transaction.format.BatchEntry;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/**
+ * Answers a {@link ChangeRequest} with verdicts from a reader and entries from storage. It keeps
+ * nothing between requests, so a subscriber can continue at any gateway and a slow one costs no
+ * memory.
+ */
+final class ChangeFeedService {
+  /** Each holds one storage reply per stripe. */
+  private static final int MAX_ACTIVE_READS = 16;
+
+  private static final long MAX_WAITING_BYTES = 16 << 20;
+  private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  private final Environment environment;
+  private final ReaderPool readers;
+  private final ReaderCalls calls;
+  private final ReadBarrier barrier;
+  private final EntryFetcher fetcher;
+  private final BatchEntry batch = new BatchEntry(BucketRange.ALL);
+  private final Queue<ChangePageRead> waitingReads = new ArrayDeque<>();
+  private final Map<ChangePageRead, Long> startNanosByRead = new LinkedHashMap<>();
+  private final OnDemandTimer timer;
+  private final Metrics.Counter changeCount;
+  private final Metrics.Counter trimmedCount;
+  private final Metrics.Counter historyMissCount;
+  private long waitingBytes;
+
+  ChangeFeedService(
+      NodeContext context, ReaderPool readers, ReaderCalls calls, ReadBarrier barrier) {
+    this.environment = context.environment();
+    this.readers = readers;
+    this.calls = calls;
+    this.barrier = barrier;
+    this.fetcher = new EntryFetcher(context);
+    this.timer = new OnDemandTimer(environment, this::checkTimeouts);
+    Metrics metrics = environment.getMetrics();
+    this.changeCount = metrics.getCounter("feed_changes", "Changes sent to subscribers");
+    this.trimmedCount = metrics.getCounter("feed_trimmed", "Requests for a trimmed position");
+    this.historyMissCount =
+        metrics.getCounter("feed_history_misses", "Replies of readers that lacked the verdicts");
+    environment.addFlushHandler(this::startReads);
+  }
+
+  /** Passes a {@link ChangeReply} or a {@link Refusal} to {@code onReply}. */
+  void readChanges(ChangeRequest request, Consumer<ClientMessage> onReply) {
+    Consumer<ClientMessage> onCountedReply = reply -> onReply.accept(countReply(reply));
+    if (request.afterPosition() <= readers.getNewestSnapshot()) {
+      requestVerdicts(request, readers.listServingReaders(), Long.MAX_VALUE, onCountedReply);
+      return;
+    }
+    // Waiting for a position of another cluster would silently skip the changes below it.
+    barrier.requestBarrier(offset -> {
+      long snapshot = Position.getSnapshotAt(offset);
+      if (request.afterPosition() <= snapshot) {
+        requestVerdicts(request, readers.listServingReaders(), Long.MAX_VALUE, onCountedReply);
+      } else {
+        String detail =
+            "position=%d is above the latest position=%d of this cluster"
+                .formatted(request.afterPosition(), snapshot);
+        onReply.accept(new Refusal(0, Refusal.Reason.INVALID_REQUEST, detail));
+      }
+    });
+  }
+
+  /**
+   * Asks {@code candidates} in turn, because a reader knows only the verdicts above the checkpoint
+   * that it restored. {@code firstOffset} is the lowest offset that those asked so far know.
+   */
+  private void requestVerdicts(
+      ChangeRequest request,
+      Queue<RemoteReader> candidates,
+      long firstOffset,
+      Consumer<ClientMessage> onReply) {
+    RemoteReader reader = candidates.poll();
+    if (reader == null) {
+      onReply.accept(
+          firstOffset != Long.MAX_VALUE && readers.hasReaderForEveryShard()
+              ? ChangePageRead.createTrimmedRefusal(request, firstOffset)
+              : new Refusal(0, Refusal.Reason.UNAVAILABLE, "a shard has no serving reader"));
+      return;
+    }
+    long fromOffset =
+        Math.max(Layout.FIRST_OFFSET, Position.getOffset(request.afterPosition() + 1));
+    long id = environment.createRequestId();
+    calls.startCall(
+        reader,
+        id,
+        new VerdictRequest(id, fromOffset),
+        message -> {
+          if (!(message instanceof VerdictReply reply)) {
+            onReply.accept(message);
+          } else if (fromOffset < reply.firstOffset()) {
+            historyMissCount.increment();
+            requestVerdicts(
+                request, candidates, Math.min(firstOffset, reply.firstOffset()), onReply);
+          } else if (reply.range().isEmpty()) {
+            onReply.accept(new ChangeReply(0, request.afterPosition(), List.of()));
+          } else {
+            enqueueRead(new ChangePageRead(request, reply.range(), batch, onReply), onReply);
+          }
+        });
+  }
+
+  private void enqueueRead(ChangePageRead read, Consumer<ClientMessage> onReply) {
+    if (waitingBytes >= MAX_WAITING_BYTES) {
+      String detail = "the waiting change requests reached maxBytes=" + MAX_WAITING_BYTES;
+      onReply.accept(new Refusal(0, Refusal.Reason.OVERLOADED, detail));
+    } else {
+      waitingBytes += read.getRange().getHeapBytes();
+      waitingReads.add(read);
+    }
+  }
+
+  private void startReads() {
+    if (waitingReads.isEmpty()) {
+      return;
+    }
+    startNanosByRead.keySet().removeIf(ChangePageRead::isFinished);
+    while (!waitingReads.isEmpty() && startNanosByRead.size() < MAX_ACTIVE_READS) {
+      ChangePageRead read = waitingReads.remove();
+      waitingBytes -= read.getRange().getHeapBytes();
+      read.startFetches(fetcher);
+      if (!read.isFinished()) {
+        startNanosByRead.put(read, environment.getNanoTime());
+        timer.arm(CHECK_INTERVAL_NANOS);
+      }
+    }
+  }
+
+  private void checkTimeouts() {
+    long nowNanos = environment.getNanoTime();
+    startNanosByRead.forEach((read, startNanos) -> read.checkTimeout(nowNanos - startNanos));
+    startNanosByRead.keySet().removeIf(ChangePageRead::isFinished);
+    if (!startNanosByRead.isEmpty()) {
+      timer.arm(CHECK_INTERVAL_NANOS);
+    }
+  }
+
+  private ClientMessage countReply(ClientMessage reply) {
+    if (reply instanceof ChangeReply page) {
+      changeCount.add(page.rows().size());
+    } else if (reply instanceof Refusal refusal
+        && refusal.reason() == Refusal.Reason.POSITION_TRIMMED) {
+      trimmedCount.increment();
+    }
+    return reply;
+  }
+}

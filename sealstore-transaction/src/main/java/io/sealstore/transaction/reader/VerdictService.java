@@ -1,0 +1,101 @@
+package io.sealstore.transaction.reader;
+
+import io.sealstore.Position;
+import io.sealstore.log.client.ReleaseTracker;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.ClientMessage.VerdictReply;
+import io.sealstore.protocol.message.ReaderMessage.VerdictRequest;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.transaction.EntryVerdicts;
+import io.sealstore.protocol.transaction.VerdictRange;
+import io.sealstore.transaction.reader.RequestQueue.Waiter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.agrona.collections.LongArrayList;
+
+/** Serves pages of the {@link VerdictHistory}. A request at the head waits for the next entry. */
+final class VerdictService {
+  private static final long MAX_QUEUED_BYTES = 4 << 20;
+  private static final long MAX_PAGE_BYTES = 256 << 10;
+  private static final int MAX_PAGE_OFFSETS = 1024;
+
+  private final ReleaseTracker releases;
+  private final Supplier<ShardState> currentState;
+  private final RequestQueue<VerdictRequest> queue;
+
+  VerdictService(
+      Environment environment, ReleaseTracker releases, Supplier<ShardState> currentState) {
+    this.releases = releases;
+    this.currentState = currentState;
+    this.queue = new RequestQueue<>(environment, MAX_QUEUED_BYTES, this::answerRequest);
+    environment.addMessageHandler(VerdictRequest.class, this::handleRequest);
+    environment
+        .getMetrics()
+        .setGauge(
+            "reader_verdict_history_bytes",
+            "Size of the verdicts that are kept for the change feed",
+            () -> currentState.get().getHistory().getSizeBytes());
+  }
+
+  /** Answers the requests whose offset has been applied. */
+  void answerRequests() {
+    ShardState state = currentState.get();
+    if (state.getHistory().getFirstOffset() < releases.getTrimOffset()) {
+      state.getHistory().discardBelow(releases.getTrimOffset());
+    }
+    List<Waiter<VerdictRequest>> waiters = queue.removeReady(state.getAppliedSnapshot());
+    for (int index = 0; index < waiters.size(); index++) {
+      answerRequest(waiters.get(index));
+    }
+  }
+
+  private void handleRequest(Peer peer, VerdictRequest request) {
+    long snapshot = Position.getSnapshotAt(request.fromOffset());
+    if (!queue.tryAdd(new Waiter<>(peer, request, snapshot, 0, 0))) {
+      String detail = "the waiting verdict requests reached maxQueuedBytes=" + MAX_QUEUED_BYTES;
+      peer.send(new Refusal(request.requestId(), Refusal.Reason.OVERLOADED, detail));
+    }
+  }
+
+  private void answerRequest(Waiter<VerdictRequest> waiter) {
+    ShardState state = currentState.get();
+    long fromOffset = waiter.request.fromOffset();
+    long firstOffset = Math.max(state.getHistory().getFirstOffset(), releases.getTrimOffset());
+    // A restored checkpoint can be ahead of the releases that this node has received.
+    long endOffset = Math.min(state.getAppliedOffset() + 1, releases.getEndOffset());
+    boolean isKnown = firstOffset <= fromOffset && fromOffset < endOffset;
+    VerdictRange range =
+        isKnown
+            ? collectRange(state.getHistory(), fromOffset, endOffset)
+            : VerdictRange.ofEmpty(fromOffset);
+    waiter.peer.send(
+        new VerdictReply(
+            waiter.request.requestId(), state.getAppliedSnapshot(), firstOffset, range));
+  }
+
+  private VerdictRange collectRange(VerdictHistory history, long fromOffset, long endOffset) {
+    long limit = Math.min(endOffset, fromOffset + MAX_PAGE_OFFSETS);
+    limit = Math.min(limit, releases.getEpochEndOffset(fromOffset));
+    var noOpOffsets = new LongArrayList();
+    List<EntryVerdicts> entries = new ArrayList<>();
+    long offset = fromOffset;
+    for (long sizeBytes = 0; offset < limit && sizeBytes < MAX_PAGE_BYTES; offset++) {
+      EntryVerdicts verdicts = history.findVerdicts(offset);
+      if (verdicts != null) {
+        entries.add(verdicts);
+        sizeBytes += verdicts.getHeapBytes();
+      } else if (releases.isNoOp(offset)) {
+        noOpOffsets.addLong(offset);
+      }
+    }
+    return new VerdictRange(
+        releases.getEpoch(fromOffset),
+        releases.getStripeCount(fromOffset),
+        fromOffset,
+        offset,
+        noOpOffsets.toLongArray(),
+        entries);
+  }
+}
