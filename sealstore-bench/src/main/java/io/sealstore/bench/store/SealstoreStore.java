@@ -89,7 +89,7 @@ public final class SealstoreStore implements Store {
             });
   }
 
-  private static CompletionStage<@Nullable Void> runAttempt(
+  private static CompletionStage<Void> runAttempt(
       AsyncTransaction transaction, Operation operation) {
     var writes =
         new Writes() {
