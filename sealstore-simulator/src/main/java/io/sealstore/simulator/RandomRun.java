@@ -1,0 +1,71 @@
+package io.sealstore.simulator;
+
+import io.sealstore.simulator.fault.FaultInjector;
+import io.sealstore.simulator.runtime.Property;
+import io.sealstore.simulator.runtime.Simulation;
+import io.sealstore.simulator.runtime.ValueFormat;
+import io.sealstore.simulator.workload.Workload;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/** One seed: a random cluster and workload under random faults, and then without faults. */
+public final class RandomRun {
+  private static final double BEYOND_TOLERANCE_RATE = 0.04;
+  private static final double CLOCK_DRIFT_RATE = 0.3;
+  private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(3);
+
+  private RandomRun() {}
+
+  /**
+   * Returns the finished simulation of {@code seed}.
+   *
+   * @throws io.sealstore.simulator.runtime.SimulationFailure if it violates a property
+   */
+  public static Simulation runSeed(long seed) {
+    return runSeed(new Simulation(seed), _ -> {});
+  }
+
+  /** Passes the cluster to {@code setUp} before any node starts, so that it can add observers. */
+  public static Simulation runSeed(Simulation simulation, Consumer<SimulatedCluster> setUp) {
+    ClusterSpec spec = ClusterSpec.drawSpec(simulation);
+    if (simulation.isTracing()) {
+      simulation.writeTrace(ValueFormat.formatValue(spec));
+    }
+    try (var cluster = new SimulatedCluster(simulation, spec)) {
+      setUp.accept(cluster);
+      if (simulation.drawBoolean(CLOCK_DRIFT_RATE)) {
+        simulation.countPath("fault_clock_drift", 1);
+        for (SimulatedNode node : cluster.getNodes()) {
+          node.getHost().setClockRate(simulation.getRandom().nextDouble(0.75, 1.33));
+        }
+      }
+      cluster.bootstrapCluster();
+      runFaults(cluster, simulation.drawBoolean(BEYOND_TOLERANCE_RATE));
+    }
+    return simulation;
+  }
+
+  private static void runFaults(SimulatedCluster cluster, boolean exceedsTolerance) {
+    var workload = Workload.startWorkload(cluster);
+    var injector = FaultInjector.startFaults(cluster, exceedsTolerance);
+    cluster.runFor(Duration.ofMillis(cluster.getSimulation().drawLogUniform(1000, 6000)));
+    injector.stopFaults();
+    if (exceedsTolerance && !cluster.tryPollUntil(cluster::isFullyReplicated, REFUSAL_TIMEOUT)) {
+      checkRefusal(cluster);
+      return;
+    }
+    workload.finishWorkload();
+    new ConvergenceCheck(cluster).waitUntilConverged();
+  }
+
+  /** The oracles have seen no wrong answer, and the status must not claim that all is well. */
+  private static void checkRefusal(SimulatedCluster cluster) {
+    boolean hasProblem = cluster.fetchStatus().filter(s -> !s.problems().isEmpty()).isPresent();
+    if (!hasProblem && !cluster.isFullyReplicated()) {
+      throw cluster
+          .getSimulation()
+          .createFailure(Property.LIVENESS.createViolation("the status hides the lost disks"));
+    }
+    cluster.getSimulation().countPath("run_unhealed_beyond_tolerance", 1);
+  }
+}

@@ -1,0 +1,62 @@
+package io.sealstore.simulator;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.internal.ClientCore;
+import io.sealstore.client.internal.ClientHost;
+import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.simulator.runtime.Host;
+import io.sealstore.simulator.runtime.Property;
+import io.sealstore.simulator.runtime.SimulatedProcess;
+import io.sealstore.simulator.runtime.Simulation;
+import java.util.List;
+
+/** A process on a host of its own that runs the production client. */
+public final class SimulatedClient {
+  private final String id;
+  private final SimulatedProcess process;
+  private final AsyncSealstoreClient api;
+
+  SimulatedClient(Simulation simulation, Host host, List<String> gatewayIds, int gatewayIndex) {
+    this.id = host.getId();
+    this.process =
+        host.startProcess(failure ->
+            simulation.reportFailure(
+                Property.NO_EXCEPTION.createViolation("client=" + host.getId(), failure)));
+    var clientHost =
+        new ClientHost() {
+          @Override
+          public Peer createPeer(String gatewayId) {
+            return process.createPeer(gatewayId);
+          }
+
+          @Override
+          public long getWallClockMillis() {
+            return NANOSECONDS.toMillis(process.getNanoTime());
+          }
+
+          @Override
+          public void dispatchTask(Runnable task) {
+            process.runEvent(task);
+          }
+        };
+    this.api =
+        new ClientCore(process.getEnvironment(), clientHost, gatewayIds)
+            .createConnection(gatewayIndex)
+            .createClient();
+  }
+
+  public String getId() {
+    return id;
+  }
+
+  public SimulatedProcess getProcess() {
+    return process;
+  }
+
+  /** Returns the client, whose futures complete while the simulation runs. */
+  public AsyncSealstoreClient getApi() {
+    return api;
+  }
+}

@@ -1,0 +1,254 @@
+package io.sealstore.simulator;
+
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.ClusterStatus;
+import io.sealstore.protocol.log.Group;
+import io.sealstore.protocol.log.Health;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.message.AdminMessage.BootstrapReply;
+import io.sealstore.protocol.message.AdminMessage.BootstrapRequest;
+import io.sealstore.protocol.message.AdminMessage.StatusReply;
+import io.sealstore.protocol.message.AdminMessage.StatusRequest;
+import io.sealstore.protocol.message.Message;
+import io.sealstore.simulator.oracle.LogOracle;
+import io.sealstore.simulator.oracle.ReplyOracle;
+import io.sealstore.simulator.oracle.VerdictOracle;
+import io.sealstore.simulator.runtime.MessageRule;
+import io.sealstore.simulator.runtime.Property;
+import io.sealstore.simulator.runtime.SimulatedNetwork;
+import io.sealstore.simulator.runtime.Simulation;
+import io.sealstore.simulator.runtime.ValueFormat;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
+
+/**
+ * The production roles on a simulated network, disks and clocks. Time passes only in the methods
+ * that wait. The oracles check every message and layout meanwhile, and a violation makes the
+ * waiting method throw a {@link io.sealstore.simulator.runtime.SimulationFailure}.
+ */
+public final class SimulatedCluster implements AutoCloseable {
+  /** Longer than the longest quarantine and backoff together. */
+  public static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(60);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+  private final Simulation simulation;
+  private final ClusterSpec spec;
+  private final SimulatedNetwork network;
+  private final VerdictOracle verdictOracle;
+  private final LogOracle logOracle;
+  private final Map<String, SimulatedNode> nodes = new LinkedHashMap<>();
+  private final Operator operator;
+  private int clientCount;
+
+  /** Creates a cluster whose nodes have not been started. */
+  public SimulatedCluster(Simulation simulation, ClusterSpec spec) {
+    this.simulation = simulation;
+    this.spec = spec;
+    this.network = new SimulatedNetwork(simulation, spec.networkLatencyNanos());
+    this.verdictOracle = new VerdictOracle(spec.settings().reader().replayFormat());
+    this.logOracle = new LogOracle(verdictOracle::applyDecision);
+    var replyOracle = new ReplyOracle(logOracle, verdictOracle);
+    network.observeSends(sent -> {
+      logOracle.observeMessage(sent.message());
+      replyOracle.observeMessage(sent.message());
+    });
+    for (var node : spec.topology().nodes()) {
+      nodes.put(
+          node.id(),
+          new SimulatedNode(simulation, spec, network.addHost(node.id()), this::observeLayout));
+    }
+    this.operator = new Operator(simulation, network.addHost("operator"));
+  }
+
+  /** Returns a bootstrapped cluster. The system property {@code trace=true} prints its trace. */
+  public static SimulatedCluster startCluster(long seed, ClusterSpec spec) {
+    var simulation = new Simulation(seed);
+    if (Boolean.getBoolean("trace")) {
+      simulation.setTraceOutput(System.out::println);
+    }
+    var cluster = new SimulatedCluster(simulation, spec);
+    cluster.bootstrapCluster();
+    return cluster;
+  }
+
+  /** Starts all nodes and waits until epoch 1 exists and every reader serves. */
+  public void bootstrapCluster() {
+    nodes.values().forEach(SimulatedNode::start);
+    String nodeId = getNodes(Role.LAYOUT).getFirst().getId();
+    pollUntil(
+        "the bootstrap ends",
+        () ->
+            operator
+                .fetchReply(nodeId, BootstrapRequest::new, BootstrapReply.class)
+                .filter(reply -> reply.state() == BootstrapReply.State.BOOTSTRAPPED)
+                .isPresent());
+    pollUntil(
+        "every reader serves",
+        () -> getNodes(Role.READER).stream().allMatch(node -> node.getHealth().isReaderServing()));
+  }
+
+  public Simulation getSimulation() {
+    return simulation;
+  }
+
+  public ClusterSpec getSpec() {
+    return spec;
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  public Operator getOperator() {
+    return operator;
+  }
+
+  public LogOracle getLogOracle() {
+    return logOracle;
+  }
+
+  public VerdictOracle getVerdictOracle() {
+    return verdictOracle;
+  }
+
+  /** Returns the newest layout that any node has adopted. */
+  public Layout getLayout() {
+    return logOracle.getLayout();
+  }
+
+  public SimulatedNode getNode(String nodeId) {
+    SimulatedNode node = nodes.get(nodeId);
+    if (node == null) {
+      throw new IllegalArgumentException("nodeId=" + nodeId + " is not among " + nodes.keySet());
+    }
+    return node;
+  }
+
+  public List<SimulatedNode> getNodes() {
+    return List.copyOf(nodes.values());
+  }
+
+  public List<SimulatedNode> getNodes(Role role) {
+    return spec.topology().getNodeIds(role).stream().map(this::getNode).toList();
+  }
+
+  public SimulatedNode getSequencer() {
+    return getNode(getLayout().sequencer().nodeId());
+  }
+
+  /** Returns the nodes that the newest layout names for a stripe. */
+  public List<SimulatedNode> getReplicas(int stripeIndex) {
+    return getLayout().stripes().get(stripeIndex).getNodeIds().stream().map(this::getNode).toList();
+  }
+
+  /** Starts {@code client-0}, {@code client-1} and so on, each at the next gateway. */
+  public SimulatedClient connectClient() {
+    int index = clientCount++;
+    return new SimulatedClient(
+        simulation,
+        network.addHost("client-" + index),
+        spec.topology().getNodeIds(Role.GATEWAY),
+        index);
+  }
+
+  /** Withholds every message of {@code type} between hosts until the rule is ended. */
+  public MessageRule holdMessages(Class<? extends Message> type) {
+    return network.holdMessages(sent -> type.isInstance(sent.message()));
+  }
+
+  public void runFor(Duration duration) {
+    simulation.runUntil(() -> false, duration.toNanos());
+  }
+
+  /** Runs until {@code condition}, which is tested after every event and must not wait, holds. */
+  public void waitUntil(BooleanSupplier condition, Duration timeout) {
+    if (!simulation.runUntil(condition, timeout.toNanos())) {
+      throw createTimeoutFailure("the condition holds", timeout);
+    }
+  }
+
+  /** Runs until {@code future} is done and returns its value, or throws as its {@code join}. */
+  public <T> T waitForResult(CompletableFuture<T> future) {
+    waitUntil(future::isDone, RECOVERY_TIMEOUT);
+    return future.join();
+  }
+
+  /** Runs until {@code condition} holds. It is tested at intervals and may itself wait. */
+  public void pollUntil(String description, BooleanSupplier condition) {
+    if (!tryPollUntil(condition, RECOVERY_TIMEOUT)) {
+      throw createTimeoutFailure(description, RECOVERY_TIMEOUT);
+    }
+  }
+
+  /** Like {@link #pollUntil}, but returns false after {@code timeout}. */
+  public boolean tryPollUntil(BooleanSupplier condition, Duration timeout) {
+    long deadlineNanos = simulation.getNanoTime() + timeout.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (simulation.getNanoTime() > deadlineNanos) {
+        return false;
+      }
+      runFor(POLL_INTERVAL);
+    }
+    return true;
+  }
+
+  /** Asks all layout nodes, and returns the status with the highest epoch. */
+  public Optional<ClusterStatus> fetchStatus() {
+    return spec.topology().getNodeIds(Role.LAYOUT).stream()
+        .flatMap(id -> operator.fetchReply(id, StatusRequest::new, StatusReply.class).stream())
+        .map(StatusReply::status)
+        .max(Comparator.comparingLong(status -> status.layout().epoch()));
+  }
+
+  /** Returns whether every group has 2f+1 running named members that report being repaired. */
+  public boolean isFullyReplicated() {
+    Layout layout = getLayout();
+    return layout.sequencer().equals(getSequencer().findMember())
+        && isRepaired(layout.layoutServers(), Health::storedEpoch)
+        && layout.stripes().stream().allMatch(stripe -> isRepaired(stripe, Health::repairedEpoch));
+  }
+
+  /** Ends all processes, which frees native memory and adds their counters to the path counts. */
+  @Override
+  public void close() {
+    network.getHostIds().forEach(id -> network.getHost(id).killProcess());
+  }
+
+  private boolean isRepaired(Group group, ToLongFunction<Health> getRepairedEpoch) {
+    for (Member member : group.members()) {
+      SimulatedNode node = getNode(member.nodeId());
+      if (!member.equals(node.findMember())
+          || getRepairedEpoch.applyAsLong(node.getHealth()) < getLayout().epoch()) {
+        return false;
+      }
+    }
+    return group.members().size() == 2 * spec.topology().tolerance() + 1;
+  }
+
+  private void observeLayout(Layout layout) {
+    if (layout.epoch() > getLayout().epoch() && simulation.isTracing()) {
+      simulation.writeTrace("decided " + ValueFormat.formatValue(layout));
+    }
+    simulation.runCheck(() -> logOracle.observeLayout(layout));
+  }
+
+  private AssertionError createTimeoutFailure(String description, Duration timeout) {
+    return simulation.createFailure(
+        Property.LIVENESS.createViolation(
+            "timeout=%s passed while waiting until %s; epoch=%d, problems=%s"
+                .formatted(
+                    timeout,
+                    description,
+                    getLayout().epoch(),
+                    fetchStatus().map(ClusterStatus::problems).orElse(List.of()))));
+  }
+}

@@ -1,0 +1,179 @@
+package io.sealstore.simulator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.disk.IncompatibleDiskException;
+import io.sealstore.log.storage.file.DamagedEntryException;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.Health;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Member;
+import io.sealstore.server.NodeRoles;
+import io.sealstore.simulator.disk.InjectedDiskFault;
+import io.sealstore.simulator.disk.SimulatedDirectory;
+import io.sealstore.simulator.disk.SimulatedDisk;
+import io.sealstore.simulator.runtime.Host;
+import io.sealstore.simulator.runtime.Property;
+import io.sealstore.simulator.runtime.SimulatedProcess;
+import io.sealstore.simulator.runtime.Simulation;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One configured node: the production roles on a simulated host and disk. */
+public final class SimulatedNode {
+  private static final long RESTART_DELAY_NANOS = MILLISECONDS.toNanos(50);
+
+  private final Simulation simulation;
+  private final ClusterSpec spec;
+  private final Host host;
+  private final Consumer<Layout> layoutObserver;
+  private SimulatedDirectory directory;
+  private boolean hasForeignDirectory;
+  private long diskLatencyNanos;
+  private @Nullable NodeContext context;
+
+  /** Changes with each start and stop, which cancels a pending automatic restart. */
+  private long generation;
+
+  SimulatedNode(
+      Simulation simulation, ClusterSpec spec, Host host, Consumer<Layout> layoutObserver) {
+    this.simulation = simulation;
+    this.spec = spec;
+    this.host = host;
+    this.layoutObserver = layoutObserver;
+    this.directory = new SimulatedDirectory(simulation);
+    this.diskLatencyNanos = spec.diskLatencyNanos();
+  }
+
+  public String getId() {
+    return host.getId();
+  }
+
+  public boolean hasRole(Role role) {
+    return spec.topology().getNode(getId()).hasRole(role);
+  }
+
+  public Host getHost() {
+    return host;
+  }
+
+  public SimulatedDirectory getDirectory() {
+    return directory;
+  }
+
+  /** Returns the running incarnation, if any. */
+  public @Nullable Member findMember() {
+    return context == null ? null : context.environment().getSelf();
+  }
+
+  public Health getHealth() {
+    return context == null ? Health.UNKNOWN : context.health().createSnapshot();
+  }
+
+  /** Starts a new incarnation unless one is running. */
+  public void start() {
+    if (context != null) {
+      return;
+    }
+    generation++;
+    SimulatedProcess process = host.startProcess(this::handleFailure);
+    var started = NodeContext.create(process.getEnvironment(), spec.topology());
+    context = started;
+    simulation.writeTrace("start " + started.environment().getSelf());
+    started.layouts().addListener(layoutObserver);
+    var disk =
+        new SimulatedDisk(
+            process, directory, () -> simulation.getRandom().nextLong(diskLatencyNanos));
+    process.runEvent(() -> NodeRoles.start(started, disk, spec.settings()));
+  }
+
+  /** Ends the process like {@code SIGKILL}. Unsynced writes stay in the page cache. */
+  public void kill() {
+    simulation.writeTrace("kill " + getId());
+    endIncarnation();
+    host.killProcess();
+  }
+
+  /** Ends the process without closing its connections, and loses or tears unsynced writes. */
+  public void losePower() {
+    simulation.writeTrace("power loss " + getId());
+    endIncarnation();
+    host.powerOff();
+    directory.losePower();
+  }
+
+  public void pause() {
+    SimulatedProcess process = host.findProcess();
+    if (process != null) {
+      process.pause();
+    }
+  }
+
+  public void resume() {
+    SimulatedProcess process = host.findProcess();
+    if (process != null) {
+      process.resume();
+    }
+  }
+
+  public void setDiskLatency(long latencyNanos) {
+    diskLatencyNanos = latencyNanos;
+  }
+
+  /** Kills the process and gives the next one {@code replacement}: an empty or an earlier disk. */
+  public void replaceDirectory(SimulatedDirectory replacement) {
+    kill();
+    directory = replacement;
+    hasForeignDirectory = false;
+  }
+
+  /** Like {@link #replaceDirectory}, with another node's disk. Each start must refuse it. */
+  public void mountForeignDirectory(SimulatedDirectory replacement) {
+    replaceDirectory(replacement);
+    hasForeignDirectory = true;
+  }
+
+  public boolean hasForeignDirectory() {
+    return hasForeignDirectory;
+  }
+
+  private void endIncarnation() {
+    Health health = getHealth();
+    if (hasForeignDirectory && (health.isStorageReady() || health.storedEpoch() >= 0)) {
+      simulation.reportFailure(
+          Property.FOREIGN_DISK_REFUSAL.createViolation("node=" + getId() + " has opened it"));
+    }
+    generation++;
+    context = null;
+  }
+
+  /** Like the server, restarts after an exception unless the disk is incompatible. */
+  private void handleFailure(Throwable failure) {
+    simulation.writeTrace("exception " + getId() + " " + failure);
+    if (failure instanceof IncompatibleDiskException && hasForeignDirectory) {
+      simulation.countPath("node_refused_foreign_disks", 1);
+      kill();
+    } else if (failure.getCause() instanceof InjectedDiskFault
+        || (failure instanceof DamagedEntryException && directory.isDamaged())) {
+      if (context != null) {
+        simulation.countPath("node_failed_incarnations", 1);
+        kill();
+        scheduleRestart();
+      }
+    } else {
+      simulation.reportFailure(Property.NO_EXCEPTION.createViolation("node=" + getId(), failure));
+    }
+  }
+
+  private void scheduleRestart() {
+    long failedGeneration = generation;
+    simulation.schedule(
+        RESTART_DELAY_NANOS,
+        () -> {
+          if (generation == failedGeneration) {
+            start();
+          }
+        });
+  }
+}

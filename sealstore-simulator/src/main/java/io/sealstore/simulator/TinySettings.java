@@ -1,0 +1,111 @@
+package io.sealstore.simulator;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.sealstore.log.layout.LayoutSettings;
+import io.sealstore.log.storage.StorageSettings;
+import io.sealstore.log.storage.file.FileSettings;
+import io.sealstore.server.NodeSettings;
+import io.sealstore.simulator.runtime.Simulation;
+import io.sealstore.transaction.checkpoint.CheckpointSettings;
+import io.sealstore.transaction.gateway.GatewaySettings;
+import io.sealstore.transaction.reader.ReaderSettings;
+import io.sealstore.transaction.replay.ReplayFormat;
+import io.sealstore.transaction.store.StoreSettings;
+import java.util.function.LongBinaryOperator;
+
+/** Settings with which a few hundred transactions cause eviction, checkpoints and trim. */
+final class TinySettings {
+  /** Picks a value from the range between its two arguments. */
+  private final LongBinaryOperator picker;
+
+  private TinySettings(LongBinaryOperator picker) {
+    this.picker = picker;
+  }
+
+  /** Returns the geometric mean of each range, with the production timeouts of failover. */
+  static NodeSettings createFixedSettings() {
+    return new TinySettings((low, high) -> (long) Math.sqrt((double) low * high))
+        .createSettings(LayoutSettings.DEFAULT);
+  }
+
+  static NodeSettings drawSettings(Simulation simulation) {
+    var settings = new TinySettings(simulation::drawLogUniform);
+    return settings.createSettings(
+        simulation.drawBoolean(0.2) ? LayoutSettings.DEFAULT : settings.createLayoutSettings());
+  }
+
+  private NodeSettings createSettings(LayoutSettings layout) {
+    var gateway =
+        new GatewaySettings(
+            /* batchIntervalNanos= */ MICROSECONDS.toNanos(pickValue(100, 10_000)),
+            /* barrierIntervalNanos= */ MICROSECONDS.toNanos(pickValue(100, 5000)),
+            /* maxBatchBytes= */ pickValue(1 << 10, 256 << 10),
+            /* maxInFlightBytes= */ pickValue(8 << 10, 8 << 20));
+    return new NodeSettings(layout, createStorageSettings(), createReaderSettings(), gateway);
+  }
+
+  /** Shorter timeouts put more epoch changes into each simulated second. */
+  private LayoutSettings createLayoutSettings() {
+    long heartbeatNanos = MILLISECONDS.toNanos(pickValue(50, 100));
+    return new LayoutSettings(
+        /* tickNanos= */ MILLISECONDS.toNanos(25),
+        /* heartbeatIntervalNanos= */ heartbeatNanos,
+        /* silenceTimeoutNanos= */ heartbeatNanos * pickValue(3, 6),
+        /* stallTimeoutNanos= */ MILLISECONDS.toNanos(pickValue(300, 1000)),
+        /* replacementDelayNanos= */ MILLISECONDS.toNanos(pickValue(20, 300)),
+        /* takeoverDelayNanos= */ MILLISECONDS.toNanos(pickValue(5, 75)),
+        /* sealGraceNanos= */ MILLISECONDS.toNanos(pickValue(10, 50)),
+        /* phaseTimeoutNanos= */ MILLISECONDS.toNanos(pickValue(250, 1000)));
+  }
+
+  private StorageSettings createStorageSettings() {
+    var files =
+        new FileSettings(
+            /* minFileBytes= */ 8 << 10,
+            /* maxFileBytes= */ 8192 * pickValue(2, 8),
+            /* chunkBytes= */ 4096 * pickValue(1, 4),
+            /* minFreeBytes= */ 64 << 10,
+            /* reserveFileBytes= */ 8 << 10);
+    return new StorageSettings(
+        files,
+        /* maxBacklogBytes= */ pickValue(8 << 10, 8 << 20),
+        /* cacheBytes= */ pickValue(256, 256 << 10),
+        /* maxReplyBytes= */ pickValue(1 << 10, 64 << 10),
+        /* maxReadBytes= */ pickValue(2 << 10, 128 << 10),
+        /* maxPeerQueueBytes= */ pickValue(4 << 10, 1 << 20),
+        /* repairBytesPerSecond= */ pickValue(128 << 10, 16 << 20),
+        /* scrubBytesPerSecond= */ pickValue(4 << 10, 256 << 10));
+  }
+
+  private ReaderSettings createReaderSettings() {
+    var format =
+        new ReplayFormat(
+            /* generationCount= */ pickValue(2, 6),
+            /* writesPerGeneration= */ pickValue(4, 100),
+            /* sortKeyBytesPerGeneration= */ pickValue(100, 2000),
+            /* clientsPerGeneration= */ pickValue(4, 100),
+            /* maxRangeSteps= */ pickValue(4, 1000),
+            /* maxCounterCount= */ 1 << 10);
+    var checkpoints =
+        new CheckpointSettings(
+            /* minLogBytes= */ pickValue(4 << 10, 128 << 10),
+            /* chunkBytes= */ pickValue(512, 8 << 10),
+            /* minBytesPerSecond= */ pickValue(16 << 10, 1 << 20),
+            /* takeoverDelayNanos= */ MILLISECONDS.toNanos(pickValue(10, 1000)),
+            /* minTrimDelayNanos= */ MILLISECONDS.toNanos(pickValue(1, 1000)));
+    return new ReaderSettings(
+        format,
+        StoreSettings.ofTinySizes(/* maxUndoBytes= */ pickValue(2 << 10, 256 << 10)),
+        checkpoints,
+        /* maxReplyBytes= */ pickValue(32, 64 << 10),
+        /* maxQueuedBytes= */ pickValue(2 << 10, 2 << 20),
+        /* snapshotRetentionNanos= */ MILLISECONDS.toNanos(pickValue(300, 30_000)),
+        /* digestHistorySize= */ 256);
+  }
+
+  private int pickValue(int minimum, int maximum) {
+    return Math.toIntExact(picker.applyAsLong(minimum, maximum));
+  }
+}

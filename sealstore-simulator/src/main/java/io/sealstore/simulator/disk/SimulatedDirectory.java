@@ -1,0 +1,257 @@
+package io.sealstore.simulator.disk;
+
+import io.sealstore.log.disk.Directory;
+import io.sealstore.log.disk.DiskFile;
+import io.sealstore.simulator.runtime.Simulation;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A node's data directory, which outlives its incarnations, and the faults that damage it. */
+public final class SimulatedDirectory implements Directory {
+  private static final long UNLIMITED_BYTES = 1L << 40;
+
+  private final Simulation simulation;
+  private final Map<String, SimulatedFile> files = new TreeMap<>();
+  private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
+  private final List<Consumer<Map<String, SimulatedFile>>> unsyncedChanges = new ArrayList<>();
+  private long capacityBytes = UNLIMITED_BYTES;
+  private int operationsUntilCrash;
+  private @Nullable Runnable crashAction;
+  private boolean failsNextSync;
+  private boolean isDamaged;
+
+  public SimulatedDirectory(Simulation simulation) {
+    this.simulation = simulation;
+  }
+
+  @Override
+  public List<String> listFiles() {
+    return List.copyOf(files.keySet());
+  }
+
+  @Override
+  public DiskFile openFile(String name) throws IOException {
+    SimulatedFile existingFile = files.get(name);
+    if (existingFile != null) {
+      return new Handle(existingFile);
+    }
+    var file = new SimulatedFile();
+    changeEntries(entries -> entries.put(name, file));
+    return new Handle(file);
+  }
+
+  @Override
+  public void renameFile(String sourceName, String targetName) throws IOException {
+    SimulatedFile file = files.get(sourceName);
+    if (file == null) {
+      throw isDamaged
+          ? new InjectedDiskFault("sourceName=" + sourceName + " was deleted")
+          : new FileNotFoundException("sourceName=" + sourceName);
+    }
+    changeEntries(entries -> {
+      entries.remove(sourceName);
+      entries.put(targetName, file);
+    });
+  }
+
+  @Override
+  public void deleteFile(String name) throws IOException {
+    if (files.containsKey(name)) {
+      changeEntries(entries -> entries.remove(name));
+    }
+  }
+
+  @Override
+  public void sync() throws IOException {
+    beginOperation();
+    unsyncedChanges.forEach(change -> change.accept(durableFiles));
+    unsyncedChanges.clear();
+  }
+
+  @Override
+  public long getFreeBytes() {
+    return Math.max(0, capacityBytes - getUsedBytes());
+  }
+
+  /** Returns whether a fault has ever changed or lost data that was reported as durable. */
+  public boolean isDamaged() {
+    return isDamaged;
+  }
+
+  /** Returns a durable copy of the current contents, like a file system snapshot. */
+  public SimulatedDirectory createCopy() {
+    var copy = new SimulatedDirectory(simulation);
+    files.forEach((name, file) -> copy.files.put(name, file.createCopy()));
+    copy.durableFiles.putAll(copy.files);
+    copy.isDamaged = isDamaged;
+    return copy;
+  }
+
+  /** Keeps a random subset of the unsynced sectors and directory changes. */
+  public void losePower() {
+    for (Consumer<Map<String, SimulatedFile>> change : unsyncedChanges) {
+      if (simulation.drawBoolean(0.5)) {
+        change.accept(durableFiles);
+      } else {
+        simulation.countPath("disk_lost_directory_changes", 1);
+      }
+    }
+    unsyncedChanges.clear();
+    files.clear();
+    files.putAll(durableFiles);
+    for (SimulatedFile file : files.values()) {
+      simulation.countPath("disk_torn_files", file.losePower(simulation.getRandom()) ? 1 : 0);
+    }
+  }
+
+  /** Lets another program fill the file system except for {@code freeBytes}. */
+  public void limitFreeBytes(long freeBytes) {
+    capacityBytes = getUsedBytes() + freeBytes;
+  }
+
+  public void removeSpaceLimit() {
+    capacityBytes = UNLIMITED_BYTES;
+  }
+
+  /** Runs {@code action}, which must end the process, before the given later change or sync. */
+  public void crashBeforeOperation(int operationCount, Runnable action) {
+    operationsUntilCrash = operationCount;
+    crashAction = action;
+  }
+
+  /** Makes the next fsync of a file fail. The unwritten data stays readable until a power loss. */
+  public void failNextSync() {
+    failsNextSync = true;
+  }
+
+  /** Cancels the faults that wait for an operation. */
+  public void cancelPendingFaults() {
+    crashAction = null;
+    failsNextSync = false;
+  }
+
+  /** Flips one bit in a random non-empty file whose name passes {@code selector}, if any. */
+  public void flipBit(Predicate<String> selector) {
+    damageFile(
+        selector,
+        (_, file, position) -> file.flipBit(position, simulation.getRandom().nextInt(Byte.SIZE)));
+  }
+
+  /** Truncates a random non-empty file whose name passes {@code selector}, if any. */
+  public void truncateFile(Predicate<String> selector) {
+    damageFile(selector, (_, file, position) -> file.truncate(position));
+  }
+
+  /** Deletes a random non-empty file whose name passes {@code selector}, if any. */
+  public void removeFile(Predicate<String> selector) {
+    damageFile(
+        selector,
+        (name, _, _) -> {
+          files.remove(name);
+          unsyncedChanges.add(entries -> entries.remove(name));
+        });
+  }
+
+  private interface Damage {
+    void applyDamage(String name, SimulatedFile file, int position);
+  }
+
+  private void damageFile(Predicate<String> selector, Damage damage) {
+    List<String> names =
+        files.entrySet().stream()
+            .filter(entry -> selector.test(entry.getKey()) && entry.getValue().getContentSize() > 0)
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!names.isEmpty()) {
+      String name = simulation.drawElement(names);
+      SimulatedFile file = Objects.requireNonNull(files.get(name));
+      int contentSize = file.getContentSize();
+      // The most recent records are the least replicated ones.
+      int position =
+          simulation.drawBoolean(0.5)
+              ? simulation.getRandom().nextInt(contentSize)
+              : contentSize - (int) simulation.drawLogUniform(1, contentSize);
+      simulation.writeTrace("damage file=" + name + " position=" + position);
+      isDamaged = true;
+      damage.applyDamage(name, file, position);
+    }
+  }
+
+  private long getUsedBytes() {
+    long usedBytes = 0;
+    for (SimulatedFile file : files.values()) {
+      usedBytes += file.getSize();
+    }
+    return usedBytes;
+  }
+
+  private void changeEntries(Consumer<Map<String, SimulatedFile>> change) throws IOException {
+    beginOperation();
+    change.accept(files);
+    unsyncedChanges.add(change);
+  }
+
+  private void beginOperation() throws IOException {
+    Runnable action = crashAction;
+    if (action != null && --operationsUntilCrash <= 0) {
+      crashAction = null;
+      simulation.countPath("disk_interrupted_tasks", 1);
+      action.run();
+      throw new InjectedDiskFault("the process ended during this task");
+    }
+  }
+
+  private final class Handle implements DiskFile {
+    private final SimulatedFile file;
+
+    Handle(SimulatedFile file) {
+      this.file = file;
+    }
+
+    @Override
+    public long getSize() {
+      return file.getSize();
+    }
+
+    @Override
+    public void read(ByteBuffer target, long position) {
+      file.read(target, Math.toIntExact(position));
+    }
+
+    @Override
+    public void write(ByteBuffer source, long position) throws IOException {
+      beginOperation();
+      long growthBytes = position + source.remaining() - file.getSize();
+      if (capacityBytes != UNLIMITED_BYTES && growthBytes > getFreeBytes()) {
+        simulation.countPath("disk_out_of_space_errors", 1);
+        throw new InjectedDiskFault("no space left for growthBytes=" + growthBytes);
+      }
+      file.write(source, Math.toIntExact(position));
+    }
+
+    @Override
+    public void sync() throws IOException {
+      beginOperation();
+      if (failsNextSync) {
+        failsNextSync = false;
+        isDamaged = true;
+        file.persistPartially(simulation.getRandom());
+        simulation.countPath("disk_failed_syncs", 1);
+        throw new InjectedDiskFault("fsync failed");
+      }
+      file.sync();
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,106 @@
+package io.sealstore.simulator.disk;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.random.RandomGenerator;
+
+/** The contents of one file in the page cache and on the medium. Bytes past a size are zero. */
+final class SimulatedFile {
+  private static final int SECTOR_BYTES = 512;
+
+  private final BitSet dirtySectors = new BitSet();
+  private byte[] cachedBytes = {};
+  private byte[] durableBytes = {};
+  private int size;
+  private int durableSize;
+
+  int getSize() {
+    return size;
+  }
+
+  /** Returns the size without trailing zeros, which is where damage has an effect. */
+  int getContentSize() {
+    int contentSize = size;
+    while (contentSize > 0 && cachedBytes[contentSize - 1] == 0) {
+      contentSize--;
+    }
+    return contentSize;
+  }
+
+  void read(ByteBuffer target, int position) {
+    if (position < size) {
+      target.put(cachedBytes, position, Math.min(target.remaining(), size - position));
+    }
+  }
+
+  void write(ByteBuffer source, int position) {
+    int end = position + source.remaining();
+    if (end > cachedBytes.length) {
+      int capacity = Math.ceilDiv(Math.max(end, 2 * size), SECTOR_BYTES) * SECTOR_BYTES;
+      cachedBytes = Arrays.copyOf(cachedBytes, capacity);
+      durableBytes = Arrays.copyOf(durableBytes, capacity);
+    }
+    source.get(cachedBytes, position, source.remaining());
+    dirtySectors.set(position / SECTOR_BYTES, Math.ceilDiv(end, SECTOR_BYTES));
+    size = Math.max(size, end);
+  }
+
+  void sync() {
+    for (int from = dirtySectors.nextSetBit(0); from >= 0; ) {
+      int to = dirtySectors.nextClearBit(from);
+      persistSectors(from, to);
+      from = dirtySectors.nextSetBit(to);
+    }
+    dirtySectors.clear();
+    durableSize = size;
+  }
+
+  /** Writes some dirty sectors and, as Linux does after a failed fsync, marks all as clean. */
+  void persistPartially(RandomGenerator random) {
+    double keepRate = random.nextInt(3) / 2.0;
+    for (int sector : dirtySectors.stream().toArray()) {
+      if (random.nextDouble() < keepRate) {
+        persistSectors(sector, sector + 1);
+      }
+    }
+    dirtySectors.clear();
+  }
+
+  /** Returns whether the file had unsynced writes. */
+  boolean losePower(RandomGenerator random) {
+    boolean wasDirty = !dirtySectors.isEmpty();
+    persistPartially(random);
+    if (size > durableSize && random.nextBoolean()) {
+      durableSize = random.nextBoolean() ? size : random.nextInt(durableSize, size);
+    }
+    Arrays.fill(durableBytes, durableSize, durableBytes.length, (byte) 0);
+    cachedBytes = durableBytes.clone();
+    size = durableSize;
+    return wasDirty;
+  }
+
+  void flipBit(int position, int bitIndex) {
+    cachedBytes[position] ^= (byte) (1 << bitIndex);
+    durableBytes[position] ^= (byte) (1 << bitIndex);
+  }
+
+  void truncate(int newSize) {
+    Arrays.fill(cachedBytes, newSize, cachedBytes.length, (byte) 0);
+    Arrays.fill(durableBytes, newSize, durableBytes.length, (byte) 0);
+    size = newSize;
+    durableSize = Math.min(durableSize, newSize);
+  }
+
+  SimulatedFile createCopy() {
+    var copy = new SimulatedFile();
+    copy.write(ByteBuffer.wrap(cachedBytes, 0, size), 0);
+    copy.sync();
+    return copy;
+  }
+
+  private void persistSectors(int from, int to) {
+    int position = from * SECTOR_BYTES;
+    System.arraycopy(cachedBytes, position, durableBytes, position, (to - from) * SECTOR_BYTES);
+  }
+}

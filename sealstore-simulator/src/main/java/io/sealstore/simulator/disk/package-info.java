@@ -1,0 +1,5 @@
+/** A simulated disk that loses, tears and damages data. */
+@NullMarked
+package io.sealstore.simulator.disk;
+
+import org.jspecify.annotations.NullMarked;

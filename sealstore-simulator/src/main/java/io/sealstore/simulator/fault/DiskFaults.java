@@ -1,0 +1,136 @@
+package io.sealstore.simulator.fault;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.sealstore.protocol.Role;
+import io.sealstore.simulator.SimulatedCluster;
+import io.sealstore.simulator.SimulatedNode;
+import io.sealstore.simulator.disk.SimulatedDirectory;
+import io.sealstore.simulator.runtime.Simulation;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts random faults of disks. Each method returns the action that ends its fault, or null if the
+ * fault is not possible now.
+ */
+final class DiskFaults {
+  private final SimulatedCluster cluster;
+  private final Simulation simulation;
+  private final LossBudget budget;
+  private final boolean exceedsTolerance;
+  private final Map<String, SimulatedDirectory> backupsByNode = new HashMap<>();
+
+  /** If {@code exceedsTolerance}, any number of disks can be emptied. */
+  DiskFaults(SimulatedCluster cluster, boolean exceedsTolerance) {
+    this.cluster = cluster;
+    this.simulation = cluster.getSimulation();
+    this.budget = new LossBudget(cluster);
+    this.exceedsTolerance = exceedsTolerance;
+  }
+
+  static boolean hasDisk(SimulatedNode node) {
+    return (node.hasRole(Role.STORAGE) || node.hasRole(Role.LAYOUT)) && !node.hasForeignDirectory();
+  }
+
+  void releaseRepairedNodes() {
+    budget.releaseRepairedNodes();
+  }
+
+  /** Copies the disk of {@code node}, to which {@link #restoreBackup} rolls it back. */
+  void takeBackup(SimulatedNode node) {
+    if (hasDisk(node)) {
+      backupsByNode.put(node.getId(), node.getDirectory().createCopy());
+    }
+  }
+
+  Runnable slowDisk(SimulatedNode node) {
+    node.setDiskLatency(MILLISECONDS.toNanos(simulation.drawLogUniform(10, 1500)));
+    return () -> node.setDiskLatency(cluster.getSpec().diskLatencyNanos());
+  }
+
+  Runnable fillDisk(SimulatedNode node) {
+    SimulatedDirectory directory = node.getDirectory();
+    long minFreeBytes = cluster.getSpec().settings().storage().files().minFreeBytes();
+    directory.limitFreeBytes(
+        simulation.drawBoolean(0.2) ? 0 : simulation.getRandom().nextLong(3 * minFreeBytes));
+    return directory::removeSpaceLimit;
+  }
+
+  Runnable crashInTask(SimulatedNode node) {
+    SimulatedDirectory directory = node.getDirectory();
+    directory.crashBeforeOperation(
+        simulation.getRandom().nextInt(1, 12),
+        simulation.drawBoolean(0.7) ? node::losePower : node::kill);
+    return () -> {
+      directory.cancelPendingFaults();
+      node.start();
+    };
+  }
+
+  @Nullable Runnable failSync(SimulatedNode node) {
+    if (!budget.tryChargeDamage(node)) {
+      return null;
+    }
+    SimulatedDirectory directory = node.getDirectory();
+    directory.failNextSync();
+    return directory::cancelPendingFaults;
+  }
+
+  /** Damages up to three files of a running or a stopped node. */
+  @Nullable Runnable damageFiles(
+      SimulatedNode node, BiConsumer<SimulatedDirectory, Predicate<String>> damage) {
+    if (!budget.tryChargeDamage(node)) {
+      return null;
+    }
+    if (simulation.drawBoolean(0.4)) {
+      node.kill();
+    }
+    for (int count = simulation.getRandom().nextInt(1, 4); count > 0; count--) {
+      damage.accept(node.getDirectory(), _ -> true);
+    }
+    return node::start;
+  }
+
+  @Nullable Runnable emptyDisk(SimulatedNode node) {
+    if (!exceedsTolerance && !budget.tryChargeReplacement(node)) {
+      return null;
+    }
+    node.replaceDirectory(new SimulatedDirectory(simulation));
+    return node::start;
+  }
+
+  @Nullable Runnable restoreBackup(SimulatedNode node) {
+    SimulatedDirectory backup = backupsByNode.get(node.getId());
+    if (backup == null || !budget.tryChargeReplacement(node)) {
+      return null;
+    }
+    node.replaceDirectory(backup.createCopy());
+    return node::start;
+  }
+
+  /** The other disk must have the files of each role, or a role would find an empty disk. */
+  @Nullable Runnable mountForeignDisk(SimulatedNode node) {
+    List<SimulatedNode> donors =
+        cluster.getNodes().stream()
+            .filter(donor -> !donor.equals(node) && hasDisk(donor))
+            .filter(donor -> !donor.getDirectory().isDamaged())
+            .filter(donor -> donor.getHealth().isStorageReady() || !node.hasRole(Role.STORAGE))
+            .filter(donor -> donor.getHealth().storedEpoch() >= 0 || !node.hasRole(Role.LAYOUT))
+            .toList();
+    if (donors.isEmpty()) {
+      return null;
+    }
+    SimulatedDirectory ownDirectory = node.getDirectory();
+    node.mountForeignDirectory(simulation.drawElement(donors).getDirectory().createCopy());
+    node.start();
+    return () -> {
+      node.replaceDirectory(ownDirectory);
+      node.start();
+    };
+  }
+}

@@ -1,0 +1,33 @@
+package io.sealstore.simulator.fault;
+
+/** What a random run can do to a cluster. Each run enables a random subset. */
+public enum FaultKind {
+  KILL,
+  PAUSE,
+  POWER_LOSS,
+  POWER_LOSS_OF_ALL,
+  CLOCK_JUMP,
+  ISOLATION,
+  SPLIT,
+  ONE_WAY_PARTITION,
+  PARTIAL_PARTITION,
+  FLAPPING,
+  CONNECTION_RESET,
+  CONGESTION,
+  /** Delays or loses the messages of one type. */
+  HELD_MESSAGES,
+  SLOW_DISK,
+  FULL_DISK,
+  CRASH_IN_DISK_TASK,
+  FAILED_FSYNC,
+  BIT_FLIP,
+  TRUNCATED_FILE,
+  DELETED_FILE,
+  EMPTY_DISK,
+  OLD_DISK,
+  FOREIGN_DISK,
+  /** An operator's request, which races with the faults. */
+  DRAIN,
+  /** An operator's request, which trims the log without the usual delay. */
+  CHECKPOINT
+}

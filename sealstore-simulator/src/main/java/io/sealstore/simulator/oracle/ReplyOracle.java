@@ -1,0 +1,106 @@
+package io.sealstore.simulator.oracle;
+
+import static io.sealstore.simulator.runtime.Property.DURABILITY;
+import static io.sealstore.simulator.runtime.Property.SAME_PREFIX;
+
+import io.sealstore.Position;
+import io.sealstore.protocol.message.AdminMessage.DigestReply;
+import io.sealstore.protocol.message.ClientMessage.CommitReply;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.ReadReply;
+import io.sealstore.protocol.message.ClientMessage.ReadRequest;
+import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.message.ReaderMessage.ShardRead;
+import io.sealstore.protocol.message.ReaderMessage.Verdicts;
+import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.StateDigests;
+import io.sealstore.protocol.transaction.TransactionId;
+import io.sealstore.protocol.transaction.Verdict;
+import io.sealstore.protocol.transaction.VersionedValue;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/** Checks each value, verdict and digest that a reader or a gateway sends against the true log. */
+public final class ReplyOracle {
+  private record ShardOffset(int shard, long offset) {}
+
+  private final LogOracle log;
+  private final VerdictOracle verdicts;
+  private final Map<Long, ReadRequest> reads = new HashMap<>();
+  private final Map<Long, TransactionId> commits = new HashMap<>();
+  private final Map<ShardOffset, Long> recordDigests = new HashMap<>();
+
+  public ReplyOracle(LogOracle log, VerdictOracle verdicts) {
+    this.log = log;
+    this.verdicts = verdicts;
+  }
+
+  public void observeMessage(Message message) {
+    switch (message) {
+      case ReadRequest request -> reads.put(request.requestId(), request);
+      case ShardRead read -> reads.put(read.request().requestId(), read.request());
+      case ReadReply reply -> checkValues(reply);
+      case CommitRequest request -> {
+        commits.put(request.requestId(), request.transaction().id());
+        verdicts.observeRequest(request);
+      }
+      case CommitReply reply -> checkOutcome(reply);
+      case Verdicts batch ->
+          SAME_PREFIX.check(
+              batch.outcomes().equals(verdicts.findOutcomes(batch.offset())),
+              "a reader sent %s, but the log has other verdicts",
+              batch);
+      case DigestReply reply -> checkDigests(reply.digests());
+      default -> {}
+    }
+  }
+
+  private void checkValues(ReadReply reply) {
+    ReadRequest request = Objects.requireNonNull(reads.get(reply.requestId()));
+    SAME_PREFIX.check(
+        Position.getOffset(reply.snapshot()) < log.getEndOffset(),
+        "%s has a snapshot that is not released",
+        reply);
+    for (int index = 0; index < reply.values().size(); index++) {
+      VersionedValue actual = reply.values().get(index);
+      VersionedValue expected =
+          verdicts.getModel().getValue(request.keys().get(index), reply.snapshot());
+      SAME_PREFIX.check(
+          actual.isOmitted()
+              || (actual.version() == expected.version()
+                  && Arrays.equals(actual.value(), expected.value())),
+          "%s got %s, but the log has %s",
+          request,
+          reply,
+          expected);
+    }
+  }
+
+  private void checkOutcome(CommitReply reply) {
+    Outcome outcome = reply.outcome();
+    TransactionId id = Objects.requireNonNull(commits.get(reply.requestId()));
+    if (outcome.verdict() == Verdict.COMMITTED
+        || (reply.isFromLog() && outcome.verdict() != Verdict.UNKNOWN)) {
+      Outcome expected = verdicts.findOutcome(id);
+      DURABILITY.check(
+          outcome.equals(expected),
+          "%s got %s, but the log has outcome=%s",
+          id,
+          reply,
+          String.valueOf(expected));
+    }
+  }
+
+  private void checkDigests(StateDigests digests) {
+    Long recordDigest =
+        recordDigests.putIfAbsent(
+            new ShardOffset(digests.shard(), digests.offset()), digests.recordDigest());
+    SAME_PREFIX.check(
+        Objects.equals(digests.verdictDigest(), verdicts.findDigest(digests.offset()))
+            && (recordDigest == null || recordDigest == digests.recordDigest()),
+        "%s differs from the log or from another reader",
+        digests);
+  }
+}

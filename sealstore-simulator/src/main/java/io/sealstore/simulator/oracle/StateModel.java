@@ -1,0 +1,83 @@
+package io.sealstore.simulator.oracle;
+
+import io.sealstore.Key;
+import io.sealstore.protocol.transaction.RangeRead;
+import io.sealstore.protocol.transaction.VersionedValue;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Every version of every record, in plain maps that evict nothing. */
+public final class StateModel {
+  private final Map<Key, NavigableMap<Long, VersionedValue>> versionsByKey = new HashMap<>();
+  private final NavigableSet<Key> keys = new TreeSet<>();
+  private final Map<Long, Long> lastWritesByKeyHash = new HashMap<>();
+  private final NavigableSet<Long> commitPositions = new TreeSet<>();
+
+  /** Returns the record after all commits through {@code position}. */
+  public VersionedValue getValue(Key key, long position) {
+    NavigableMap<Long, VersionedValue> versions = versionsByKey.get(key);
+    Map.Entry<Long, VersionedValue> entry = versions == null ? null : versions.floorEntry(position);
+    return entry == null ? VersionedValue.ABSENT : entry.getValue();
+  }
+
+  public long getCounter(Key counterKey, long position) {
+    VersionedValue value = getValue(counterKey, position);
+    return value.isPresent() ? ByteBuffer.wrap(value.value()).getLong() : 0;
+  }
+
+  /** Returns the selected keys that have a record at {@code position}, in ascending order. */
+  public List<Key> listKeys(Predicate<Key> selector, long position) {
+    List<Key> result = new ArrayList<>();
+    for (Key key : keys) {
+      if (selector.test(key) && getValue(key, position).isPresent()) {
+        result.add(key);
+      }
+    }
+    return result;
+  }
+
+  /** Returns whether any state from the one at {@code position} on passes {@code condition}. */
+  public boolean hasStateSince(long position, Predicate<Long> condition) {
+    return condition.test(position)
+        || commitPositions.tailSet(position, false).stream().anyMatch(condition);
+  }
+
+  /** Records a put of {@code value}, or a delete if it is null. */
+  void writeValue(Key key, byte @Nullable [] value, long position) {
+    keys.add(key);
+    versionsByKey
+        .computeIfAbsent(key, _ -> new TreeMap<>())
+        .put(position, value == null ? VersionedValue.ABSENT : new VersionedValue(position, value));
+    lastWritesByKeyHash.put(key.getHash(), position);
+    commitPositions.add(position);
+  }
+
+  void writeCounter(Key counterKey, long value, long position) {
+    byte[] bytes = value == 0 ? null : ByteBuffer.allocate(Long.BYTES).putLong(value).array();
+    writeValue(counterKey, bytes, position);
+  }
+
+  boolean isWrittenAfter(long keyHash, long snapshot) {
+    return lastWritesByKeyHash.getOrDefault(keyHash, 0L) > snapshot;
+  }
+
+  boolean isWrittenAfter(RangeRead read, long snapshot) {
+    for (Key key : keys) {
+      if (key.getPartitionHash() == read.partitionHash()
+          && read.range().contains(key.getEncoded(), key.getSortKeyOffset(), key.getSortKeySize())
+          && isWrittenAfter(key.getHash(), snapshot)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,203 @@
+package io.sealstore.simulator.oracle;
+
+import static io.sealstore.simulator.runtime.Property.EXACTLY_ONCE;
+import static io.sealstore.simulator.runtime.Property.JUSTIFIED_VERDICT;
+import static io.sealstore.simulator.runtime.Property.SERIALIZABILITY;
+
+import io.sealstore.Position;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.protocol.transaction.CounterUpdate;
+import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.TransactionId;
+import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.protocol.transaction.Verdict;
+import io.sealstore.transaction.format.BatchEntry;
+import io.sealstore.transaction.format.ConflictSection;
+import io.sealstore.transaction.format.ConflictSection.RecordView;
+import io.sealstore.transaction.format.EntryKind;
+import io.sealstore.transaction.replay.ReplayFormat;
+import io.sealstore.transaction.replay.Replayer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the verdict of every record in the log against a {@link StateModel}. Eviction lets replay
+ * abort more than necessary, so a {@link Replayer} proposes each verdict. It is not trusted: the
+ * model must justify the verdict, and gets its writes from the client's request, not from the log.
+ */
+public final class VerdictOracle {
+  private record Slot(long clientId, int index) {}
+
+  private final StateModel model = new StateModel();
+  private final ReplayFormat format;
+  private final Replayer proposer;
+  private final BatchEntry batch = new BatchEntry(BucketRange.ALL);
+  private final Map<TransactionId, CommitRequest> requests = new HashMap<>();
+  private final Map<TransactionId, Outcome> firstOutcomes = new HashMap<>();
+  private final Set<TransactionId> forgottenIds = new HashSet<>();
+  private final Map<Slot, Long> highestSequences = new HashMap<>();
+  private final List<Long> recordPositions = new ArrayList<>();
+  private final Map<Long, List<Outcome>> outcomesByOffset = new HashMap<>();
+  private final Map<Long, Long> digestsByOffset = new HashMap<>();
+  private final List<ObjLongConsumer<TransactionRecord>> commitListeners = new ArrayList<>();
+
+  public VerdictOracle(ReplayFormat format) {
+    this.format = format;
+    this.proposer = new Replayer(format, BucketRange.ALL, new Metrics());
+    digestsByOffset.put(0L, proposer.getDigest());
+  }
+
+  public StateModel getModel() {
+    return model;
+  }
+
+  /** Passes each committed record and its position to {@code listener}, in log order. */
+  public void addCommitListener(ObjLongConsumer<TransactionRecord> listener) {
+    commitListeners.add(listener);
+  }
+
+  /** Returns the outcome of the first copy of {@code id} in the log, if there is one yet. */
+  public @Nullable Outcome findOutcome(TransactionId id) {
+    return firstOutcomes.get(id);
+  }
+
+  /** Returns whether the client table has evicted what an outcome lookup of {@code id} needs. */
+  public boolean isForgotten(TransactionId id) {
+    return forgottenIds.contains(id);
+  }
+
+  @Nullable List<Outcome> findOutcomes(long offset) {
+    return outcomesByOffset.get(offset);
+  }
+
+  @Nullable Long findDigest(long offset) {
+    return digestsByOffset.get(offset);
+  }
+
+  void observeRequest(CommitRequest request) {
+    if (!request.transaction().isCancellation()) {
+      requests.putIfAbsent(request.transaction().id(), request);
+    }
+  }
+
+  public void applyDecision(LogOracle.Decision decision) {
+    byte[] entry = decision.entry();
+    long offset = decision.offset();
+    if (entry != null && EntryKind.of(entry) == EntryKind.BATCH) {
+      proposer.applyBatch(offset, entry, (_, _, _, _, _, _) -> {});
+      List<Outcome> outcomes = proposer.collectOutcomes();
+      outcomesByOffset.put(offset, outcomes);
+      batch.decodeEntry(entry);
+      for (int index = 0; index < outcomes.size(); index++) {
+        checkRecord(
+            batch.getSection().getRecord(index), Position.pack(offset, index), outcomes.get(index));
+      }
+    }
+    digestsByOffset.put(offset, proposer.getDigest());
+  }
+
+  private void checkRecord(RecordView record, long position, Outcome outcome) {
+    TransactionId id = record.getId();
+    Outcome first = firstOutcomes.get(id);
+    long highestSequence =
+        highestSequences.merge(new Slot(id.clientId(), id.slot()), id.sequence(), Math::max);
+    if (outcome.verdict() == Verdict.UNKNOWN) {
+      JUSTIFIED_VERDICT.check(
+          highestSequence > id.sequence() || mayBeEvicted(record.getOriginPosition()),
+          "%s is UNKNOWN at position=%s although the client table cannot have evicted it",
+          id,
+          new Position(position));
+      forgottenIds.add(id);
+    } else if (first != null) {
+      EXACTLY_ONCE.check(first.equals(outcome), "%s has %s after %s", id, outcome, first);
+    } else {
+      firstOutcomes.put(id, outcome);
+      checkFirstVerdict(record, position, outcome);
+    }
+    recordPositions.add(position);
+  }
+
+  private boolean mayBeEvicted(long originPosition) {
+    int index = recordPositions.size() - format.clientsPerGeneration();
+    return index >= 0 && recordPositions.get(index) > originPosition;
+  }
+
+  private void checkFirstVerdict(RecordView record, long position, Outcome outcome) {
+    CommitRequest request = requests.get(record.getId());
+    Verdict expected;
+    if (record.isCancellation()) {
+      expected = Verdict.CANCELLED;
+    } else if (request == null) {
+      throw SERIALIZABILITY.createViolation("no client has sent " + record.getId());
+    } else if (hasConflict(record)) {
+      expected = Verdict.CONFLICT;
+    } else {
+      expected = isInBounds(request, position) ? Verdict.COMMITTED : Verdict.OUT_OF_BOUNDS;
+    }
+    boolean hasReads = record.getReadStart() < record.getReadEnd() || !record.getRanges().isEmpty();
+    (outcome.verdict() == Verdict.COMMITTED ? SERIALIZABILITY : JUSTIFIED_VERDICT)
+        .check(
+            outcome.verdict() == expected
+                || (outcome.verdict() == Verdict.SNAPSHOT_TOO_OLD && hasReads),
+            "the record at position=%s has %s, but the model expects verdict=%s for %s",
+            new Position(position),
+            outcome,
+            expected,
+            request == null ? record.getId() : request);
+    if (request != null && outcome.verdict() == Verdict.COMMITTED) {
+      EXACTLY_ONCE.check(outcome.position() == position, "%s is not at %s", outcome, position);
+      applyCommit(request, position);
+    }
+  }
+
+  private boolean hasConflict(RecordView record) {
+    ConflictSection section = batch.getSection();
+    long snapshot = record.getSnapshot();
+    for (int index = record.getReadStart(); index < record.getReadEnd(); index++) {
+      if (model.isWrittenAfter(section.getReadHashes()[index], snapshot)) {
+        return true;
+      }
+    }
+    return record.getRanges().stream().anyMatch(range -> model.isWrittenAfter(range, snapshot));
+  }
+
+  private boolean isInBounds(CommitRequest request, long position) {
+    for (CounterUpdate update : request.transaction().counterUpdates()) {
+      long value = model.getCounter(update.key(), position);
+      long sum = value + update.delta();
+      if (sum < update.minimum() || (sum < value) != (update.delta() < 0)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void applyCommit(CommitRequest request, long position) {
+    for (Condition condition : request.conditions()) {
+      SERIALIZABILITY.check(
+          model.getValue(condition.key(), position).version() == condition.version(),
+          "%s does not hold at the commit at position=%s",
+          condition,
+          new Position(position));
+    }
+    TransactionRecord transaction = request.transaction();
+    commitListeners.forEach(listener -> listener.accept(transaction, position));
+    for (Mutation mutation : transaction.mutations()) {
+      model.writeValue(mutation.key(), mutation.isDelete() ? null : mutation.value(), position);
+    }
+    for (CounterUpdate update : transaction.counterUpdates()) {
+      long value = model.getCounter(update.key(), position) + update.delta();
+      model.writeCounter(update.key(), value, position);
+    }
+  }
+}

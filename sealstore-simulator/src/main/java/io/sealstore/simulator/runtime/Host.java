@@ -1,0 +1,71 @@
+package io.sealstore.simulator.runtime;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A machine on the simulated network, which runs at most one process at a time. */
+public final class Host {
+  final SimulatedNetwork network;
+
+  /** Has one element for each partition that cuts the link, because partitions overlap. */
+  final List<Host> unreachableHosts = new ArrayList<>();
+
+  @Nullable SimulatedProcess process;
+  boolean isPoweredOn = true;
+  long congestionNanos;
+
+  private final String id;
+  private double clockRate = 1;
+
+  Host(SimulatedNetwork network, String id) {
+    this.network = network;
+    this.id = id;
+  }
+
+  public String getId() {
+    return id;
+  }
+
+  public @Nullable SimulatedProcess findProcess() {
+    return process;
+  }
+
+  /** Sets the speed of the clocks of later processes, relative to simulated time. */
+  public void setClockRate(double rate) {
+    clockRate = rate;
+  }
+
+  /** Delays each packet from or to this host by up to {@code delayNanos} more. */
+  public void setCongestion(long delayNanos) {
+    congestionNanos = delayNanos;
+  }
+
+  /** Starts an incarnation, which passes an exception from an event to {@code onFailure}. */
+  public SimulatedProcess startProcess(Consumer<Throwable> onFailure) {
+    if (process != null) {
+      throw new IllegalStateException("host=" + id + " already runs a process");
+    }
+    isPoweredOn = true;
+    var started = new SimulatedProcess(this, clockRate, onFailure);
+    process = started;
+    network.resumeDelivery();
+    return started;
+  }
+
+  /** Ends the process, if any. The kernel closes its connections and refuses new ones. */
+  public void killProcess() {
+    if (process != null) {
+      process.terminate();
+      process = null;
+      network.resumeDelivery();
+    }
+  }
+
+  /** Ends the process, if any. Other hosts get no answer until the next {@link #startProcess}. */
+  public void powerOff() {
+    isPoweredOn = false;
+    killProcess();
+  }
+}

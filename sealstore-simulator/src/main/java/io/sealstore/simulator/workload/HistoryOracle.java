@@ -1,0 +1,186 @@
+package io.sealstore.simulator.workload;
+
+import static io.sealstore.simulator.runtime.Property.DURABILITY;
+import static io.sealstore.simulator.runtime.Property.EXACTLY_ONCE;
+import static io.sealstore.simulator.runtime.Property.READ_YOUR_WRITES;
+import static io.sealstore.simulator.runtime.Property.REAL_TIME_ORDER;
+import static io.sealstore.simulator.runtime.Property.SAME_PREFIX;
+import static io.sealstore.simulator.runtime.Property.SERIALIZABILITY;
+
+import io.sealstore.Position;
+import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.simulator.oracle.StateModel;
+import io.sealstore.simulator.oracle.VerdictOracle;
+import io.sealstore.simulator.runtime.Property;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Checks what the client API returned against the log: values, outcomes and real-time order. */
+final class HistoryOracle {
+  private final StateModel model;
+  private final List<Attempt> attempts = new ArrayList<>();
+  private final Map<String, Long> positionsByIdempotencyKey = new HashMap<>();
+  private final Map<String, Long> highestPositionsByClient = new HashMap<>();
+  private long highestPosition;
+  private long operationCount;
+
+  HistoryOracle(VerdictOracle verdicts) {
+    this.model = verdicts.getModel();
+    verdicts.addCommitListener(this::checkCommit);
+  }
+
+  Operation beginOperation(
+      String clientId, boolean allowsStaleReads, @Nullable String idempotencyKey) {
+    long minimumPosition =
+        allowsStaleReads ? highestPositionsByClient.getOrDefault(clientId, 0L) : highestPosition;
+    return new Operation(
+        ++operationCount, clientId, allowsStaleReads, minimumPosition, idempotencyKey);
+  }
+
+  Attempt beginAttempt(Operation operation) {
+    var attempt = new Attempt(attempts.size(), operation);
+    attempts.add(attempt);
+    operation.lastAttempt = attempt;
+    return attempt;
+  }
+
+  void reportCommitted(Operation operation, long position) {
+    reportResolved(operation, position);
+    highestPositionsByClient.merge(operation.clientId, position, Math::max);
+  }
+
+  /** An outcome lookup, which any client may have made, has found the commit. */
+  void reportResolved(Operation operation, long position) {
+    DURABILITY.check(
+        operation.commitPosition == position,
+        "%s is acknowledged at position=%s, but the log has it at position=%s",
+        operation,
+        new Position(position),
+        new Position(operation.commitPosition));
+    highestPosition = Math.max(highestPosition, position);
+  }
+
+  void reportNotApplied(Operation operation) {
+    DURABILITY.check(
+        operation.commitPosition == 0,
+        "%s is reported as not applied, but is committed at position=%s",
+        operation,
+        new Position(operation.commitPosition));
+    operation.isReportedNotApplied = true;
+  }
+
+  void reportDuplicate(Operation operation, long position) {
+    reportNotApplied(operation);
+    EXACTLY_ONCE.check(
+        Objects.equals(positionsByIdempotencyKey.get(operation.idempotencyKey), position),
+        "%s is a duplicate of position=%s, which has no commit with its idempotency key",
+        operation,
+        new Position(position));
+    recordResult(operation, position);
+  }
+
+  void reportReadOnly(Operation operation, long snapshot) {
+    reportNotApplied(operation);
+    getOrderProperty(operation)
+        .check(
+            snapshot >= operation.minimumPosition,
+            "%s read at snapshot=%s, although position=%s was returned before it began",
+            operation,
+            new Position(snapshot),
+            new Position(operation.minimumPosition));
+    checkObservations(SAME_PREFIX, Objects.requireNonNull(operation.lastAttempt), snapshot);
+    recordResult(operation, snapshot);
+  }
+
+  /** The operation failed because of what it observed, and has no position. */
+  void reportDeclined(Operation operation) {
+    reportNotApplied(operation);
+    Attempt attempt = Objects.requireNonNull(operation.lastAttempt);
+    getOrderProperty(operation)
+        .check(
+            model.hasStateSince(
+                operation.minimumPosition, at -> attempt.findMismatch(model, at).isEmpty()),
+            "%s was declined on %s, which matches no state from position=%s on",
+            operation,
+            attempt.observations,
+            new Position(operation.minimumPosition));
+  }
+
+  private static Property getOrderProperty(Operation operation) {
+    return operation.allowsStaleReads ? READ_YOUR_WRITES : REAL_TIME_ORDER;
+  }
+
+  private void recordResult(Operation operation, long position) {
+    highestPosition = Math.max(highestPosition, position);
+    highestPositionsByClient.merge(operation.clientId, position, Math::max);
+  }
+
+  /** Runs for every commit, acknowledged or not, before the model applies its writes. */
+  private void checkCommit(TransactionRecord record, long position) {
+    List<Mutation> mutations =
+        record.mutations().stream()
+            .filter(mutation -> mutation.key().getTable().equals(KeySpace.TABLE))
+            .toList();
+    if (mutations.isEmpty()) {
+      return; // The transaction is a scenario's own.
+    }
+    Mutation put = mutations.stream().filter(write -> !write.isDelete()).findFirst().orElseThrow();
+    Attempt attempt = attempts.get(ByteBuffer.wrap(put.value()).getInt());
+    Operation operation = attempt.operation;
+    checkSingleCommit(operation, position);
+    REAL_TIME_ORDER.check(
+        position > operation.minimumPosition,
+        "%s is committed at position=%s, although position=%s was returned before it began",
+        operation,
+        new Position(position),
+        new Position(operation.minimumPosition));
+    checkObservations(SERIALIZABILITY, attempt, position);
+    SERIALIZABILITY.check(
+        mutations.size() == attempt.mutations.size()
+            && mutations.stream().allMatch(mutation -> isIntended(attempt, mutation))
+            && record.counterUpdates().equals(attempt.counterUpdates),
+        "%s holds other writes than %s made",
+        record,
+        operation);
+    operation.commitPosition = position;
+  }
+
+  private void checkSingleCommit(Operation operation, long position) {
+    DURABILITY.check(
+        !operation.isReportedNotApplied,
+        "%s is committed at position=%s after it was reported as not applied",
+        operation,
+        new Position(position));
+    EXACTLY_ONCE.check(
+        operation.commitPosition == 0
+            && (operation.idempotencyKey == null
+                || positionsByIdempotencyKey.put(operation.idempotencyKey, position) == null),
+        "%s or its idempotency key is committed again at position=%s",
+        operation,
+        new Position(position));
+  }
+
+  private void checkObservations(Property property, Attempt attempt, long position) {
+    attempt
+        .findMismatch(model, position)
+        .ifPresent(observation -> {
+          throw property.createViolation(
+              "%s saw %s, which is not the state at position=%s"
+                  .formatted(attempt.operation, observation, new Position(position)));
+        });
+  }
+
+  private static boolean isIntended(Attempt attempt, Mutation actual) {
+    Mutation intended = attempt.mutations.get(actual.key());
+    return intended != null
+        && intended.isDelete() == actual.isDelete()
+        && Arrays.equals(intended.value(), actual.value());
+  }
+}

@@ -1,0 +1,88 @@
+package io.sealstore.simulator.workload;
+
+import io.sealstore.Key;
+import io.sealstore.client.ScanQuery;
+import io.sealstore.client.VersionedRecord;
+import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.protocol.transaction.SortKeyRange;
+import io.sealstore.protocol.transaction.VersionedValue;
+import io.sealstore.simulator.oracle.StateModel;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** Something that the client API told the application about the state. */
+sealed interface Observation {
+  boolean holdsAt(StateModel model, long position);
+
+  /** The result of a point read. */
+  record OfRecord(Key key, Optional<VersionedRecord> record) implements Observation {
+    @Override
+    public boolean holdsAt(StateModel model, long position) {
+      return record
+          .map(present -> present.key().equals(key) && isStored(present, model, position))
+          .orElseGet(() -> !model.getValue(key, position).isPresent());
+    }
+  }
+
+  /** The result of reading a counter. */
+  record OfCounter(Key key, long value) implements Observation {
+    @Override
+    public boolean holdsAt(StateModel model, long position) {
+      return model.getCounter(key.toCounterKey(), position) == value;
+    }
+  }
+
+  /** The result of a scan, which also says that the range holds nothing else. */
+  record OfScan(ScanQuery query, List<VersionedRecord> records) implements Observation {
+    @Override
+    public boolean holdsAt(StateModel model, long position) {
+      var range = new SortKeyRange(query.getFrom(), query.getTo());
+      List<Key> keys =
+          model.listKeys(
+              key ->
+                  key.getPartitionHash() == query.getPartition().getPartitionHash()
+                      && range.contains(key.getSortKeyBytes(), 0, key.getSortKeySize()),
+              position);
+      List<Key> orderedKeys = query.isReverse() ? keys.reversed() : keys;
+      return areStored(
+          records, orderedKeys.stream().limit(query.getLimit()).toList(), model, position);
+    }
+  }
+
+  /** The result of a table scan. */
+  record OfTable(String table, List<VersionedRecord> records) implements Observation {
+    @Override
+    public boolean holdsAt(StateModel model, long position) {
+      return areStored(
+          records.stream().sorted(Comparator.comparing(VersionedRecord::key)).toList(),
+          model.listKeys(key -> key.getTable().equals(table), position),
+          model,
+          position);
+    }
+  }
+
+  /** A conditional transaction has failed because one of {@code conditions} did not hold. */
+  record OfFailedCondition(List<Condition> conditions) implements Observation {
+    @Override
+    public boolean holdsAt(StateModel model, long position) {
+      return conditions.stream()
+          .anyMatch(
+              expected -> model.getValue(expected.key(), position).version() != expected.version());
+    }
+  }
+
+  private static boolean areStored(
+      List<VersionedRecord> records, List<Key> expectedKeys, StateModel model, long position) {
+    return records.stream().map(VersionedRecord::key).toList().equals(expectedKeys)
+        && records.stream().allMatch(record -> isStored(record, model, position));
+  }
+
+  private static boolean isStored(VersionedRecord record, StateModel model, long position) {
+    VersionedValue expected = model.getValue(record.key(), position);
+    return expected.isPresent()
+        && expected.version() == record.version()
+        && Arrays.equals(expected.value(), record.value());
+  }
+}

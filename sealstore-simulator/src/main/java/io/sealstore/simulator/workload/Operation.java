@@ -1,0 +1,40 @@
+package io.sealstore.simulator.workload;
+
+import org.jspecify.annotations.Nullable;
+
+/** One call of the client API, with all of its attempts. */
+final class Operation {
+  final long id;
+  final String clientId;
+  final boolean allowsStaleReads;
+
+  /** The highest position that a result had before the call: any client's, or if stale its own. */
+  final long minimumPosition;
+
+  final @Nullable String idempotencyKey;
+
+  @Nullable Attempt lastAttempt;
+
+  /** The position at which the log has committed it, or 0. */
+  long commitPosition;
+
+  boolean isReportedNotApplied;
+
+  Operation(
+      long id,
+      String clientId,
+      boolean allowsStaleReads,
+      long minimumPosition,
+      @Nullable String idempotencyKey) {
+    this.id = id;
+    this.clientId = clientId;
+    this.allowsStaleReads = allowsStaleReads;
+    this.minimumPosition = minimumPosition;
+    this.idempotencyKey = idempotencyKey;
+  }
+
+  @Override
+  public String toString() {
+    return "operation=" + id + " of " + clientId;
+  }
+}

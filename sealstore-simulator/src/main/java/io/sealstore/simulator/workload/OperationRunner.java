@@ -1,0 +1,160 @@
+package io.sealstore.simulator.workload;
+
+import io.sealstore.Key;
+import io.sealstore.Position;
+import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.AsyncTransaction;
+import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.NotAppliedException.Reason;
+import io.sealstore.client.OutcomeUnknownException;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.TransactionResult;
+import io.sealstore.client.TransactionResult.Kind;
+import io.sealstore.client.VersionedRecord;
+import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.simulator.oracle.StateModel;
+import io.sealstore.simulator.runtime.Simulation;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Starts each kind of operation through the asynchronous client API. */
+final class OperationRunner {
+  /** The ways in which an application calls the client. */
+  enum OperationKind {
+    READ_WRITE,
+    BLIND_WRITE,
+    READ_ONLY,
+    /** Reads, and then writes nothing or throws. */
+    DECLINE,
+    IDEMPOTENT,
+    CONDITIONAL,
+    SINGLE_ATTEMPT,
+    TABLE_SCAN
+  }
+
+  /** The application's own exception. */
+  static final class DeclinedException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    DeclinedException() {
+      super("declined", null, false, false);
+    }
+  }
+
+  private final Simulation simulation;
+  private final StateModel model;
+  private final HistoryOracle history;
+  private final KeySpace keys;
+  private final TransactionBodies bodies;
+
+  OperationRunner(Simulation simulation, StateModel model, HistoryOracle history) {
+    this.simulation = simulation;
+    this.model = model;
+    this.history = history;
+    this.keys = new KeySpace(simulation);
+    this.bodies = new TransactionBodies(simulation, keys);
+  }
+
+  /**
+   * The result fails with a {@link NotAppliedException}, an {@link OutcomeUnknownException} or a
+   * {@link DeclinedException}.
+   */
+  CompletableFuture<? extends TransactionResult<?>> startOperation(
+      OperationKind kind,
+      AsyncSealstoreClient client,
+      TransactionOptions options,
+      Operation operation) {
+    return switch (kind) {
+      case READ_WRITE, IDEMPOTENT ->
+          client.runTransaction(options, transaction -> readAndWrite(transaction, operation));
+      case BLIND_WRITE ->
+          client.runTransaction(
+              options,
+              transaction -> {
+                bodies.writeState(transaction, history.beginAttempt(operation));
+                return CompletableFuture.completedFuture(true);
+              });
+      case READ_ONLY ->
+          client.runReadOnly(
+              options,
+              view -> bodies.readState(view, history.beginAttempt(operation)).thenApply(_ -> true));
+      case DECLINE ->
+          client.runTransaction(options, transaction -> readAndDecline(transaction, operation));
+      case CONDITIONAL -> commitConditionally(client, options, operation);
+      case SINGLE_ATTEMPT -> {
+        AsyncTransaction transaction = client.beginTransaction(options);
+        yield readAndWrite(transaction, operation)
+            .thenCompose(_ -> transaction.commit())
+            .thenApply(position -> createResult(Kind.COMMITTED, position));
+      }
+      case TABLE_SCAN -> scanTable(client, options, operation);
+    };
+  }
+
+  private CompletableFuture<Boolean> readAndWrite(
+      AsyncTransaction transaction, Operation operation) {
+    Attempt attempt = history.beginAttempt(operation);
+    return bodies
+        .readState(transaction, attempt)
+        .thenApply(_ -> {
+          bodies.writeState(transaction, attempt);
+          return true;
+        });
+  }
+
+  private CompletableFuture<Boolean> readAndDecline(
+      AsyncTransaction transaction, Operation operation) {
+    return bodies
+        .readState(transaction, history.beginAttempt(operation))
+        .thenCompose(_ ->
+            simulation.drawBoolean(0.5)
+                ? CompletableFuture.completedFuture(false)
+                : CompletableFuture.failedFuture(new DeclinedException()));
+  }
+
+  private CompletableFuture<TransactionResult<@Nullable Void>> commitConditionally(
+      AsyncSealstoreClient client, TransactionOptions options, Operation operation) {
+    Attempt attempt = history.beginAttempt(operation);
+    // The newest versions are often ones that the gateway's reader has yet to apply.
+    Map<Key, Long> versions = new LinkedHashMap<>();
+    for (Key key : keys.drawKeys(simulation.getRandom().nextInt(1, 3))) {
+      long position = simulation.drawBoolean(0.8) ? Long.MAX_VALUE : operation.minimumPosition / 2;
+      versions.put(key, model.getValue(key, position).version());
+    }
+    List<Condition> conditions = new ArrayList<>();
+    versions.forEach((key, version) -> conditions.add(new Condition(key, version)));
+    return client
+        .commitConditionally(options, versions, writes -> bodies.writeState(writes, attempt))
+        .exceptionallyCompose(failure -> {
+          if (failure instanceof NotAppliedException notApplied
+              && notApplied.getReason() == Reason.CONDITION_FAILED) {
+            attempt.observations.add(new Observation.OfFailedCondition(conditions));
+            return CompletableFuture.failedFuture(new DeclinedException());
+          }
+          return CompletableFuture.failedFuture(failure);
+        });
+  }
+
+  private CompletableFuture<TransactionResult<Boolean>> scanTable(
+      AsyncSealstoreClient client, TransactionOptions options, Operation operation) {
+    List<VersionedRecord> records = new ArrayList<>();
+    history
+        .beginAttempt(operation)
+        .observations
+        .add(new Observation.OfTable(KeySpace.TABLE, records));
+    return client
+        .scanTable(
+            options,
+            KeySpace.TABLE,
+            page -> CompletableFuture.completedFuture(records.addAll(page)))
+        .thenApply(snapshot -> createResult(Kind.READ_ONLY, snapshot));
+  }
+
+  private static TransactionResult<Boolean> createResult(Kind kind, Position position) {
+    return new TransactionResult<>(kind, true, position, 1);
+  }
+}

@@ -1,0 +1,93 @@
+package io.sealstore.simulator.workload;
+
+import io.sealstore.Key;
+import io.sealstore.client.AsyncReadTransaction;
+import io.sealstore.client.ScanQuery;
+import io.sealstore.client.WriteOperations;
+import io.sealstore.protocol.transaction.CounterUpdate;
+import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.simulator.runtime.Simulation;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+
+/** Performs random reads and writes, and records them in an {@link Attempt}. */
+final class TransactionBodies {
+  private final Simulation simulation;
+  private final RandomGenerator random;
+  private final KeySpace keys;
+  private final double scanRate;
+  private final double counterRate;
+  private final long maxValueBytes;
+
+  TransactionBodies(Simulation simulation, KeySpace keys) {
+    this.simulation = simulation;
+    this.random = simulation.getRandom();
+    this.keys = keys;
+    this.scanRate = simulation.drawElement(List.of(0.0, 0.1, 0.4));
+    this.counterRate = simulation.drawElement(List.of(0.0, 0.1, 0.4));
+    this.maxValueBytes = simulation.drawElement(List.of(16, 100, 100, 1500));
+  }
+
+  /** Reads once or twice, one read after the other or both at once. */
+  CompletableFuture<?> readState(AsyncReadTransaction transaction, Attempt attempt) {
+    CompletableFuture<?> first = readOnce(transaction, attempt);
+    return switch (random.nextInt(4)) {
+      case 0 -> first.thenCompose(_ -> readOnce(transaction, attempt));
+      case 1 -> CompletableFuture.allOf(first, readOnce(transaction, attempt));
+      default -> first;
+    };
+  }
+
+  /** Ends with a put, by whose value the {@link HistoryOracle} recognizes the attempt. */
+  void writeState(WriteOperations writes, Attempt attempt) {
+    if (simulation.drawBoolean(counterRate)) {
+      Key counter = keys.drawCounter();
+      long delta = random.nextInt(-3, 4);
+      writes.addToCounter(counter, delta, 0);
+      attempt.counterUpdates.add(new CounterUpdate(counter.toCounterKey(), delta, 0));
+    }
+    for (Key key : keys.drawKeys(random.nextInt(3))) {
+      if (random.nextBoolean()) {
+        writes.delete(key);
+        attempt.mutations.put(key, Mutation.ofDelete(key));
+      } else {
+        putValue(writes, attempt, key);
+      }
+    }
+    putValue(writes, attempt, keys.drawKey());
+  }
+
+  private void putValue(WriteOperations writes, Attempt attempt, Key key) {
+    byte[] value = new byte[(int) simulation.drawLogUniform(Integer.BYTES, maxValueBytes)];
+    random.nextBytes(value);
+    ByteBuffer.wrap(value).putInt(attempt.id);
+    writes.put(key, value);
+    attempt.mutations.put(key, Mutation.ofPut(key, value));
+  }
+
+  private CompletableFuture<?> readOnce(AsyncReadTransaction transaction, Attempt attempt) {
+    List<Observation> observations = attempt.observations;
+    if (simulation.drawBoolean(scanRate)) {
+      ScanQuery query = keys.drawQuery();
+      return transaction
+          .scan(query)
+          .thenAccept(page -> observations.add(new Observation.OfScan(query, page.records())));
+    }
+    if (simulation.drawBoolean(counterRate / 2)) {
+      Key counter = keys.drawCounter();
+      return transaction
+          .getCounter(counter)
+          .thenAccept(value -> observations.add(new Observation.OfCounter(counter, value)));
+    }
+    List<Key> readKeys = keys.drawKeys(random.nextInt(1, 4));
+    return transaction
+        .getRecords(readKeys)
+        .thenAccept(records -> {
+          for (int index = 0; index < readKeys.size(); index++) {
+            observations.add(new Observation.OfRecord(readKeys.get(index), records.get(index)));
+          }
+        });
+  }
+}

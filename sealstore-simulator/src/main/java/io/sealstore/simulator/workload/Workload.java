@@ -1,0 +1,232 @@
+package io.sealstore.simulator.workload;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.OutcomeUnknownException;
+import io.sealstore.client.ReadMode;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.TransactionResult;
+import io.sealstore.client.internal.PrintableIds;
+import io.sealstore.protocol.transaction.Priority;
+import io.sealstore.simulator.SimulatedClient;
+import io.sealstore.simulator.SimulatedCluster;
+import io.sealstore.simulator.runtime.Property;
+import io.sealstore.simulator.runtime.Simulation;
+import io.sealstore.simulator.workload.OperationRunner.DeclinedException;
+import io.sealstore.simulator.workload.OperationRunner.OperationKind;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Random operations of several clients, each of whose results is checked against the log. */
+public final class Workload {
+  private static final int MAX_OPEN_OPERATIONS = 24;
+  private static final long LOOKUP_DELAY_NANOS = MILLISECONDS.toNanos(20);
+
+  private final SimulatedCluster cluster;
+  private final Simulation simulation;
+  private final RandomGenerator random;
+  private final HistoryOracle history;
+  private final OperationRunner runner;
+  private final List<SimulatedClient> clients = new ArrayList<>();
+  private final List<OperationKind> weightedKinds = new ArrayList<>();
+  private final long meanGapNanos;
+  private final long maxTimeoutMillis;
+  private boolean isRunning = true;
+  private int openOperationCount;
+  private int idempotencyKeyCount;
+  private long commitCount;
+
+  private Workload(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    this.simulation = cluster.getSimulation();
+    this.random = simulation.getRandom();
+    this.history = new HistoryOracle(cluster.getVerdictOracle());
+    this.runner = new OperationRunner(simulation, cluster.getVerdictOracle().getModel(), history);
+    this.meanGapNanos = MILLISECONDS.toNanos(simulation.drawLogUniform(6, 30));
+    this.maxTimeoutMillis = simulation.drawElement(List.of(300, 3000, 10_000));
+    for (int count = random.nextInt(2, 5); count > 0; count--) {
+      clients.add(cluster.connectClient());
+    }
+    weightedKinds.addAll(Collections.nCopies(4, OperationKind.READ_WRITE));
+    for (OperationKind kind : OperationKind.values()) {
+      int maxWeight = kind == OperationKind.TABLE_SCAN ? 1 : 4;
+      weightedKinds.addAll(Collections.nCopies(random.nextInt(maxWeight + 1), kind));
+    }
+  }
+
+  /** Starts operations on the table {@code workload}. A cluster can have one workload. */
+  public static Workload startWorkload(SimulatedCluster cluster) {
+    var workload = new Workload(cluster);
+    workload.startBurst();
+    return workload;
+  }
+
+  public List<SimulatedClient> getClients() {
+    return clients;
+  }
+
+  /** Returns the number of commits that have been acknowledged. */
+  public long getCommitCount() {
+    return commitCount;
+  }
+
+  public void stopOperations() {
+    isRunning = false;
+  }
+
+  /**
+   * Stops new operations and waits until each client commits again, each outcome is resolved and a
+   * scan has returned every record that the log has. All faults must have ended.
+   */
+  public void finishWorkload() {
+    stopOperations();
+    for (SimulatedClient client : clients) {
+      runUntilSuccess("commits resume at " + client.getId(), OperationKind.READ_WRITE, client);
+    }
+    if (!cluster.tryPollUntil(() -> openOperationCount == 0, SimulatedCluster.RECOVERY_TIMEOUT)) {
+      throw simulation.createFailure(
+          Property.NO_SILENT_LOSS.createViolation(
+              "operationCount=" + openOperationCount + " have no outcome after the faults ended"));
+    }
+    runUntilSuccess("a table scan succeeds", OperationKind.TABLE_SCAN, clients.getFirst());
+  }
+
+  private void runUntilSuccess(String description, OperationKind kind, SimulatedClient client) {
+    cluster.pollUntil(
+        description,
+        () -> cluster.waitForResult(startOperation(kind, client, TransactionOptions.DEFAULT)));
+  }
+
+  /** Bursts make batches, conflicts and out-of-order offsets at a low mean rate. */
+  private void startBurst() {
+    if (!isRunning) {
+      return;
+    }
+    for (int count = random.nextInt(4) == 0 ? random.nextInt(2, 8) : 1; count > 0; count--) {
+      if (openOperationCount < MAX_OPEN_OPERATIONS) {
+        OperationKind kind = simulation.drawElement(weightedKinds);
+        var _ = startOperation(kind, simulation.drawElement(clients), drawOptions(kind));
+      }
+    }
+    simulation.schedule(random.nextLong(2 * meanGapNanos), this::startBurst);
+  }
+
+  private TransactionOptions drawOptions(OperationKind kind) {
+    TransactionOptions options =
+        TransactionOptions.DEFAULT
+            .withTimeout(Duration.ofMillis(simulation.drawLogUniform(50, maxTimeoutMillis)))
+            .withMaxAttemptCount(simulation.drawElement(List.of(1, 3, 10)))
+            .withPriority(simulation.drawElement(List.of(Priority.values())));
+    if (kind != OperationKind.CONDITIONAL && random.nextBoolean()) {
+      options = options.withReadMode(simulation.drawElement(List.of(ReadMode.values())));
+    }
+    if (kind == OperationKind.IDEMPOTENT) {
+      idempotencyKeyCount += random.nextInt(2);
+      options = options.withIdempotencyKey("key-" + idempotencyKeyCount);
+    }
+    return options;
+  }
+
+  /** The result says whether the call succeeded. An outcome lookup may continue after it. */
+  private CompletableFuture<Boolean> startOperation(
+      OperationKind kind, SimulatedClient client, TransactionOptions options) {
+    Operation operation =
+        history.beginOperation(
+            client.getId(), options.readMode() == ReadMode.STALE, options.idempotencyKey());
+    if (simulation.isTracing()) {
+      simulation.writeTrace("begin " + operation + " " + kind + " " + options);
+    }
+    openOperationCount++;
+    return runner
+        .startOperation(kind, client.getApi(), options, operation)
+        .handle((result, failure) -> {
+          if (isOpen(client)) {
+            simulation.runCheck(() -> handleResult(operation, result, failure));
+          }
+          return failure == null;
+        });
+  }
+
+  private static boolean isOpen(SimulatedClient client) {
+    return client.getProcess().isRunning();
+  }
+
+  private void handleResult(
+      Operation operation, TransactionResult<?> result, @Nullable Throwable failure) {
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    if (simulation.isTracing()) {
+      simulation.writeTrace("end " + operation + " " + (cause == null ? result : cause));
+    }
+    switch (cause) {
+      case null -> handleSuccess(operation, result);
+      case DeclinedException _ -> {
+        history.reportDeclined(operation);
+        endOperation("declined");
+      }
+      case NotAppliedException notApplied
+          when notApplied.getReason() != NotAppliedException.Reason.INVALID_REQUEST -> {
+        history.reportNotApplied(operation);
+        endOperation("not_applied_" + notApplied.getReason());
+      }
+      case OutcomeUnknownException unknown -> resolveOutcome(operation, unknown.getTransactionId());
+      default -> throw Property.NO_EXCEPTION.createViolation(operation.toString(), cause);
+    }
+  }
+
+  private void handleSuccess(Operation operation, TransactionResult<?> result) {
+    long position = result.position().value();
+    switch (result.kind()) {
+      case COMMITTED -> {
+        history.reportCommitted(operation, position);
+        commitCount++;
+      }
+      case READ_ONLY -> history.reportReadOnly(operation, position);
+      case DUPLICATE -> history.reportDuplicate(operation, position);
+    }
+    endOperation(result.kind().name());
+  }
+
+  /** Asks through any client until there is an answer, or the client table has evicted it. */
+  private void resolveOutcome(Operation operation, String transactionId) {
+    if (cluster
+        .getVerdictOracle()
+        .isForgotten(PrintableIds.parseCancellation(transactionId).id())) {
+      endOperation("lookup_evicted");
+      return;
+    }
+    SimulatedClient client = simulation.drawElement(clients);
+    simulation.schedule(
+        random.nextLong(LOOKUP_DELAY_NANOS),
+        () -> {
+          var _ =
+              client
+                  .getApi()
+                  .resolveOutcome(TransactionOptions.DEFAULT, transactionId)
+                  .whenComplete((position, failure) ->
+                      simulation.runCheck(() -> {
+                        if (failure != null) {
+                          resolveOutcome(operation, transactionId);
+                        } else if (position.isPresent()) {
+                          history.reportResolved(operation, position.get().value());
+                          endOperation("lookup_committed");
+                        } else {
+                          history.reportNotApplied(operation);
+                          endOperation("lookup_not_applied");
+                        }
+                      }));
+        });
+  }
+
+  private void endOperation(String resultName) {
+    openOperationCount--;
+    simulation.countPath("workload_" + resultName.toLowerCase(Locale.ROOT), 1);
+  }
+}
