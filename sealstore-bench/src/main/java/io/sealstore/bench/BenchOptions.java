@@ -7,17 +7,38 @@ import java.time.Duration;
  *
  * @param scale multiplies the size of the data; 1 is 40M records
  * @param visitsPerSecond the rate of Poisson arrivals, or 0 for a closed loop
+ * @param hotShare the share of transactions that are hot, not counting retries and read-only ones
  */
 public record BenchOptions(
     double scale,
     int clientCount,
     int connectionCount,
     double visitsPerSecond,
+    Burst burst,
+    double hotShare,
     Duration warmUp,
     Duration duration,
     long seed) {
 
   private static final double MAX_SCALE = 50;
+
+  /** Multiplies the arrival rate by {@code factor} for a part of the measured time. */
+  public record Burst(double factor, int startSecond, int durationSeconds) {
+    public static final Burst NONE = new Burst(1, 0, 0);
+
+    public Burst {
+      if (!(factor > 0 && Double.isFinite(factor)) || startSecond < 0 || durationSeconds < 0) {
+        throw new IllegalArgumentException(
+            "burst factor=%s is not positive, or start=%d or duration=%d is negative"
+                .formatted(factor, startSecond, durationSeconds));
+      }
+    }
+
+    /** Returns the factor for the measured {@code second}, which counts from 0. */
+    double getFactor(int second) {
+      return second >= startSecond && second - startSecond < durationSeconds ? factor : 1;
+    }
+  }
 
   public BenchOptions {
     if (!(scale > 0 && scale <= MAX_SCALE)) {
@@ -29,6 +50,12 @@ public record BenchOptions(
     }
     if (!(visitsPerSecond >= 0 && Double.isFinite(visitsPerSecond))) {
       throw new IllegalArgumentException("rate=" + visitsPerSecond + " is negative or not finite");
+    }
+    if (burst.factor() != 1 && visitsPerSecond == 0) {
+      throw new IllegalArgumentException("burst factor=" + burst.factor() + " needs a rate");
+    }
+    if (!(hotShare >= 0 && hotShare <= 1)) {
+      throw new IllegalArgumentException("hotShare=" + hotShare + " is not between 0 and 1");
     }
     if (warmUp.isNegative() || duration.toSeconds() < 1) {
       throw new IllegalArgumentException(

@@ -4,7 +4,12 @@ import io.sealstore.bench.store.Store.Result;
 import java.util.List;
 import java.util.Locale;
 
-/** The result of a run. A transaction that was never answered has a latency of one hour. */
+/**
+ * The result of a run. A transaction that was never answered has a latency of one hour.
+ *
+ * @param readToCommitMillis the mean time from a hot transaction's last read to its acknowledgement
+ * @param minCommitsPerClient the fewest commits of any client
+ */
 public record BenchReport(
     double scale,
     int clientCount,
@@ -12,6 +17,8 @@ public record BenchReport(
     double visitsPerSecond,
     double durationSeconds,
     long commitsPerSecond,
+    long hotCommitsPerSecond,
+    long readOnlyPerSecond,
     long declinesPerSecond,
     long conflictsPerSecond,
     long rejectionsPerSecond,
@@ -20,7 +27,10 @@ public record BenchReport(
     double coldP50Millis,
     double coldP99Millis,
     double hotP99Millis,
+    double readOnlyP99Millis,
     double p999Millis,
+    double readToCommitMillis,
+    long minCommitsPerClient,
     long maxCommitGapMillis,
     double logRecordsPerCommit,
     double serverCpuMicrosPerCommit,
@@ -28,13 +38,15 @@ public record BenchReport(
     List<String> violations,
     List<Second> timeline) {
 
-  /** The transactions that ended in one second of the run. */
+  /** The transactions that ended in one second, and how long its commits and rejections took. */
   public record Second(
       long commitCount,
       long rejectionCount,
       double coldP99Millis,
       double hotP99Millis,
-      double p999Millis) {
+      double p999Millis,
+      double commitP99Millis,
+      double rejectionP99Millis) {
 
     static Second summarize(Statistics statistics) {
       return new Second(
@@ -42,16 +54,22 @@ public record BenchReport(
           statistics.getCount(Result.REJECTED),
           statistics.getPercentileMillis(99, LatencyClass.COLD),
           statistics.getPercentileMillis(99, LatencyClass.HOT),
-          statistics.getPercentileMillis(99.9, LatencyClass.values()));
+          statistics.getPercentileMillis(99.9, LatencyClass.values()),
+          statistics.getPercentileMillis(99, Result.COMMITTED),
+          statistics.getPercentileMillis(99, Result.REJECTED));
     }
 
     String formatText() {
-      return String.format(
-          Locale.ROOT,
-          "%,9d commits/s   cold p99 %6.1f ms   hot p99 %6.1f ms",
-          commitCount,
-          coldP99Millis,
-          hotP99Millis);
+      return String.format(Locale.ROOT, "%,9d commits/s   ", commitCount)
+          + (rejectionCount == 0
+              ? String.format(
+                  Locale.ROOT, "cold p99 %6.1f ms   hot p99 %6.1f ms", coldP99Millis, hotP99Millis)
+              : String.format(
+                  Locale.ROOT,
+                  "p99 %6.1f ms   %,9d rejections/s   p99 %6.1f ms",
+                  commitP99Millis,
+                  rejectionCount,
+                  rejectionP99Millis));
     }
   }
 
@@ -63,7 +81,9 @@ public record BenchReport(
         commits        %,d/s for %.0f s (%s, %,d clients on %,d connections, scale %s)
         others         %,d declines/s, %,d conflicts/s, %,d rejections/s, %,d timeouts, %,d unknown
         latency        cold p50 %.1f ms, cold p99 %.1f ms, hot p99 %.1f ms, p99.9 %.1f ms
-        longest gap    %,d ms
+        hot            %,d commits/s, %.2f ms from read to commit
+        read-only      %,d/s, p99 %.1f ms
+        progress       longest gap %,d ms, at least %,d commits per client
         per commit     %.3f log records, %.1f us of server CPU
         audit          %s\
         """,
@@ -82,7 +102,12 @@ public record BenchReport(
         coldP99Millis,
         hotP99Millis,
         p999Millis,
+        hotCommitsPerSecond,
+        readToCommitMillis,
+        readOnlyPerSecond,
+        readOnlyP99Millis,
         maxCommitGapMillis,
+        minCommitsPerClient,
         logRecordsPerCommit,
         serverCpuMicrosPerCommit,
         auditPassed ? "passed" : "FAILED\n  " + String.join("\n  ", violations));

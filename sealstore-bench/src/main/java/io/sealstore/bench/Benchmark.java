@@ -43,16 +43,19 @@ public final class Benchmark {
     store.measureUsage();
     double visitsPerClientSecond = options.visitsPerSecond() / options.clientCount();
     drivers.values().forEach(driver -> driver.startVisits(visitsPerClientSecond));
-    observeSeconds("warm-up", options.warmUp().toSeconds(), new Statistics());
+    observeSeconds(
+        "warm-up", options.warmUp().toSeconds(), BenchOptions.Burst.NONE, new Statistics());
 
     store.measureUsage();
     takeStatistics();
+    takeMinCommitCount();
     long startNanos = System.nanoTime();
     progress.accept("measurement started");
     var measured = new Statistics();
     List<BenchReport.Second> timeline =
-        observeSeconds("run", options.duration().toSeconds(), measured);
+        observeSeconds("run", options.duration().toSeconds(), options.burst(), measured);
     long endNanos = System.nanoTime();
+    long minCommitCount = takeMinCommitCount();
     Store.Usage usage = store.measureUsage();
 
     // The transactions that were still open count towards latency and failures, but not rates.
@@ -70,6 +73,8 @@ public final class Benchmark {
         options.visitsPerSecond(),
         seconds,
         Math.round(measured.getCount(Result.COMMITTED) / seconds),
+        Math.round(measured.getHotCommitCount() / seconds),
+        Math.round(measured.getCount(LatencyClass.READ_ONLY) / seconds),
         Math.round(measured.getCount(Result.DECLINED) / seconds),
         Math.round(measured.getConflictCount() / seconds),
         Math.round(measured.getCount(Result.REJECTED) / seconds),
@@ -78,7 +83,10 @@ public final class Benchmark {
         complete.getPercentileMillis(50, LatencyClass.COLD),
         complete.getPercentileMillis(99, LatencyClass.COLD),
         complete.getPercentileMillis(99, LatencyClass.HOT),
+        complete.getPercentileMillis(99, LatencyClass.READ_ONLY),
         complete.getPercentileMillis(99.9, LatencyClass.values()),
+        measured.getMeanReadToCommitMillis(),
+        minCommitCount,
         findMaxCommitGapMillis(startNanos, endNanos),
         usage.logRecordCount() / commitCount,
         usage.cpuMicros() / commitCount,
@@ -98,16 +106,21 @@ public final class Benchmark {
       Driver driver =
           drivers.computeIfAbsent(
               connection.getEventLoop(),
-              eventLoop -> new Driver(eventLoop, random.split(), violations, originNanos));
-      driver.addVisitor(workload.createVisitor(driver, connection.createClient()));
+              eventLoop ->
+                  new Driver(
+                      eventLoop, random.split(), violations, originNanos, options.hotShare()));
+      driver.addClient(workload, connection.createClient());
     }
   }
 
-  private List<BenchReport.Second> observeSeconds(String phase, long secondCount, Statistics total)
+  private List<BenchReport.Second> observeSeconds(
+      String phase, long secondCount, BenchOptions.Burst burst, Statistics total)
       throws InterruptedException {
     List<BenchReport.Second> timeline = new ArrayList<>();
     long startNanos = System.nanoTime();
     for (int second = 1; second <= secondCount; second++) {
+      double rateFactor = burst.getFactor(second - 1);
+      drivers.values().forEach(driver -> driver.setRateFactor(rateFactor));
       NANOSECONDS.sleep(startNanos + SECONDS.toNanos(second) - System.nanoTime());
       Statistics statistics = takeStatistics();
       total.addStatistics(statistics);
@@ -124,6 +137,10 @@ public final class Benchmark {
         .toList()
         .forEach(statistics -> total.addStatistics(statistics.join()));
     return total;
+  }
+
+  private long takeMinCommitCount() {
+    return drivers.values().stream().mapToLong(Driver::takeMinCommitCount).min().orElse(0);
   }
 
   private Statistics drainVisits() {

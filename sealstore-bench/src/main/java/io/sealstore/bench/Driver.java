@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.bench.Workload.Visitor;
+import io.sealstore.bench.store.Store;
 import io.sealstore.bench.store.Store.Result;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -27,11 +28,14 @@ public final class Driver {
   private final RandomGenerator random;
   private final Violations violations;
   private final long originNanos;
+  private final double hotShare;
+  private final List<Session> sessions = new ArrayList<>();
   private final List<Visitor> visitors = new ArrayList<>();
   private final BitSet commitMillis = new BitSet();
   private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
   private Statistics statistics = new Statistics();
   private double meanArrivalGapNanos;
+  private double rateFactor = 1;
   private double nextArrivalNanos;
   private boolean isStopping;
   private int openVisitCount;
@@ -42,7 +46,9 @@ public final class Driver {
       ScheduledExecutorService eventLoop,
       RandomGenerator random,
       Violations violations,
-      long originNanos) {
+      long originNanos,
+      double hotShare) {
+    this.hotShare = hotShare;
     this.eventLoop = eventLoop;
     this.random = random;
     this.violations = violations;
@@ -53,9 +59,9 @@ public final class Driver {
     return random;
   }
 
-  /** Returns whether fewer than {@code share} of this driver's transactions have been hot. */
-  public boolean isHotShareBelow(double share) {
-    return hotTransactionCount < share * transactionCount;
+  /** Returns whether too few of this driver's transactions have been hot. */
+  public boolean needsHotVisit() {
+    return hotTransactionCount < hotShare * (transactionCount + 1);
   }
 
   public void reportViolation(String description) {
@@ -72,8 +78,26 @@ public final class Driver {
     }
   }
 
-  void addVisitor(Visitor visitor) {
-    visitors.add(visitor);
+  void addClient(Workload workload, Store.Client client) {
+    sessions.add(new Session(this, client));
+    visitors.add(workload.createVisitor(sessions.getLast()));
+  }
+
+  /** Multiplies the rate that {@link #startVisits} has set by {@code factor}. */
+  void setRateFactor(double factor) {
+    eventLoop.execute(() -> rateFactor = factor);
+  }
+
+  /** Returns the fewest commits of any client since the previous call. */
+  long takeMinCommitCount() {
+    return callOnEventLoop(
+            () -> {
+              long minCount =
+                  sessions.stream().mapToLong(session -> session.commitCount).min().orElse(0);
+              sessions.forEach(session -> session.commitCount = 0);
+              return minCount;
+            })
+        .join();
   }
 
   /** Starts Poisson arrivals at {@code visitsPerClientSecond}, or with 0 a closed loop. */
@@ -114,19 +138,16 @@ public final class Driver {
   }
 
   void countTransaction(LatencyClass latencyClass) {
-    transactionCount++;
+    transactionCount += latencyClass == LatencyClass.READ_ONLY ? 0 : 1;
     hotTransactionCount += latencyClass == LatencyClass.HOT ? 1 : 0;
   }
 
-  void recordResult(Result result, int conflictCount, long nowNanos) {
-    statistics.recordResult(result, conflictCount);
-    if (result == Result.COMMITTED) {
-      commitMillis.set((int) NANOSECONDS.toMillis(nowNanos - originNanos));
-    }
+  void recordCommit(long nowNanos) {
+    commitMillis.set((int) NANOSECONDS.toMillis(nowNanos - originNanos));
   }
 
-  void recordLatency(LatencyClass latencyClass, long latencyNanos) {
-    statistics.recordLatency(latencyClass, latencyNanos);
+  Statistics getStatistics() {
+    return statistics;
   }
 
   void runAfterBackoff(Runnable task) {
@@ -147,10 +168,10 @@ public final class Driver {
         startVisit(
             visitors.get(random.nextInt(visitors.size())), originNanos + (long) nextArrivalNanos);
       } else {
-        statistics.recordResult(Result.TIMED_OUT, 0);
+        statistics.recordResult(Result.TIMED_OUT, 0, 0);
         statistics.recordLatency(LatencyClass.COLD, Long.MAX_VALUE);
       }
-      nextArrivalNanos += meanArrivalGapNanos * random.nextExponential();
+      nextArrivalNanos += meanArrivalGapNanos / rateFactor * random.nextExponential();
     }
     long delayNanos = Math.max(ARRIVAL_TICK_NANOS, (long) nextArrivalNanos - elapsedNanos);
     var _ = eventLoop.schedule(() -> runGuarded(this::startDueVisits), delayNanos, NANOSECONDS);

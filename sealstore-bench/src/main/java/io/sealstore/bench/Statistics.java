@@ -15,49 +15,77 @@ final class Statistics {
 
   private static final int SIGNIFICANT_DIGITS = 2;
 
-  private final Map<Result, long[]> resultCounts = new EnumMap<>(Result.class);
+  /** The time until each result, which is finite for a failure too. */
+  private final Map<Result, Histogram> resultTimes = new EnumMap<>(Result.class);
+
   private final Map<LatencyClass, Histogram> latencies = new EnumMap<>(LatencyClass.class);
   private long conflictCount;
+  private long hotCommitCount;
+  private long readToCommitNanos;
 
-  void recordResult(Result result, int conflicts) {
-    getCounter(result)[0]++;
+  void recordResult(Result result, int conflicts, long elapsedNanos) {
+    recordTime(getHistogram(resultTimes, result), elapsedNanos);
     conflictCount += conflicts;
   }
 
   void recordLatency(LatencyClass latencyClass, long latencyNanos) {
-    getHistogram(latencyClass)
-        .recordValue(Math.min(NANOSECONDS.toMicros(latencyNanos), INFINITE_MICROS));
+    recordTime(getHistogram(latencies, latencyClass), latencyNanos);
+  }
+
+  /** Records a hot commit that was acknowledged {@code elapsedNanos} after its last read. */
+  void recordHotCommit(long elapsedNanos) {
+    hotCommitCount++;
+    readToCommitNanos += elapsedNanos;
   }
 
   void addStatistics(Statistics other) {
-    other.resultCounts.forEach((result, counter) -> getCounter(result)[0] += counter[0]);
-    other.latencies.forEach((latencyClass, histogram) -> getHistogram(latencyClass).add(histogram));
+    other.resultTimes.forEach((key, histogram) -> getHistogram(resultTimes, key).add(histogram));
+    other.latencies.forEach((key, histogram) -> getHistogram(latencies, key).add(histogram));
     conflictCount += other.conflictCount;
+    hotCommitCount += other.hotCommitCount;
+    readToCommitNanos += other.readToCommitNanos;
   }
 
   long getCount(Result result) {
-    return getCounter(result)[0];
+    return getHistogram(resultTimes, result).getTotalCount();
+  }
+
+  long getCount(LatencyClass latencyClass) {
+    return getHistogram(latencies, latencyClass).getTotalCount();
   }
 
   long getConflictCount() {
     return conflictCount;
   }
 
+  long getHotCommitCount() {
+    return hotCommitCount;
+  }
+
+  double getMeanReadToCommitMillis() {
+    return readToCommitNanos / 1e6 / Math.max(1, hotCommitCount);
+  }
+
+  /** Returns a percentile of the time until {@code result}. */
+  double getPercentileMillis(double percentile, Result result) {
+    return getHistogram(resultTimes, result).getValueAtPercentile(percentile) / 1000.0;
+  }
+
   /** Returns a percentile of the latencies of the given classes together. */
   double getPercentileMillis(double percentile, LatencyClass... latencyClasses) {
     Histogram merged = createHistogram();
     for (LatencyClass latencyClass : latencyClasses) {
-      merged.add(getHistogram(latencyClass));
+      merged.add(getHistogram(latencies, latencyClass));
     }
     return merged.getValueAtPercentile(percentile) / 1000.0;
   }
 
-  private long[] getCounter(Result result) {
-    return resultCounts.computeIfAbsent(result, _ -> new long[1]);
+  private static void recordTime(Histogram histogram, long nanos) {
+    histogram.recordValue(Math.min(NANOSECONDS.toMicros(nanos), INFINITE_MICROS));
   }
 
-  private Histogram getHistogram(LatencyClass latencyClass) {
-    return latencies.computeIfAbsent(latencyClass, _ -> createHistogram());
+  private static <K> Histogram getHistogram(Map<K, Histogram> histograms, K key) {
+    return histograms.computeIfAbsent(key, _ -> createHistogram());
   }
 
   private static Histogram createHistogram() {

@@ -2,17 +2,20 @@ package io.sealstore.bench;
 
 import io.sealstore.bench.store.Store;
 import io.sealstore.bench.store.Store.Result;
+import java.util.List;
+import java.util.Optional;
 
 /** One measured transaction of a visit. */
 public abstract class Step implements Store.Operation {
+  private final Session session;
   private final Driver driver;
-  private final Store.Client client;
   private final LatencyClass latencyClass;
   private long startNanos;
+  private long lastReadNanos;
 
-  protected Step(Driver driver, Store.Client client, LatencyClass latencyClass) {
-    this.driver = driver;
-    this.client = client;
+  protected Step(Session session, LatencyClass latencyClass) {
+    this.session = session;
+    this.driver = session.getDriver();
     this.latencyClass = latencyClass;
   }
 
@@ -20,22 +23,47 @@ public abstract class Step implements Store.Operation {
   public final void startStep(long scheduledNanos) {
     startNanos = scheduledNanos;
     driver.countTransaction(latencyClass);
+    submitOperation(session.client);
+  }
+
+  protected void submitOperation(Store.Client client) {
     client.runOperation(this);
   }
+
+  /** See {@link Store.Operation#decide}. */
+  protected abstract void runAttempt(List<Optional<byte[]>> values, Store.Writes writes);
 
   /** Continues the visit. An urgent step ends only as committed, declined or unknown. */
   protected abstract void finishStep(Result result, long nowNanos);
 
   @Override
+  public final void decide(List<Optional<byte[]>> values, Store.Writes writes) {
+    if (latencyClass == LatencyClass.HOT) {
+      lastReadNanos = System.nanoTime();
+    }
+    runAttempt(values, writes);
+  }
+
+  @Override
   public final void handleResult(Result result, int conflictCount) {
     long nowNanos = System.nanoTime();
-    driver.recordResult(result, conflictCount, nowNanos);
+    Statistics statistics = driver.getStatistics();
+    if (result != Result.DECLINED || latencyClass != LatencyClass.READ_ONLY) {
+      statistics.recordResult(result, conflictCount, nowNanos - startNanos);
+    }
+    if (result == Result.COMMITTED) {
+      session.commitCount++;
+      driver.recordCommit(nowNanos);
+      if (latencyClass == LatencyClass.HOT) {
+        statistics.recordHotCommit(nowNanos - lastReadNanos);
+      }
+    }
     boolean isAnswered = result == Result.COMMITTED || result == Result.DECLINED;
     if (!isAnswered && result != Result.UNKNOWN && isUrgent()) {
-      driver.runAfterBackoff(() -> client.runOperation(this));
+      driver.runAfterBackoff(() -> submitOperation(session.client));
       return;
     }
-    driver.recordLatency(latencyClass, isAnswered ? nowNanos - startNanos : Long.MAX_VALUE);
+    statistics.recordLatency(latencyClass, isAnswered ? nowNanos - startNanos : Long.MAX_VALUE);
     if (isAnswered) {
       finishStep(result, nowNanos);
     } else {

@@ -14,7 +14,7 @@ public interface Workload {
   /** Loads whatever data is absent. */
   void prepareData(Store store, Consumer<String> progress);
 
-  Visitor createVisitor(Driver driver, Store.Client client);
+  Visitor createVisitor(Session session);
 
   /** Checks the store, after the last visit, against what the visitors were told. */
   void auditData(Store store, Violations violations);

@@ -1,15 +1,24 @@
 package io.sealstore.bench;
 
+import io.sealstore.bench.inventory.InventoryWorkload;
+import io.sealstore.bench.onsale.BrowseWorkload;
+import io.sealstore.bench.onsale.ContendedWorkload;
 import io.sealstore.bench.onsale.OnsaleWorkload;
 import java.util.Locale;
 
 /** The workloads by name. */
 public enum WorkloadType {
-  ONSALE;
+  ONSALE,
+  CONTENDED,
+  INVENTORY,
+  BROWSE;
 
   public Workload createWorkload(BenchOptions options) {
     return switch (this) {
       case ONSALE -> new OnsaleWorkload(options.scale());
+      case CONTENDED -> new ContendedWorkload(options.scale());
+      case INVENTORY -> new InventoryWorkload(options.scale());
+      case BROWSE -> new BrowseWorkload(options.scale());
     };
   }
 

@@ -38,6 +38,21 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--rate", paramLabel = "R", description = "Visits per second (closed loop).")
   double visitsPerSecond;
 
+  @Option(names = "--burst", paramLabel = "FACTOR", description = "Multiplies the rate (1).")
+  double burstFactor = 1;
+
+  @Option(
+      names = "--burst-start",
+      paramLabel = "SECONDS",
+      description = "Measured time before (3).")
+  int burstStartSecond = 3;
+
+  @Option(names = "--burst-duration", paramLabel = "SECONDS", description = "Its length (10).")
+  int burstDurationSeconds = 10;
+
+  @Option(names = "--hot-share", paramLabel = "S", description = "Hot transactions (0.3).")
+  double hotShare = 0.3;
+
   @Option(names = "--duration", paramLabel = "SECONDS", description = "Measured time (15).")
   int durationSeconds = 15;
 
@@ -66,6 +81,8 @@ final class BenchCommand implements Callable<Integer> {
             clientCount,
             connectionCount == null ? clientCount : connectionCount,
             visitsPerSecond,
+            new BenchOptions.Burst(burstFactor, burstStartSecond, burstDurationSeconds),
+            hotShare,
             Duration.ofSeconds(warmUpSeconds),
             Duration.ofSeconds(durationSeconds),
             seed);

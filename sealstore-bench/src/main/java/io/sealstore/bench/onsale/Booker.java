@@ -3,6 +3,7 @@ package io.sealstore.bench.onsale;
 import io.sealstore.Key;
 import io.sealstore.bench.Driver;
 import io.sealstore.bench.LatencyClass;
+import io.sealstore.bench.Session;
 import io.sealstore.bench.Step;
 import io.sealstore.bench.Workload;
 import io.sealstore.bench.store.Store;
@@ -18,36 +19,51 @@ import org.jspecify.annotations.Nullable;
 
 /** One booking server. It remembers what it was told, which the audit compares with the store. */
 final class Booker implements Workload.Visitor {
-  private static final double HOT_SHARE = 0.3;
+
   private static final double PAY_PROBABILITY = 0.7;
   private static final int MAX_PAID_BOOKINGS = 8;
 
   /** The statuses that a booking may have at the end of the run. */
   record Expectation(long holdId, Set<Status> statuses) {}
 
+  /** Follows the transactions of one visit. */
+  interface Listener {
+    /** A transaction that moves {@code booking} to {@code status} is about to start. */
+    default void handleRequest(Booking booking, Status status) {}
+
+    default void handleCommit(Booking booking, Status status, long nowNanos) {}
+
+    void handleEnd(long nowNanos);
+  }
+
   private final Stadium stadium;
   private final Driver driver;
-  private final Store.Client client;
+  private final Session session;
   private final LongSupplier holdIds;
   private final Queue<Booking> paidBookings = new ArrayDeque<>();
   private final List<Expectation> uncertainBookings = new ArrayList<>();
 
-  Booker(Stadium stadium, Driver driver, Store.Client client, LongSupplier holdIds) {
+  Booker(Stadium stadium, Session session, LongSupplier holdIds) {
     this.stadium = stadium;
-    this.driver = driver;
-    this.client = client;
+    this.driver = session.getDriver();
+    this.session = session;
     this.holdIds = holdIds;
   }
 
   @Override
   public void startVisit(long arrivalNanos) {
-    boolean isHot = driver.isHotShareBelow(HOT_SHARE);
+    startBooking(
+        driver.needsHotVisit(), arrivalNanos, nowNanos -> driver.finishVisit(this, nowNanos));
+  }
+
+  void startBooking(boolean isHot, long arrivalNanos, Listener listener) {
     int[] seats =
         isHot
             ? stadium.drawHotSeats(driver.getRandom())
             : stadium.drawColdSeats(driver.getRandom());
     var booking = new Booking(holdIds.getAsLong(), seats);
-    new Transition(booking, Status.FREE, Status.HELD, isHot).startStep(arrivalNanos);
+    new Transition(booking, Status.FREE, Status.HELD, isHot, listener)
+        .startTransition(arrivalNanos);
   }
 
   /** Returns the bookings that may exist once all visits have ended. */
@@ -65,14 +81,21 @@ final class Booker implements Workload.Visitor {
     private final Status to;
     private final boolean isHot;
     private final List<Key> keys;
+    private final Listener listener;
 
-    Transition(Booking booking, Status from, Status to, boolean isHot) {
-      super(driver, client, isHot ? LatencyClass.HOT : LatencyClass.COLD);
+    Transition(Booking booking, Status from, Status to, boolean isHot, Listener listener) {
+      super(session, isHot ? LatencyClass.HOT : LatencyClass.COLD);
       this.booking = booking;
       this.from = from;
       this.to = to;
       this.isHot = isHot;
       this.keys = booking.listKeys(stadium, from);
+      this.listener = listener;
+    }
+
+    void startTransition(long scheduledNanos) {
+      listener.handleRequest(booking, to);
+      startStep(scheduledNanos);
     }
 
     @Override
@@ -86,7 +109,7 @@ final class Booker implements Workload.Visitor {
     }
 
     @Override
-    public void decide(List<Optional<byte[]>> values, Store.Writes writes) {
+    protected void runAttempt(List<Optional<byte[]>> values, Store.Writes writes) {
       if (booking.isInStatus(from, values)) {
         booking.writeStatus(from, to, keys, writes, driver.getRandom());
       } else if (from != Status.FREE || !belongToOthers(values)) {
@@ -100,24 +123,26 @@ final class Booker implements Workload.Visitor {
     protected void finishStep(Result result, long nowNanos) {
       if (result == Result.UNKNOWN) {
         uncertainBookings.add(new Expectation(booking.holdId(), Set.of(from, to)));
+      } else if (result == Result.COMMITTED) {
+        listener.handleCommit(booking, to, nowNanos);
       }
       Transition next = result == Result.COMMITTED ? chooseNextStep() : null;
       if (next == null) {
-        driver.finishVisit(Booker.this, nowNanos);
+        listener.handleEnd(nowNanos);
       } else {
-        next.startStep(nowNanos);
+        next.startTransition(nowNanos);
       }
     }
 
     private @Nullable Transition chooseNextStep() {
       if (to == Status.HELD) {
         boolean pays = !isHot && driver.getRandom().nextDouble() < PAY_PROBABILITY;
-        return new Transition(booking, to, pays ? Status.PAID : Status.FREE, isHot);
+        return new Transition(booking, to, pays ? Status.PAID : Status.FREE, isHot, listener);
       }
       if (to == Status.PAID) {
         paidBookings.add(booking);
         if (paidBookings.size() > MAX_PAID_BOOKINGS) {
-          return new Transition(paidBookings.remove(), Status.PAID, Status.FREE, false);
+          return new Transition(paidBookings.remove(), Status.PAID, Status.FREE, false, listener);
         }
       }
       return null;

@@ -81,6 +81,27 @@ record Booking(long holdId, int[] seats) {
     return true;
   }
 
+  /** As {@link #isInStatus}, for the keys of a paid booking, whose seats others may have taken. */
+  boolean isShownInStatus(Status status, List<Optional<byte[]>> values) {
+    for (int index = 0; index < seats.length; index++) {
+      if (getStatus(values.get(index)) != status) {
+        return false;
+      }
+    }
+    Optional<Status> holdStatus = values.get(seats.length).map(hold -> Hold.decode(hold).status());
+    return holdStatus.orElse(Status.FREE) == status
+        && values.getLast().isPresent() == (status == Status.PAID);
+  }
+
+  /** Returns the status of this booking according to the value of one of its seats. */
+  Status getStatus(Optional<byte[]> seatValue) {
+    return seatValue
+        .map(SeatValue::decode)
+        .filter(seat -> seat.holdId() == holdId)
+        .map(SeatValue::status)
+        .orElse(Status.FREE);
+  }
+
   /**
    * Writes the change from {@code from}, whose {@link #listKeys} are {@code keys}, to {@code to}.
    */

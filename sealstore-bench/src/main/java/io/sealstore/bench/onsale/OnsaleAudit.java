@@ -1,5 +1,6 @@
 package io.sealstore.bench.onsale;
 
+import io.sealstore.bench.RunIds;
 import io.sealstore.bench.Violations;
 import io.sealstore.bench.store.Store;
 import java.util.Arrays;
@@ -14,7 +15,7 @@ import java.util.stream.LongStream;
  * Checks every seat, hold and payment against each other and against what the clients were told.
  */
 final class OnsaleAudit {
-  private final int runNumber;
+  private final RunIds runIds;
   private final Violations violations;
   private final Map<Long, Set<Status>> unseenExpectations = new HashMap<>();
 
@@ -26,8 +27,8 @@ final class OnsaleAudit {
   private final LongStream.Builder paidHoldIds = LongStream.builder();
 
   OnsaleAudit(
-      int eventCount, int runNumber, List<Booker.Expectation> expectations, Violations violations) {
-    this.runNumber = runNumber;
+      int eventCount, RunIds runIds, List<Booker.Expectation> expectations, Violations violations) {
+    this.runIds = runIds;
     this.violations = violations;
     this.holdIds = new long[eventCount * Stadium.SEATS_PER_EVENT];
     expectations.forEach(
@@ -63,7 +64,7 @@ final class OnsaleAudit {
     if (hold.status() == Status.PAID) {
       paidHoldIds.add(holdId);
     }
-    if (OnsaleWorkload.getRunNumber(holdId) == runNumber) {
+    if (runIds.containsId(holdId)) {
       Set<Status> statuses = unseenExpectations.remove(holdId);
       checkExpectation(holdId, hold.status(), statuses == null ? Set.of(Status.FREE) : statuses);
     }

@@ -1,9 +1,11 @@
 package io.sealstore.bench.onsale;
 
+import static io.sealstore.bench.store.BlockingOperations.decodeCount;
+import static io.sealstore.bench.store.BlockingOperations.encodeCount;
+
 import io.sealstore.Key;
 import io.sealstore.bench.store.BlockingOperations;
 import io.sealstore.bench.store.Store;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -16,7 +18,7 @@ import java.util.stream.IntStream;
 /** Loads the initial data, and prepares a store that earlier runs have used for another run. */
 final class OnsaleData {
   private static final Key EVENT_COUNT_KEY = Key.of("bench", "onsale-event-count");
-  private static final Key RUN_COUNT_KEY = Key.of("bench", "onsale-run-count");
+
   private static final int LOADER_COUNT = 32;
   private static final int PROGRESS_INTERVAL_SECTIONS = 6000;
 
@@ -62,21 +64,10 @@ final class OnsaleData {
     return stadium.getEventCount();
   }
 
-  /** Returns a number, from 1, that no other run on this store has. */
-  int allocateRunNumber() {
-    return 1
-        + decodeCount(
-            operations.runTransaction(
-                List.of(RUN_COUNT_KEY),
-                (values, writes) ->
-                    writes.put(RUN_COUNT_KEY, encodeCount(decodeCount(values) + 1))));
-  }
-
   /** Releases the holds that an interrupted run has left on hot seats. */
   void releaseHotSeats() {
-    List<Key> seatKeys =
-        IntStream.range(0, Stadium.HOT_SEAT_COUNT).mapToObj(stadium::getSeatKey).toList();
-    operations.readValues(seatKeys).stream()
+
+    operations.readValues(stadium.listHotSeatKeys()).stream()
         .flatMap(Optional::stream)
         .mapToLong(value -> SeatValue.decode(value).holdId())
         .filter(holdId -> holdId != 0)
@@ -129,13 +120,5 @@ final class OnsaleData {
       Status status = isInitiallyPaid(seat) ? Status.PAID : Status.FREE;
       pair.writeStatus(Status.FREE, status, pair.listKeys(stadium, Status.FREE), writes, random);
     }
-  }
-
-  private static int decodeCount(List<Optional<byte[]>> values) {
-    return values.getFirst().map(value -> ByteBuffer.wrap(value).getInt()).orElse(0);
-  }
-
-  private static byte[] encodeCount(int count) {
-    return ByteBuffer.allocate(Integer.BYTES).putInt(count).array();
   }
 }

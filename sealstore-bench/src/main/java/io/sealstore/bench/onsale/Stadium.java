@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.sealstore.Key;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -61,6 +62,10 @@ final class Stadium {
 
   Key getSeatKey(int seat) {
     return sectionKeys[seat / SEATS_PER_SECTION].withSortKey(SORT_KEYS[seat % SEATS_PER_SECTION]);
+  }
+
+  List<Key> listHotSeatKeys() {
+    return IntStream.range(0, HOT_SEAT_COUNT).mapToObj(this::getSeatKey).toList();
   }
 
   /** Draws one or two adjacent hot seats. */

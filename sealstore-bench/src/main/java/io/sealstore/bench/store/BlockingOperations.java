@@ -1,6 +1,7 @@
 package io.sealstore.bench.store;
 
 import io.sealstore.Key;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -18,6 +19,15 @@ public final class BlockingOperations {
   public BlockingOperations(Store store) {
     this.connection = store.createConnection();
     this.client = connection.createClient();
+  }
+
+  /** Returns the count in the first of {@code values}, or 0 if that is absent. */
+  public static int decodeCount(List<Optional<byte[]>> values) {
+    return values.getFirst().map(value -> ByteBuffer.wrap(value).getInt()).orElse(0);
+  }
+
+  public static byte[] encodeCount(int count) {
+    return ByteBuffer.allocate(Integer.BYTES).putInt(count).array();
   }
 
   /** Returns the current values of {@code keys}. */

@@ -20,6 +20,16 @@ public interface Store extends AutoCloseable {
   interface Client {
     /** Runs {@code operation}, retrying conflicts, and reports its end on the event loop. */
     void runOperation(Operation operation);
+
+    /** Runs an operation that writes nothing. Even its first attempt must see current values. */
+    default void runReadOnly(Operation operation) {
+      throw new UnsupportedOperationException("the store has no read-only transactions");
+    }
+
+    /** As {@link #runReadOnly}, on all values of the first read key's partition, in order. */
+    default void scanPartition(Operation operation) {
+      throw new UnsupportedOperationException("the store has no partition scans");
+    }
   }
 
   /** The writes of one attempt. */
@@ -27,6 +37,11 @@ public interface Store extends AutoCloseable {
     void put(Key key, byte[] value);
 
     void delete(Key key);
+
+    /** Declines the operation if the counter would fall below {@code minimum}. */
+    default void addToCounter(Key key, long delta, long minimum) {
+      throw new UnsupportedOperationException("the store has no bounded counters");
+    }
   }
 
   /** How an operation ended. */
@@ -67,6 +82,11 @@ public interface Store extends AutoCloseable {
 
   /** Visits every record of {@code table} on the calling thread. */
   void scanTable(String table, BiConsumer<Key, byte[]> visitor);
+
+  /** Returns the current value of a counter. */
+  default long readCounter(Key key) {
+    throw new UnsupportedOperationException("the store has no bounded counters");
+  }
 
   /** Returns the usage since the previous call. */
   Usage measureUsage();

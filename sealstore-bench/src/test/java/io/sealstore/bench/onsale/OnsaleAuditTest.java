@@ -14,14 +14,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class OnsaleAuditTest {
   private static final BenchOptions OPTIONS =
-      new BenchOptions(0.001, 4, 1, 0, Duration.ZERO, Duration.ofSeconds(1), 1);
+      new BenchOptions(
+          0.001, 4, 1, 0, BenchOptions.Burst.NONE, 0.3, Duration.ZERO, Duration.ofSeconds(1), 1);
 
   @AutoClose private final MemoryStore store = new MemoryStore();
   private final Stadium stadium = new Stadium(Stadium.getEventCount(OPTIONS.scale()));
@@ -85,16 +85,7 @@ class OnsaleAuditTest {
 
   private void misreportFirstPayment(boolean isApplied, Result reportedResult) {
     loadData();
-    var isFirst = new AtomicBoolean(true);
-    store.setCommitPolicy((writes, applyWrites) -> {
-      if (!isPayment(writes) || !isFirst.getAndSet(false)) {
-        return MemoryStore.commitCorrectly(writes, applyWrites);
-      }
-      if (isApplied) {
-        applyWrites.run();
-      }
-      return reportedResult;
-    });
+    store.misreportFirstCommit(OnsaleAuditTest::isPayment, isApplied, reportedResult);
   }
 
   private static boolean isPayment(Map<Key, Optional<byte[]>> writes) {

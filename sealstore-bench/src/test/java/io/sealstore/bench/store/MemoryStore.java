@@ -8,7 +8,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /** A store that runs one transaction at a time, and that a test can make misbehave. */
 public final class MemoryStore implements Store {
@@ -19,6 +22,13 @@ public final class MemoryStore implements Store {
 
   private final ScheduledExecutorService eventLoop = Executors.newSingleThreadScheduledExecutor();
   private final Map<Key, byte[]> records = new HashMap<>();
+
+  /** The keys of the scanned partitions, in which no workload inserts or deletes. */
+  private final Map<Long, List<Key>> partitions = new HashMap<>();
+
+  private final Map<Key, Long> counters = new HashMap<>();
+  private volatile UnaryOperator<Map<Key, byte[]>> snapshotPolicy = UnaryOperator.identity();
+  private volatile boolean checksBounds = true;
   private volatile CommitPolicy commitPolicy = MemoryStore::commitCorrectly;
 
   public static Result commitCorrectly(Map<Key, Optional<byte[]>> writes, Runnable applyWrites) {
@@ -28,6 +38,30 @@ public final class MemoryStore implements Store {
 
   public void setCommitPolicy(CommitPolicy policy) {
     commitPolicy = policy;
+  }
+
+  /** Reports {@code reportedResult} for the first transaction whose writes are selected. */
+  public void misreportFirstCommit(
+      Predicate<Map<Key, Optional<byte[]>>> isSelected, boolean isApplied, Result reportedResult) {
+    var isFirst = new AtomicBoolean(true);
+    setCommitPolicy((writes, applyWrites) -> {
+      if (!isSelected.test(writes) || !isFirst.getAndSet(false)) {
+        return commitCorrectly(writes, applyWrites);
+      }
+      if (isApplied) {
+        applyWrites.run();
+      }
+      return reportedResult;
+    });
+  }
+
+  /** Makes read-only operations see the result of {@code policy} instead of the records. */
+  public void setSnapshotPolicy(UnaryOperator<Map<Key, byte[]>> policy) {
+    snapshotPolicy = policy;
+  }
+
+  public void ignoreCounterBounds() {
+    checksBounds = false;
   }
 
   /** Returns the records, which may be changed while no transaction runs. */
@@ -45,7 +79,27 @@ public final class MemoryStore implements Store {
 
       @Override
       public Client createClient() {
-        return operation -> eventLoop.execute(() -> runOperation(operation));
+        return new Client() {
+          @Override
+          public void runOperation(Operation operation) {
+            eventLoop.execute(() -> runAttempt(operation, operation.getReadKeys(), records));
+          }
+
+          @Override
+          public void runReadOnly(Operation operation) {
+            eventLoop.execute(() ->
+                runAttempt(operation, operation.getReadKeys(), snapshotPolicy.apply(records)));
+          }
+
+          @Override
+          public void scanPartition(Operation operation) {
+            eventLoop.execute(() ->
+                runAttempt(
+                    operation,
+                    listPartition(operation.getReadKeys().getFirst()),
+                    snapshotPolicy.apply(records)));
+          }
+        };
       }
     };
   }
@@ -60,6 +114,11 @@ public final class MemoryStore implements Store {
   }
 
   @Override
+  public long readCounter(Key key) {
+    return counters.getOrDefault(key, 0L);
+  }
+
+  @Override
   public Usage measureUsage() {
     return new Usage(0, 0);
   }
@@ -69,12 +128,22 @@ public final class MemoryStore implements Store {
     eventLoop.shutdownNow();
   }
 
-  private void runOperation(Operation operation) {
+  private List<Key> listPartition(Key member) {
+    return partitions.computeIfAbsent(
+        member.getPartitionHash(),
+        hash ->
+            records.keySet().stream()
+                .filter(key -> key.getPartitionHash() == hash)
+                .sorted()
+                .toList());
+  }
+
+  private void runAttempt(Operation operation, List<Key> keys, Map<Key, byte[]> snapshot) {
     try {
       List<Optional<byte[]>> values =
-          operation.getReadKeys().stream()
-              .map(key -> Optional.ofNullable(records.get(key)))
-              .toList();
+          keys.stream().map(key -> Optional.ofNullable(snapshot.get(key))).toList();
+      Map<Key, Long> sums = new HashMap<>();
+      var isOutOfBounds = new AtomicBoolean();
       Map<Key, Optional<byte[]>> writes = new LinkedHashMap<>();
       operation.decide(
           values,
@@ -88,11 +157,23 @@ public final class MemoryStore implements Store {
             public void delete(Key key) {
               writes.put(key, Optional.empty());
             }
+
+            @Override
+            public void addToCounter(Key key, long delta, long minimum) {
+              sums.put(key, readCounter(key) + delta);
+              isOutOfBounds.set(checksBounds && readCounter(key) + delta < minimum);
+            }
           });
       Runnable applyWrites =
-          () -> writes.forEach((key, value) -> records.compute(key, (_, _) -> value.orElse(null)));
+          () -> {
+            writes.forEach((key, value) -> records.compute(key, (_, _) -> value.orElse(null)));
+            counters.putAll(sums);
+          };
       operation.handleResult(
-          writes.isEmpty() ? Result.DECLINED : commitPolicy.commitWrites(writes, applyWrites), 0);
+          writes.isEmpty() || isOutOfBounds.get()
+              ? Result.DECLINED
+              : commitPolicy.commitWrites(writes, applyWrites),
+          0);
     } catch (RuntimeException error) {
       operation.handleError(error);
     }

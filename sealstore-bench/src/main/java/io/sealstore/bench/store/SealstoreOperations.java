@@ -1,0 +1,145 @@
+package io.sealstore.bench.store;
+
+import io.sealstore.Key;
+import io.sealstore.bench.store.Store.Operation;
+import io.sealstore.bench.store.Store.Result;
+import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.AsyncTransaction;
+import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.OutcomeUnknownException;
+import io.sealstore.client.ReadMode;
+import io.sealstore.client.ScanQuery;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.TransactionResult;
+import io.sealstore.protocol.transaction.Priority;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Runs operations as the transactions of one Sealstore client. */
+final class SealstoreOperations implements Store.Client {
+  /** An urgent operation follows its client's own commit and always writes: it needs no barrier. */
+  private static final TransactionOptions URGENT_OPTIONS =
+      TransactionOptions.DEFAULT.withPriority(Priority.HIGH);
+
+  private static final TransactionOptions READ_ONLY_OPTIONS =
+      TransactionOptions.DEFAULT.withReadMode(ReadMode.BARRIER);
+
+  private record TransactionWrites(AsyncTransaction transaction) implements Store.Writes {
+    @Override
+    public void put(Key key, byte[] value) {
+      transaction.put(key, value);
+    }
+
+    @Override
+    public void delete(Key key) {
+      transaction.delete(key);
+    }
+
+    @Override
+    public void addToCounter(Key key, long delta, long minimum) {
+      transaction.addToCounter(key, delta, minimum);
+    }
+  }
+
+  private final AsyncSealstoreClient client;
+  private final TransactionOptions normalOptions;
+
+  SealstoreOperations(AsyncSealstoreClient client, TransactionOptions normalOptions) {
+    this.client = client;
+    this.normalOptions = normalOptions;
+  }
+
+  @Override
+  public void runOperation(Operation operation) {
+    runTransaction(
+        operation,
+        operation.isUrgent() ? URGENT_OPTIONS : normalOptions,
+        transaction -> runAttempt(transaction, operation));
+  }
+
+  @Override
+  public void runReadOnly(Operation operation) {
+    runTransaction(
+        operation,
+        READ_ONLY_OPTIONS,
+        transaction ->
+            transaction
+                .getSnapshotView()
+                .getAll(operation.getReadKeys())
+                .thenAccept(
+                    values -> operation.decide(values, new TransactionWrites(transaction))));
+  }
+
+  @Override
+  public void scanPartition(Operation operation) {
+    ScanQuery query = ScanQuery.ofPartition(operation.getReadKeys().getFirst());
+    runTransaction(
+        operation,
+        READ_ONLY_OPTIONS,
+        transaction ->
+            transaction
+                .getSnapshotView()
+                .scan(query)
+                .thenAccept(page ->
+                    operation.decide(
+                        page.records().stream().map(row -> Optional.of(row.value())).toList(),
+                        new TransactionWrites(transaction))));
+  }
+
+  private void runTransaction(
+      Operation operation,
+      TransactionOptions options,
+      Function<AsyncTransaction, CompletionStage<Void>> function) {
+    var _ =
+        client
+            .runTransaction(options, function)
+            .handle((result, error) -> {
+              try {
+                reportResult(operation, result, error);
+              } catch (RuntimeException failure) {
+                operation.handleError(failure);
+              }
+              return null;
+            });
+  }
+
+  private static CompletionStage<Void> runAttempt(
+      AsyncTransaction transaction, Operation operation) {
+    var writes = new TransactionWrites(transaction);
+    List<Key> keys = operation.getReadKeys();
+    if (keys.isEmpty()) {
+      operation.decide(List.of(), writes);
+      return CompletableFuture.completedFuture(null);
+    }
+    return transaction.getAll(keys).thenAccept(values -> operation.decide(values, writes));
+  }
+
+  private static void reportResult(
+      Operation operation, @Nullable TransactionResult<?> result, @Nullable Throwable error) {
+    if (result != null) {
+      boolean hasWritten = result.kind() == TransactionResult.Kind.COMMITTED;
+      operation.handleResult(
+          hasWritten ? Result.COMMITTED : Result.DECLINED, result.attemptCount() - 1);
+      return;
+    }
+    Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+    switch (cause) {
+      case OutcomeUnknownException _ -> operation.handleResult(Result.UNKNOWN, 0);
+      case NotAppliedException failure -> {
+        switch (failure.getReason()) {
+          case OUT_OF_BOUNDS -> operation.handleResult(Result.DECLINED, 0);
+          case OVERLOADED -> operation.handleResult(Result.REJECTED, 0);
+          case TIMEOUT, CONFLICT, SNAPSHOT_TOO_OLD -> operation.handleResult(Result.TIMED_OUT, 0);
+          default -> operation.handleError(failure);
+        }
+      }
+      case null -> throw new IllegalStateException("the transaction has no result and no error");
+      default -> operation.handleError(cause);
+    }
+  }
+}
