@@ -7,7 +7,7 @@ import io.sealstore.bench.WorkloadType;
 import io.sealstore.bench.store.SealstoreStore;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.ReadMode;
-import java.nio.file.Path;
+import io.sealstore.transport.security.Access;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -70,11 +70,12 @@ final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    return runBenchmark(config.clusterFile, output);
+    return runBenchmark(config.loadClientConfig(Access.READ_WRITE), output);
   }
 
   /** Runs this benchmark, prints its report and returns the exit code. */
-  int runBenchmark(Path clusterFile, OutputOption reportOutput) throws InterruptedException {
+  int runBenchmark(ClientConfig clientConfig, OutputOption reportOutput)
+      throws InterruptedException {
     var options =
         new BenchOptions(
             scale,
@@ -86,7 +87,7 @@ final class BenchCommand implements Callable<Integer> {
             Duration.ofSeconds(warmUpSeconds),
             Duration.ofSeconds(durationSeconds),
             seed);
-    try (var store = new SealstoreStore(ClientConfig.load(clusterFile), threadCount, readMode)) {
+    try (var store = new SealstoreStore(clientConfig, threadCount, readMode)) {
       BenchReport report =
           new Benchmark(store, workloadType.createWorkload(options), options, System.err::println)
               .runBenchmark();

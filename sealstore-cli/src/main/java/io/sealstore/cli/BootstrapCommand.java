@@ -1,6 +1,7 @@
 package io.sealstore.cli;
 
 import io.sealstore.cli.admin.ClusterAdmin;
+import io.sealstore.transport.security.Access;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -26,7 +27,7 @@ final class BootstrapCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (var admin = new ClusterAdmin(config.clusterFile)) {
+    try (var admin = new ClusterAdmin(config.loadClientConfig(Access.ADMIN))) {
       admin.bootstrapCluster(Duration.ofSeconds(timeoutSeconds));
     }
     output.printResult(Map.of("bootstrapped", true), "The cluster is bootstrapped.");

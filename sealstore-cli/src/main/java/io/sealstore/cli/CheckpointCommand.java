@@ -2,6 +2,7 @@ package io.sealstore.cli;
 
 import io.sealstore.Position;
 import io.sealstore.cli.admin.ClusterAdmin;
+import io.sealstore.transport.security.Access;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -25,7 +26,7 @@ final class CheckpointCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    try (var admin = new ClusterAdmin(config.clusterFile)) {
+    try (var admin = new ClusterAdmin(config.loadClientConfig(Access.ADMIN))) {
       long trimOffset = admin.runCheckpoint(Duration.ofSeconds(timeoutSeconds));
       output.printResult(
           Map.of("trimPosition", Position.pack(trimOffset, 0)),

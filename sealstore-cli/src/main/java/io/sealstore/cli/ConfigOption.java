@@ -1,10 +1,31 @@
 package io.sealstore.cli;
 
-import java.nio.file.Path;
+import io.sealstore.client.ClientConfig;
+import io.sealstore.transport.security.Access;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The {@code --config} option of the commands that use an existing cluster. */
-final class ConfigOption {
-  @Option(names = "--config", required = true, paramLabel = "FILE", description = "Cluster file.")
-  Path clusterFile;
+/** The options of the commands that connect to a cluster. */
+final class ConfigOption extends ClusterFileOption {
+  static final String INSECURE_DESCRIPTION =
+      "Permit a cluster without TLS and authentication on addresses other than loopback.";
+
+  @Option(
+      names = "--identity",
+      paramLabel = "NAME",
+      defaultValue = "${env:SEALSTORE_IDENTITY}",
+      description =
+          "Use the credentials NAME.pem (default: $SEALSTORE_IDENTITY, or whichever of read-only,"
+              + " read-write and admin the command needs).")
+  @Nullable String identityName;
+
+  @Option(names = "--insecure", description = INSECURE_DESCRIPTION)
+  boolean isInsecureAllowed;
+
+  /** The default identity is the one that is named after {@code requiredAccess}. */
+  ClientConfig loadClientConfig(Access requiredAccess) {
+    return ClientConfig.load(clusterFile)
+        .withIdentity(identityName == null ? requiredAccess.toString() : identityName)
+        .withInsecureAllowed(isInsecureAllowed);
+  }
 }

@@ -2,6 +2,7 @@ package io.sealstore.cli;
 
 import io.sealstore.cli.local.LocalCluster;
 import io.sealstore.cli.local.LocalTopology;
+import io.sealstore.client.ClientConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -39,7 +40,7 @@ final class DemoCommand implements Callable<Integer> {
     bench.threadCount = Math.max(1, cpuCount / 4);
     bench.connectionCount = 2 * bench.threadCount;
     bench.durationSeconds = 10;
-    return bench.runBenchmark(cluster.getClusterFile(), output);
+    return bench.runBenchmark(ClientConfig.load(cluster.getClusterFile()), output);
   }
 
   private static void removeCluster(LocalCluster cluster, Path directory) {

@@ -5,11 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.Position;
-import io.sealstore.client.ClientConfig;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.Transaction;
 import io.sealstore.client.VersionedRecord;
+import io.sealstore.transport.security.Access;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -58,12 +58,14 @@ final class RecordCommands {
     @Option(names = "--sort-key", paramLabel = "K", description = "Sort key (default: empty).")
     String sortKey = "";
 
+    abstract Access getRequiredAccess();
+
     abstract void runOperation(SealstoreClient client, Key key) throws IOException;
 
     @Override
     public final Integer call() throws IOException {
       Key key = Key.of(table, partitionKey, sortKey);
-      try (var client = SealstoreClient.connect(ClientConfig.load(config.clusterFile))) {
+      try (var client = SealstoreClient.connect(config.loadClientConfig(getRequiredAccess()))) {
         runOperation(client, key);
       }
       return ExitCode.OK;
@@ -83,6 +85,11 @@ final class RecordCommands {
 
   @Command(name = "get", description = "Print the value of a record, or fail if it is absent.")
   static final class Get extends KeyCommand {
+    @Override
+    Access getRequiredAccess() {
+      return Access.READ_ONLY;
+    }
+
     @Override
     void runOperation(SealstoreClient client, Key key) {
       VersionedRecord record =
@@ -121,6 +128,11 @@ final class RecordCommands {
     }
 
     @Override
+    Access getRequiredAccess() {
+      return Access.READ_WRITE;
+    }
+
+    @Override
     void runOperation(SealstoreClient client, Key key) throws IOException {
       byte[] value = source.readValue();
       commitWrite(client, transaction -> transaction.put(key, value));
@@ -129,6 +141,11 @@ final class RecordCommands {
 
   @Command(name = "delete", description = "Delete a record if it exists.")
   static final class Delete extends KeyCommand {
+    @Override
+    Access getRequiredAccess() {
+      return Access.READ_WRITE;
+    }
+
     @Override
     void runOperation(SealstoreClient client, Key key) {
       commitWrite(client, transaction -> transaction.delete(key));
@@ -139,6 +156,11 @@ final class RecordCommands {
   static final class Scan extends KeyCommand {
     @Option(names = "--limit", paramLabel = "N", description = "Maximum number of records.")
     int limit = Integer.MAX_VALUE;
+
+    @Override
+    Access getRequiredAccess() {
+      return Access.READ_ONLY;
+    }
 
     @Override
     void runOperation(SealstoreClient client, Key key) throws IOException {

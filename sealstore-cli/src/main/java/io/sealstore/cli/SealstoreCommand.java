@@ -21,6 +21,8 @@ import picocli.CommandLine.ScopeType;
     versionProvider = SealstoreCommand.class,
     subcommands = {
       LocalCommand.class,
+      InitCommand.class,
+      CredentialsCommand.class,
       ServerCommand.class,
       BootstrapCommand.class,
       StatusCommand.class,

@@ -13,14 +13,12 @@ import picocli.CommandLine.Option;
 /** {@code sealstore server}. */
 @Command(name = "server", description = "Run one node in the foreground.")
 final class ServerCommand implements Callable<Integer> {
-  @Mixin ConfigOption config;
+  @Mixin ClusterFileOption config;
 
   @Option(names = "--node", required = true, paramLabel = "ID", description = "Id of the node.")
   String nodeId;
 
-  @Option(
-      names = "--insecure",
-      description = "Listen on an address other than loopback, without TLS or authentication.")
+  @Option(names = "--insecure", description = ConfigOption.INSECURE_DESCRIPTION)
   boolean isInsecureAllowed;
 
   @Override

@@ -3,6 +3,7 @@ package io.sealstore.cli;
 import io.sealstore.Position;
 import io.sealstore.cli.admin.ClusterAdmin;
 import io.sealstore.cli.admin.StatusReport;
+import io.sealstore.transport.security.Access;
 import java.util.Objects;
 import java.util.StringJoiner;
 import picocli.CommandLine.Command;
@@ -18,7 +19,7 @@ final class StatusCommand implements Runnable {
 
   @Override
   public void run() {
-    try (var admin = new ClusterAdmin(config.clusterFile)) {
+    try (var admin = new ClusterAdmin(config.loadClientConfig(Access.READ_ONLY))) {
       StatusReport report = admin.fetchStatus();
       output.printResult(report, formatReport(report));
     }

@@ -2,7 +2,6 @@ package io.sealstore.client;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.protocol.Role;
 import io.sealstore.transport.ClusterAddresses;
 import io.sealstore.transport.EventLoops;
@@ -18,9 +17,9 @@ public final class ClientPool implements AutoCloseable {
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final int firstGatewayIndex;
 
-  private ClientPool(ClusterConfig cluster, int threadCount) {
-    var addresses = new ClusterAddresses(cluster.clusterId(), cluster.toSocketAddresses());
-    List<String> gatewayIds = cluster.toTopology().getNodeIds(Role.GATEWAY);
+  private ClientPool(ClientConfig config, int threadCount) {
+    ClusterAddresses addresses = config.toClusterAddresses();
+    List<String> gatewayIds = config.cluster().toTopology().getNodeIds(Role.GATEWAY);
     firstGatewayIndex = ThreadLocalRandom.current().nextInt(gatewayIds.size());
     group = EventLoops.createGroup("sealstore-client", threadCount);
     group.forEach(loop -> threads.add(new ClientThread((EventLoop) loop, addresses, gatewayIds)));
@@ -31,7 +30,7 @@ public final class ClientPool implements AutoCloseable {
     if (threadCount < 1) {
       throw new IllegalArgumentException("threadCount=" + threadCount + " is not positive");
     }
-    return new ClientPool(config.cluster(), threadCount);
+    return new ClientPool(config, threadCount);
   }
 
   /**

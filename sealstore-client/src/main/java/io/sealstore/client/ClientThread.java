@@ -60,6 +60,11 @@ final class ClientThread implements ClientHost {
   }
 
   @Override
+  public boolean isAuthenticating(Peer peer) {
+    return host.isAuthenticating(peer);
+  }
+
+  @Override
   public String describeDisconnect(Peer peer) {
     Throwable failure = host.getConnectionFailure(peer);
     return "the connection to "

@@ -22,8 +22,8 @@ public final class Pacer {
   }
 
   /**
-   * Returns whether a batch of {@code itemCount} items may start now. If not, the flush handlers run
-   * again when it may.
+   * Returns whether a batch of {@code itemCount} items may start now. If not, the flush handlers
+   * run again when it may.
    */
   public boolean tryStartBatch(int itemCount) {
     long nowNanos = environment.getNanoTime();
@@ -31,7 +31,9 @@ public final class Pacer {
       wakeUpTimer.arm(nextBatchNanos - nowNanos);
       return false;
     }
-    nextBatchNanos = nowNanos + intervalNanos * Math.min(itemCount - 1, FULL_INTERVAL_ITEMS) / FULL_INTERVAL_ITEMS;
+    nextBatchNanos =
+        nowNanos
+            + intervalNanos * Math.min(itemCount - 1, FULL_INTERVAL_ITEMS) / FULL_INTERVAL_ITEMS;
     return true;
   }
 }

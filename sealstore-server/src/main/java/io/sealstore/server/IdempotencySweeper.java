@@ -24,13 +24,14 @@ final class IdempotencySweeper implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("idempotency-sweeper").daemon().factory());
 
-  IdempotencySweeper(ClusterConfig cluster, String nodeId) {
+  IdempotencySweeper(ClientConfig config, String nodeId) {
+    ClusterConfig cluster = config.cluster();
     int gatewayIndex = cluster.toTopology().getNodeIds(Role.GATEWAY).indexOf(nodeId);
     if (0 <= gatewayIndex && gatewayIndex <= cluster.tolerance()) {
       long delaySeconds = new Random().nextLong(INTERVAL_SECONDS / 2, INTERVAL_SECONDS);
       var _ =
           executor.scheduleWithFixedDelay(
-              () -> deleteExpiredRecords(cluster), delaySeconds, INTERVAL_SECONDS, SECONDS);
+              () -> deleteExpiredRecords(config), delaySeconds, INTERVAL_SECONDS, SECONDS);
     }
   }
 
@@ -39,8 +40,8 @@ final class IdempotencySweeper implements AutoCloseable {
     executor.shutdownNow();
   }
 
-  private static void deleteExpiredRecords(ClusterConfig cluster) {
-    try (var client = SealstoreClient.connect(new ClientConfig(cluster))) {
+  private static void deleteExpiredRecords(ClientConfig config) {
+    try (var client = SealstoreClient.connect(config)) {
       long recordCount =
           IdempotencyRecords.deleteExpiredRecords(
                   client.getAsyncClient(), System.currentTimeMillis())

@@ -3,6 +3,7 @@ package io.sealstore.server;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.sealstore.client.ClientConfig;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.log.NodeContext;
@@ -15,6 +16,9 @@ import io.sealstore.server.disk.FileDisk;
 import io.sealstore.transport.ClusterAddresses;
 import io.sealstore.transport.EventLoops;
 import io.sealstore.transport.NetworkHost;
+import io.sealstore.transport.security.Access;
+import io.sealstore.transport.security.Credentials;
+import io.sealstore.transport.security.Identity;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
@@ -23,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +41,9 @@ public final class NodeServer {
   private static final Duration MAX_BACKOFF = Duration.ofSeconds(10);
   private static final int RESERVED_DESCRIPTOR_COUNT = 512;
 
+  private final ClientConfig config;
   private final ClusterConfig cluster;
+  private final ClusterAddresses addresses;
   private final NodeConfig node;
   private final Path dataDirectory;
   private final InetSocketAddress listenAddress;
@@ -47,7 +54,7 @@ public final class NodeServer {
   /**
    * Validates the configuration of {@code nodeId}.
    *
-   * @param isInsecureAllowed whether the node may listen on an address other than loopback
+   * @param isInsecureAllowed whether a cluster without TLS may have addresses other than loopback
    * @param roleStarter starts the roles of each incarnation, on its event loop
    */
   public NodeServer(
@@ -56,17 +63,16 @@ public final class NodeServer {
       boolean isInsecureAllowed,
       BiConsumer<NodeContext, Disk> roleStarter)
       throws IOException {
-    this.cluster = ClusterConfig.load(clusterFile);
+    this.config =
+        ClientConfig.load(clusterFile).withIdentity(nodeId).withInsecureAllowed(isInsecureAllowed);
+    this.cluster = config.cluster();
     this.node = cluster.getNode(nodeId);
+    this.addresses = config.toClusterAddresses();
+    checkIdentity(addresses.credentials(), new Identity(nodeId, Access.NODE));
     this.dataDirectory = node.resolveDataDirectory(clusterFile);
     this.listenAddress =
         new InetSocketAddress(InetAddress.getByName(node.address().host()), node.address().port());
     this.roleStarter = roleStarter;
-    if (!listenAddress.getAddress().isLoopbackAddress() && !isInsecureAllowed) {
-      throw new IllegalArgumentException(
-          "address=%s of node=%s is not a loopback address, and connections are neither encrypted nor authenticated; pass --insecure to listen on it anyway"
-              .formatted(node.address(), nodeId));
-    }
   }
 
   /**
@@ -80,7 +86,7 @@ public final class NodeServer {
     // time.
     MessageCodec.getMessageTypes().forEach(RecordCodec::prepareCodec);
     EventLoopGroup eventLoops = EventLoops.createGroup(node.id(), 1);
-    try (var _ = new IdempotencySweeper(cluster, node.id())) {
+    try (var _ = new IdempotencySweeper(config, node.id())) {
       Duration backoff = MIN_BACKOFF;
       while (true) {
         long startNanos = System.nanoTime();
@@ -104,7 +110,6 @@ public final class NodeServer {
 
   /** Returns the failure that ended the incarnation, once its disk tasks have ended too. */
   private Throwable runIncarnation(EventLoop eventLoop) throws IOException, InterruptedException {
-    var addresses = new ClusterAddresses(cluster.clusterId(), cluster.toSocketAddresses());
     try (var host = new NetworkHost(eventLoop, node.id(), addresses);
         var disk = new FileDisk(dataDirectory, host, host::abort)) {
       host.listen(listenAddress, getMaxConnectionCount());
@@ -123,6 +128,13 @@ public final class NodeServer {
             .getMaxFileDescriptorCount();
     return Math.max(
         descriptorCount / 2, descriptorCount - RESERVED_DESCRIPTOR_COUNT - cluster.nodes().size());
+  }
+
+  private static void checkIdentity(@Nullable Credentials credentials, Identity expected) {
+    if (credentials != null && !credentials.getIdentity().equals(expected)) {
+      throw new IllegalArgumentException(
+          "the node's certificate has " + credentials.getIdentity() + ", expected " + expected);
+    }
   }
 
   private void startRoles(Environment environment, Disk disk) {

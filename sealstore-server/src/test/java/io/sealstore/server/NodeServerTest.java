@@ -64,7 +64,7 @@ class NodeServerTest {
     }
     var node = new NodeConfig("node", address, List.of(Role.values()), "data", null, null, null);
     Path clusterFile = directory.resolve("cluster.toml");
-    new ClusterConfig("cluster", 0, 1, 1, List.of(node)).save(clusterFile);
+    new ClusterConfig("cluster", 0, 1, 1, null, List.of(node)).save(clusterFile);
     return new NodeServer(clusterFile, "node", /* isInsecureAllowed= */ false, roleStarter);
   }
 }

@@ -315,8 +315,10 @@ class ClientApiTest {
     ClusterConfig actual = config.cluster();
     var wrongCluster =
         new ClusterConfig(
-            "another", actual.tolerance(), actual.stripes(), actual.shards(), actual.nodes());
-    SealstoreClient other = SealstoreClient.connect(new ClientConfig(wrongCluster));
+            "another", actual.tolerance(), actual.stripes(), actual.shards(), null, actual.nodes());
+    SealstoreClient other =
+        SealstoreClient.connect(
+            new ClientConfig(wrongCluster, config.clusterFile(), config.identityName(), false));
     assertThatThrownBy(
             () -> other.runReadOnly(DEFAULT.withTimeout(Duration.ofSeconds(2)), tx -> tx.get(key)))
         .hasMessageContaining("clusterId");

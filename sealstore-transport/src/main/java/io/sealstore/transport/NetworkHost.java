@@ -14,6 +14,7 @@ import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Network;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Scheduler;
+import io.sealstore.transport.security.Credentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
@@ -53,6 +54,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   final Metrics.Counter sentMessages;
   final Metrics.Counter sentBytes;
   final Metrics.Counter outputOverflows;
+  final Metrics.Counter deniedMessages;
   private final Metrics.Counter receivedMessages;
   private final Metrics.Counter protocolErrors;
   private final Metrics.Counter refusedConnections;
@@ -69,6 +71,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
   private final Runnable flushTask = this::finishBatch;
   private volatile @Nullable Channel listener;
+  private @Nullable TlsAcceptor tlsAcceptor;
   private boolean isRunning = true;
   private boolean isFlushScheduled;
   private long nextWarningNanos;
@@ -89,6 +92,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     outputOverflows =
         metrics.getCounter("transport_output_overflows", "Connections closed at an output limit");
     receivedMessages = metrics.getCounter("transport_received_messages", "Messages delivered");
+    deniedMessages = metrics.getCounter("transport_denied_messages", "Messages without permission");
     protocolErrors =
         metrics.getCounter("transport_protocol_errors", "Connections closed for invalid input");
     refusedConnections =
@@ -121,6 +125,10 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
    */
   public InetSocketAddress listen(InetSocketAddress address, long maxConnectionCount)
       throws IOException {
+    Credentials credentials = getCredentials();
+    if (credentials != null) {
+      execute(() -> tlsAcceptor = new TlsAcceptor(this, credentials, inboundPeers));
+    }
     ChannelFuture binding =
         Sockets.createServerBootstrap()
             .group(eventLoop)
@@ -203,6 +211,17 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     return peer instanceof OutboundPeer outboundPeer ? outboundPeer.getLastFailure() : null;
   }
 
+  /** Returns whether {@code peer}, a result of {@link #createPeer}, waits for a TLS handshake. */
+  public boolean isAuthenticating(Peer peer) {
+    return getCredentials() != null
+        && peer instanceof OutboundPeer outboundPeer
+        && !outboundPeer.isEstablished();
+  }
+
+  @Nullable Credentials getCredentials() {
+    return cluster.credentials();
+  }
+
   EventLoop getEventLoop() {
     return eventLoop;
   }
@@ -261,7 +280,11 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     }
     var peer = new InboundPeer(this, channel.remoteAddress());
     inboundPeers.add(peer);
-    peer.attachChannel(channel);
+    if (tlsAcceptor == null) {
+      peer.attachChannel(channel);
+    } else {
+      tlsAcceptor.addConnection(peer, channel);
+    }
   }
 
   private void runEvent(Runnable event) {

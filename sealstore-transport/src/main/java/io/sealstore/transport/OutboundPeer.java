@@ -4,10 +4,15 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
+import io.netty.handler.ssl.SslContext;
+import io.sealstore.transport.security.Access;
+import io.sealstore.transport.security.Credentials;
+import io.sealstore.transport.security.Identity;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.security.cert.X509Certificate;
 import org.jspecify.annotations.Nullable;
 
 /** A configured node. The first message after a disconnect opens a new connection. */
@@ -18,6 +23,7 @@ final class OutboundPeer extends SocketPeer {
   private final String nodeId;
   private final @Nullable InetSocketAddress address;
   private boolean isAttemptScheduled;
+  private boolean isEstablished;
   private long backoffNanos;
   private long nextAttemptNanos;
   private @Nullable Throwable lastFailure;
@@ -30,6 +36,11 @@ final class OutboundPeer extends SocketPeer {
 
   @Nullable Throwable getLastFailure() {
     return lastFailure;
+  }
+
+  /** Returns whether both ends have accepted the current connection. */
+  boolean isEstablished() {
+    return isEstablished;
   }
 
   @Override
@@ -46,11 +57,25 @@ final class OutboundPeer extends SocketPeer {
     Handshake.checkField("nodeId", remoteNodeId, nodeId);
     backoffNanos = 0;
     lastFailure = null;
+    isEstablished = true;
+  }
+
+  @Override
+  void checkCertificate(Identity remoteIdentity, X509Certificate certificate)
+      throws HandshakeException {
+    Handshake.checkField("certificateAccess", remoteIdentity.access(), Access.NODE);
+    Handshake.checkField("certificateName", remoteIdentity.name(), nodeId);
+  }
+
+  @Override
+  SslContext getSslContext(Credentials credentials) {
+    return credentials.getClientContext();
   }
 
   @Override
   void recordDisconnect(Throwable cause) {
     lastFailure = cause;
+    isEstablished = false;
     nextAttemptNanos = host.getNanoTime() + backoffNanos;
     backoffNanos = Math.min(MAX_BACKOFF_NANOS, Math.max(MIN_BACKOFF_NANOS, 2 * backoffNanos));
   }

@@ -2,12 +2,21 @@ package io.sealstore.transport;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslContext;
 import io.sealstore.Limits;
 import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.codec.MessageCodec;
+import io.sealstore.protocol.message.AdminMessage;
+import io.sealstore.protocol.message.AdminMessage.AdminFailure;
+import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.transport.security.AccessPolicy;
+import io.sealstore.transport.security.Credentials;
+import io.sealstore.transport.security.Identity;
 import java.io.IOException;
+import java.security.cert.X509Certificate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +36,9 @@ abstract class SocketPeer implements Peer {
   private int nextBufferBytes = MIN_BUFFER_BYTES;
   private boolean isFlushRequested;
 
+  /** Who the other end is; null before it is known, and on a connection without TLS. */
+  private @Nullable Identity identity;
+
   SocketPeer(NetworkHost host) {
     this.host = host;
   }
@@ -36,6 +48,12 @@ abstract class SocketPeer implements Peer {
 
   /** Called with the node id in the other end's preamble. */
   abstract void acceptIdentity(String remoteNodeId) throws HandshakeException;
+
+  /** Called with the certificate that the other end has proved to own. */
+  abstract void checkCertificate(Identity remoteIdentity, X509Certificate certificate)
+      throws HandshakeException;
+
+  abstract SslContext getSslContext(Credentials credentials);
 
   /** Called once for each connection, or attempt at one, that has ended. */
   abstract void recordDisconnect(Throwable cause);
@@ -77,7 +95,12 @@ abstract class SocketPeer implements Peer {
   /** Builds the pipeline of every connection, inbound and outbound. */
   final void attachChannel(Channel newChannel) {
     channel = newChannel;
+    identity = null;
     Sockets.configureChannel(newChannel);
+    Credentials credentials = host.getCredentials();
+    if (credentials != null) {
+      TlsHandshake.addHandlers(newChannel.pipeline(), getSslContext(credentials), this);
+    }
     newChannel.pipeline().addLast(host.createHandshake(this), new FrameReader(this));
   }
 
@@ -89,9 +112,20 @@ abstract class SocketPeer implements Peer {
     return channel != null;
   }
 
-  /** Every message from the network passes through here. */
+  final void acceptCertificate(Identity remoteIdentity, X509Certificate certificate)
+      throws HandshakeException {
+    checkCertificate(remoteIdentity, certificate);
+    identity = remoteIdentity;
+  }
+
+  /** Every message from the network, request or reply, is authorized here. */
   final void receiveMessage(Message message) {
-    host.deliverMessage(this, message);
+    if (host.getCredentials() == null
+        || (identity != null && AccessPolicy.isAllowed(identity.access(), message.getClass()))) {
+      host.deliverMessage(this, message);
+    } else {
+      denyMessage(message);
+    }
   }
 
   final void handleConnect(Channel source) {
@@ -133,10 +167,29 @@ abstract class SocketPeer implements Peer {
       output = null;
     }
     if (closedChannel != null) {
-      var unused = closedChannel.close();
+      Sockets.abortChannel(closedChannel);
     }
     recordDisconnect(cause);
     host.reportDisconnect(this);
+  }
+
+  private void denyMessage(Message message) {
+    host.deniedMessages.increment();
+    String detail =
+        "permission denied: %s needs access=%s, but the sender has %s"
+            .formatted(
+                message.getClass().getSimpleName(),
+                AccessPolicy.getRequiredAccess(message.getClass()),
+                identity);
+    if (message instanceof ClientMessage request) {
+      send(new Refusal(request.requestId(), Refusal.Reason.PERMISSION_DENIED, detail));
+    } else if (message instanceof AdminMessage request) {
+      send(new AdminFailure(request.requestId(), detail));
+    } else {
+      var cause = new IOException(detail);
+      host.recordProtocolError(this, cause);
+      closeConnection(cause);
+    }
   }
 
   private void writeOutput() {

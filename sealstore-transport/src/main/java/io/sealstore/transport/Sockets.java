@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
@@ -68,6 +69,12 @@ final class Sockets {
       config.setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
       config.setOption(EpollChannelOption.TCP_KEEPINTVL, 1);
     }
+  }
+
+  /** Closes below the TLS handler, which would first try to send what is queued. */
+  static void abortChannel(Channel channel) {
+    ChannelHandlerContext firstHandler = channel.pipeline().firstContext();
+    var unused = firstHandler == null ? channel.close() : firstHandler.close();
   }
 
   /** Returns the size of what was written to {@code channel} but not yet to its socket. */

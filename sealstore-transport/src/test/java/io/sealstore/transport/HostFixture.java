@@ -56,7 +56,7 @@ final class HostFixture implements AutoCloseable {
   private final EventLoopGroup eventLoops = EventLoops.createGroup("test", 2);
 
   RecordingHost createHost(String nodeId, String clusterId, InetSocketAddress serverAddress) {
-    var cluster = new ClusterAddresses(clusterId, Map.of(SERVER_ID, serverAddress));
+    var cluster = new ClusterAddresses(clusterId, Map.of(SERVER_ID, serverAddress), null);
     return new RecordingHost(new NetworkHost(eventLoops.next(), nodeId, cluster));
   }
 

@@ -21,7 +21,7 @@ public final class SealstoreStore implements Store {
   public SealstoreStore(ClientConfig config, int threadCount, ReadMode readMode) {
     this.config = config;
     this.pool = ClientPool.open(config, threadCount);
-    this.usageMeter = new UsageMeter(config.cluster());
+    this.usageMeter = new UsageMeter(config);
     this.normalOptions = TransactionOptions.DEFAULT.withReadMode(readMode);
   }
 

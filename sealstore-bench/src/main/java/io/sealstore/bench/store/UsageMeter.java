@@ -1,5 +1,6 @@
 package io.sealstore.bench.store;
 
+import io.sealstore.client.ClientConfig;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.protocol.log.Member;
@@ -7,7 +8,6 @@ import io.sealstore.protocol.message.AdminMessage.MetricsReply;
 import io.sealstore.protocol.message.AdminMessage.MetricsRequest;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.transport.AdminClient;
-import io.sealstore.transport.ClusterAddresses;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -24,10 +24,9 @@ final class UsageMeter implements AutoCloseable {
   private final AdminClient admin;
   private final Map<Member, MetricsReply> previousReplies = new HashMap<>();
 
-  UsageMeter(ClusterConfig cluster) {
-    this.cluster = cluster;
-    this.admin =
-        new AdminClient(new ClusterAddresses(cluster.clusterId(), cluster.toSocketAddresses()));
+  UsageMeter(ClientConfig config) {
+    this.cluster = config.cluster();
+    this.admin = new AdminClient(config.toClusterAddresses());
   }
 
   Store.Usage measureUsage() {

@@ -1,5 +1,6 @@
 package io.sealstore.cli.admin;
 
+import io.sealstore.client.ClientConfig;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.protocol.Role;
@@ -13,7 +14,6 @@ import io.sealstore.protocol.message.AdminMessage.MetricsRequest;
 import io.sealstore.protocol.message.AdminMessage.StatusReply;
 import io.sealstore.protocol.message.AdminMessage.StatusRequest;
 import io.sealstore.transport.AdminClient;
-import io.sealstore.transport.ClusterAddresses;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,11 +34,10 @@ public final class ClusterAdmin implements AutoCloseable {
   private final ClusterConfig config;
   private final AdminClient client;
 
-  public ClusterAdmin(Path clusterFile) {
-    this.clusterFile = clusterFile;
-    this.config = ClusterConfig.load(clusterFile);
-    this.client =
-        new AdminClient(new ClusterAddresses(config.clusterId(), config.toSocketAddresses()));
+  public ClusterAdmin(ClientConfig clientConfig) {
+    this.clusterFile = clientConfig.clusterFile();
+    this.config = clientConfig.cluster();
+    this.client = new AdminClient(clientConfig.toClusterAddresses());
   }
 
   /** Creates the first epoch unless one exists, waiting for the nodes that this needs. */
@@ -131,7 +130,9 @@ public final class ClusterAdmin implements AutoCloseable {
         processId,
         node.address().toString(),
         node.resolveDataDirectory(clusterFile).toString(),
-        node.httpAddress() == null ? null : "http://" + node.httpAddress(),
+        node.httpAddress() == null
+            ? null
+            : (config.usesTls() ? "https://" : "http://") + node.httpAddress(),
         error);
   }
 

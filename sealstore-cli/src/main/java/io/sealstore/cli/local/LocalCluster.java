@@ -8,10 +8,12 @@ import io.sealstore.Key;
 import io.sealstore.cli.admin.ClusterAdmin;
 import io.sealstore.cli.admin.Polling;
 import io.sealstore.cli.admin.StatusReport;
+import io.sealstore.cli.security.CredentialIssuer;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
+import io.sealstore.transport.security.Access;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -63,21 +65,29 @@ public final class LocalCluster {
         : Optional.empty();
   }
 
+  /** Calls {@link #startNodes(LocalTopology, boolean, Consumer)} without requiring TLS. */
+  public void startNodes(LocalTopology topology, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    startNodes(topology, /* isTlsRequired= */ false, progress);
+  }
+
   /**
    * Creates the cluster if needed, starts the nodes that are down, and returns when every node
    * answers and a transaction has committed.
    *
    * @param topology for an existing cluster its own, with any base port if no node runs
+   * @param isTlsRequired whether a new cluster gets credentials; an existing one keeps its own
    * @param progress receives a line for each step
    */
-  public void startNodes(LocalTopology topology, Consumer<String> progress)
+  public void startNodes(LocalTopology topology, boolean isTlsRequired, Consumer<String> progress)
       throws IOException, InterruptedException {
     Files.createDirectories(directory);
     try (var lockFile = FileChannel.open(directory.resolve("start.lock"), CREATE, WRITE);
         var _ = lockFile.lock()) {
-      ClusterConfig config = prepareConfig(topology);
+      ClusterConfig config = prepareConfig(topology, isTlsRequired);
       progress.accept("Starting " + config.nodes().size() + " nodes in " + directory);
-      try (var admin = new ClusterAdmin(clusterFile)) {
+      var adminConfig = ClientConfig.load(clusterFile).withIdentity(Access.ADMIN.toString());
+      try (var admin = new ClusterAdmin(adminConfig)) {
         launchNodes(config, admin);
         if (Files.exists(bootstrapMarker)) {
           progress.accept("Bootstrapping the cluster");
@@ -110,19 +120,30 @@ public final class LocalCluster {
     return processes;
   }
 
-  private ClusterConfig prepareConfig(LocalTopology topology) throws IOException {
+  private ClusterConfig prepareConfig(LocalTopology topology, boolean isTlsRequired)
+      throws IOException {
     if (!Files.exists(clusterFile)) {
       ClusterConfig config = topology.createConfig(UUID.randomUUID().toString());
+      if (isTlsRequired) {
+        config = config.withCredentialsDirectory(CredentialIssuer.DEFAULT_DIRECTORY);
+        new CredentialIssuer(clusterFile, config).issueMissingCredentials();
+      }
       Files.write(bootstrapMarker, new byte[0]);
       return saveConfig(config);
     }
     ClusterConfig config = ClusterConfig.load(clusterFile);
+    if (isTlsRequired && !config.usesTls()) {
+      throw new IllegalArgumentException("dir=" + directory + " holds a cluster without TLS");
+    }
     LocalTopology existing = LocalTopology.fromConfig(config);
     if (existing.equals(topology)) {
       return config;
     }
     if (existing.withBasePort(topology.basePort()).equals(topology) && findProcesses().isEmpty()) {
-      return saveConfig(topology.createConfig(config.clusterId()));
+      return saveConfig(
+          topology
+              .createConfig(config.clusterId())
+              .withCredentialsDirectory(config.credentialsDirectory()));
     }
     throw new IllegalArgumentException(
         "dir=%s holds a cluster with %s, not %s; only the base port of a stopped cluster can change"

@@ -94,7 +94,7 @@ public record LocalTopology(
     for (int number = 1; number <= gatewayCount; number++) {
       addNode(nodes, "gateway-" + number, null, Role.GATEWAY);
     }
-    return new ClusterConfig(clusterId, tolerance, stripeCount, shardCount, nodes);
+    return new ClusterConfig(clusterId, tolerance, stripeCount, shardCount, null, nodes);
   }
 
   private void addNode(List<NodeConfig> nodes, String id, @Nullable Integer shard, Role... roles) {

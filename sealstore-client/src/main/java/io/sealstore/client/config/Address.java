@@ -35,6 +35,12 @@ public record Address(String host, int port) {
     return InetSocketAddress.createUnresolved(host, port);
   }
 
+  /** Returns whether the host resolves to a loopback address. */
+  public boolean isLoopback() {
+    var resolved = new InetSocketAddress(host, port);
+    return !resolved.isUnresolved() && resolved.getAddress().isLoopbackAddress();
+  }
+
   @JsonValue
   @Override
   public String toString() {

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
@@ -33,12 +34,15 @@ import tools.jackson.dataformat.toml.TomlMapper;
  * @param tolerance the number of failures per group that the cluster survives
  * @param stripes the number of storage groups that the log is striped over
  * @param shards the number of parts that readers divide the records into
+ * @param credentialsDirectory the TLS credentials, as an absolute path or one relative to the
+ *     cluster file; without it, connections are neither encrypted nor authenticated
  */
 public record ClusterConfig(
     @JsonProperty(required = true) String clusterId,
     @JsonProperty(required = true) int tolerance,
     @JsonProperty(required = true) int stripes,
     @JsonProperty(required = true) int shards,
+    @Nullable String credentialsDirectory,
     @JsonProperty(required = true) List<NodeConfig> nodes) {
   private static final Pattern IDENTIFIER = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
   private static final int MAX_TOLERANCE = 7;
@@ -94,6 +98,25 @@ public record ClusterConfig(
     return createTopology(clusterId, tolerance, stripes, shards, nodes);
   }
 
+  /** Returns whether all connections use mutual TLS. */
+  public boolean usesTls() {
+    return credentialsDirectory != null;
+  }
+
+  /** Returns the absolute credentials directory, given the file that this was loaded from. */
+  public Path resolveCredentialsDirectory(Path clusterFile) {
+    if (credentialsDirectory == null) {
+      throw new IllegalArgumentException(
+          "cluster file=" + clusterFile + " has no credentials_directory");
+    }
+    return clusterFile.toAbsolutePath().resolveSibling(credentialsDirectory).normalize();
+  }
+
+  /** Returns this configuration with TLS credentials in {@code directory}, or with null none. */
+  public ClusterConfig withCredentialsDirectory(@Nullable String directory) {
+    return new ClusterConfig(clusterId, tolerance, stripes, shards, directory, nodes);
+  }
+
   /** Returns the node with {@code nodeId}, or throws {@link IllegalArgumentException}. */
   public NodeConfig getNode(String nodeId) {
     return nodes.stream()
@@ -109,7 +132,8 @@ public record ClusterConfig(
     return addresses;
   }
 
-  static void checkIdentifier(String key, String value) {
+  /** Rejects a {@code value} that cannot be the name of a cluster, a node or an identity. */
+  public static void checkIdentifier(String key, String value) {
     if (!IDENTIFIER.matcher(value).matches()) {
       throw new IllegalArgumentException(key + "=\"" + value + "\" does not match " + IDENTIFIER);
     }

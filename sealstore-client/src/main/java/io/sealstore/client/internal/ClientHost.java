@@ -22,6 +22,11 @@ public interface ClientHost {
     task.run();
   }
 
+  /** Returns whether the connection to {@code peer} still waits for its TLS handshake. */
+  default boolean isAuthenticating(Peer peer) {
+    return false;
+  }
+
   /** Returns why {@code peer} was disconnected, for error messages. */
   default String describeDisconnect(Peer peer) {
     return "the connection to " + peer + " ended";

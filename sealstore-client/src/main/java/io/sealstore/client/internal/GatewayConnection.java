@@ -17,8 +17,11 @@ public final class GatewayConnection {
   private static final int PING_DELAY_TICKS = 15;
   private static final int PING_TIMEOUT_TICKS = 45;
 
+  /** A gateway queues handshakes when many clients connect at once; leaving would waste them. */
+  private static final int HANDSHAKE_TIMEOUT_TICKS = 300;
+
   /**
-   * Both limits double with each stall in a row, so a slow link or cluster is not abandoned
+   * These limits double with each stall in a row, so a slow link or cluster is not abandoned
    * forever.
    */
   private static final int MAX_STALL_SHIFT = 3;
@@ -35,6 +38,7 @@ public final class GatewayConnection {
   private int failureCount;
   private int stallCount;
   private long reconnectNanos;
+  private long connectTick;
   private long lastReplyTick;
   private long pingId = NO_PING;
   private long pingTick;
@@ -54,6 +58,7 @@ public final class GatewayConnection {
     if (peer == null && nowNanos >= reconnectNanos) {
       peer = core.host.createPeer(core.gatewayIds.get(gatewayIndex));
       core.connectionsByPeer.put(peer, this);
+      connectTick = core.dispatcher.getTick();
     }
     return peer;
   }
@@ -81,7 +86,12 @@ public final class GatewayConnection {
   /** Called on each tick for each slow request, which has been in flight since {@code sendTick}. */
   void checkHealth(long tick, long sendTick) {
     int shift = Math.min(stallCount, MAX_STALL_SHIFT);
-    if (pingId != NO_PING) {
+    if (peer != null && core.host.isAuthenticating(peer)) {
+      if (tick - connectTick > HANDSHAKE_TIMEOUT_TICKS << shift) {
+        stallCount++;
+        closePeer("gateway " + peer + " did not complete the TLS handshake");
+      }
+    } else if (pingId != NO_PING) {
       if (tick - pingTick > PING_TIMEOUT_TICKS << shift) {
         core.counters.pingTimeouts.increment();
         stallCount++;

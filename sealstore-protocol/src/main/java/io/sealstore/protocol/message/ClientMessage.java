@@ -137,7 +137,9 @@ public sealed interface ClientMessage extends Message {
       /** The request can never succeed. */
       INVALID_REQUEST,
       /** The log no longer holds the changes after the position. */
-      POSITION_TRIMMED
+      POSITION_TRIMMED,
+      /** The identity of the connection may not send this request. */
+      PERMISSION_DENIED
     }
   }
 

@@ -1,0 +1,135 @@
+package io.sealstore.cli;
+
+import io.sealstore.cli.local.LocalTopology;
+import io.sealstore.client.config.Address;
+import io.sealstore.client.config.ClusterConfig;
+import io.sealstore.client.config.NodeConfig;
+import io.sealstore.protocol.Role;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Option;
+
+/** The hosts of a new cluster, and the assignment of its nodes to them. */
+final class HostOptions {
+  /** A node has one port for the binary protocol and one for HTTP. */
+  private static final int PORTS_PER_NODE = 2;
+
+  @Option(
+      names = "--hosts",
+      arity = "1..*",
+      split = ",",
+      paramLabel = "HOST",
+      description = "Names or IP addresses of the machines for all roles without their own list.")
+  List<String> sharedHosts = new ArrayList<>();
+
+  @Option(
+      names = "--layout-hosts",
+      arity = "1..*",
+      split = ",",
+      paramLabel = "HOST",
+      description = "2F+1 machines for the layout servers and sequencers.")
+  List<String> layoutHosts = new ArrayList<>();
+
+  @Option(
+      names = "--storage-hosts",
+      arity = "1..*",
+      split = ",",
+      paramLabel = "HOST",
+      description = "By default, one storage node each: as many stripes as fit, then spares.")
+  List<String> storageHosts = new ArrayList<>();
+
+  @Option(
+      names = "--reader-hosts",
+      arity = "1..*",
+      split = ",",
+      paramLabel = "HOST",
+      description = "By default, one reader each: as many shards as fit.")
+  List<String> readerHosts = new ArrayList<>();
+
+  @Option(
+      names = "--gateway-hosts",
+      arity = "1..*",
+      split = ",",
+      paramLabel = "HOST",
+      description = "By default, one gateway each.")
+  List<String> gatewayHosts = new ArrayList<>();
+
+  /** Returns {@code shape}, where absent options default to one node per role-specific host. */
+  LocalTopology selectTopology(TopologyOptions shape) {
+    LocalTopology minimum = shape.applyTo(LocalTopology.createDefault(shape.getTolerance()));
+    int groupSize = 2 * minimum.tolerance() + 1;
+    int stripeCount =
+        shape.stripeCount != null
+            ? shape.stripeCount
+            : Math.max(1, (storageHosts.size() - minimum.spareCount()) / groupSize);
+    return shape.applyTo(
+        new LocalTopology(
+            minimum.basePort(),
+            minimum.tolerance(),
+            stripeCount,
+            Math.max(0, storageHosts.size() - stripeCount * groupSize),
+            Math.max(1, readerHosts.size() / minimum.readerReplicaCount()),
+            minimum.readerReplicaCount(),
+            gatewayHosts.isEmpty() ? minimum.gatewayCount() : gatewayHosts.size()));
+  }
+
+  /**
+   * Assigns the nodes round-robin, so that the members of a group or a shard, which are
+   * consecutive, get distinct hosts. Each host is a failure domain.
+   */
+  ClusterConfig createConfig(String clusterId, LocalTopology topology, Path dataDirectory) {
+    checkHostCount(Role.LAYOUT, 2 * topology.tolerance() + 1);
+    checkHostCount(Role.STORAGE, 2 * topology.tolerance() + 1);
+    checkHostCount(Role.READER, topology.readerReplicaCount());
+    checkHostCount(Role.GATEWAY, 1);
+    Map<List<String>, Integer> nodeCountsByList = new HashMap<>();
+    Map<String, Integer> nodeCountsByHost = new HashMap<>();
+    List<NodeConfig> nodes = new ArrayList<>();
+    for (NodeConfig node : topology.createConfig(clusterId).nodes()) {
+      List<String> hosts = getHosts(node.roles().getFirst());
+      String host = hosts.get((nodeCountsByList.merge(hosts, 1, Integer::sum) - 1) % hosts.size());
+      int port =
+          topology.basePort()
+              + PORTS_PER_NODE * (nodeCountsByHost.merge(host, 1, Integer::sum) - 1);
+      nodes.add(
+          new NodeConfig(
+              node.id(),
+              new Address(host, port),
+              node.roles(),
+              dataDirectory.resolve(node.id()).toString(),
+              host,
+              node.shard(),
+              new Address(host, port + 1)));
+    }
+    return new ClusterConfig(
+        clusterId,
+        topology.tolerance(),
+        topology.stripeCount(),
+        topology.shardCount(),
+        null,
+        nodes);
+  }
+
+  private List<String> getHosts(Role role) {
+    List<String> hosts =
+        switch (role) {
+          case LAYOUT, SEQUENCER -> layoutHosts;
+          case STORAGE -> storageHosts;
+          case READER -> readerHosts;
+          case GATEWAY -> gatewayHosts;
+        };
+    return hosts.isEmpty() ? sharedHosts : hosts;
+  }
+
+  private void checkHostCount(Role role, int minimumCount) {
+    List<String> hosts = getHosts(role);
+    if (hosts.size() < minimumCount || hosts.stream().distinct().count() < hosts.size()) {
+      throw new IllegalArgumentException(
+          "role=%s needs at least %d hosts, each listed once, but has %s; see --hosts and --tolerance"
+              .formatted(role, minimumCount, hosts));
+    }
+  }
+}

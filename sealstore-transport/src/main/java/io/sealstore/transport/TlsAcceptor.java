@@ -1,0 +1,88 @@
+package io.sealstore.transport;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.Channel;
+import io.sealstore.transport.security.Credentials;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.List;
+import java.util.Queue;
+
+/**
+ * Starts the TLS handshakes of accepted connections a few per loop iteration, so thousands of them
+ * delay neither heartbeats nor established clients. A waiting connection has no TLS state, and
+ * costs nothing if its client leaves.
+ */
+final class TlsAcceptor {
+  private static final int MAX_HANDSHAKES_PER_ITERATION = 16;
+  private static final long TRUST_CHECK_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  private record Connection(InboundPeer peer, Channel channel) {}
+
+  private final NetworkHost host;
+  private final Credentials credentials;
+  private final Collection<InboundPeer> inboundPeers;
+
+  /** The host's connection limit bounds this. */
+  private final Queue<Connection> waitingConnections = new ArrayDeque<>();
+
+  private List<X509Certificate> authorities;
+
+  TlsAcceptor(NetworkHost host, Credentials credentials, Collection<InboundPeer> inboundPeers) {
+    this.host = host;
+    this.credentials = credentials;
+    this.inboundPeers = inboundPeers;
+    this.authorities = credentials.getAuthorities();
+    host.getEnvironment().addShutdownHandler(this::closeWaitingConnections);
+    var metrics = host.getEnvironment().getMetrics();
+    metrics.setGauge("tls_waiting_handshakes", "Queued connections", waitingConnections::size);
+    metrics.setGauge(
+        "tls_certificate_remaining_seconds",
+        "Time until this node's certificate expires",
+        () -> Duration.between(Instant.now(), credentials.getExpiry()).toSeconds());
+    host.getEnvironment().scheduleRepeatedly(TRUST_CHECK_INTERVAL_NANOS, this::closeUntrustedPeers);
+  }
+
+  void addConnection(InboundPeer peer, Channel channel) {
+    channel.config().setAutoRead(false);
+    if (waitingConnections.isEmpty()) {
+      host.schedule(0, this::startHandshakes);
+    }
+    waitingConnections.add(new Connection(peer, channel));
+  }
+
+  private void closeWaitingConnections() {
+    waitingConnections.forEach(connection -> Sockets.abortChannel(connection.channel()));
+    waitingConnections.clear();
+  }
+
+  private void startHandshakes() {
+    int startedCount = 0;
+    while (startedCount < MAX_HANDSHAKES_PER_ITERATION && !waitingConnections.isEmpty()) {
+      Connection connection = waitingConnections.remove();
+      if (connection.channel().isActive()) {
+        connection.peer().attachChannel(connection.channel());
+        connection.channel().config().setAutoRead(true);
+        startedCount++;
+      } else {
+        host.removeInboundPeer(connection.peer());
+      }
+    }
+    if (!waitingConnections.isEmpty()) {
+      // A timer runs only after the loop has polled its sockets again.
+      host.schedule(0, this::startHandshakes);
+    }
+  }
+
+  /** Without this, a leaked key of a retired authority would keep its open connections. */
+  private void closeUntrustedPeers() {
+    if (!authorities.equals(credentials.getAuthorities())) {
+      authorities = credentials.getAuthorities();
+      List.copyOf(inboundPeers).forEach(peer -> peer.closeIfUntrusted(credentials));
+    }
+  }
+}

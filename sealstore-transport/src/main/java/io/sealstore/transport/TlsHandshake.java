@@ -1,0 +1,86 @@
+package io.sealstore.transport;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.handler.ssl.SslHandshakeTimeoutException;
+import io.sealstore.transport.security.Identity;
+import java.io.IOException;
+import java.security.cert.X509Certificate;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSession;
+
+/**
+ * Reports a channel as active only after its peer has accepted the other end's certificate, so
+ * nothing is sent to an unverified node.
+ */
+final class TlsHandshake extends ChannelInboundHandlerAdapter {
+  /** Includes the wait in the other end's {@link TlsAcceptor}. */
+  private static final long TIMEOUT_SECONDS = 15;
+
+  private final SslHandler sslHandler;
+  private final SocketPeer peer;
+
+  private TlsHandshake(SslHandler sslHandler, SocketPeer peer) {
+    this.sslHandler = sslHandler;
+    this.peer = peer;
+  }
+
+  static void addHandlers(ChannelPipeline pipeline, SslContext sslContext, SocketPeer peer) {
+    SslHandler sslHandler = sslContext.newHandler(Sockets.ALLOCATOR);
+    sslHandler.setHandshakeTimeout(TIMEOUT_SECONDS, SECONDS);
+    pipeline.addLast(sslHandler, new TlsHandshake(sslHandler, peer));
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {}
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof SslHandshakeCompletionEvent completion
+        && peer.usesChannel(context.channel())) {
+      if (completion.isSuccess()) {
+        authenticatePeer(context);
+      } else {
+        exceptionCaught(context, completion.cause());
+      }
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    Throwable cause =
+        error instanceof DecoderException && error.getCause() != null ? error.getCause() : error;
+    if (cause instanceof NotSslRecordException) {
+      cause = new HandshakeException("the other end does not use TLS");
+    } else if (cause instanceof SSLException && !(cause instanceof SslHandshakeTimeoutException)) {
+      cause = new HandshakeException("TLS failed: " + describeCauses(cause));
+    } else if (cause instanceof IOException && cause.getMessage() == null) {
+      cause = new IOException("connection closed during the TLS handshake", cause);
+    }
+    context.fireExceptionCaught(cause);
+  }
+
+  private void authenticatePeer(ChannelHandlerContext context) {
+    SSLSession session = sslHandler.engine().getSession();
+    try {
+      peer.acceptCertificate(
+          Identity.fromSession(session), (X509Certificate) session.getPeerCertificates()[0]);
+      context.fireChannelActive();
+    } catch (IOException e) {
+      exceptionCaught(context, e);
+    }
+  }
+
+  private static String describeCauses(Throwable error) {
+    return error.getMessage()
+        + (error.getCause() == null ? "" : ": " + error.getCause().getMessage());
+  }
+}

@@ -1,0 +1,50 @@
+package io.sealstore.transport.security;
+
+import static io.sealstore.transport.security.Access.ADMIN;
+import static io.sealstore.transport.security.Access.READ_ONLY;
+import static io.sealstore.transport.security.Access.READ_WRITE;
+import static java.util.Map.entry;
+
+import io.sealstore.protocol.message.AdminMessage;
+import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.LogMessage;
+import java.util.Map;
+
+/** Says who may send each message type. Only a node may send a type that is not listed. */
+public final class AccessPolicy {
+  private static final Map<Class<?>, Access> REQUIRED_ACCESS =
+      Map.ofEntries(
+          entry(ClientMessage.Ping.class, READ_ONLY),
+          entry(ClientMessage.ReadRequest.class, READ_ONLY),
+          entry(ClientMessage.ScanRequest.class, READ_ONLY),
+          entry(ClientMessage.TableScanRequest.class, READ_ONLY),
+          entry(ClientMessage.ValidateRequest.class, READ_ONLY),
+          entry(ClientMessage.ChangeRequest.class, READ_ONLY),
+          entry(AdminMessage.MetricsRequest.class, READ_ONLY),
+          entry(AdminMessage.StatusRequest.class, READ_ONLY),
+          entry(AdminMessage.HotKeysRequest.class, READ_ONLY),
+          // A cancellation is a CommitRequest too.
+          entry(ClientMessage.CommitRequest.class, READ_WRITE),
+          entry(AdminMessage.BootstrapRequest.class, ADMIN),
+          entry(AdminMessage.CheckpointRequest.class, ADMIN),
+          entry(AdminMessage.DrainRequest.class, ADMIN),
+          entry(AdminMessage.DigestRequest.class, ADMIN),
+          entry(AdminMessage.OutcomeRequest.class, ADMIN),
+          // A backup reads the log.
+          entry(LogMessage.AnchorRequest.class, ADMIN),
+          entry(LogMessage.ReadEntries.class, ADMIN),
+          entry(LogMessage.SubscribeEntries.class, ADMIN),
+          entry(LogMessage.SubscribeReleases.class, ADMIN),
+          entry(LogMessage.WatermarkRequest.class, ADMIN),
+          entry(LogMessage.ConfirmRequest.class, ADMIN));
+
+  private AccessPolicy() {}
+
+  public static boolean isAllowed(Access access, Class<?> messageType) {
+    return access == Access.NODE || access.includes(getRequiredAccess(messageType));
+  }
+
+  public static Access getRequiredAccess(Class<?> messageType) {
+    return REQUIRED_ACCESS.getOrDefault(messageType, Access.NODE);
+  }
+}

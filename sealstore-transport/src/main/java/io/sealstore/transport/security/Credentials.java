@@ -1,0 +1,108 @@
+package io.sealstore.transport.security;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.handler.ssl.SslContext;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One identity's key and certificate, and the certificate authorities that it trusts. Files that
+ * have changed are reloaded, so a rotation needs no restart. Thread-safe.
+ */
+public final class Credentials {
+  public static final String AUTHORITIES_FILE_NAME = "ca.crt";
+  public static final String IDENTITY_FILE_SUFFIX = ".pem";
+
+  private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
+  private static final long CHECK_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  private final Path authoritiesFile;
+  private final Path identityFile;
+  private List<Long> modificationTimes;
+  private long lastCheckNanos = System.nanoTime();
+  private TlsContexts contexts;
+
+  /**
+   * Reads {@code ca.crt} and {@code identityName.pem} in {@code directory}.
+   *
+   * @throws IllegalArgumentException if a file is missing, invalid or expired
+   */
+  public Credentials(Path directory, String identityName) {
+    authoritiesFile = directory.resolve(AUTHORITIES_FILE_NAME);
+    identityFile = directory.resolve(identityName + IDENTITY_FILE_SUFFIX);
+    modificationTimes = readModificationTimes();
+    contexts = loadContexts();
+  }
+
+  public Identity getIdentity() {
+    return Identity.fromCertificate(getContexts().certificate());
+  }
+
+  public Instant getExpiry() {
+    return getContexts().certificate().getNotAfter().toInstant();
+  }
+
+  /** Returns the context for one new outbound connection. It does not verify a host name. */
+  public SslContext getClientContext() {
+    return getContexts().clientContext();
+  }
+
+  /** Returns the context for one new inbound connection. It requires a client certificate. */
+  public SslContext getServerContext() {
+    return getContexts().serverContext();
+  }
+
+  /** Returns the certificates of the trusted authorities. */
+  public List<X509Certificate> getAuthorities() {
+    return getContexts().authorities();
+  }
+
+  /** Returns whether the issuer of {@code certificate}, which a handshake verified, is trusted. */
+  public boolean isIssuerTrusted(X509Certificate certificate) {
+    return TlsContexts.isIssuedByAny(certificate, getAuthorities());
+  }
+
+  private synchronized TlsContexts getContexts() {
+    if (System.nanoTime() - lastCheckNanos >= CHECK_INTERVAL_NANOS) {
+      lastCheckNanos = System.nanoTime();
+      List<Long> currentTimes = readModificationTimes();
+      if (!currentTimes.equals(modificationTimes)) {
+        modificationTimes = currentTimes;
+        reloadContexts();
+      }
+    }
+    return contexts;
+  }
+
+  private void reloadContexts() {
+    try {
+      contexts = loadContexts();
+      LOG.info("Reloaded credentials file={}", identityFile);
+    } catch (IllegalArgumentException e) {
+      LOG.warn("Keeping the previous credentials: {}", e.getMessage());
+    }
+  }
+
+  private TlsContexts loadContexts() {
+    try {
+      return TlsContexts.loadFiles(authoritiesFile, identityFile);
+    } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+      // The message of a FileSystemException is often only a path.
+      String detail = e instanceof FileSystemException ? e.toString() : e.getMessage();
+      throw new IllegalArgumentException(
+          "cannot use credentials file=" + identityFile + ": " + detail, e);
+    }
+  }
+
+  private List<Long> readModificationTimes() {
+    return List.of(authoritiesFile.toFile().lastModified(), identityFile.toFile().lastModified());
+  }
+}

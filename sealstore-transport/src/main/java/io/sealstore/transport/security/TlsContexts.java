@@ -1,0 +1,89 @@
+package io.sealstore.transport.security;
+
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSslContextOption;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
+import javax.net.ssl.SSLException;
+
+/** One validated version of the files of {@link Credentials}. */
+record TlsContexts(
+    X509Certificate certificate,
+    List<X509Certificate> authorities,
+    SslContext clientContext,
+    SslContext serverContext) {
+
+  static TlsContexts loadFiles(Path authoritiesFile, Path identityFile)
+      throws IOException, GeneralSecurityException {
+    PemFile identity = PemFile.readFile(identityFile);
+    List<X509Certificate> authorities = PemFile.readFile(authoritiesFile).parseCertificates();
+    X509Certificate certificate = identity.parseCertificates().get(0);
+    PrivateKey key = identity.parsePrivateKey();
+    checkCertificate(certificate, authorities);
+    checkKey(certificate, key);
+    return new TlsContexts(
+        certificate,
+        authorities,
+        // The transport compares the node id instead, which stays the same when a node moves.
+        buildContext(
+            SslContextBuilder.forClient()
+                .keyManager(key, certificate)
+                .endpointIdentificationAlgorithm(null),
+            authorities),
+        buildContext(
+            SslContextBuilder.forServer(key, certificate).clientAuth(ClientAuth.REQUIRE),
+            authorities));
+  }
+
+  /** Netty selects BoringSSL, or the JDK's implementation on a platform without that library. */
+  private static SslContext buildContext(
+      SslContextBuilder builder, List<X509Certificate> authorities) throws SSLException {
+    return builder
+        .trustManager(authorities)
+        .protocols("TLSv1.3")
+        // The store is only in memory, where PKCS #12 would spend time on password hashing.
+        .keyStoreType("JKS")
+        .option(OpenSslContextOption.USE_TASKS, false)
+        .build();
+  }
+
+  private static void checkCertificate(
+      X509Certificate certificate, List<X509Certificate> authorities)
+      throws GeneralSecurityException {
+    Instant expiry = certificate.getNotAfter().toInstant();
+    if (expiry.isBefore(Instant.now())) {
+      throw new GeneralSecurityException("the certificate expired at " + expiry);
+    }
+    if (!isIssuedByAny(certificate, authorities)) {
+      throw new GeneralSecurityException(
+          "issuer=\"%s\" is not in %s"
+              .formatted(certificate.getIssuerX500Principal(), Credentials.AUTHORITIES_FILE_NAME));
+    }
+  }
+
+  /** Compares names only: a handshake verifies the signature. */
+  static boolean isIssuedByAny(X509Certificate certificate, List<X509Certificate> authorities) {
+    return authorities.stream()
+        .anyMatch(issuer ->
+            issuer.getSubjectX500Principal().equals(certificate.getIssuerX500Principal()));
+  }
+
+  private static void checkKey(X509Certificate certificate, PrivateKey key)
+      throws GeneralSecurityException {
+    var signature = Signature.getInstance("SHA256withECDSA");
+    signature.initSign(key);
+    byte[] signatureBytes = signature.sign();
+    signature.initVerify(certificate.getPublicKey());
+    if (!signature.verify(signatureBytes)) {
+      throw new GeneralSecurityException("the private key does not match the certificate");
+    }
+  }
+}
