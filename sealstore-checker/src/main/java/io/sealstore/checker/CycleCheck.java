@@ -4,8 +4,8 @@ import io.sealstore.checker.DependencyGraph.Dependency;
 import io.sealstore.checker.DependencyGraph.Edge;
 import io.sealstore.checker.history.ListRead;
 import io.sealstore.checker.history.Operation;
+import io.sealstore.checker.history.Operation.OperationType;
 import io.sealstore.checker.history.Operation.Status;
-import io.sealstore.checker.history.Operation.Type;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +41,7 @@ final class CycleCheck {
     for (Operation operation : vertices) {
       addDataEdges(operation);
       Operation lastCommit = lastCommitsByClient.get(operation.client());
-      if (lastCommit != null && operation.type() == Type.STALE_READ) {
+      if (lastCommit != null && operation.type() == OperationType.STALE_READ) {
         addEdge(lastCommit.id(), operation.id(), Dependency.SESSION);
       }
       if (operation.status() == Status.COMMITTED) {
@@ -74,7 +74,7 @@ final class CycleCheck {
     }
     for (int vertex = 0; vertex < vertices.size(); vertex++) {
       int predecessorCount = history.countPredecessors(vertices.get(vertex));
-      if (predecessorCount > 0 && vertices.get(vertex).type() != Type.STALE_READ) {
+      if (predecessorCount > 0 && vertices.get(vertex).type() != OperationType.STALE_READ) {
         graph.addEdge(firstChainVertex + predecessorCount - 1, vertex, Dependency.REAL_TIME);
       }
     }

@@ -4,8 +4,8 @@ import static java.util.Comparator.comparingLong;
 
 import io.sealstore.checker.history.ListRead;
 import io.sealstore.checker.history.Operation;
+import io.sealstore.checker.history.Operation.OperationType;
 import io.sealstore.checker.history.Operation.Status;
-import io.sealstore.checker.history.Operation.Type;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +34,7 @@ final class HistoryIndex {
   private final long[] highestPositions;
 
   HistoryIndex(List<Operation> history) {
-    if (history.stream().noneMatch(operation -> operation.type() == Type.FINAL_READ)) {
+    if (history.stream().noneMatch(operation -> operation.type() == OperationType.FINAL_READ)) {
       throw new IllegalArgumentException("the history has no operation with type=FINAL_READ");
     }
     operations = history.stream().sorted(comparingLong(Operation::invokeNanos)).toList();

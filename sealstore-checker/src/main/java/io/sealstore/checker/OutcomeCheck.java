@@ -2,8 +2,8 @@ package io.sealstore.checker;
 
 import io.sealstore.checker.history.ListRead;
 import io.sealstore.checker.history.Operation;
+import io.sealstore.checker.history.Operation.OperationType;
 import io.sealstore.checker.history.Operation.Status;
-import io.sealstore.checker.history.Operation.Type;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -26,7 +26,7 @@ final class OutcomeCheck {
       for (ListRead read : operation.reads()) {
         checkPrefix(operation, read);
         checkOwnCommit(operation, read);
-        if (operation.type() == Type.FINAL_READ) {
+        if (operation.type() == OperationType.FINAL_READ) {
           finalReads.put(read.key(), read);
           checkElements(read);
         }

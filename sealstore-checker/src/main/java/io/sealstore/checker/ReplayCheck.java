@@ -2,8 +2,8 @@ package io.sealstore.checker;
 
 import io.sealstore.checker.history.ListRead;
 import io.sealstore.checker.history.Operation;
+import io.sealstore.checker.history.Operation.OperationType;
 import io.sealstore.checker.history.Operation.Status;
-import io.sealstore.checker.history.Operation.Type;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -63,7 +63,7 @@ final class ReplayCheck {
   /** Even an attempt that aborts reads one snapshot, which includes the client's own commits. */
   private void checkSnapshot(Operation operation, long ownPosition) {
     boolean isStrict =
-        operation.status() == Status.READ_ONLY && operation.type() != Type.STALE_READ;
+        operation.status() == Status.READ_ONLY && operation.type() != OperationType.STALE_READ;
     long realTimeBound = isStrict ? history.getRealTimeBound(operation) : 0;
     long snapshot = operation.position();
     if (snapshot == 0) {

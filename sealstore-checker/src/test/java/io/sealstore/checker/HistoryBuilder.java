@@ -2,8 +2,8 @@ package io.sealstore.checker;
 
 import io.sealstore.checker.history.ListRead;
 import io.sealstore.checker.history.Operation;
+import io.sealstore.checker.history.Operation.OperationType;
 import io.sealstore.checker.history.Operation.Status;
-import io.sealstore.checker.history.Operation.Type;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +18,7 @@ final class HistoryBuilder {
   /** One operation under construction. */
   final class OperationBuilder {
     private final int id = operations.size() + 1;
-    private final Type type;
+    private final OperationType type;
     private final Status status;
     private final long position;
     private final List<ListRead> reads = new ArrayList<>();
@@ -30,7 +30,7 @@ final class HistoryBuilder {
     private @Nullable Long counterValue;
     private List<Long> lookups = List.of();
 
-    private OperationBuilder(Type type, Status status, long position) {
+    private OperationBuilder(OperationType type, Status status, long position) {
       this.type = type;
       this.status = status;
       this.position = position;
@@ -91,21 +91,21 @@ final class HistoryBuilder {
 
   private final List<OperationBuilder> operations = new ArrayList<>();
 
-  OperationBuilder addOperation(Type type, Status status, long position) {
+  OperationBuilder addOperation(OperationType type, Status status, long position) {
     operations.add(new OperationBuilder(type, status, position));
     return operations.getLast();
   }
 
   OperationBuilder addCommit(long position) {
-    return addOperation(Type.APPEND, Status.COMMITTED, position);
+    return addOperation(OperationType.APPEND, Status.COMMITTED, position);
   }
 
   OperationBuilder addRead(long position) {
-    return addOperation(Type.READ, Status.READ_ONLY, position);
+    return addOperation(OperationType.READ, Status.READ_ONLY, position);
   }
 
   OperationBuilder addFinalRead() {
-    return addOperation(Type.FINAL_READ, Status.READ_ONLY, FINAL_POSITION);
+    return addOperation(OperationType.FINAL_READ, Status.READ_ONLY, FINAL_POSITION);
   }
 
   List<Operation> buildHistory() {

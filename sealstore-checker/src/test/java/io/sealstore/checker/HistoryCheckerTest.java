@@ -18,8 +18,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.checker.history.HistoryFile;
+import io.sealstore.checker.history.Operation.OperationType;
 import io.sealstore.checker.history.Operation.Status;
-import io.sealstore.checker.history.Operation.Type;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,28 +48,34 @@ class HistoryCheckerTest {
 
   @Test
   void detectsPartiallyAppliedCommit() {
-    history.addOperation(Type.APPEND, Status.UNKNOWN, 0).withAppends(X, Y).withLookups(10L);
+    history
+        .addOperation(OperationType.APPEND, Status.UNKNOWN, 0)
+        .withAppends(X, Y)
+        .withLookups(10L);
     history.addFinalRead().withRead(X, 10, 1);
     assertAnomalies(LOST_COMMIT);
   }
 
   @Test
   void detectsCommitThatIsLaterReportedAsAborted() {
-    history.addOperation(Type.APPEND, Status.UNKNOWN, 0).withAppends(X).withLookups(10L, 0L);
+    history
+        .addOperation(OperationType.APPEND, Status.UNKNOWN, 0)
+        .withAppends(X)
+        .withLookups(10L, 0L);
     history.addFinalRead().withRead(X, 10, 1);
     assertAnomalies(CHANGED_OUTCOME);
   }
 
   @Test
   void detectsEffectOfAbortedOperation() {
-    history.addOperation(Type.APPEND, Status.ABORTED, 0).withAppends(X);
+    history.addOperation(OperationType.APPEND, Status.ABORTED, 0).withAppends(X);
     history.addFinalRead().withRead(X, 10, 1);
     assertAnomalies(ABORTED_READ, INCONSISTENT_SNAPSHOT);
   }
 
   @Test
   void detectsEffectAfterCancellation() {
-    history.addOperation(Type.APPEND, Status.UNKNOWN, 0).withAppends(X).withLookups(0L);
+    history.addOperation(OperationType.APPEND, Status.UNKNOWN, 0).withAppends(X).withLookups(0L);
     history.addFinalRead().withRead(X, 10, 1);
     assertAnomalies(ABORTED_READ, INCONSISTENT_SNAPSHOT);
   }
@@ -138,7 +144,7 @@ class HistoryCheckerTest {
   @Test
   void detectsExceptionFromStaleReads() {
     history.addCommit(10).withAppends(X);
-    history.addOperation(Type.DECLINED, Status.READ_ONLY, 0).withRead(X, 0);
+    history.addOperation(OperationType.DECLINED, Status.READ_ONLY, 0).withRead(X, 0);
     history.addFinalRead().withRead(X, 10, 1);
     assertAnomalies(INCONSISTENT_SNAPSHOT, DEPENDENCY_CYCLE);
   }
@@ -146,7 +152,10 @@ class HistoryCheckerTest {
   @Test
   void detectsMissedOwnCommit() {
     history.addCommit(10).withAppends(X).withClient(7);
-    history.addOperation(Type.STALE_READ, Status.READ_ONLY, 5).withRead(X, 0).withClient(7);
+    history
+        .addOperation(OperationType.STALE_READ, Status.READ_ONLY, 5)
+        .withRead(X, 0)
+        .withClient(7);
     history.addFinalRead().withRead(X, 10, 1);
     assertAnomalies(MISSED_OWN_COMMIT, DEPENDENCY_CYCLE);
   }
@@ -154,7 +163,7 @@ class HistoryCheckerTest {
   @Test
   void detectsFracturedReadOfAbortedAttempt() {
     history.addCommit(10).withAppends(X, Y);
-    history.addOperation(Type.APPEND, Status.ABORTED, 0).withRead(X, 10, 1).withRead(Y, 0);
+    history.addOperation(OperationType.APPEND, Status.ABORTED, 0).withRead(X, 10, 1).withRead(Y, 0);
     history.addFinalRead().withRead(X, 10, 1).withRead(Y, 10, 1);
     assertAnomalies(INCONSISTENT_SNAPSHOT);
   }
@@ -178,8 +187,8 @@ class HistoryCheckerTest {
 
   @Test
   void detectsUnresolvedOutcomes() {
-    history.addOperation(Type.APPEND, Status.UNKNOWN, 0).withAppends(X);
-    history.addOperation(Type.APPEND, Status.NO_REPLY, 0).withAppends(Y);
+    history.addOperation(OperationType.APPEND, Status.UNKNOWN, 0).withAppends(X);
+    history.addOperation(OperationType.APPEND, Status.NO_REPLY, 0).withAppends(Y);
     history.addFinalRead().withRead(X, 10, 1);
     assertThat(checkHistory().violationCounts()).hasSize(1).containsEntry(UNRESOLVED_OUTCOME, 2);
   }
@@ -201,8 +210,10 @@ class HistoryCheckerTest {
   @Test
   void detectsUnjustifiedRejections() {
     history.addCommit(10).withCounterDelta(3);
-    history.addOperation(Type.COUNTER_ADD, Status.OUT_OF_BOUNDS, 0).withCounterDelta(-3);
-    history.addOperation(Type.CONDITIONAL_APPEND, Status.CONDITION_FAILED, 0).withRead(X, 0);
+    history.addOperation(OperationType.COUNTER_ADD, Status.OUT_OF_BOUNDS, 0).withCounterDelta(-3);
+    history
+        .addOperation(OperationType.CONDITIONAL_APPEND, Status.CONDITION_FAILED, 0)
+        .withRead(X, 0);
     history.addCommit(20).withCounterDelta(-3).withAppends(X);
     history.addFinalRead().withRead(X, 20, 4);
     assertThat(checkHistory().violationCounts()).hasSize(1).containsEntry(UNJUSTIFIED_REJECTION, 2);
@@ -243,13 +254,21 @@ class HistoryCheckerTest {
 
   private void addValidOperations() {
     history.addCommit(10).withRead(X, 0).withAppends(X).withCounterDelta(2);
-    history.addOperation(Type.STALE_READ, Status.READ_ONLY, 5).withRead(X, 0).withCounterValue(0);
-    history.addOperation(Type.APPEND, Status.ABORTED, 0).withRead(X, 0).withAppends(X);
-    history.addOperation(Type.APPEND, Status.UNKNOWN, 0).withAppends(Y).withLookups(30L, 30L);
-    history.addOperation(Type.APPEND, Status.UNKNOWN, 0).withAppends(Y).withLookups(0L);
+    history
+        .addOperation(OperationType.STALE_READ, Status.READ_ONLY, 5)
+        .withRead(X, 0)
+        .withCounterValue(0);
+    history.addOperation(OperationType.APPEND, Status.ABORTED, 0).withRead(X, 0).withAppends(X);
+    history
+        .addOperation(OperationType.APPEND, Status.UNKNOWN, 0)
+        .withAppends(Y)
+        .withLookups(30L, 30L);
+    history.addOperation(OperationType.APPEND, Status.UNKNOWN, 0).withAppends(Y).withLookups(0L);
     history.addRead(20).withRead(Y, 0).withCounterValue(2);
-    history.addOperation(Type.COUNTER_ADD, Status.OUT_OF_BOUNDS, 0).withCounterDelta(-3);
-    history.addOperation(Type.CONDITIONAL_APPEND, Status.CONDITION_FAILED, 0).withRead(X, 0);
+    history.addOperation(OperationType.COUNTER_ADD, Status.OUT_OF_BOUNDS, 0).withCounterDelta(-3);
+    history
+        .addOperation(OperationType.CONDITIONAL_APPEND, Status.CONDITION_FAILED, 0)
+        .withRead(X, 0);
     history.addFinalRead().withRead(X, 10, 1).withRead(Y, 30, 4);
   }
 

@@ -6,12 +6,14 @@ import io.sealstore.checker.history.HistoryFile;
 import io.sealstore.checker.history.Operation;
 import io.sealstore.checker.workload.Workload;
 import io.sealstore.client.ClientConfig;
+import io.sealstore.transport.security.Access;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -25,8 +27,8 @@ final class CheckCommand implements Callable<Integer> {
   @Mixin WorkloadOptions workloadOptions;
   @Mixin OutputOption output;
 
-  @Option(names = "--config", paramLabel = "FILE", description = "Cluster file.")
-  @Nullable Path clusterFile;
+  @ArgGroup(exclusive = false)
+  @Nullable ConfigOption config;
 
   @Option(
       names = "--history",
@@ -37,8 +39,8 @@ final class CheckCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     List<Operation> history;
-    if (clusterFile != null) {
-      history = recordHistory(ClientConfig.load(clusterFile));
+    if (config != null) {
+      history = recordHistory(config.loadClientConfig(Access.READ_WRITE));
     } else if (historyFile != null) {
       history = HistoryFile.readHistory(historyFile);
     } else {
@@ -50,12 +52,12 @@ final class CheckCommand implements Callable<Integer> {
     return result.valid() ? ExitCode.OK : ExitCode.SOFTWARE;
   }
 
-  private List<Operation> recordHistory(ClientConfig config)
+  private List<Operation> recordHistory(ClientConfig clientConfig)
       throws IOException, InterruptedException {
     Duration duration = workloadOptions.getDuration();
     // An unwritable file must fail before the run.
     saveHistory(List.of());
-    try (var workload = new Workload(config, workloadOptions.createSettings())) {
+    try (var workload = new Workload(clientConfig, workloadOptions.createSettings())) {
       System.err.println("Running the workload for " + duration.toSeconds() + " s");
       Thread.sleep(duration);
       try {

@@ -6,9 +6,7 @@ import io.sealstore.client.ClientConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -46,11 +44,7 @@ final class DemoCommand implements Callable<Integer> {
   private static void removeCluster(LocalCluster cluster, Path directory) {
     try {
       cluster.stopNodes();
-      try (Stream<Path> paths = Files.walk(directory)) {
-        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(path);
-        }
-      }
+      LocalCluster.deleteRecursively(directory);
     } catch (IOException | InterruptedException e) {
       System.err.println("sealstore: could not remove directory=" + directory + ": " + e);
     }

@@ -33,6 +33,10 @@ import picocli.CommandLine.ScopeType;
       CheckpointCommand.class,
       BenchCommand.class,
       CheckCommand.class,
+      ChaosCommand.class,
+      LogCommand.class,
+      OutcomeCommand.class,
+      HotKeysCommand.class,
       DemoCommand.class,
     })
 public final class SealstoreCommand implements IVersionProvider {

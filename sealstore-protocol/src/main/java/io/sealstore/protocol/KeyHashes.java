@@ -10,6 +10,9 @@ public final class KeyHashes {
   /** Odd, so that multiplication is a bijection. */
   private static final long PARTITION_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
+  /** The inverse of {@link #PARTITION_MULTIPLIER} modulo 2^64. */
+  private static final long INVERSE_MULTIPLIER = 0xF1DE83E19937733DL;
+
   private KeyHashes() {}
 
   /** Hashes the part of an encoded key that precedes its sort key. */
@@ -26,5 +29,10 @@ public final class KeyHashes {
   public static long hashKey(long partitionHash, byte[] bytes, int sortKeyOffset, int sortKeySize) {
     return partitionHash * PARTITION_MULTIPLIER
         + HASHER.hashBytesToLong(bytes, sortKeyOffset, sortKeySize);
+  }
+
+  /** Returns the partition hash of the key that has {@code keyHash} and an empty sort key. */
+  public static long recoverPartitionHash(long keyHash) {
+    return (keyHash - hashKey(0, new byte[0], 0, 0)) * INVERSE_MULTIPLIER;
   }
 }

@@ -112,8 +112,8 @@ final class ProcessCluster implements AutoCloseable {
 
   /** Sends SIGKILL and waits until the node has exited. */
   void killNode(String nodeId) throws Exception {
-    findProcess(nodeId).orElseThrow().destroyForcibly();
-    Polling.waitUntil(TIMEOUT, () -> findProcess(nodeId).map(_ -> nodeId + " still runs"));
+    findProcess(nodeId).orElseThrow();
+    localCluster.stopNode(nodeId);
   }
 
   @Override

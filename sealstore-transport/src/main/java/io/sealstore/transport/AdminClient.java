@@ -4,6 +4,8 @@ import io.netty.channel.EventLoopGroup;
 import io.sealstore.protocol.codec.MessageCodec;
 import io.sealstore.protocol.message.AdminMessage;
 import io.sealstore.protocol.message.AdminMessage.AdminFailure;
+import io.sealstore.protocol.message.LogMessage.StoredEntries;
+import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import java.io.IOException;
@@ -15,9 +17,11 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 
-/** Sends {@link AdminMessage} requests to single nodes. Thread-safe. */
+/**
+ * Sends {@link AdminMessage} requests, and reads of stored entries, to single nodes. Thread-safe.
+ */
 public final class AdminClient implements AutoCloseable {
-  private record Call(String nodeId, Peer peer, CompletableFuture<AdminMessage> reply) {}
+  private record Call(String nodeId, Peer peer, CompletableFuture<Message> reply) {}
 
   private final EventLoopGroup eventLoops = EventLoops.createGroup("sealstore-admin", 1);
   private final NetworkHost host;
@@ -32,6 +36,8 @@ public final class AdminClient implements AutoCloseable {
         environment.addMessageHandler(type.asSubclass(AdminMessage.class), this::handleReply);
       }
     }
+    environment.addMessageHandler(
+        StoredEntries.class, (unused, reply) -> completeCall(reply.requestId(), reply));
     environment.addDisconnectHandler(this::handleDisconnect);
   }
 
@@ -41,12 +47,9 @@ public final class AdminClient implements AutoCloseable {
    *
    * @param requestFactory creates the request from its request id
    */
-  public <R extends AdminMessage> CompletableFuture<R> sendRequest(
-      String nodeId,
-      LongFunction<AdminMessage> requestFactory,
-      Class<R> replyType,
-      Duration timeout) {
-    var reply = new CompletableFuture<AdminMessage>();
+  public <R extends Message> CompletableFuture<R> sendRequest(
+      String nodeId, LongFunction<Message> requestFactory, Class<R> replyType, Duration timeout) {
+    var reply = new CompletableFuture<Message>();
     host.execute(() -> {
       long requestId = environment.createRequestId();
       Peer peer = environment.getPeer(nodeId);
@@ -68,9 +71,13 @@ public final class AdminClient implements AutoCloseable {
   private void handleReply(Peer sender, AdminMessage reply) {
     if (reply instanceof AdminFailure failure) {
       failCall(reply.requestId(), new IOException(sender + ": " + failure.detail()));
-      return;
+    } else {
+      completeCall(reply.requestId(), reply);
     }
-    Call call = callsByRequestId.remove(reply.requestId());
+  }
+
+  private void completeCall(long requestId, Message reply) {
+    Call call = callsByRequestId.remove(requestId);
     if (call != null) {
       call.reply().complete(reply);
     }

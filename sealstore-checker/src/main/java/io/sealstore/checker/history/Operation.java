@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record Operation(
     int id,
     int client,
-    Type type,
+    OperationType type,
     Status status,
     long invokeNanos,
     long completeNanos,
@@ -31,7 +31,7 @@ public record Operation(
     List<Long> lookups) {
 
   /** What the client asked for. */
-  public enum Type {
+  public enum OperationType {
     /** Reads lists by key and appends to some of them. */
     APPEND,
     /** Scans a range of lists and appends to a list that it may not have scanned. */

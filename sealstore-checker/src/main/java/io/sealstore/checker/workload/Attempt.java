@@ -4,8 +4,8 @@ import static io.sealstore.checker.workload.ListTable.LISTS_PER_PARTITION;
 
 import io.sealstore.checker.history.ListRead;
 import io.sealstore.checker.history.Operation;
+import io.sealstore.checker.history.Operation.OperationType;
 import io.sealstore.checker.history.Operation.Status;
-import io.sealstore.checker.history.Operation.Type;
 import io.sealstore.client.AsyncReadTransaction;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.VersionedRecord;
@@ -107,7 +107,12 @@ final class Attempt {
   }
 
   Operation createOperation(
-      int client, Type type, Status status, long invokeNanos, long completeNanos, long position) {
+      int client,
+      OperationType type,
+      Status status,
+      long invokeNanos,
+      long completeNanos,
+      long position) {
     return new Operation(
         id,
         client,

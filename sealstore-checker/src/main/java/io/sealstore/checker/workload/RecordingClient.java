@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sealstore.Position;
 import io.sealstore.checker.history.Operation;
+import io.sealstore.checker.history.Operation.OperationType;
 import io.sealstore.checker.history.Operation.Status;
-import io.sealstore.checker.history.Operation.Type;
 import io.sealstore.checker.workload.Recorder.UnknownOutcome;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.NotAppliedException;
@@ -46,7 +46,7 @@ final class RecordingClient {
   }
 
   /** Returns the last attempt. An unknown outcome is looked up once before this returns. */
-  Operation recordCall(Type type, Call call) throws InterruptedException {
+  Operation recordCall(OperationType type, Call call) throws InterruptedException {
     List<Attempt> attempts = new ArrayList<>();
     long invokeNanos = recorder.getElapsedNanos();
     long position = 0;

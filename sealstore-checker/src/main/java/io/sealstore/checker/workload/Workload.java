@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.checker.history.Operation;
+import io.sealstore.checker.history.Operation.OperationType;
 import io.sealstore.checker.history.Operation.Status;
-import io.sealstore.checker.history.Operation.Type;
 import io.sealstore.checker.workload.Recorder.UnknownOutcome;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.ClientConfig;
@@ -125,7 +125,7 @@ public final class Workload implements AutoCloseable {
     Attempt attempt = recorder.createAttempt();
     long invokeNanos = getElapsedNanos();
     long position = client.runReadOnly(attempt::readCounter).get().position().value();
-    recordFinalOperations(List.of(attempt), Type.READ, invokeNanos, position);
+    recordFinalOperations(List.of(attempt), OperationType.READ, invokeNanos, position);
   }
 
   private void readTable(AsyncSealstoreClient client)
@@ -145,11 +145,11 @@ public final class Workload implements AutoCloseable {
                 })
             .get()
             .value();
-    recordFinalOperations(pages, Type.FINAL_READ, invokeNanos, position);
+    recordFinalOperations(pages, OperationType.FINAL_READ, invokeNanos, position);
   }
 
   private void recordFinalOperations(
-      List<Attempt> attempts, Type type, long invokeNanos, long position) {
+      List<Attempt> attempts, OperationType type, long invokeNanos, long position) {
     long completeNanos = getElapsedNanos();
     for (Attempt attempt : attempts) {
       recorder.operations.add(

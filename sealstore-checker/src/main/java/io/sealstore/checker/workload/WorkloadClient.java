@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.sealstore.Key;
 import io.sealstore.checker.history.ListRead;
 import io.sealstore.checker.history.Operation;
+import io.sealstore.checker.history.Operation.OperationType;
 import io.sealstore.checker.history.Operation.Status;
-import io.sealstore.checker.history.Operation.Type;
 import io.sealstore.checker.workload.RecordingClient.DeclinedException;
 import io.sealstore.client.AsyncReadTransaction;
 import io.sealstore.client.AsyncSealstoreClient;
@@ -54,8 +54,8 @@ final class WorkloadClient {
           case 1 -> runConditionalAppend();
           case 2 -> runCounterAdd();
           case 3 -> runDeclined();
-          case 4 -> runRead(Type.READ, ReadMode.BARRIER);
-          case 5 -> runRead(Type.STALE_READ, ReadMode.STALE);
+          case 4 -> runRead(OperationType.READ, ReadMode.BARRIER);
+          case 5 -> runRead(OperationType.STALE_READ, ReadMode.STALE);
           default -> runAppend();
         };
     if (operation.status() == Status.COMMITTED) {
@@ -67,7 +67,7 @@ final class WorkloadClient {
     int[] keys = selectKeys();
     int appendCount = 1 + random.nextInt(keys.length);
     return runReadWrite(
-        Type.APPEND,
+        OperationType.APPEND,
         (attempt, transaction) ->
             attempt
                 .readLists(transaction, keys)
@@ -79,7 +79,7 @@ final class WorkloadClient {
     var scan = selectScan();
     int[] keys = {table.selectKey(random)};
     return runReadWrite(
-        Type.SCAN_APPEND,
+        OperationType.SCAN_APPEND,
         (attempt, transaction) ->
             scan.apply(attempt, transaction)
                 .thenCompose(_ -> attempt.readLists(transaction, keys))
@@ -89,7 +89,8 @@ final class WorkloadClient {
   private Operation runConditionalAppend() throws InterruptedException {
     int[] keys = selectKeys();
     Operation read =
-        runReadOnly(Type.READ, ReadMode.BARRIER, (attempt, view) -> attempt.readLists(view, keys));
+        runReadOnly(
+            OperationType.READ, ReadMode.BARRIER, (attempt, view) -> attempt.readLists(view, keys));
     if (read.status() != Status.READ_ONLY) {
       return read;
     }
@@ -98,7 +99,7 @@ final class WorkloadClient {
     List<ListRead> appendedLists = read.reads().subList(0, 1 + random.nextInt(keys.length));
     TransactionOptions options = selectOptions();
     return calls.recordCall(
-        Type.CONDITIONAL_APPEND,
+        OperationType.CONDITIONAL_APPEND,
         attempts -> {
           Attempt attempt = attempts.get();
           attempt.getReads().addAll(read.reads());
@@ -111,7 +112,7 @@ final class WorkloadClient {
   private Operation runCounterAdd() throws InterruptedException {
     long delta = random.nextBoolean() ? random.nextInt(1, 8) : -random.nextInt(1, 10);
     return runReadWrite(
-        Type.COUNTER_ADD,
+        OperationType.COUNTER_ADD,
         (attempt, transaction) -> {
           attempt.addToCounter(transaction, delta);
           return completedFuture(true);
@@ -122,7 +123,7 @@ final class WorkloadClient {
     int[] keys = selectKeys();
     boolean isThrowing = random.nextBoolean();
     return runReadWrite(
-        Type.DECLINED,
+        OperationType.DECLINED,
         (attempt, transaction) ->
             attempt
                 .readLists(transaction, keys)
@@ -133,7 +134,7 @@ final class WorkloadClient {
                 }));
   }
 
-  private Operation runRead(Type type, ReadMode mode) throws InterruptedException {
+  private Operation runRead(OperationType type, ReadMode mode) throws InterruptedException {
     int[] keys = {lastAppendedKey, table.selectKey(random), table.selectKey(random)};
     var scan = selectScan();
     return runReadOnly(
@@ -147,7 +148,7 @@ final class WorkloadClient {
   }
 
   private <T> Operation runReadWrite(
-      Type type, BiFunction<Attempt, AsyncTransaction, CompletionStage<T>> function)
+      OperationType type, BiFunction<Attempt, AsyncTransaction, CompletionStage<T>> function)
       throws InterruptedException {
     TransactionOptions options = selectOptions();
     return calls.recordCall(
@@ -158,7 +159,7 @@ final class WorkloadClient {
   }
 
   private <T> Operation runReadOnly(
-      Type type,
+      OperationType type,
       ReadMode mode,
       BiFunction<Attempt, AsyncReadTransaction, CompletionStage<T>> function)
       throws InterruptedException {

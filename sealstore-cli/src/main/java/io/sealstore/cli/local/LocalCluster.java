@@ -20,12 +20,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * A cluster with one process per node, whose files are all in one directory. The directory is the
@@ -55,7 +57,36 @@ public final class LocalCluster {
   }
 
   public NodeProcess getNodeProcess(String nodeId) {
-    return new NodeProcess(clusterFile, nodeId);
+    Path overrideFile = getOverrideFile(nodeId);
+    return new NodeProcess(Files.exists(overrideFile) ? overrideFile : clusterFile, nodeId);
+  }
+
+  /** Returns the file that, if it exists, {@code nodeId} loads instead of the cluster file. */
+  public Path getOverrideFile(String nodeId) {
+    return directory.resolve("cluster-" + nodeId + ".toml");
+  }
+
+  /** Starts the process of a stopped node, and does not wait for it. */
+  public void launchNode(String nodeId) throws IOException, InterruptedException {
+    ClusterConfig config = ClusterConfig.load(clusterFile);
+    getNodeProcess(nodeId).launch(JvmSizing.getJvmOptions(config, config.getNode(nodeId)));
+  }
+
+  /** Kills one node and waits until it has exited. */
+  public void stopNode(String nodeId) throws IOException, InterruptedException {
+    NodeProcess node = getNodeProcess(nodeId);
+    node.findProcess().ifPresent(ProcessHandle::destroyForcibly);
+    Polling.waitUntil(
+        STOP_TIMEOUT, () -> node.findProcess().map(process -> "pid=" + process + " still runs"));
+  }
+
+  /** Deletes {@code path} with everything below it. */
+  public static void deleteRecursively(Path path) throws IOException {
+    try (Stream<Path> paths = Files.walk(path)) {
+      for (Path child : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(child);
+      }
+    }
   }
 
   /** Returns the shape of the cluster in the directory, if there is one. */
@@ -120,7 +151,8 @@ public final class LocalCluster {
     return processes;
   }
 
-  private ClusterConfig prepareConfig(LocalTopology topology, boolean isTlsRequired)
+  /** Creates or updates the cluster file, and starts nothing. */
+  public ClusterConfig prepareConfig(LocalTopology topology, boolean isTlsRequired)
       throws IOException {
     if (!Files.exists(clusterFile)) {
       ClusterConfig config = topology.createConfig(UUID.randomUUID().toString());

@@ -117,6 +117,11 @@ public record ClusterConfig(
     return new ClusterConfig(clusterId, tolerance, stripes, shards, directory, nodes);
   }
 
+  /** Returns this cluster with other nodes. */
+  public ClusterConfig withNodes(List<NodeConfig> newNodes) {
+    return new ClusterConfig(clusterId, tolerance, stripes, shards, credentialsDirectory, newNodes);
+  }
+
   /** Returns the node with {@code nodeId}, or throws {@link IllegalArgumentException}. */
   public NodeConfig getNode(String nodeId) {
     return nodes.stream()

@@ -42,6 +42,11 @@ public record NodeConfig(
     }
   }
 
+  /** Returns this node at another address. */
+  public NodeConfig withAddress(Address newAddress) {
+    return new NodeConfig(id, newAddress, roles, dataDirectory, failureDomain, shard, httpAddress);
+  }
+
   /** Returns whether the node hosts {@code role}. */
   public boolean hasRole(Role role) {
     return roles.contains(role);

@@ -1,9 +1,11 @@
 package io.sealstore.protocol.message;
 
+import io.sealstore.Key;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.ReplayedOffset;
 import io.sealstore.protocol.transaction.StateDigests;
 import io.sealstore.protocol.transaction.TransactionId;
 import java.util.List;
@@ -113,4 +115,36 @@ public sealed interface AdminMessage extends Message {
    */
   @WireId(193)
   record OutcomeReply(long requestId, long snapshot, Outcome outcome) implements AdminMessage {}
+
+  /** Asks a reader what it has applied at the first untrimmed offsets from {@code fromOffset}. */
+  @WireId(210)
+  record ReplayRequest(long requestId, long fromOffset, int maxCount) implements AdminMessage {}
+
+  /** Consecutive offsets in the reader's {@code [trimOffset, endOffset)}, cut to bound the size. */
+  @WireId(211)
+  record ReplayReply(long requestId, long trimOffset, long endOffset, List<ReplayedOffset> offsets)
+      implements AdminMessage {}
+
+  /** Asks a reader to read the released entry at {@code offset} from storage and decode it. */
+  @WireId(212)
+  record EntryHeaderRequest(long requestId, long offset) implements AdminMessage {}
+
+  /** The kind of an entry and, for a batch, the ids of its records. */
+  @WireId(213)
+  record EntryHeaderReply(long requestId, String kind, List<RecordId> recordIds)
+      implements AdminMessage {
+    /** What an outcome lookup needs to know of a record. */
+    public record RecordId(TransactionId id, long originPosition) {}
+  }
+
+  /** Asks a reader for the keys and partitions of its shard that have one of {@code hashes}. */
+  @WireId(214)
+  record KeyLookupRequest(long requestId, long[] hashes) implements AdminMessage {
+    /** A reader ignores further hashes. */
+    public static final int MAX_HASH_COUNT = 1000;
+  }
+
+  /** A partition is represented by its key with an empty sort key. */
+  @WireId(215)
+  record KeyLookupReply(long requestId, List<Key> keys) implements AdminMessage {}
 }

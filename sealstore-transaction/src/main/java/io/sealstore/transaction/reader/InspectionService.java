@@ -1,9 +1,12 @@
 package io.sealstore.transaction.reader;
 
+import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.protocol.message.AdminMessage.AdminFailure;
 import io.sealstore.protocol.message.AdminMessage.DigestReply;
 import io.sealstore.protocol.message.AdminMessage.DigestRequest;
+import io.sealstore.protocol.message.AdminMessage.KeyLookupReply;
+import io.sealstore.protocol.message.AdminMessage.KeyLookupRequest;
 import io.sealstore.protocol.message.AdminMessage.OutcomeReply;
 import io.sealstore.protocol.message.AdminMessage.OutcomeRequest;
 import io.sealstore.protocol.runtime.Environment;
@@ -12,11 +15,14 @@ import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.StateDigests;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.reader.RequestQueue.Waiter;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 
-/** Answers requests for digests and outcomes, from operators' tools and from other readers. */
+/**
+ * Answers requests for digests, outcomes and keys, from operators' tools and from other readers.
+ */
 final class InspectionService {
   private static final long MAX_QUEUED_BYTES = 1 << 20;
   private static final long MAX_OFFSET = Position.getOffset(Long.MAX_VALUE);
@@ -30,6 +36,7 @@ final class InspectionService {
     this.queue = new RequestQueue<>(environment, MAX_QUEUED_BYTES, this::answerDigestRequest);
     environment.addMessageHandler(DigestRequest.class, this::handleDigestRequest);
     environment.addMessageHandler(OutcomeRequest.class, this::handleOutcomeRequest);
+    environment.addMessageHandler(KeyLookupRequest.class, this::handleKeyLookup);
   }
 
   /** Answers the requests whose offset has been applied. */
@@ -70,5 +77,15 @@ final class InspectionService {
     Outcome outcome =
         Objects.requireNonNullElse(state.getReplayer().findOutcome(request.id()), UNKNOWN_OUTCOME);
     peer.send(new OutcomeReply(request.requestId(), state.getAppliedSnapshot(), outcome));
+  }
+
+  private void handleKeyLookup(Peer peer, KeyLookupRequest request) {
+    List<Key> keys =
+        Arrays.stream(request.hashes())
+            .limit(KeyLookupRequest.MAX_HASH_COUNT)
+            .mapToObj(currentState.get().getStore()::findKey)
+            .filter(Objects::nonNull)
+            .toList();
+    peer.send(new KeyLookupReply(request.requestId(), keys));
   }
 }

@@ -65,6 +65,7 @@ public final class Reader {
     this.verdictService = new VerdictService(environment, releases, () -> state);
     var tags = new TagRange(shard.buckets().from(), shard.buckets().to());
     var fetcher = new EntryFetcher(context);
+    new LogInspectionService(environment, releases, fetcher, () -> state);
     var listener = new LogListener();
     this.tailer = new LogTailer(context, releases, fetcher, tags, listener);
     this.checkpoints =

@@ -4,6 +4,10 @@ import static io.sealstore.transaction.store.HashIndex.findNextSlot;
 import static io.sealstore.transaction.store.HashIndex.getBlock;
 import static io.sealstore.transaction.store.NativeMemory.NULL;
 
+import io.sealstore.Key;
+import io.sealstore.protocol.KeyHashes;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Finds the newest version of a record by key, and the records of a partition in order.
  *
@@ -72,6 +76,24 @@ final class RecordIndex {
   long findRecord(KeySlice key) {
     long slot = findRecordSlot(key);
     return slot == NULL ? NULL : getBlock(slot);
+  }
+
+  /** Returns a key whose hash or partition hash is {@code hash}, or null if no block has one. */
+  @Nullable Key findKey(long hash) {
+    long[] firstSlots = {
+      keyIndex.findFirstSlot(hash),
+      partitionIndex.findFirstSlot(hash),
+      partitionIndex.findFirstSlot(KeyHashes.recoverPartitionHash(hash))
+    };
+    for (long firstSlot : firstSlots) {
+      for (long slot = firstSlot; slot != NULL; slot = findNextSlot(slot)) {
+        Key key = Key.wrapEncoded(Records.copyKey(getBlock(slot), 0));
+        if (key.getHash() == hash || key.getPartitionHash() == hash) {
+          return key;
+        }
+      }
+    }
+    return null;
   }
 
   /** Returns the root of the ordered index of the partition of {@code key}, or {@code NULL}. */

@@ -10,6 +10,7 @@ import io.sealstore.protocol.transaction.VersionedValue;
 import io.sealstore.transaction.store.RecordWriter.Operation;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A single-threaded multi-version map from keys to values, outside the heap. A write overwrites the
@@ -99,6 +100,12 @@ public final class RecordStore implements AutoCloseable {
       readLocators.add(RecordIndex.getLocator(readKey.wrapKey(keys.get(keyIndex))));
     }
     index.prefetchRecords(readLocators);
+  }
+
+  /** Returns a stored key whose hash or partition hash is {@code hash}, or null. */
+  public @Nullable Key findKey(long hash) {
+    flushWrites();
+    return index.findKey(hash);
   }
 
   /** Returns the value of {@code key} at {@code snapshot}, or {@link VersionedValue#ABSENT}. */

@@ -126,6 +126,18 @@ class RecordStoreTest {
   }
 
   @Test
+  void findsKeysAndPartitionsByHash() {
+    Key sortedKey = Key.of("t", "sorted", "s");
+    applyWrite(store, KEY, new byte[1], 1);
+    applyWrite(store, sortedKey, new byte[1], 2);
+
+    assertThat(store.findKey(KEY.getHash())).isEqualTo(KEY);
+    assertThat(store.findKey(sortedKey.getHash())).isEqualTo(sortedKey);
+    assertThat(store.findKey(sortedKey.getPartitionHash())).isEqualTo(Key.of("t", "sorted"));
+    assertThat(store.findKey(Key.of("t", "sorted", "absent").getHash())).isNull();
+  }
+
+  @Test
   void rejectsMisuse() {
     applyWrite(store, KEY, new byte[1], 5);
     store.discardSnapshotsBelow(5);

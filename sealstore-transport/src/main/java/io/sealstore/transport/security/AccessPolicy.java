@@ -23,6 +23,7 @@ public final class AccessPolicy {
           entry(AdminMessage.MetricsRequest.class, READ_ONLY),
           entry(AdminMessage.StatusRequest.class, READ_ONLY),
           entry(AdminMessage.HotKeysRequest.class, READ_ONLY),
+          entry(AdminMessage.KeyLookupRequest.class, READ_ONLY),
           // A cancellation is a CommitRequest too.
           entry(ClientMessage.CommitRequest.class, READ_WRITE),
           entry(AdminMessage.BootstrapRequest.class, ADMIN),
@@ -30,6 +31,8 @@ public final class AccessPolicy {
           entry(AdminMessage.DrainRequest.class, ADMIN),
           entry(AdminMessage.DigestRequest.class, ADMIN),
           entry(AdminMessage.OutcomeRequest.class, ADMIN),
+          entry(AdminMessage.ReplayRequest.class, ADMIN),
+          entry(AdminMessage.EntryHeaderRequest.class, ADMIN),
           // A backup reads the log.
           entry(LogMessage.AnchorRequest.class, ADMIN),
           entry(LogMessage.ReadEntries.class, ADMIN),

@@ -1,0 +1,120 @@
+package io.sealstore.cli;
+
+import io.sealstore.cli.chaos.ChaosResult;
+import io.sealstore.cli.chaos.ChaosRun;
+import io.sealstore.cli.chaos.FaultKind;
+import io.sealstore.cli.local.LocalCluster;
+import io.sealstore.cli.local.LocalTopology;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code sealstore chaos}. */
+@Command(
+    name = "chaos",
+    description = "Inject faults into a new local cluster under load, and check every promise.")
+final class ChaosCommand implements Callable<Integer> {
+  /** {@code /tmp} is often in memory, where an fsync would do nothing. */
+  private static final Path PARENT_DIRECTORY = Path.of("/var/tmp");
+
+  @Mixin WorkloadOptions workloadOptions;
+  @Mixin OutputOption output;
+
+  @Option(
+      names = "--dir",
+      description = "Empty directory for the cluster and the report (default: a temporary one).")
+  @Nullable Path requestedDirectory;
+
+  @Option(names = "--base-port", description = "First port of the nodes (default: free ports).")
+  @Nullable Integer basePort;
+
+  @Option(names = "--tolerance", description = "Failures per group (default: ${DEFAULT-VALUE}).")
+  int tolerance = 1;
+
+  @Option(names = "--stripes", description = "Log stripes (default: ${DEFAULT-VALUE}).")
+  int stripeCount = 1;
+
+  @Option(names = "--spares", description = "Spare storage nodes (default: ${DEFAULT-VALUE}).")
+  int spareCount = 1;
+
+  @Option(names = "--shards", description = "Shards (default: ${DEFAULT-VALUE}).")
+  int shardCount = 2;
+
+  @Option(
+      names = "--faults",
+      split = ",",
+      paramLabel = "KIND",
+      description = "Some of ${COMPLETION-CANDIDATES} (default: all).")
+  List<FaultKind> kinds = List.of(FaultKind.values());
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    var settings =
+        new ChaosRun.Settings(
+            createTopology(),
+            kinds,
+            workloadOptions.getDuration(),
+            workloadOptions.createSettings());
+    Path directory = createDirectory();
+    var cluster = new LocalCluster(directory);
+    // The nodes are detached processes, so they must also be stopped after an interrupt.
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopCluster(cluster)));
+    var run = new ChaosRun(directory, settings, System.err::println);
+    ChaosResult result = run.runChaos();
+    cluster.stopNodes();
+    if (result.isValid()) {
+      LocalCluster.deleteRecursively(directory.resolve("data"));
+    }
+    System.err.println("Report: " + run.getReportFile());
+    output.printResult(result, result.formatSummary());
+    return result.isValid() ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  private LocalTopology createTopology() throws IOException {
+    if (tolerance < 1) {
+      throw new IllegalArgumentException("tolerance=" + tolerance + " permits no fault");
+    }
+    LocalTopology defaults = LocalTopology.createDefault(tolerance);
+    var topology =
+        new LocalTopology(
+            defaults.basePort(),
+            tolerance,
+            stripeCount,
+            spareCount,
+            shardCount,
+            defaults.readerReplicaCount(),
+            defaults.gatewayCount());
+    return basePort == null ? topology.withFreePorts() : topology.withBasePort(basePort);
+  }
+
+  /** The run destroys data, so it never uses a directory that holds any. */
+  private Path createDirectory() throws IOException {
+    if (requestedDirectory == null) {
+      return Files.createTempDirectory(PARENT_DIRECTORY, "sealstore-chaos-");
+    }
+    try (Stream<Path> files = Files.list(Files.createDirectories(requestedDirectory))) {
+      if (files.findAny().isPresent()) {
+        throw new IllegalArgumentException("dir=" + requestedDirectory + " is not empty");
+      }
+    }
+    return requestedDirectory;
+  }
+
+  private static void stopCluster(LocalCluster cluster) {
+    try {
+      if (Files.exists(cluster.getClusterFile())) {
+        cluster.stopNodes();
+      }
+    } catch (IOException | InterruptedException e) {
+      System.err.println("sealstore: could not stop the nodes: " + e);
+    }
+  }
+}

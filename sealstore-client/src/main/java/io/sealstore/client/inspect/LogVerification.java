@@ -1,0 +1,61 @@
+package io.sealstore.client.inspect;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The comparison of all nodes over the offsets {@code [fromOffset, toOffset)}.
+ *
+ * @param consistent whether there is no difference; a missing copy is not a difference
+ * @param complete whether every node answered
+ * @param differences the first few: two values for one offset, or an entry that no node has
+ */
+public record LogVerification(
+    boolean consistent,
+    boolean complete,
+    long fromOffset,
+    long toOffset,
+    long noOpCount,
+    long differenceCount,
+    List<String> differences,
+    List<NodeResult> nodes) {
+
+  /**
+   * The part of one node.
+   *
+   * @param entryCount the stored entries that were compared
+   * @param missingEntryCount the entries of its stripe that it lacks, for example during a repair
+   * @param digestCount the offsets at which its reader's digests were compared
+   * @param error why it stopped taking part
+   */
+  public record NodeResult(
+      String id,
+      long entryCount,
+      long missingEntryCount,
+      long digestCount,
+      @Nullable String error) {}
+
+  /** Returns the result as lines of text. */
+  public String formatSummary() {
+    var text =
+        new StringBuilder(
+            "Log offsets [%d, %d): %s, noOpCount=%d, entryCopyCount=%d, digestCount=%d"
+                .formatted(
+                    fromOffset,
+                    toOffset,
+                    consistent ? "no difference" : "DIFFERENT, differenceCount=" + differenceCount,
+                    noOpCount,
+                    nodes.stream().mapToLong(NodeResult::entryCount).sum(),
+                    nodes.stream().mapToLong(NodeResult::digestCount).sum()));
+    for (NodeResult node : nodes) {
+      if (node.missingEntryCount() > 0) {
+        text.append("\n" + node.id() + " has missingEntryCount=" + node.missingEntryCount());
+      }
+      if (node.error() != null) {
+        text.append("\n" + node.id() + " was not compared completely: " + node.error());
+      }
+    }
+    differences.forEach(difference -> text.append('\n').append(difference));
+    return text.toString();
+  }
+}

@@ -1,0 +1,100 @@
+package io.sealstore.client.inspect;
+
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.message.AdminMessage.ReplayReply;
+import io.sealstore.protocol.message.AdminMessage.ReplayRequest;
+import io.sealstore.protocol.transaction.ReplayedOffset;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Reads the log from every reader and storage node, page by page, into a comparison. */
+final class LogVerifier {
+  /** Bounds the memory for the copies of one page, which are compared in full. */
+  private static final int PAGE_OFFSET_COUNT = 128;
+
+  private final NodeQueries queries;
+  private final LogComparison comparison;
+
+  LogVerifier(NodeQueries queries) throws IOException {
+    this.queries = queries;
+    this.comparison =
+        new LogComparison(queries.fetchLayout(), queries.topology.getNodeIds(Role.STORAGE).size());
+  }
+
+  LogVerification verifyLog() throws IOException {
+    ReplayReply range = queries.findLeadingReader().getValue();
+    long offset = range.trimOffset();
+    while (offset < range.endOffset()) {
+      offset = verifyPage(offset, (int) Math.min(PAGE_OFFSET_COUNT, range.endOffset() - offset));
+    }
+    return comparison.createResult(range.trimOffset(), Math.max(offset, range.endOffset()));
+  }
+
+  /** Returns the offset at which the next page starts. */
+  private long verifyPage(long fromOffset, int count) throws IOException {
+    Map<String, ReplayReply> replies =
+        queries.sendRequests(
+            listAnsweringNodes(Role.READER),
+            id -> new ReplayRequest(id, fromOffset, count),
+            ReplayReply.class,
+            comparison::recordError);
+    NavigableMap<Long, Map<String, ReplayedOffset>> page = new TreeMap<>();
+    replies.forEach((nodeId, reply) -> {
+      for (ReplayedOffset replayed : reply.offsets()) {
+        page.computeIfAbsent(replayed.offset(), unused -> new LinkedHashMap<>())
+            .put(nodeId, replayed);
+      }
+    });
+    long endOffset = findPageEnd(replies.values());
+    page.tailMap(endOffset).clear();
+    if (page.isEmpty()) {
+      throw new IOException("no reader that answers has applied offset=" + fromOffset);
+    }
+    page.forEach(comparison::compareReaders);
+    List<ReplayedOffset> offsets = new ArrayList<>();
+    page.values().forEach(reports -> offsets.add(reports.values().iterator().next()));
+    compareStorageNodes(offsets);
+    return page.lastKey() + 1;
+  }
+
+  /** A reply can be cut short by its size. The page ends there, so that no report is skipped. */
+  private static long findPageEnd(Collection<ReplayReply> replies) {
+    long endOffset = Long.MAX_VALUE;
+    for (ReplayReply reply : replies) {
+      if (!reply.offsets().isEmpty()) {
+        long nextOffset = reply.offsets().get(reply.offsets().size() - 1).offset() + 1;
+        endOffset = nextOffset < reply.endOffset() ? Math.min(endOffset, nextOffset) : endOffset;
+      }
+    }
+    return endOffset;
+  }
+
+  private void compareStorageNodes(List<ReplayedOffset> offsets) {
+    Map<Long, Map<String, byte[]>> copiesByOffset = new TreeMap<>();
+    for (String nodeId : listAnsweringNodes(Role.STORAGE)) {
+      try {
+        queries
+            .readCopies(nodeId, offsets)
+            .forEach((offset, copy) ->
+                copiesByOffset
+                    .computeIfAbsent(offset, unused -> new TreeMap<>())
+                    .put(nodeId, copy));
+      } catch (IOException e) {
+        comparison.recordError(nodeId, String.valueOf(e.getMessage()));
+      }
+    }
+    copiesByOffset.forEach(comparison::compareCopies);
+  }
+
+  private List<String> listAnsweringNodes(Role role) {
+    return queries.topology.getNodeIds(role).stream()
+        .filter(id -> !comparison.hasError(id))
+        .toList();
+  }
+}

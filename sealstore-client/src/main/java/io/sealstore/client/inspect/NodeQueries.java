@@ -1,0 +1,142 @@
+package io.sealstore.client.inspect;
+
+import io.sealstore.client.ClientConfig;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.TagRange;
+import io.sealstore.protocol.message.AdminMessage.ReplayReply;
+import io.sealstore.protocol.message.AdminMessage.ReplayRequest;
+import io.sealstore.protocol.message.AdminMessage.StatusReply;
+import io.sealstore.protocol.message.AdminMessage.StatusRequest;
+import io.sealstore.protocol.message.LogMessage.ReadEntries;
+import io.sealstore.protocol.message.LogMessage.StoredEntries;
+import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.transaction.ReplayedOffset;
+import io.sealstore.transport.AdminClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
+import java.util.function.LongFunction;
+
+/** Blocking requests to individual nodes. */
+final class NodeQueries implements AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  final Topology topology;
+  private final AdminClient client;
+
+  NodeQueries(ClientConfig config) {
+    topology = config.cluster().toTopology();
+    client = new AdminClient(config.toClusterAddresses());
+  }
+
+  <R extends Message> R sendRequest(
+      String nodeId, LongFunction<Message> requestFactory, Class<R> replyType) throws IOException {
+    try {
+      return client.sendRequest(nodeId, requestFactory, replyType, TIMEOUT).join();
+    } catch (CompletionException e) {
+      throw new IOException(describeFailure(e), e);
+    }
+  }
+
+  /**
+   * Asks {@code nodeIds} in parallel and returns the replies, in that order.
+   *
+   * @param errorHandler receives the id and the error of each node that does not answer
+   * @throws IOException if no node answers
+   */
+  <R extends Message> Map<String, R> sendRequests(
+      List<String> nodeIds,
+      LongFunction<Message> requestFactory,
+      Class<R> replyType,
+      BiConsumer<String, String> errorHandler)
+      throws IOException {
+    Map<String, CompletableFuture<R>> calls = new LinkedHashMap<>();
+    nodeIds.forEach(
+        id -> calls.put(id, client.sendRequest(id, requestFactory, replyType, TIMEOUT)));
+    Map<String, R> replies = new LinkedHashMap<>();
+    String lastError = "";
+    for (Map.Entry<String, CompletableFuture<R>> call : calls.entrySet()) {
+      try {
+        replies.put(call.getKey(), call.getValue().join());
+      } catch (CompletionException e) {
+        lastError = describeFailure(e);
+        errorHandler.accept(call.getKey(), lastError);
+      }
+    }
+    if (replies.isEmpty()) {
+      throw new IOException("none of nodes=" + nodeIds + " answered: " + lastError);
+    }
+    return replies;
+  }
+
+  /** Asks every node with {@code role}, and ignores those that do not answer. */
+  <R extends Message> Map<String, R> sendRequests(
+      Role role, LongFunction<Message> requestFactory, Class<R> replyType) throws IOException {
+    return sendRequests(topology.getNodeIds(role), requestFactory, replyType, (id, error) -> {});
+  }
+
+  /** Returns the newest layout that a layout server knows. */
+  Layout fetchLayout() throws IOException {
+    return sendRequests(Role.LAYOUT, StatusRequest::new, StatusReply.class).values().stream()
+        .map(reply -> reply.status().layout())
+        .filter(Layout::isBootstrapped)
+        .max(Comparator.comparingLong(Layout::epoch))
+        .orElseThrow(() -> new IOException("no layout server that answered knows a layout"));
+  }
+
+  /** Returns the id and the offset range of the reader that has applied the most. */
+  Map.Entry<String, ReplayReply> findLeadingReader() throws IOException {
+    return sendRequests(Role.READER, id -> new ReplayRequest(id, 0, 0), ReplayReply.class)
+        .entrySet()
+        .stream()
+        .max(Comparator.comparingLong(reply -> reply.getValue().endOffset()))
+        .orElseThrow();
+  }
+
+  /**
+   * Returns the copy on {@code nodeId} of each entry among {@code offsets} that the node has not
+   * trimmed, or an empty array if it has none.
+   */
+  Map<Long, byte[]> readCopies(String nodeId, List<ReplayedOffset> offsets) throws IOException {
+    Map<Long, byte[]> copies = new HashMap<>();
+    List<ReplayedOffset> pending = offsets.stream().filter(offset -> !offset.isNoOp()).toList();
+    while (!pending.isEmpty()) {
+      long epoch = pending.get(0).epoch();
+      long[] requested =
+          pending.stream()
+              .takeWhile(offset -> offset.epoch() == epoch)
+              .mapToLong(ReplayedOffset::offset)
+              .toArray();
+      StoredEntries reply =
+          sendRequest(
+              nodeId,
+              id -> new ReadEntries(id, epoch, requested, TagRange.ALL),
+              StoredEntries.class);
+      for (int index = 0; index < reply.entries().size(); index++) {
+        if (requested[index] >= reply.trimOffset()) {
+          copies.put(requested[index], reply.entries().get(index));
+        }
+      }
+      pending = pending.subList(reply.entries().size(), pending.size());
+    }
+    return copies;
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private static String describeFailure(CompletionException failure) {
+    return String.valueOf((failure.getCause() == null ? failure : failure.getCause()).getMessage());
+  }
+}
