@@ -24,6 +24,7 @@ final class LogComparison {
   private final Map<String, Long> missingEntryCounts = new HashMap<>();
   private final Map<String, Long> digestCounts = new HashMap<>();
   private final Map<String, String> errors = new HashMap<>();
+  private final Map<String, StateDigests> lastDigests = new HashMap<>();
   private final List<String> differences = new ArrayList<>();
   private long differenceCount;
   private long noOpCount;
@@ -57,6 +58,7 @@ final class LogComparison {
       }
       for (StateDigests digests : replayed.digests()) {
         digestCounts.merge(nodeId, 1L, Long::sum);
+        checkNoOp(nodeId, replayed.isNoOp(), digests);
         addValue(valuesByProperty, "verdictDigest", nodeId, digests.verdictDigest());
         String property = "recordDigest of shard=" + digests.shard();
         addValue(valuesByProperty, property, nodeId, digests.recordDigest());
@@ -123,6 +125,21 @@ final class LogComparison {
         differenceCount,
         List.copyOf(differences),
         nodes);
+  }
+
+  /**
+   * A reader reports no-ops as its current layout has them. Only its digests show that it applied
+   * an entry there before that layout was decided.
+   */
+  private void checkNoOp(String nodeId, boolean isNoOp, StateDigests digests) {
+    StateDigests previous = lastDigests.put(nodeId, digests);
+    if (isNoOp
+        && previous != null
+        && previous.offset() + 1 == digests.offset()
+        && previous.verdictDigest() != digests.verdictDigest()) {
+      addDifference(
+          "offset=" + digests.offset() + " is a no-op, but " + nodeId + " applied a batch");
+    }
   }
 
   private static void addValue(
