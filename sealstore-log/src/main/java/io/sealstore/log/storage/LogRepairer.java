@@ -96,7 +96,8 @@ final class LogRepairer {
 
   private void handleDamage(long offset) {
     durableEndOffset = Math.min(durableEndOffset, offset);
-    queuedEndOffset = Math.min(queuedEndOffset, offset);
+    // The cleared batches may hold lower offsets than the damaged one.
+    queuedEndOffset = durableEndOffset;
     queue.clear();
     context.health().repairedEpoch = 0;
   }
