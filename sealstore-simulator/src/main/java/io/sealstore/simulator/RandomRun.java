@@ -1,5 +1,6 @@
 package io.sealstore.simulator;
 
+import io.sealstore.simulator.fault.LastingFaults;
 import io.sealstore.simulator.fault.FaultInjector;
 import io.sealstore.simulator.runtime.Property;
 import io.sealstore.simulator.runtime.Simulation;
@@ -12,7 +13,10 @@ import java.util.function.Consumer;
 public final class RandomRun {
   private static final double BEYOND_TOLERANCE_RATE = 0.04;
   private static final double CLOCK_DRIFT_RATE = 0.3;
-  private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(3);
+  private static final double FAULTY_BOOTSTRAP_RATE = 0.05;
+private static final double LASTING_FAULT_RATE = 0.3;
+private static final Duration STABLE_EPOCH_DURATION = Duration.ofMillis(1500);
+private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(3);
 
   private RandomRun() {}
 
@@ -39,33 +43,55 @@ public final class RandomRun {
           node.getHost().setClockRate(simulation.getRandom().nextDouble(0.75, 1.33));
         }
       }
-      cluster.bootstrapCluster();
+      cluster.startNodes();
+      if (!simulation.drawBoolean(FAULTY_BOOTSTRAP_RATE)) {
+        cluster.waitUntilServing();
+      }
       runFaults(cluster, simulation.drawBoolean(BEYOND_TOLERANCE_RATE));
     }
     return simulation;
   }
 
   private static void runFaults(SimulatedCluster cluster, boolean exceedsTolerance) {
+    Simulation simulation = cluster.getSimulation();
     var workload = Workload.startWorkload(cluster);
     var injector = FaultInjector.startFaults(cluster, exceedsTolerance);
-    cluster.runFor(Duration.ofMillis(cluster.getSimulation().drawLogUniform(1000, 6000)));
+    cluster.runFor(Duration.ofMillis(simulation.drawLogUniform(1500, 12_000)));
     injector.stopFaults();
     if (exceedsTolerance && !cluster.tryPollUntil(cluster::isFullyReplicated, REFUSAL_TIMEOUT)) {
       checkRefusal(cluster);
       return;
     }
+    checkHealing(cluster, workload);
+    if (simulation.drawBoolean(LASTING_FAULT_RATE)) {
+      workload.resumeOperations();
+      Runnable repair = new LastingFaults(cluster).startFaults();
+      workload.waitUntilCommitsResume();
+      cluster.pollUntil("the epoch stops changing", () -> isEpochStable(cluster));
+      workload.waitUntilCommitsResume();
+      repair.run();
+      checkHealing(cluster, workload);
+    }
+  }
+
+  private static void checkHealing(SimulatedCluster cluster, Workload workload) {
     workload.finishWorkload();
     new ConvergenceCheck(cluster).waitUntilConverged();
   }
 
+  private static boolean isEpochStable(SimulatedCluster cluster) {
+    long epoch = cluster.getLayout().epoch();
+    cluster.runFor(STABLE_EPOCH_DURATION);
+    return cluster.getLayout().epoch() == epoch;
+  }
+
   /** The oracles have seen no wrong answer, and the status must not claim that all is well. */
   private static void checkRefusal(SimulatedCluster cluster) {
-    boolean hasProblem = cluster.fetchStatus().filter(s -> !s.problems().isEmpty()).isPresent();
-    if (!hasProblem && !cluster.isFullyReplicated()) {
-      throw cluster
-          .getSimulation()
-          .createFailure(Property.LIVENESS.createViolation("the status hides the lost disks"));
-    }
+    cluster.pollUntil(
+        "the status names a problem",
+        () ->
+            cluster.fetchStatus().filter(status -> !status.problems().isEmpty()).isPresent()
+                || cluster.isFullyReplicated());
     cluster.getSimulation().countPath("run_unhealed_beyond_tolerance", 1);
   }
 }

@@ -76,21 +76,17 @@ public final class SimulatedCluster implements AutoCloseable {
       simulation.setTraceOutput(System.out::println);
     }
     var cluster = new SimulatedCluster(simulation, spec);
-    cluster.bootstrapCluster();
+    cluster.startNodes(); cluster.waitUntilServing();
     return cluster;
   }
 
-  /** Starts all nodes and waits until epoch 1 exists and every reader serves. */
-  public void bootstrapCluster() {
+  /** Starts all nodes, and asks random layout servers to bootstrap until epoch 1 exists. */
+  public void startNodes() {
     nodes.values().forEach(SimulatedNode::start);
-    String nodeId = getNodes(Role.LAYOUT).getFirst().getId();
-    pollUntil(
-        "the bootstrap ends",
-        () ->
-            operator
-                .fetchReply(nodeId, BootstrapRequest::new, BootstrapReply.class)
-                .filter(reply -> reply.state() == BootstrapReply.State.BOOTSTRAPPED)
-                .isPresent());
+    requestBootstrap();
+  }
+
+  public void waitUntilServing() {
     pollUntil(
         "every reader serves",
         () -> getNodes(Role.READER).stream().allMatch(node -> node.getHealth().isReaderServing()));
@@ -212,7 +208,7 @@ public final class SimulatedCluster implements AutoCloseable {
   /** Returns whether every group has 2f+1 running named members that report being repaired. */
   public boolean isFullyReplicated() {
     Layout layout = getLayout();
-    return layout.sequencer().equals(getSequencer().findMember())
+    return layout.isBootstrapped() && layout.sequencer().equals(getSequencer().findMember())
         && isRepaired(layout.layoutServers(), Health::storedEpoch)
         && layout.stripes().stream().allMatch(stripe -> isRepaired(stripe, Health::repairedEpoch));
   }
@@ -221,6 +217,13 @@ public final class SimulatedCluster implements AutoCloseable {
   @Override
   public void close() {
     network.getHostIds().forEach(id -> network.getHost(id).killProcess());
+  }
+
+  private void requestBootstrap() {
+    if (!getLayout().isBootstrapped()) {
+      operator.sendRequest(simulation.drawElement(getNodes(Role.LAYOUT)).getId(), BootstrapRequest::new);
+      simulation.schedule(POLL_INTERVAL.toNanos(), this::requestBootstrap);
+    }
   }
 
   private boolean isRepaired(Group group, ToLongFunction<Health> getRepairedEpoch) {

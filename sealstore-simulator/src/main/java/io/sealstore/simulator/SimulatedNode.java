@@ -32,6 +32,7 @@ public final class SimulatedNode {
   private boolean hasForeignDirectory;
   private long diskLatencyNanos;
   private @Nullable NodeContext context;
+private @Nullable SimulatedDisk disk;
 
   /** Changes with each start and stop, which cancels a pending automatic restart. */
   private long generation;
@@ -82,10 +83,10 @@ public final class SimulatedNode {
     context = started;
     simulation.writeTrace("start " + started.environment().getSelf());
     started.layouts().addListener(layoutObserver);
-    var disk =
-        new SimulatedDisk(
+    var startedDisk = new SimulatedDisk(
             process, directory, () -> simulation.getRandom().nextLong(diskLatencyNanos));
-    process.runEvent(() -> NodeRoles.start(started, disk, spec.settings()));
+    disk = startedDisk;
+process.runEvent(() -> NodeRoles.start(started, startedDisk, spec.settings()));
   }
 
   /** Ends the process like {@code SIGKILL}. Unsynced writes stay in the page cache. */
@@ -144,8 +145,8 @@ public final class SimulatedNode {
       simulation.reportFailure(
           Property.FOREIGN_DISK_REFUSAL.createViolation("node=" + getId() + " has opened it"));
     }
-    generation++;
-    context = null;
+    if (disk != null) { disk.interruptTasks(simulation.getRandom()); }
+generation++; context = null; disk = null;
   }
 
   /** Like the server, restarts after an exception unless the disk is incompatible. */

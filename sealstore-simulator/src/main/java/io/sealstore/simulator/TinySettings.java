@@ -90,9 +90,9 @@ final class TinySettings {
             /* maxCounterCount= */ 1 << 10);
     var checkpoints =
         new CheckpointSettings(
-            /* minLogBytes= */ pickValue(4 << 10, 128 << 10),
+            /* minLogBytes= */ pickValue(1 << 10, 64 << 10),
             /* chunkBytes= */ pickValue(512, 8 << 10),
-            /* minBytesPerSecond= */ pickValue(16 << 10, 1 << 20),
+            /* minBytesPerSecond= */ pickValue(32 << 10, 4 << 20),
             /* takeoverDelayNanos= */ MILLISECONDS.toNanos(pickValue(10, 1000)),
             /* minTrimDelayNanos= */ MILLISECONDS.toNanos(pickValue(1, 1000)));
     return new ReaderSettings(

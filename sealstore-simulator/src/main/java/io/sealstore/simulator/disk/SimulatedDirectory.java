@@ -133,11 +133,9 @@ public final class SimulatedDirectory implements Directory {
     failsNextSync = true;
   }
 
-  /** Cancels the faults that wait for an operation. */
-  public void cancelPendingFaults() {
-    crashAction = null;
-    failsNextSync = false;
-  }
+  public void cancelCrash() { crashAction = null; }
+
+public void cancelSyncFailure() { failsNextSync = false; }
 
   /** Flips one bit in a random non-empty file whose name passes {@code selector}, if any. */
   public void flipBit(Predicate<String> selector) {

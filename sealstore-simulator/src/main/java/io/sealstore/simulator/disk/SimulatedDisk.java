@@ -1,5 +1,7 @@
 package io.sealstore.simulator.disk;
 
+import io.sealstore.log.disk.IncompatibleDiskException;
+import java.util.random.RandomGenerator;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.simulator.runtime.SimulatedProcess;
 import java.io.IOException;
@@ -13,13 +15,26 @@ import java.util.function.LongSupplier;
 
 /**
  * One incarnation's task queues. A task runs at one instant between two delays, so a crash can come
- * before its effect or between its effect and its completion.
+ * before its effect, between its effect and its completion, or {@linkplain #interruptTasks within}.
  */
 public final class SimulatedDisk implements Disk {
+  private static final int MAX_OPERATIONS_PER_TASK = 6;
+
+  private static final class QueuedTask<T> {
+    final Task<T> task;
+    final Consumer<T> onCompletion;
+    boolean hasStarted;
+
+    QueuedTask(Task<T> task, Consumer<T> onCompletion) {
+      this.task = task;
+      this.onCompletion = onCompletion;
+    }
+  }
+
   private final SimulatedProcess process;
   private final SimulatedDirectory directory;
   private final LongSupplier delayNanos;
-  private final Map<Queue, Deque<Runnable>> tasksByQueue = new EnumMap<>(Queue.class);
+  private final Map<Queue, Deque<QueuedTask<?>>> tasksByQueue = new EnumMap<>(Queue.class);
 
   public SimulatedDisk(
       SimulatedProcess process, SimulatedDirectory directory, LongSupplier delayNanos) {
@@ -30,28 +45,46 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public <T> void submit(Queue queue, Task<T> task, Consumer<T> onCompletion) {
-    Deque<Runnable> tasks = tasksByQueue.computeIfAbsent(queue, _ -> new ArrayDeque<>());
-    tasks.add(() -> runTask(tasks, task, onCompletion));
+    Deque<QueuedTask<?>> tasks = tasksByQueue.computeIfAbsent(queue, _ -> new ArrayDeque<>());
+    tasks.add(new QueuedTask<>(task, onCompletion));
     if (tasks.size() == 1) {
       startNextTask(tasks);
     }
   }
 
-  private void startNextTask(Deque<Runnable> tasks) {
-    if (!tasks.isEmpty()) {
-      process.scheduleEvent(delayNanos.getAsLong(), tasks.getFirst());
+  /** Runs a random prefix of each queue's next task, as the end of the process would leave it. */
+  public void interruptTasks(RandomGenerator random) {
+    for (Deque<QueuedTask<?>> tasks : tasksByQueue.values()) {
+      QueuedTask<?> next = tasks.peek();
+      if (next != null && !next.hasStarted) {
+        next.hasStarted = true;
+        directory.crashBeforeOperation(random.nextInt(1, MAX_OPERATIONS_PER_TASK), () -> {});
+        try {
+          var _ = next.task.run(directory);
+        } catch (IOException | IncompatibleDiskException _) {
+          // The process ends before it can learn of the failure.
+        }
+        directory.cancelCrash();
+      }
     }
   }
 
-  private <T> void runTask(Deque<Runnable> tasks, Task<T> task, Consumer<T> onCompletion) {
+  private void startNextTask(Deque<QueuedTask<?>> tasks) {
+    if (!tasks.isEmpty()) {
+      process.scheduleEvent(delayNanos.getAsLong(), () -> runTask(tasks, tasks.getFirst()));
+    }
+  }
+
+  private <T> void runTask(Deque<QueuedTask<?>> tasks, QueuedTask<T> queued) {
+    queued.hasStarted = true;
     try {
-      T result = task.run(directory);
+      T result = queued.task.run(directory);
       process.scheduleEvent(
           delayNanos.getAsLong(),
           () -> {
             tasks.removeFirst();
             startNextTask(tasks);
-            onCompletion.accept(result);
+            queued.onCompletion.accept(result);
           });
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -67,7 +67,7 @@ final class DiskFaults {
         simulation.getRandom().nextInt(1, 12),
         simulation.drawBoolean(0.7) ? node::losePower : node::kill);
     return () -> {
-      directory.cancelPendingFaults();
+      directory.cancelCrash();
       node.start();
     };
   }
@@ -78,7 +78,7 @@ final class DiskFaults {
     }
     SimulatedDirectory directory = node.getDirectory();
     directory.failNextSync();
-    return directory::cancelPendingFaults;
+    return directory::cancelSyncFailure;
   }
 
   /** Damages up to three files of a running or a stopped node. */

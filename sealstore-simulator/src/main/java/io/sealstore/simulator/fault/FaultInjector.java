@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class FaultInjector {
   /** The faults that also apply to a client's host. */
   private static final Set<FaultKind> HOST_FAULTS =
-      EnumSet.range(FaultKind.CLOCK_JUMP, FaultKind.HELD_MESSAGES);
+      EnumSet.range(FaultKind.PAUSE, FaultKind.HELD_MESSAGES);
 
   private static final Set<FaultKind> DISK_FAULTS =
       EnumSet.range(FaultKind.SLOW_DISK, FaultKind.FOREIGN_DISK);
@@ -53,7 +53,7 @@ public final class FaultInjector {
           LayoutMessage.Accepted.class,
           LayoutMessage.NewLayout.class,
           LogMessage.WriteMarkers.class,
-          LogMessage.Trim.class);
+          LogMessage.Trim.class, LogMessage.Anchor.class);
 
   private static final long BACKUP_INTERVAL_NANOS = MILLISECONDS.toNanos(300);
 
@@ -128,7 +128,7 @@ public final class FaultInjector {
   }
 
   private String drawTargetId() {
-    if (simulation.drawBoolean(0.25)) {
+    if (cluster.getLayout().isBootstrapped() && simulation.drawBoolean(0.25)) {
       return cluster.getSequencer().getId();
     }
     return simulation.drawElement(cluster.getNetwork().getHostIds());
@@ -192,7 +192,8 @@ public final class FaultInjector {
 
   private Runnable startHostFault(FaultKind kind, Host host) {
     return switch (kind) {
-      case CLOCK_JUMP ->
+      case PAUSE -> { applyToProcess(host, SimulatedProcess::pause); yield () -> applyToProcess(host, SimulatedProcess::resume); }
+ case CLOCK_JUMP ->
           applyToProcess(
               host,
               process ->
@@ -219,10 +220,7 @@ public final class FaultInjector {
       case KILL -> stopNodes(List.of(node), SimulatedNode::kill);
       case POWER_LOSS -> stopNodes(List.of(node), SimulatedNode::losePower);
       case POWER_LOSS_OF_ALL -> stopNodes(cluster.getNodes(), SimulatedNode::losePower);
-      case PAUSE -> {
-        node.pause();
-        yield node::resume;
-      }
+      
       case SLOW_DISK -> diskFaults.slowDisk(node);
       case FULL_DISK -> diskFaults.fillDisk(node);
       case CRASH_IN_DISK_TASK -> diskFaults.crashInTask(node);

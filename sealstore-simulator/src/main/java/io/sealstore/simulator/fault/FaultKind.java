@@ -2,10 +2,7 @@ package io.sealstore.simulator.fault;
 
 /** What a random run can do to a cluster. Each run enables a random subset. */
 public enum FaultKind {
-  KILL,
-  PAUSE,
-  POWER_LOSS,
-  POWER_LOSS_OF_ALL,
+  KILL, POWER_LOSS, POWER_LOSS_OF_ALL, PAUSE,
   CLOCK_JUMP,
   ISOLATION,
   SPLIT,

@@ -1,5 +1,6 @@
 package io.sealstore.simulator.workload;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
@@ -45,7 +46,9 @@ final class OperationRunner {
     }
   }
 
-  private final Simulation simulation;
+  private static final double THINK_RATE = 0.05;
+
+private final Simulation simulation;
   private final StateModel model;
   private final HistoryOracle history;
   private final KeySpace keys;
@@ -99,14 +102,23 @@ final class OperationRunner {
       AsyncTransaction transaction, Operation operation) {
     Attempt attempt = history.beginAttempt(operation);
     return bodies
-        .readState(transaction, attempt)
-        .thenApply(_ -> {
+        .readState(transaction, attempt).thenCompose(_ -> drawThinkTime()).thenApply(_ -> {
           bodies.writeState(transaction, attempt);
           return true;
         });
   }
 
-  private CompletableFuture<Boolean> readAndDecline(
+  /** An attempt that stays open gets an old snapshot and a later origin position. */
+  private CompletableFuture<Boolean> drawThinkTime() {
+    if (!simulation.drawBoolean(THINK_RATE)) {
+      return CompletableFuture.completedFuture(true);
+    }
+    var timer = new CompletableFuture<Boolean>();
+    simulation.schedule(MILLISECONDS.toNanos(simulation.drawLogUniform(1, 1500)), () -> timer.complete(true));
+    return timer;
+  }
+
+private CompletableFuture<Boolean> readAndDecline(
       AsyncTransaction transaction, Operation operation) {
     return bodies
         .readState(transaction, history.beginAttempt(operation))

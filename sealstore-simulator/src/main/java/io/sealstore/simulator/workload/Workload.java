@@ -39,7 +39,7 @@ public final class Workload {
   private final List<OperationKind> weightedKinds = new ArrayList<>();
   private final long meanGapNanos;
   private final long maxTimeoutMillis;
-  private boolean isRunning = true;
+  private boolean isRunning;
   private int openOperationCount;
   private int idempotencyKeyCount;
   private long commitCount;
@@ -65,7 +65,7 @@ public final class Workload {
   /** Starts operations on the table {@code workload}. A cluster can have one workload. */
   public static Workload startWorkload(SimulatedCluster cluster) {
     var workload = new Workload(cluster);
-    workload.startBurst();
+    workload.scheduleBurst(); workload.resumeOperations();
     return workload;
   }
 
@@ -78,7 +78,16 @@ public final class Workload {
     return commitCount;
   }
 
-  public void stopOperations() {
+  public void resumeOperations() { isRunning = true; }
+
+/** Waits until each client has committed a transaction that began after this call. */
+public void waitUntilCommitsResume() {
+    for (SimulatedClient client : clients) {
+      runUntilSuccess("commits resume at " + client.getId(), OperationKind.READ_WRITE, client);
+    }
+}
+
+public void stopOperations() {
     isRunning = false;
   }
 
@@ -87,10 +96,7 @@ public final class Workload {
    * scan has returned every record that the log has. All faults must have ended.
    */
   public void finishWorkload() {
-    stopOperations();
-    for (SimulatedClient client : clients) {
-      runUntilSuccess("commits resume at " + client.getId(), OperationKind.READ_WRITE, client);
-    }
+    stopOperations(); waitUntilCommitsResume();
     if (!cluster.tryPollUntil(() -> openOperationCount == 0, SimulatedCluster.RECOVERY_TIMEOUT)) {
       throw simulation.createFailure(
           Property.NO_SILENT_LOSS.createViolation(
@@ -107,17 +113,16 @@ public final class Workload {
 
   /** Bursts make batches, conflicts and out-of-order offsets at a low mean rate. */
   private void startBurst() {
-    if (!isRunning) {
-      return;
-    }
+    
     for (int count = random.nextInt(4) == 0 ? random.nextInt(2, 8) : 1; count > 0; count--) {
-      if (openOperationCount < MAX_OPEN_OPERATIONS) {
+      if (isRunning && openOperationCount < MAX_OPEN_OPERATIONS) {
         OperationKind kind = simulation.drawElement(weightedKinds);
         var _ = startOperation(kind, simulation.drawElement(clients), drawOptions(kind));
       }
     }
-    simulation.schedule(random.nextLong(2 * meanGapNanos), this::startBurst);
-  }
+    scheduleBurst(); }
+
+private void scheduleBurst() { simulation.schedule(random.nextLong(2 * meanGapNanos), this::startBurst); }
 
   private TransactionOptions drawOptions(OperationKind kind) {
     TransactionOptions options =
