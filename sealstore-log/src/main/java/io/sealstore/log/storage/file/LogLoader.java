@@ -42,6 +42,7 @@ final class LogLoader {
   private final EntryIndex index;
   private final List<FinishedFile> files = new ArrayList<>();
   private final Map<LogFile, FileIndex> scannedFiles = new LinkedHashMap<>();
+  private final List<LogFile> headerlessFiles = new ArrayList<>();
   private long highestFileNumber;
   private int skippedRangeCount;
   private int lostFileCount;
@@ -82,6 +83,10 @@ final class LogLoader {
     StateStore.createFile(owner).write(directory, state);
     // A new index file would hide a truncation, so it is written only after the state.
     rewriteIndexFiles();
+    for (LogFile file : headerlessFiles) {
+      directory.deleteFile(file.getName());
+      directory.deleteFile(file.getIndexName());
+    }
     return new Result(
         state,
         index,
@@ -93,6 +98,7 @@ final class LogLoader {
   }
 
   private void loadFile(LogFile file) throws IOException {
+    highestFileNumber = Math.max(highestFileNumber, file.number());
     try (DiskFile handle = directory.openFile(file.getName())) {
       checkHeader(handle, file);
       Optional<FileIndex> storedIndex = readStoredIndex(file);
@@ -102,11 +108,16 @@ final class LogLoader {
       if (isTruncated && expectedFiles.contains(file)) {
         reportLoss(file, storedIndex, "is truncated to sizeBytes=" + size);
       }
+      if (size < LogFile.HEADER_BYTES) {
+        // A crash during creation leaves such a file. Listed, it would count as lost at the next
+        // start.
+        headerlessFiles.add(file);
+        return;
+      }
       FileIndex fileIndex =
           storedIndex.isPresent() && !isTruncated ? storedIndex.get() : scanFile(handle, file);
       fileIndex.copyTo(index, file);
       files.add(fileIndex.summarize(file));
-      highestFileNumber = Math.max(highestFileNumber, file.number());
     }
   }
 
