@@ -1,8 +1,7 @@
 package io.sealstore.simulator;
 
-import io.sealstore.simulator.fault.LastingFaults;
 import io.sealstore.simulator.fault.FaultInjector;
-import io.sealstore.simulator.runtime.Property;
+import io.sealstore.simulator.fault.LastingFaults;
 import io.sealstore.simulator.runtime.Simulation;
 import io.sealstore.simulator.runtime.ValueFormat;
 import io.sealstore.simulator.workload.Workload;
@@ -14,9 +13,9 @@ public final class RandomRun {
   private static final double BEYOND_TOLERANCE_RATE = 0.04;
   private static final double CLOCK_DRIFT_RATE = 0.3;
   private static final double FAULTY_BOOTSTRAP_RATE = 0.05;
-private static final double LASTING_FAULT_RATE = 0.3;
-private static final Duration STABLE_EPOCH_DURATION = Duration.ofMillis(1500);
-private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(3);
+  private static final double LASTING_FAULT_RATE = 0.3;
+  private static final Duration STABLE_EPOCH_DURATION = Duration.ofMillis(1500);
+  private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(3);
 
   private RandomRun() {}
 

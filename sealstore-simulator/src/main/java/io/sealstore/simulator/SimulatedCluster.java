@@ -6,7 +6,6 @@ import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Health;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
-import io.sealstore.protocol.message.AdminMessage.BootstrapReply;
 import io.sealstore.protocol.message.AdminMessage.BootstrapRequest;
 import io.sealstore.protocol.message.AdminMessage.StatusReply;
 import io.sealstore.protocol.message.AdminMessage.StatusRequest;
@@ -76,7 +75,8 @@ public final class SimulatedCluster implements AutoCloseable {
       simulation.setTraceOutput(System.out::println);
     }
     var cluster = new SimulatedCluster(simulation, spec);
-    cluster.startNodes(); cluster.waitUntilServing();
+    cluster.startNodes();
+    cluster.waitUntilServing();
     return cluster;
   }
 
@@ -208,7 +208,8 @@ public final class SimulatedCluster implements AutoCloseable {
   /** Returns whether every group has 2f+1 running named members that report being repaired. */
   public boolean isFullyReplicated() {
     Layout layout = getLayout();
-    return layout.isBootstrapped() && layout.sequencer().equals(getSequencer().findMember())
+    return layout.isBootstrapped()
+        && layout.sequencer().equals(getSequencer().findMember())
         && isRepaired(layout.layoutServers(), Health::storedEpoch)
         && layout.stripes().stream().allMatch(stripe -> isRepaired(stripe, Health::repairedEpoch));
   }
@@ -221,7 +222,8 @@ public final class SimulatedCluster implements AutoCloseable {
 
   private void requestBootstrap() {
     if (!getLayout().isBootstrapped()) {
-      operator.sendRequest(simulation.drawElement(getNodes(Role.LAYOUT)).getId(), BootstrapRequest::new);
+      operator.sendRequest(
+          simulation.drawElement(getNodes(Role.LAYOUT)).getId(), BootstrapRequest::new);
       simulation.schedule(POLL_INTERVAL.toNanos(), this::requestBootstrap);
     }
   }

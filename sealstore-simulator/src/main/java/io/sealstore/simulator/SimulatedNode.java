@@ -32,7 +32,7 @@ public final class SimulatedNode {
   private boolean hasForeignDirectory;
   private long diskLatencyNanos;
   private @Nullable NodeContext context;
-private @Nullable SimulatedDisk disk;
+  private @Nullable SimulatedDisk disk;
 
   /** Changes with each start and stop, which cancels a pending automatic restart. */
   private long generation;
@@ -83,10 +83,11 @@ private @Nullable SimulatedDisk disk;
     context = started;
     simulation.writeTrace("start " + started.environment().getSelf());
     started.layouts().addListener(layoutObserver);
-    var startedDisk = new SimulatedDisk(
+    var startedDisk =
+        new SimulatedDisk(
             process, directory, () -> simulation.getRandom().nextLong(diskLatencyNanos));
     disk = startedDisk;
-process.runEvent(() -> NodeRoles.start(started, startedDisk, spec.settings()));
+    process.runEvent(() -> NodeRoles.start(started, startedDisk, spec.settings()));
   }
 
   /** Ends the process like {@code SIGKILL}. Unsynced writes stay in the page cache. */
@@ -145,8 +146,12 @@ process.runEvent(() -> NodeRoles.start(started, startedDisk, spec.settings()));
       simulation.reportFailure(
           Property.FOREIGN_DISK_REFUSAL.createViolation("node=" + getId() + " has opened it"));
     }
-    if (disk != null) { disk.interruptTasks(simulation.getRandom()); }
-generation++; context = null; disk = null;
+    if (disk != null) {
+      disk.interruptTasks(simulation.getRandom());
+    }
+    generation++;
+    context = null;
+    disk = null;
   }
 
   /** Like the server, restarts after an exception unless the disk is incompatible. */

@@ -67,7 +67,7 @@ final class TinySettings {
             /* maxFileBytes= */ 8192 * pickValue(2, 8),
             /* chunkBytes= */ 4096 * pickValue(1, 4),
             /* minFreeBytes= */ 64 << 10,
-            /* reserveFileBytes= */ 8 << 10);
+            /* reserveFileBytes= */ 24 << 10);
     return new StorageSettings(
         files,
         /* maxBacklogBytes= */ pickValue(8 << 10, 8 << 20),

@@ -27,6 +27,7 @@ final class NodeMonitor {
   private static final int DISCONNECTS_OF_DEAD_PROCESS = 2;
 
   private static final long MAX_QUEUED_BYTES = 1 << 20;
+  private static final long NO_PROBE = Long.MAX_VALUE;
 
   private static final class Observation {
     final String nodeId;
@@ -34,6 +35,10 @@ final class NodeMonitor {
     @Nullable Peer inboundPeer;
     @Nullable Heartbeat heartbeat;
     long heartbeatNanos;
+
+    /** When the first probe was sent that this incarnation has not answered. */
+    long unansweredProbeNanos = NO_PROBE;
+
     int disconnectCount;
     long disconnectNanos;
 
@@ -177,14 +182,39 @@ final class NodeMonitor {
       // detection.
       observation.outboundPeer.send(createProbe());
     }
+    checkReception(sender, heartbeat, observation);
     observation.heartbeat = heartbeat;
-    observation.heartbeatNanos = clock.getNanoTime();
+    observation.heartbeatNanos = Math.min(clock.getNanoTime(), observation.unansweredProbeNanos);
     observation.disconnectCount = 0;
     if (!sender.equals(observation.outboundPeer) && !sender.equals(observation.inboundPeer)) {
       observationsByPeer.remove(observation.inboundPeer);
       observationsByPeer.put(sender, observation);
       observation.inboundPeer = sender;
     }
+  }
+
+  /**
+   * Probes each named member after its heartbeat. One that can send but not receive then counts as
+   * silent, although nothing in its heartbeats shows the fault.
+   */
+  private void checkReception(Peer sender, Heartbeat heartbeat, Observation observation) {
+    Heartbeat previous = observation.heartbeat;
+    if (heartbeat.probeId() != 0 || previous == null || !previous.node().equals(heartbeat.node())) {
+      observation.unansweredProbeNanos = NO_PROBE;
+    } else if (observation.unansweredProbeNanos != NO_PROBE || isNamed(heartbeat.node())) {
+      observation.unansweredProbeNanos =
+          Math.min(observation.unansweredProbeNanos, clock.getNanoTime());
+      if (sender.getQueuedBytes() < MAX_QUEUED_BYTES) {
+        sender.send(createProbe());
+      }
+    }
+  }
+
+  private boolean isNamed(Member member) {
+    Layout layout = cluster.getLayout();
+    return layout.sequencer().equals(member)
+        || layout.layoutServers().isNamed(member)
+        || layout.findStripeIndex(member) >= 0;
   }
 
   private void handleDisconnect(Peer peer) {

@@ -133,9 +133,13 @@ public final class SimulatedDirectory implements Directory {
     failsNextSync = true;
   }
 
-  public void cancelCrash() { crashAction = null; }
+  public void cancelCrash() {
+    crashAction = null;
+  }
 
-public void cancelSyncFailure() { failsNextSync = false; }
+  public void cancelSyncFailure() {
+    failsNextSync = false;
+  }
 
   /** Flips one bit in a random non-empty file whose name passes {@code selector}, if any. */
   public void flipBit(Predicate<String> selector) {

@@ -1,8 +1,7 @@
 package io.sealstore.simulator.disk;
 
-import io.sealstore.log.disk.IncompatibleDiskException;
-import java.util.random.RandomGenerator;
 import io.sealstore.log.disk.Disk;
+import io.sealstore.log.disk.IncompatibleDiskException;
 import io.sealstore.simulator.runtime.SimulatedProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,6 +11,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 
 /**
  * One incarnation's task queues. A task runs at one instant between two delays, so a crash can come

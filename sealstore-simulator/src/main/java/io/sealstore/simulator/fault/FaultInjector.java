@@ -53,7 +53,8 @@ public final class FaultInjector {
           LayoutMessage.Accepted.class,
           LayoutMessage.NewLayout.class,
           LogMessage.WriteMarkers.class,
-          LogMessage.Trim.class, LogMessage.Anchor.class);
+          LogMessage.Trim.class,
+          LogMessage.Anchor.class);
 
   private static final long BACKUP_INTERVAL_NANOS = MILLISECONDS.toNanos(300);
 
@@ -192,8 +193,11 @@ public final class FaultInjector {
 
   private Runnable startHostFault(FaultKind kind, Host host) {
     return switch (kind) {
-      case PAUSE -> { applyToProcess(host, SimulatedProcess::pause); yield () -> applyToProcess(host, SimulatedProcess::resume); }
- case CLOCK_JUMP ->
+      case PAUSE -> {
+        applyToProcess(host, SimulatedProcess::pause);
+        yield () -> applyToProcess(host, SimulatedProcess::resume);
+      }
+      case CLOCK_JUMP ->
           applyToProcess(
               host,
               process ->
@@ -220,7 +224,7 @@ public final class FaultInjector {
       case KILL -> stopNodes(List.of(node), SimulatedNode::kill);
       case POWER_LOSS -> stopNodes(List.of(node), SimulatedNode::losePower);
       case POWER_LOSS_OF_ALL -> stopNodes(cluster.getNodes(), SimulatedNode::losePower);
-      
+
       case SLOW_DISK -> diskFaults.slowDisk(node);
       case FULL_DISK -> diskFaults.fillDisk(node);
       case CRASH_IN_DISK_TASK -> diskFaults.crashInTask(node);

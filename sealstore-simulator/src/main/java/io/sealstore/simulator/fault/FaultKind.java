@@ -2,7 +2,10 @@ package io.sealstore.simulator.fault;
 
 /** What a random run can do to a cluster. Each run enables a random subset. */
 public enum FaultKind {
-  KILL, POWER_LOSS, POWER_LOSS_OF_ALL, PAUSE,
+  KILL,
+  POWER_LOSS,
+  POWER_LOSS_OF_ALL,
+  PAUSE,
   CLOCK_JUMP,
   ISOLATION,
   SPLIT,

@@ -39,7 +39,8 @@ public final class LastingFaults {
   public Runnable startFaults() {
     List<Runnable> repairs = new ArrayList<>();
     for (int count = 0; count < cluster.getSpec().topology().tolerance(); count++) {
-      List<SimulatedNode> candidates = cluster.getNodes().stream().filter(this::isRedundant).toList();
+      List<SimulatedNode> candidates =
+          cluster.getNodes().stream().filter(this::isRedundant).toList();
       if (!candidates.isEmpty()) {
         SimulatedNode victim =
             candidates.contains(cluster.getSequencer()) && simulation.drawBoolean(0.3)
@@ -63,10 +64,9 @@ public final class LastingFaults {
         && others.stream().anyMatch(node -> node.hasRole(Role.SEQUENCER))
         && others.stream().anyMatch(node -> node.hasRole(Role.GATEWAY))
         && IntStream.range(0, topology.shardCount())
-            .allMatch(
-                shard ->
-                    others.stream()
-                        .anyMatch(node -> node.hasRole(Role.READER) && node.shard() == shard));
+            .allMatch(shard ->
+                others.stream()
+                    .anyMatch(node -> node.hasRole(Role.READER) && node.shard() == shard));
   }
 
   private Runnable startFault(Kind kind, SimulatedNode node) {

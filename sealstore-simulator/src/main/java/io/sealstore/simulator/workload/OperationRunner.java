@@ -1,6 +1,7 @@
 package io.sealstore.simulator.workload;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
@@ -48,7 +49,7 @@ final class OperationRunner {
 
   private static final double THINK_RATE = 0.05;
 
-private final Simulation simulation;
+  private final Simulation simulation;
   private final StateModel model;
   private final HistoryOracle history;
   private final KeySpace keys;
@@ -102,7 +103,9 @@ private final Simulation simulation;
       AsyncTransaction transaction, Operation operation) {
     Attempt attempt = history.beginAttempt(operation);
     return bodies
-        .readState(transaction, attempt).thenCompose(_ -> drawThinkTime()).thenApply(_ -> {
+        .readState(transaction, attempt)
+        .thenCompose(_ -> drawThinkTime())
+        .thenApply(_ -> {
           bodies.writeState(transaction, attempt);
           return true;
         });
@@ -114,11 +117,12 @@ private final Simulation simulation;
       return CompletableFuture.completedFuture(true);
     }
     var timer = new CompletableFuture<Boolean>();
-    simulation.schedule(MILLISECONDS.toNanos(simulation.drawLogUniform(1, 1500)), () -> timer.complete(true));
+    simulation.schedule(
+        MILLISECONDS.toNanos(simulation.drawLogUniform(1, 1500)), () -> timer.complete(true));
     return timer;
   }
 
-private CompletableFuture<Boolean> readAndDecline(
+  private CompletableFuture<Boolean> readAndDecline(
       AsyncTransaction transaction, Operation operation) {
     return bodies
         .readState(transaction, history.beginAttempt(operation))

@@ -65,7 +65,8 @@ public final class Workload {
   /** Starts operations on the table {@code workload}. A cluster can have one workload. */
   public static Workload startWorkload(SimulatedCluster cluster) {
     var workload = new Workload(cluster);
-    workload.scheduleBurst(); workload.resumeOperations();
+    workload.scheduleBurst();
+    workload.resumeOperations();
     return workload;
   }
 
@@ -78,16 +79,18 @@ public final class Workload {
     return commitCount;
   }
 
-  public void resumeOperations() { isRunning = true; }
+  public void resumeOperations() {
+    isRunning = true;
+  }
 
-/** Waits until each client has committed a transaction that began after this call. */
-public void waitUntilCommitsResume() {
+  /** Waits until each client has committed a transaction that began after this call. */
+  public void waitUntilCommitsResume() {
     for (SimulatedClient client : clients) {
       runUntilSuccess("commits resume at " + client.getId(), OperationKind.READ_WRITE, client);
     }
-}
+  }
 
-public void stopOperations() {
+  public void stopOperations() {
     isRunning = false;
   }
 
@@ -96,7 +99,8 @@ public void stopOperations() {
    * scan has returned every record that the log has. All faults must have ended.
    */
   public void finishWorkload() {
-    stopOperations(); waitUntilCommitsResume();
+    stopOperations();
+    waitUntilCommitsResume();
     if (!cluster.tryPollUntil(() -> openOperationCount == 0, SimulatedCluster.RECOVERY_TIMEOUT)) {
       throw simulation.createFailure(
           Property.NO_SILENT_LOSS.createViolation(
@@ -113,16 +117,19 @@ public void stopOperations() {
 
   /** Bursts make batches, conflicts and out-of-order offsets at a low mean rate. */
   private void startBurst() {
-    
+
     for (int count = random.nextInt(4) == 0 ? random.nextInt(2, 8) : 1; count > 0; count--) {
       if (isRunning && openOperationCount < MAX_OPEN_OPERATIONS) {
         OperationKind kind = simulation.drawElement(weightedKinds);
         var _ = startOperation(kind, simulation.drawElement(clients), drawOptions(kind));
       }
     }
-    scheduleBurst(); }
+    scheduleBurst();
+  }
 
-private void scheduleBurst() { simulation.schedule(random.nextLong(2 * meanGapNanos), this::startBurst); }
+  private void scheduleBurst() {
+    simulation.schedule(random.nextLong(2 * meanGapNanos), this::startBurst);
+  }
 
   private TransactionOptions drawOptions(OperationKind kind) {
     TransactionOptions options =
