@@ -87,6 +87,13 @@ public final class Key implements Comparable<Key> {
     return encodeKey(tableBytes, partitionKey, sortKey);
   }
 
+  /** Internal. Returns the first key of {@code table}, which may be reserved. */
+  public static Key ofAnyTable(String table) {
+    byte[] tableBytes = encodeText("table", table);
+    checkLimit("tableBytes", tableBytes.length, Byte.MAX_VALUE);
+    return encodeKey(tableBytes, EMPTY, EMPTY);
+  }
+
   /** Internal. Validates and takes ownership of the result of {@link #getEncoded}. */
   public static Key wrapEncoded(byte[] encoded) {
     return new Key(encoded);

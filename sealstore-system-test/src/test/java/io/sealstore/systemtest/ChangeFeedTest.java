@@ -1,35 +1,33 @@
 package io.sealstore.systemtest;
 
-import org.junit.jupiter.api.AfterAll;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeAll;
-import io.sealstore.client.Change;
-import io.sealstore.client.ChangeFeed;
-import io.sealstore.client.config.ClusterConfig;
-import io.sealstore.client.CommittedTransaction;
-import java.util.concurrent.CompletableFuture;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import io.sealstore.Key;
-import io.sealstore.Limits;
-import java.util.List;
-import io.sealstore.cli.local.LocalTopology;
-import java.util.Map;
-import io.sealstore.client.NotAppliedException;
-import java.nio.file.Path;
-import io.sealstore.Position;
-import io.sealstore.protocol.Role;
-import io.sealstore.client.SealstoreClient;
-import java.util.Set;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.sealstore.protocol.Topology;
-import io.sealstore.client.TransactionOptions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sealstore.Key;
+import io.sealstore.Limits;
+import io.sealstore.Position;
+import io.sealstore.client.Change;
+import io.sealstore.client.ChangeFeed;
+import io.sealstore.client.CommittedTransaction;
+import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
+import io.sealstore.client.SealstoreClient;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.config.ClusterConfig;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** The change feed of a cluster with two stripes and two shards. */
 class ChangeFeedTest {
@@ -42,17 +40,7 @@ class ChangeFeedTest {
 
   @BeforeAll
   static void startCluster() throws Exception {
-    var topology =
-        new LocalTopology(
-            /* basePort= */ 1,
-            /* tolerance= */ 0,
-            /* stripeCount= */ 2,
-            /* spareCount= */ 0,
-            /* shardCount= */ 2,
-            /* readerReplicaCount= */ 1,
-            /* gatewayCount= */ 2);
-    cluster = new ProcessCluster(directory, topology);
-    cluster.startNodes();
+    cluster = ProcessCluster.startShardedCluster(directory);
     client = cluster.connectClient();
   }
 
@@ -88,7 +76,7 @@ class ChangeFeedTest {
     List<CommittedTransaction> expected = workload.listTransactions();
     assertThat(formatChanges(received)).containsExactlyElementsOf(formatChanges(expected));
     // The restarted readers have derived the verdicts again. Resume within an entry, with a filter.
-    int index = findSecondRecordOfEntry(expected);
+    int index = workload.findSecondRecordOfEntry(start);
     Position after = expected.get(index - 1).position();
     assertThat(formatChanges(readThrough(client.openChangeFeed(after, Set.of("hold")), end)))
         .isEqualTo(
@@ -111,7 +99,9 @@ class ChangeFeedTest {
               .commitConditionally(
                   OPTIONS,
                   Map.of(),
-                  isDelete ? writes -> writes.delete(key) : writes -> writes.put(key, new byte[1])));
+                  isDelete
+                      ? writes -> writes.delete(key)
+                      : writes -> writes.put(key, new byte[1])));
       if (index == 1000) {
         commits.get(index / 2).join();
         snapshot = scanVersions(versions);
@@ -169,7 +159,8 @@ class ChangeFeedTest {
 
   private static Position putRecord(String value) {
     return client
-        .commitConditionally(Map.of(), writes -> writes.put(Key.of("t", "p"), value.getBytes(UTF_8)))
+        .commitConditionally(
+            Map.of(), writes -> writes.put(Key.of("t", "p"), value.getBytes(UTF_8)))
         .position();
   }
 
@@ -183,15 +174,6 @@ class ChangeFeedTest {
         .isInstanceOfSatisfying(
             NotAppliedException.class, e -> assertThat(e.getReason()).isEqualTo(expectedReason))
         .hasMessageContaining("position=" + after.value());
-  }
-
-  private static int findSecondRecordOfEntry(List<CommittedTransaction> transactions) {
-    return IntStream.range(1, transactions.size())
-        .filter(index ->
-            transactions.get(index).position().getOffset()
-                == transactions.get(index - 1).position().getOffset())
-        .findFirst()
-        .orElseThrow();
   }
 
   private static List<CommittedTransaction> readThrough(ChangeFeed feed, Position end) {

@@ -36,7 +36,17 @@ final class ProcessCluster implements AutoCloseable {
 
   /** Returns a serving cluster of the default topology. */
   static ProcessCluster startCluster(Path directory, int tolerance) throws Exception {
-    var cluster = new ProcessCluster(directory, LocalTopology.createDefault(tolerance));
+    return startCluster(directory, LocalTopology.createDefault(tolerance));
+  }
+
+  /** Returns a serving cluster with two stripes, two shards and two gateways, and no redundancy. */
+  static ProcessCluster startShardedCluster(Path directory) throws Exception {
+    return startCluster(directory, new LocalTopology(1, 0, 2, 0, 2, 1, 2));
+  }
+
+  private static ProcessCluster startCluster(Path directory, LocalTopology topology)
+      throws Exception {
+    var cluster = new ProcessCluster(directory, topology);
     try {
       cluster.startNodes();
     } catch (AssertionError e) {

@@ -1,27 +1,28 @@
 package io.sealstore.systemtest;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicBoolean;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.sealstore.Key;
+import io.sealstore.Position;
+import io.sealstore.cli.admin.Polling;
 import io.sealstore.client.Change;
 import io.sealstore.client.CommittedTransaction;
-import java.util.concurrent.CompletableFuture;
+import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.SealstoreClient;
+import io.sealstore.client.TransactionOptions;
+import java.util.ArrayList;
 import java.util.HashMap;
-import io.sealstore.Key;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
-import io.sealstore.client.NotAppliedException;
 import java.util.Objects;
 import java.util.Optional;
-import io.sealstore.cli.admin.Polling;
-import io.sealstore.Position;
-import io.sealstore.client.SealstoreClient;
 import java.util.SplittableRandom;
-import io.sealstore.client.TransactionOptions;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 
 /**
  * Contended puts, deletes and bounded counter updates in the tables {@code seat} and {@code hold}.
@@ -38,8 +39,7 @@ final class RecordedWorkload implements AutoCloseable {
   private record Writes(Key seat, Key hold, boolean isDelete, Key counter, long delta, String id) {}
 
   private final SealstoreClient client;
-  private final NavigableMap<Position, Writes> commits =
-      new ConcurrentSkipListMap<>();
+  private final NavigableMap<Position, Writes> commits = new ConcurrentSkipListMap<>();
   private final AtomicBoolean isStopped = new AtomicBoolean();
   private final List<CompletableFuture<?>> threads = new ArrayList<>();
 
@@ -71,11 +71,22 @@ final class RecordedWorkload implements AutoCloseable {
     int expectedCount = commits.size() + count;
     Polling.waitUntil(
         ProcessCluster.TIMEOUT,
-        () -> Optional.of("commitCount=" + commits.size()).filter(_ -> commits.size() < expectedCount));
+        () ->
+            Optional.of("commitCount=" + commits.size())
+                .filter(_ -> commits.size() < expectedCount));
   }
 
   NavigableSet<Position> getPositions() {
     return commits.navigableKeySet();
+  }
+
+  /** Returns the index of a commit above {@code after} that shares the previous commit's entry. */
+  int findSecondRecordOfEntry(Position after) {
+    List<Position> positions = List.copyOf(commits.keySet());
+    return IntStream.range(commits.headMap(after, true).size() + 1, positions.size())
+        .filter(index -> positions.get(index).getOffset() == positions.get(index - 1).getOffset())
+        .findFirst()
+        .orElseThrow();
   }
 
   String getIdempotencyKey(Position position) {

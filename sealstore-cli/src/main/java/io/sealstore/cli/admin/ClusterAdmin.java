@@ -9,6 +9,8 @@ import io.sealstore.protocol.message.AdminMessage.BootstrapReply;
 import io.sealstore.protocol.message.AdminMessage.BootstrapRequest;
 import io.sealstore.protocol.message.AdminMessage.CheckpointReply;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
+import io.sealstore.protocol.message.AdminMessage.DigestReply;
+import io.sealstore.protocol.message.AdminMessage.DigestRequest;
 import io.sealstore.protocol.message.AdminMessage.MetricsReply;
 import io.sealstore.protocol.message.AdminMessage.MetricsRequest;
 import io.sealstore.protocol.message.AdminMessage.StatusReply;
@@ -80,6 +82,11 @@ public final class ClusterAdmin implements AutoCloseable {
       }
     }
     throw new IOException("no reader completed the checkpoint: " + String.join("; ", failures));
+  }
+
+  public CompletableFuture<DigestReply> fetchDigests(String readerId, long offset) {
+    return client.sendRequest(
+        readerId, id -> new DigestRequest(id, offset), DigestReply.class, REQUEST_TIMEOUT);
   }
 
   public CompletableFuture<MetricsReply> fetchMetrics(String nodeId) {

@@ -1,5 +1,6 @@
 package io.sealstore.cli.local;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -237,7 +238,7 @@ public final class LocalCluster {
 
   /** Deleting an absent record takes the whole commit path and leaves nothing behind. */
   private void commitProbeTransaction() {
-    Key key = Key.of("sealstore-probe", UUID.randomUUID().toString());
+    Key key = Key.ofSystemTable("probe", UUID.randomUUID().toString().getBytes(UTF_8), new byte[0]);
     try (var client = SealstoreClient.connect(ClientConfig.load(clusterFile))) {
       client.runTransaction(transaction -> {
         var _ = transaction.get(key);

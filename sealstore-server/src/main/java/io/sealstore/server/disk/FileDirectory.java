@@ -18,14 +18,14 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /** A {@link Directory} of the file system. It is thread-safe. */
-final class FileDirectory implements Directory {
+public final class FileDirectory implements Directory {
   /** The JDK copies a heap buffer through a native one of the same size, which it then caches. */
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
   private final Path path;
   private final Set<DiskFile> openFiles = ConcurrentHashMap.newKeySet();
 
-  FileDirectory(Path path) {
+  public FileDirectory(Path path) {
     this.path = path;
   }
 

@@ -25,6 +25,10 @@ public final class CheckpointCatalog {
     long getStartOffset() {
       return header.startOffset();
     }
+
+    CheckpointEntries.ChunkHeader getChunkHeader() {
+      return new CheckpointEntries.ChunkHeader(header.buckets(), header.startOffset());
+    }
   }
 
   /** The catalog as storage nodes keep it. */
@@ -95,7 +99,7 @@ public final class CheckpointCatalog {
     return getOldestCheckpoint(buckets).getStartOffset() + 1;
   }
 
-  private List<Checkpoint> listCheckpoints() {
+  List<Checkpoint> listCheckpoints() {
     return sources.stream()
         .map(Source::checkpoint)
         .filter(checkpoint -> !checkpoint.equals(Checkpoint.NONE))

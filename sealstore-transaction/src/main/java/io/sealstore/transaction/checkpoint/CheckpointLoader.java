@@ -2,12 +2,11 @@ package io.sealstore.transaction.checkpoint;
 
 import static io.sealstore.transaction.checkpoint.CheckpointEntries.METADATA_TAGS;
 
+import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.log.TagRange;
 import io.sealstore.transaction.checkpoint.CheckpointCatalog.Checkpoint;
 import io.sealstore.transaction.checkpoint.CheckpointCatalog.Source;
-import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkHeader;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkList;
-import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -15,19 +14,25 @@ import java.util.function.Consumer;
  * replay tables from the source with the lowest start (rule 11).
  */
 final class CheckpointLoader {
-  private final EntryPipeline pipeline;
+  private final EntrySource entries;
   private final CheckpointedState state;
 
-  CheckpointLoader(EntryPipeline pipeline, CheckpointedState state) {
-    this.pipeline = pipeline;
+  CheckpointLoader(EntrySource entries, CheckpointedState state) {
+    this.entries = entries;
     this.state = state;
   }
 
-  void startLoading(Checkpoint tableCheckpoint, List<Source> sources) {
+  /** Returns false, and loads nothing, if a bucket has no checkpoint. */
+  boolean startLoading(CheckpointCatalog catalog, BucketRange buckets) {
+    Checkpoint tableCheckpoint = catalog.getOldestCheckpoint(buckets);
+    if (tableCheckpoint.equals(Checkpoint.NONE)) {
+      return false;
+    }
     readManifest(tableCheckpoint, chunks -> loadTables(tableCheckpoint, chunks));
-    for (Source source : sources) {
+    for (Source source : catalog.listSources(buckets)) {
       readManifest(source.checkpoint(), chunks -> loadRecords(source, chunks));
     }
+    return true;
   }
 
   private void loadTables(Checkpoint checkpoint, ChunkList chunks) {
@@ -47,7 +52,7 @@ final class CheckpointLoader {
   }
 
   private void readManifest(Checkpoint checkpoint, Consumer<ChunkList> consumer) {
-    pipeline.addRead(
+    entries.addRead(
         checkpoint.epoch(),
         checkpoint.offset(),
         METADATA_TAGS,
@@ -63,8 +68,8 @@ final class CheckpointLoader {
       int index,
       TagRange tags,
       Consumer<byte[]> consumer) {
-    var header = new ChunkHeader(checkpoint.header().buckets(), checkpoint.getStartOffset());
-    pipeline.addRead(
+    var header = checkpoint.getChunkHeader();
+    entries.addRead(
         chunks.epochs()[index],
         chunks.offsets()[index],
         tags,

@@ -8,12 +8,10 @@ import io.sealstore.log.client.LogTailer;
 import io.sealstore.log.client.ReleaseTracker;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.runtime.Metrics;
-import io.sealstore.transaction.checkpoint.CheckpointCatalog.Checkpoint;
 import io.sealstore.transaction.checkpoint.CheckpointCatalog.Source;
 import io.sealstore.transaction.format.EntryKind;
 import io.sealstore.transaction.replay.Replayer;
 import io.sealstore.transaction.store.RecordStore;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -118,19 +116,17 @@ public final class Checkpoints {
   }
 
   private void startLoading() {
-    Checkpoint oldest = catalog.getOldestCheckpoint(buckets);
-    restoredOffset = oldest.getStartOffset();
+    restoredOffset = catalog.getReplayOffset(buckets) - 1;
     firstServedOffset = 0;
-    if (oldest.equals(Checkpoint.NONE)) {
+    var loader = new CheckpointLoader(pipeline, Objects.requireNonNull(state));
+    if (!loader.startLoading(catalog, buckets)) {
       finishRestore();
       return;
     }
-    List<Source> sources = catalog.listSources(buckets);
-    for (Source source : sources) {
+    for (Source source : catalog.listSources(buckets)) {
       firstServedOffset = Math.max(firstServedOffset, source.checkpoint().offset());
     }
     restoreCounter.increment();
-    new CheckpointLoader(pipeline, Objects.requireNonNull(state)).startLoading(oldest, sources);
   }
 
   private void finishRestore() {

@@ -14,7 +14,7 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches a sequence of entries in parallel and delivers them in order, one per event batch. */
-final class EntryPipeline {
+final class EntryPipeline implements EntrySource {
   private static final int MAX_ACTIVE_READS = 16;
 
   private final class EntryRead implements EntryFetcher.Listener {
@@ -59,8 +59,8 @@ final class EntryPipeline {
     this.deliveryTimer = new OnDemandTimer(context.environment(), this::deliverEntry);
   }
 
-  /** Adds an entry to the end of the sequence. {@code consumer} may add more. */
-  void addRead(long epoch, long offset, TagRange tags, Consumer<byte[]> consumer) {
+  @Override
+  public void addRead(long epoch, long offset, TagRange tags, Consumer<byte[]> consumer) {
     int stripeIndex = Layout.getStripeIndex(offset, stripeCount);
     var query = new EntryFetcher.Query(epoch, stripeIndex, new long[] {offset}, tags);
     waitingReads.add(new EntryRead(query, consumer));

@@ -69,12 +69,18 @@ final class ReadService {
   /** Answers the requests whose position {@code state} has applied. */
   void answerRequests(ShardState state) {
     List<Waiter<Query>> waiters = queue.removeReady(state.getAppliedSnapshot());
+    boolean isFenced = !waiters.isEmpty() && RestoreFence.isSet(state.getReplayer());
     int prefetchedEnd = 0;
     for (int index = 0; index < waiters.size(); index++) {
       if (index == prefetchedEnd) {
         prefetchedEnd = prefetchRecords(state, waiters, index);
       }
-      answerRequest(state, waiters.get(index));
+      Waiter<Query> waiter = waiters.get(index);
+      if (isFenced && !RestoreFence.isAllowed(waiter.request.request())) {
+        refuse(waiter.peer, waiter.request.request(), Reason.INVALID_REQUEST, RestoreFence.DETAIL);
+      } else {
+        answerRequest(state, waiter);
+      }
     }
   }
 

@@ -3,7 +3,6 @@ package io.sealstore.transaction.reader;
 import io.sealstore.Position;
 import io.sealstore.protocol.transaction.EntryVerdicts;
 import io.sealstore.protocol.transaction.StateDigests;
-import io.sealstore.transaction.format.MutationSink;
 import io.sealstore.transaction.replay.Replayer;
 import io.sealstore.transaction.store.RecordStore;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +15,6 @@ final class ShardState implements AutoCloseable {
   private final Replayer replayer;
   private final RecordStore store;
   private final VerdictHistory history = new VerdictHistory(MAX_HISTORY_BYTES);
-  private final MutationSink sink = this::applyMutation;
 
   /** Rings, indexed by offset. */
   private final long[] verdictDigests;
@@ -73,7 +71,7 @@ final class ShardState implements AutoCloseable {
 
   void applyBatch(long offset, byte[] entry) {
     checkNextOffset(offset);
-    replayer.applyBatch(offset, entry, sink);
+    replayer.applyBatch(offset, entry, store);
     store.flushWrites();
     EntryVerdicts verdicts = replayer.collectVerdicts();
     if (verdicts != null) {
@@ -116,14 +114,5 @@ final class ShardState implements AutoCloseable {
     int index = (int) (offset % verdictDigests.length);
     verdictDigests[index] = replayer.getDigest();
     recordDigests[index] = store.getDigest();
-  }
-
-  private void applyMutation(
-      long position, byte[] bytes, int keyOffset, int keySize, int valueOffset, int valueSize) {
-    if (valueSize == MutationSink.DELETE) {
-      store.delete(bytes, keyOffset, keySize, position);
-    } else {
-      store.put(bytes, keyOffset, keySize, valueOffset, valueSize, position);
-    }
   }
 }

@@ -70,7 +70,7 @@ final class CounterTable {
     return List.copyOf(segments);
   }
 
-  private long getValue(Key key) {
+  long getValue(Key key) {
     return segments.get(getSegmentIndex(key)).getOrDefault(key, 0L);
   }
 

@@ -152,6 +152,11 @@ public final class Replayer {
     return clients.findOutcome(id);
   }
 
+  /** Returns the current value of the counter with this {@linkplain Key#toCounterKey key}. */
+  public long getCounterValue(Key key) {
+    return counters.getValue(key);
+  }
+
   /** Returns a hash of all positions and outcomes so far. It is the same on every shard. */
   public long getDigest() {
     return digest;

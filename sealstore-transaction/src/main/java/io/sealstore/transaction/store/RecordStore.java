@@ -7,6 +7,7 @@ import io.sealstore.Limits;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.transaction.SortKeyRange;
 import io.sealstore.protocol.transaction.VersionedValue;
+import io.sealstore.transaction.format.MutationSink;
 import io.sealstore.transaction.store.RecordWriter.Operation;
 import java.util.List;
 import java.util.Objects;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * source}, which must not change until {@link #flushWrites} or a read. The positions of puts and
  * deletes must not decrease, but they may be below the versions of restored records.
  */
-public final class RecordStore implements AutoCloseable {
+public final class RecordStore implements MutationSink, AutoCloseable {
   /** What a row counts towards a reply's size beyond its key and value. */
   public static final int ROW_OVERHEAD_BYTES = 32;
 
@@ -49,6 +50,21 @@ public final class RecordStore implements AutoCloseable {
     index = new RecordIndex(allocator, settings);
     undoLog = new UndoLog(undoAllocator, index, settings.maxUndoBytes());
     writer = new RecordWriter(allocator, index, undoLog, totals);
+  }
+
+  /** Returns what one record adds to {@link #getDigest}. */
+  public static long computeDigest(Key key, long version, byte[] value) {
+    return RecordTotals.hashRecord(new KeySlice().wrapKey(key), version, value, 0, value.length);
+  }
+
+  @Override
+  public void applyMutation(
+      long position, byte[] bytes, int keyOffset, int keySize, int valueOffset, int valueSize) {
+    if (valueSize == DELETE) {
+      delete(bytes, keyOffset, keySize, position);
+    } else {
+      put(bytes, keyOffset, keySize, valueOffset, valueSize, position);
+    }
   }
 
   public void put(

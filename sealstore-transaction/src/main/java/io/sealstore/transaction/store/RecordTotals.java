@@ -15,6 +15,12 @@ final class RecordTotals {
   private long recordCount;
   private long dataBytes;
 
+  static long hashRecord(
+      KeySlice key, long version, byte[] source, int valueOffset, int valueSize) {
+    long valueHash = HASHER.hashBytesToLong(source, valueOffset, valueSize);
+    return HASHER.hashLongLongLongToLong(key.indexHash, version, valueHash);
+  }
+
   void addRecord(KeySlice key, long version, int valueOffset, int valueSize) {
     updateTotals(1, key, version, key.bytes, valueOffset, valueSize);
   }
@@ -43,8 +49,7 @@ final class RecordTotals {
 
   private void updateTotals(
       long sign, KeySlice key, long version, byte[] source, int valueOffset, int valueSize) {
-    long valueHash = HASHER.hashBytesToLong(source, valueOffset, valueSize);
-    digest += sign * HASHER.hashLongLongLongToLong(key.indexHash, version, valueHash);
+    digest += sign * hashRecord(key, version, source, valueOffset, valueSize);
     recordCount += sign;
     dataBytes += sign * (key.size + valueSize);
   }

@@ -1,0 +1,101 @@
+package io.sealstore.systemtest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.Key;
+import io.sealstore.Limits;
+import io.sealstore.client.SealstoreClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code import} and {@code export} on one cluster. */
+class ImportExportTest {
+  @TempDir static Path directory;
+  private static ProcessCluster cluster;
+  private static SealstoreClient client;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = ProcessCluster.startCluster(directory.resolve("cluster"), /* tolerance= */ 0);
+    client = cluster.connectClient();
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    client.close();
+    cluster.close();
+  }
+
+  @Test
+  void roundTripsBinaryRecordsAndCounters() throws Exception {
+    var random = new SplittableRandom(1);
+    Map<Key, byte[]> expected = new HashMap<>();
+    for (int index = 0; index < 2000; index++) {
+      byte[] bytes = new byte[index == 0 ? Limits.MAX_VALUE_BYTES : index % 7];
+      random.nextBytes(bytes);
+      expected.put(Key.of("binary", Arrays.copyOf(bytes, 2), new byte[index % 2]), bytes);
+    }
+    expected.put(Key.of("binary", "\"é\n", "🎫"), "line\r\n\\ 🎫".getBytes(UTF_8));
+    Key counter = Key.of("binary", "stock");
+    client.commitConditionally(
+        Map.of(),
+        writes -> {
+          expected.forEach(writes::put);
+          writes.addToCounter(counter, 7, 0);
+        });
+    Path records = directory.resolve("records.jsonl");
+    Path counters = directory.resolve("counters.jsonl");
+    cluster.runSubcommand("export", "binary", "--to", records).assertSuccess();
+    cluster.runSubcommand("export", "binary", "--to", counters, "--counters").assertSuccess();
+    cluster.runSubcommand("export", "binary", "--to", records).assertFailure("already exists");
+    client.commitConditionally(
+        Map.of(),
+        writes -> {
+          expected.keySet().forEach(writes::delete);
+          writes.addToCounter(counter, 100, 0);
+        });
+
+    cluster.runSubcommand("import", "--from", records).assertSuccess();
+    cluster.runSubcommand("import", "--from", counters).assertSuccess();
+
+    assertThat(Files.readAllLines(records)).hasSameSizeAs(expected.keySet());
+    assertThat(readTable("binary")).containsExactlyInAnyOrderEntriesOf(expected);
+    assertThat(client.runReadOnly(tx -> tx.getCounter(counter)).value()).isEqualTo(7);
+  }
+
+  @Test
+  void keepsTheLastWriteOfAKeyAndStopsAtAnInvalidLine() throws Exception {
+    List<String> lines = new ArrayList<>();
+    String format = "{\"table\":\"ordered\",\"partitionKey\":\"p%d\",\"value\":\"%d\"}";
+    for (int index = 0; index < 40_000; index++) {
+      lines.add(format.formatted(index % 2, index));
+    }
+    lines.add("{\"table\":\"ordered\",\"partitionKey\":\"p0\",\"value\":5}");
+    lines.add(format.formatted(1, -1));
+    Path file = Files.write(directory.resolve("ordered.jsonl"), lines);
+
+    cluster
+        .runSubcommand("import", "--from", file)
+        .assertFailure("line=40001", "field=value must be a string", "recordCount=40000");
+
+    assertThat(readTable("ordered").values())
+        .containsExactlyInAnyOrder("39998".getBytes(UTF_8), "39999".getBytes(UTF_8));
+  }
+
+  private static Map<Key, byte[]> readTable(String table) {
+    Map<Key, byte[]> records = new HashMap<>();
+    client.scanTable(table, page -> page.forEach(row -> records.put(row.key(), row.value())));
+    return records;
+  }
+}
