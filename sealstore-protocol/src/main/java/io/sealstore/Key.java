@@ -87,11 +87,11 @@ public final class Key implements Comparable<Key> {
     return encodeKey(tableBytes, partitionKey, sortKey);
   }
 
-  /** Internal. Returns the first key of {@code table}, which may be reserved. */
-  public static Key ofAnyTable(String table) {
-    byte[] tableBytes = encodeText("table", table);
-    checkLimit("tableBytes", tableBytes.length, Byte.MAX_VALUE);
-    return encodeKey(tableBytes, EMPTY, EMPTY);
+  /** Internal. Returns the first key of a user's table, or of the table of its counters. */
+  public static Key ofScannedTable(String table) {
+    return table.length() > 1 && table.charAt(0) == COUNTER_TABLE_PREFIX
+        ? of(table.substring(1), "").toCounterKey()
+        : of(table, "");
   }
 
   /** Internal. Validates and takes ownership of the result of {@link #getEncoded}. */

@@ -44,7 +44,7 @@ final class TableScan extends Request {
       Function<List<VersionedRecord>, CompletionStage<?>> pageHandler) {
     super(session, options.priority(), session.computeDeadlineNanos(options));
     this.options = options;
-    this.table = Key.of(table, "").getTable(); // Key validates the name.
+    this.table = Key.ofScannedTable(table).getTable(); // Key validates the name.
     this.pageHandler = pageHandler;
     this.snapshotPolicy = new SnapshotPolicy(session, options);
     snapshotPolicy.avoidValidation();

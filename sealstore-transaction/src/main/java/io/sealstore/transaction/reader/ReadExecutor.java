@@ -99,7 +99,7 @@ final class ReadExecutor {
   private ClientMessage scanTable(RecordStore store, TableScanRequest request, long snapshot) {
     RecordCursor cursor;
     try {
-      Key table = Key.ofAnyTable(request.table());
+      Key table = Key.ofScannedTable(request.table());
       cursor = store.openTableCursor(shard.buckets(), table, snapshot, request.resumeToken());
     } catch (IllegalArgumentException e) {
       return new Refusal(
