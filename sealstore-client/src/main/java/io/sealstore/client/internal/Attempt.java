@@ -67,7 +67,7 @@ final class Attempt {
       if (!read.isTracked) {
         runner.snapshotPolicy.avoidValidation();
       }
-      dispatcher.submitRequest(read);
+      dispatcher.submitFirstRead(read);
       firstReadNanos = dispatcher.getRecentNanos();
     }
   }

@@ -10,6 +10,7 @@ final class ClientCounters {
   final Counter resentRequests;
   final Counter refusals;
   final Counter timeouts;
+  final Counter throttledRequests;
   final Counter retries;
   final Counter validations;
   final Counter unknownOutcomes;
@@ -19,6 +20,8 @@ final class ClientCounters {
     pingTimeouts = metrics.getCounter("client_ping_timeouts", "Pings that got no answer");
     resentRequests = metrics.getCounter("client_resent_requests", "Unanswered requests sent again");
     refusals = metrics.getCounter("client_refusals", "Refusals received");
+    throttledRequests =
+        metrics.getCounter("client_throttled_requests", "Transactions refused without a request");
     timeouts = metrics.getCounter("client_timeouts", "Requests whose deadline passed");
     retries = metrics.getCounter("client_retries", "Transaction attempts after the first");
     validations = metrics.getCounter("client_validations", "Attempts validated without a commit");

@@ -126,6 +126,13 @@ final class Commit extends Request {
     Outcome outcome = reply.outcome();
     if (!reply.isFromLog() && !isRefusalFinal()) {
       session.core.dispatcher.resendAfterBackoff(this);
+    } else if (outcome.verdict() == Verdict.CONFLICT
+        && !reply.isFromLog()
+        && reads.isEmpty()
+        && conditions.isEmpty()) {
+      // A record without reads has met a reservation. Its age lets it pass younger ones.
+      contention = new Contention(contention.conflictCount() + 1, record.snapshot(), 0);
+      session.core.dispatcher.resendAfterBackoff(this);
     } else if (outcome.verdict() == Verdict.UNKNOWN) {
       // Even if this client sent one copy, the gateway may have appended two.
       reportUnknownOutcome(

@@ -31,6 +31,7 @@ public final class GatewayConnection {
   private static final long NO_PING = 0;
 
   final ClientCore core;
+  final Throttle throttle = new Throttle();
   private int gatewayIndex;
   private @Nullable Peer peer;
   private @Nullable String lastFailure;

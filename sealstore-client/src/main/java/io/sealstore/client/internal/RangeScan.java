@@ -76,7 +76,7 @@ final class RangeScan extends AttemptRead<ScanPage> {
         records.add(new VersionedRecord(key, row.value(), row.version()));
       }
     }
-    SortKeyRange rest = reply.hasMore() ? getRangeAfter(rows.get(rows.size() - 1).sortKey()) : null;
+    SortKeyRange rest = reply.hasMore() ? getRangeAfter(reply.lastSortKey()) : null;
     if (rest != null && !isFull()) {
       unreadRange = rest;
       attempt.startRead(this);

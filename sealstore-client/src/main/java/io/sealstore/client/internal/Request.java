@@ -28,6 +28,12 @@ abstract class Request {
   int refusalCount;
   @Nullable Refusal lastRefusal;
 
+  /** Whether the request is subject to its connection's {@link Throttle}. */
+  boolean isThrottleable;
+
+  /** Whether the throttle has refused the request, which fails on the next tick. */
+  boolean isThrottled;
+
   /** Whether a copy was given up without an answer, and so may still take effect. */
   boolean hasUnansweredCopy;
 

@@ -73,6 +73,12 @@ final class RequestDispatcher {
     sendRequest(request);
   }
 
+  /** Submits the read that starts an attempt, whose refusal wastes no earlier work. */
+  void submitFirstRead(Request request) {
+    request.isThrottleable = request.priority != Priority.HIGH;
+    submitRequest(request);
+  }
+
   /** Sends {@code request} again after an exponential backoff with full jitter. */
   void resendAfterBackoff(Request request) {
     long maxBackoffNanos = MIN_BACKOFF_NANOS << Math.min(request.refusalCount++, MAX_BACKOFF_SHIFT);
@@ -98,6 +104,13 @@ final class RequestDispatcher {
       return;
     }
     GatewayConnection connection = request.session.connection;
+    if (request.isThrottleable
+        && !connection.throttle.allowsRequest(recentNanos, environment.getRandom())) {
+      // A caller that retries from its callback must not keep the event loop from its sockets.
+      request.isThrottled = true;
+      addRequest(request, recentNanos);
+      return;
+    }
     Peer peer = connection.getPeer(recentNanos);
     if (peer == null || peer.getQueuedBytes() > MAX_QUEUED_BYTES) {
       addRequest(request, recentNanos);
@@ -130,6 +143,12 @@ final class RequestDispatcher {
     }
     table.removeRequest(request);
     request.recipient = null;
+    if (request.isThrottleable) {
+      boolean isOverloaded =
+          reply instanceof Refusal refusal && refusal.reason() == Refusal.Reason.OVERLOADED;
+      request.session.connection.throttle.recordAnswer(!isOverloaded);
+      request.isThrottleable = isOverloaded;
+    }
     if (reply instanceof Refusal refusal) {
       handleRefusal(request, refusal);
     } else {
@@ -191,6 +210,12 @@ final class RequestDispatcher {
   }
 
   private void checkRequest(Request request) {
+    if (request.isThrottled) {
+      counters.throttledRequests.increment();
+      withdrawRequest(request);
+      request.handleFailure(Reason.OVERLOADED, "the gateway is refusing most new transactions");
+      return;
+    }
     if (request.recipient != null && recentNanos < request.deadlineNanos) {
       GatewayConnection connection = request.session.connection;
       if (request.connectionGeneration == connection.getGeneration()) {

@@ -39,6 +39,22 @@ class CommitTest {
   private final byte[] value = encodeText("held");
 
   @Test
+  void resendsBlindWriteThatMeetsReservation() {
+    var transaction = cluster.client.beginTransaction(DEFAULT);
+    transaction.put(Key.of("t", "p"), new byte[1]);
+    var result = transaction.commit();
+    cluster.answerRead(SNAPSHOT);
+
+    CommitRequest first = cluster.answerCommit(Verdict.CONFLICT, 1, /* isFromLog= */ false);
+    CommitRequest second = cluster.acceptCommit();
+
+    assertThat(second.transaction()).isEqualTo(first.transaction());
+    assertThat(second.isResubmission()).isFalse();
+    assertThat(second.contention().firstSnapshot()).isEqualTo(SNAPSHOT);
+    assertThat(getValue(result)).isEqualTo(new Position(POSITION));
+  }
+
+  @Test
   void fetchesOriginOfBlindWriteOnlyWhenNoneIsRecent() {
     var result = startBlindWrite();
     assertThat(cluster.answerRead(SNAPSHOT).selector().mode()).isEqualTo(Mode.FRESH);

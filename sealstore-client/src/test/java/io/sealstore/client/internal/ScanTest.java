@@ -11,6 +11,7 @@ import io.sealstore.Key;
 import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.ScanPage;
 import io.sealstore.client.ScanQuery;
+import io.sealstore.client.TransactionOptions;
 import io.sealstore.protocol.message.ClientMessage.ScanReply;
 import io.sealstore.protocol.message.ClientMessage.ScanRequest;
 import io.sealstore.protocol.message.ClientMessage.TableScanReply;
@@ -38,6 +39,23 @@ class ScanTest {
   /** Includes the empty sort key and keys that are each other's immediate successors. */
   private static final List<String> SORT_KEYS =
       List.of("", "\0", "a", "a\0", "aa", "b", "c", "d", "e");
+
+  @Test
+  void continuesAfterPageWithOnlyDeletedRecords() {
+var cluster = new ScriptedCluster();
+    var page =
+        cluster
+            .client
+            .beginTransaction(TransactionOptions.DEFAULT)
+            .scan(ScanQuery.ofPartition("t", "p"));
+    ScanRequest first = cluster.receiveRequest(ScanRequest.class);
+
+    cluster.sendReply(new ScanReply(first.requestId(), SNAPSHOT, List.of(), true, encodeText("k")));
+
+    assertThat(page).isNotDone();
+    assertThat(cluster.receiveRequest(ScanRequest.class).range().from())
+        .isEqualTo(encodeText("k\0"));
+  }
 
   @Test
   void matchesSortedMapAndTracksExactlyTheObservedRange() {
@@ -77,13 +95,17 @@ class ScanTest {
     List<Row> rows =
         List.of(createIdempotencyRow("expired", 25), createIdempotencyRow("recent", 23));
     ScanRequest scan = cluster.receiveRequest(ScanRequest.class);
-    cluster.sendReply(new ScanReply(scan.requestId(), SNAPSHOT, rows, false));
+    cluster.sendReply(new ScanReply(scan.requestId(), SNAPSHOT, rows, false, new byte[0]));
     cluster.answerRead(SNAPSHOT, new VersionedValue(1, rows.get(0).value()));
     var record = cluster.acceptCommit().transaction();
     while (cluster.hasRequests()) {
       cluster.sendReply(
           new ScanReply(
-              cluster.receiveRequest(ScanRequest.class).requestId(), SNAPSHOT, List.of(), false));
+              cluster.receiveRequest(ScanRequest.class).requestId(),
+              SNAPSHOT,
+              List.of(),
+              false,
+              new byte[0]));
     }
 
     Key expiredKey = scan.partition().withSortKey(encodeText("expired"));
@@ -184,7 +206,12 @@ class ScanTest {
               .map(sortKey -> new Row(encodeText(sortKey), 1, encodeText("stored")))
               .toList();
       cluster.sendReply(
-          new ScanReply(request.requestId(), SNAPSHOT, rows, rows.size() == rowLimit));
+          new ScanReply(
+              request.requestId(),
+              SNAPSHOT,
+              rows,
+              rows.size() == rowLimit,
+              rows.isEmpty() ? new byte[0] : rows.get(rows.size() - 1).sortKey()));
     }
     return getValue(page);
   }

@@ -57,9 +57,13 @@ public sealed interface ClientMessage extends Message {
     }
   }
 
-  /** If {@code hasMore}, then {@code rows} is not empty and the range may continue after it. */
+  /**
+   * If {@code hasMore}, the range may continue after {@code lastSortKey}. That can be a deleted
+   * record's, so {@code rows} may be empty.
+   */
   @WireId(4)
-  record ScanReply(long requestId, long snapshot, List<Row> rows, boolean hasMore)
+  record ScanReply(
+      long requestId, long snapshot, List<Row> rows, boolean hasMore, byte[] lastSortKey)
       implements ClientMessage {}
 
   /**

@@ -1,20 +1,22 @@
 package io.sealstore.transaction.gateway;
 
 import io.sealstore.Key;
-import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.transaction.Priority;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the requests in flight. A request stays in flight until the slowest node that it needs has
- * answered, so the bound extends to the log and the readers. Low priorities and new transactions
- * are refused first, and under pressure each connection is held to an equal share.
+ * Bounds the requests in flight: their bytes always, and their count under overload. A request
+ * stays in flight until the slowest node that it needs has answered, so the bounds extend to the
+ * log and the readers. Low priorities and new transactions are refused first, and under pressure
+ * each connection gets an equal share.
  */
 final class AdmissionControl {
   /** The heap that a decoded key takes beyond its bytes. */
@@ -22,61 +24,44 @@ final class AdmissionControl {
 
   private static final int REQUEST_OVERHEAD_BYTES = 512;
 
-  /** A client with more unread replies gets no further ones. */
-  private static final long MAX_QUEUED_REPLY_BYTES = 8 << 20;
-
-  /** The state of one client connection. */
-  final class Session {
-    private final Peer client;
-    private long inFlightBytes;
-    private long lastCommitRequestId = Long.MIN_VALUE;
-
-    private Session(Peer client) {
-      this.client = client;
-    }
-
-    void finishCall(long sizeBytes, ClientMessage reply) {
-      inFlightBytes -= sizeBytes;
-      totalInFlightBytes -= sizeBytes;
-      activeSessionCount -= inFlightBytes == 0 ? 1 : 0;
-      client.send(reply);
-    }
-
-    private ClientCall startCall(long requestId, long sizeBytes) {
-      activeSessionCount += inFlightBytes == 0 ? 1 : 0;
-      inFlightBytes += sizeBytes;
-      totalInFlightBytes += sizeBytes;
-      return new ClientCall(this, requestId, sizeBytes);
-    }
-  }
-
+  private final Environment environment;
   private final long maxInFlightBytes;
-  private final Map<Peer, Session> sessions = new HashMap<>();
+  private final LongSupplier stallNanos;
+  private final ConcurrencyLimit concurrency = new ConcurrencyLimit();
+  private final Map<Peer, ClientSession> sessions = new HashMap<>();
   private final Counter refusalCount;
-  private long totalInFlightBytes;
+  private final Counter shedCount;
+  private long inFlightBytes;
+  private int inFlightCount;
   private int activeSessionCount;
+  private long lastSampleNanos;
 
-  AdmissionControl(Environment environment, long maxInFlightBytes) {
+  /** {@code stallNanos} returns how long the log has left requests without any answer. */
+  AdmissionControl(Environment environment, long maxInFlightBytes, LongSupplier stallNanos) {
+    this.environment = environment;
     this.maxInFlightBytes = maxInFlightBytes;
-    this.refusalCount =
-        environment.getMetrics().getCounter("gateway_refusals", "Requests refused for overload");
-    environment
-        .getMetrics()
-        .setGauge("gateway_in_flight_bytes", "Size of admitted requests", () -> totalInFlightBytes);
-    environment.getMetrics().setGauge("gateway_connections", "Client connections", sessions::size);
-    environment.addDisconnectHandler(sessions::remove);
+    this.stallNanos = stallNanos;
+    this.lastSampleNanos = environment.getNanoTime();
+    Metrics metrics = environment.getMetrics();
+    this.refusalCount = metrics.getCounter("gateway_refusals", "Requests refused for overload");
+    this.shedCount = metrics.getCounter("gateway_delay_refusals", "Refusals for queueing delay");
+    metrics.setGauge("gateway_in_flight_bytes", "Size of admitted requests", () -> inFlightBytes);
+    metrics.setGauge("gateway_in_flight_requests", "Admitted requests", () -> inFlightCount);
+    metrics.setGauge("gateway_connections", "Client connections", sessions::size);
+    environment.addDisconnectHandler(this::handleDisconnect);
+    environment.scheduleRepeatedly(ConcurrencyLimit.SAMPLE_INTERVAL_NANOS, this::sampleLoad);
   }
 
   static long getKeyBytes(Key key) {
     return (long) KEY_OVERHEAD_BYTES + key.getEncoded().length;
   }
 
-  /** Returns whether {@code requestId} is above that of every earlier commit on the connection. */
-  boolean isNewCommit(Peer client, long requestId) {
-    Session session = getSession(client);
-    boolean isNew = requestId > session.lastCommitRequestId;
-    session.lastCommitRequestId = Math.max(session.lastCommitRequestId, requestId);
-    return isNew;
+  static Refusal createRefusal(long requestId) {
+    return new Refusal(requestId, Refusal.Reason.OVERLOADED, "the gateway is overloaded");
+  }
+
+  ClientSession getSession(Peer client) {
+    return sessions.computeIfAbsent(client, ClientSession::new);
   }
 
   /**
@@ -85,39 +70,89 @@ final class AdmissionControl {
    * @param isContinuation whether earlier requests of the transaction would be wasted by a refusal
    */
   @Nullable ClientCall admit(
-      Peer client, long requestId, Priority priority, boolean isContinuation, long sizeBytes) {
-    Session session = getSession(client);
-    long limitBytes = getLimitBytes(priority, isContinuation);
-    // The request's own size is left out, so that a large one is not starved by small ones.
-    boolean isAboveShare =
-        totalInFlightBytes >= limitBytes / 2
-            && session.inFlightBytes > limitBytes / (activeSessionCount + 1);
-    if (totalInFlightBytes >= limitBytes
-        || isAboveShare
-        || client.getQueuedBytes() > MAX_QUEUED_REPLY_BYTES) {
-      refusalCount.increment();
-      client.send(new Refusal(requestId, Refusal.Reason.OVERLOADED, "the gateway is overloaded"));
-      return null;
+      ClientSession session,
+      ClientCall.Kind kind,
+      long requestId,
+      Priority priority,
+      boolean isContinuation,
+      long requestBytes) {
+    if (exceedsCountLimit(session, priority, isContinuation)) {
+      concurrency.recordRefusal();
+      shedCount.increment();
+    } else if (!exceedsByteLimit(session, priority, isContinuation) && session.acceptsReplies()) {
+      var call =
+          new ClientCall(this, session, kind, requestId, REQUEST_OVERHEAD_BYTES + requestBytes);
+      addLoad(call, 1);
+      return call;
     }
-    return session.startCall(requestId, REQUEST_OVERHEAD_BYTES + sizeBytes);
+    refusalCount.increment();
+    session.client.send(createRefusal(requestId));
+    return null;
   }
 
-  private long getLimitBytes(Priority priority, boolean isContinuation) {
+  void finishCall(ClientCall call) {
+    addLoad(call, -1);
+    if (call.kind() != ClientCall.Kind.LONG_POLL) {
+      concurrency.recordCompletion();
+    }
+  }
+
+  private void addLoad(ClientCall call, int sign) {
+    ClientSession session = call.session();
+    session.inFlightBytes += sign * call.sizeBytes();
+    inFlightBytes += sign * call.sizeBytes();
+    if (call.kind() != ClientCall.Kind.LONG_POLL) {
+      activeSessionCount -= session.inFlightCount > 0 ? 1 : 0;
+      session.inFlightCount += sign;
+      inFlightCount += sign;
+      activeSessionCount += session.inFlightCount > 0 ? 1 : 0;
+    }
+  }
+
+  /** A connection below its share is admitted even if others have exceeded the limit. */
+  private boolean exceedsCountLimit(
+      ClientSession session, Priority priority, boolean isContinuation) {
+    if (concurrency.getLimit() == ConcurrencyLimit.UNLIMITED) {
+      return false;
+    }
+    long halves =
+        switch (priority) {
+          case LOW -> 1;
+          case NORMAL -> 2;
+          case HIGH -> 8;
+        };
+    long limit = concurrency.getLimit() * halves * (isContinuation ? 3 : 1) / 2;
+    return inFlightCount >= limit && session.inFlightCount >= limit / (activeSessionCount + 1);
+  }
+
+  /** The request's own size is left out, so that a large one is not starved by small ones. */
+  private boolean exceedsByteLimit(
+      ClientSession session, Priority priority, boolean isContinuation) {
     int eighths =
         switch (priority) {
           case LOW -> 2;
           case NORMAL -> 4;
           case HIGH -> 6;
         };
-    return maxInFlightBytes / 8 * (eighths + (isContinuation ? 2 : 0));
+    long limitBytes = maxInFlightBytes / 8 * (eighths + (isContinuation ? 2 : 0));
+    // No priority lets one connection fill the part that new transactions of normal priority may
+    // use.
+    long shareBytes = Math.min(limitBytes / (activeSessionCount + 1), maxInFlightBytes / 4);
+    return inFlightBytes >= limitBytes
+        || (inFlightBytes >= maxInFlightBytes / 4 && session.inFlightBytes >= shareBytes);
   }
 
-  private Session getSession(Peer client) {
-    Session session = sessions.get(client);
-    if (session == null) {
-      session = new Session(client);
-      sessions.put(client, session);
+  private void sampleLoad() {
+    long nowNanos = environment.getNanoTime();
+    long elapsedNanos = nowNanos - lastSampleNanos;
+    lastSampleNanos = nowNanos;
+    concurrency.updateLimit(elapsedNanos, inFlightCount, stallNanos.getAsLong() >= elapsedNanos);
+  }
+
+  private void handleDisconnect(Peer peer) {
+    ClientSession session = sessions.remove(peer);
+    if (session != null) {
+      session.close();
     }
-    return session;
   }
 }

@@ -11,21 +11,32 @@ import io.sealstore.protocol.message.ClientMessage.ValidateReply;
 import io.sealstore.protocol.transaction.Outcome;
 
 /** An admitted request. Exactly one reply ends it and returns its share of the gateway's memory. */
-record ClientCall(AdmissionControl.Session session, long requestId, long sizeBytes) {
+record ClientCall(
+    AdmissionControl admission, ClientSession session, Kind kind, long requestId, long sizeBytes) {
+  /** What a request waits for. */
+  enum Kind {
+    /** A reader. It starts through {@link ClientSession#startRead}. */
+    READ,
+    /** The verdict of a commit or a validation. */
+    VERDICT,
+    /** A future commit, so its duration is no sign of overload. */
+    LONG_POLL
+  }
+
   void sendOutcome(Outcome outcome, boolean isFromLog) {
-    session.finishCall(sizeBytes, new CommitReply(requestId, outcome, isFromLog));
+    finishCall(new CommitReply(requestId, outcome, isFromLog));
   }
 
   /** Sends {@code reply} under the client's request id. */
   void sendReply(ClientMessage reply) {
-    session.finishCall(
-        sizeBytes,
+    finishCall(
         switch (reply) {
           case ReadReply read -> new ReadReply(requestId, read.snapshot(), read.values());
           case ValidateReply validation ->
               new ValidateReply(requestId, validation.snapshot(), validation.outcome());
           case ScanReply scan ->
-              new ScanReply(requestId, scan.snapshot(), scan.rows(), scan.hasMore());
+              new ScanReply(
+                  requestId, scan.snapshot(), scan.rows(), scan.hasMore(), scan.lastSortKey());
           case TableScanReply page ->
               new TableScanReply(
                   requestId, page.snapshot(), page.shardCount(), page.rows(), page.resumeToken());
@@ -33,5 +44,14 @@ record ClientCall(AdmissionControl.Session session, long requestId, long sizeByt
           case Refusal refusal -> new Refusal(requestId, refusal.reason(), refusal.detail());
           default -> throw new IllegalArgumentException("reply=" + reply + " is not from a reader");
         });
+  }
+
+  private void finishCall(ClientMessage reply) {
+    admission.finishCall(this);
+    if (kind == Kind.READ) {
+      session.finishRead(reply);
+    } else {
+      session.client.send(reply);
+    }
   }
 }

@@ -18,6 +18,7 @@ import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.SnapshotSelector;
+import io.sealstore.transaction.gateway.ClientCall.Kind;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,13 +39,15 @@ public final class Gateway {
 
   public Gateway(NodeContext context, GatewaySettings settings) {
     Environment environment = context.environment();
-    this.admission = new AdmissionControl(environment, settings.maxInFlightBytes());
+
     this.readers = new ReaderPool(context);
     this.barrier = new ReadBarrier(context, settings.barrierIntervalNanos());
     var calls = new ReaderCalls(environment, readers);
     this.router = new ReadRouter(readers, calls, barrier, environment);
     this.feed = new ChangeFeedService(context, readers, calls, barrier);
     this.batcher = new CommitBatcher(context, settings, readers);
+    this.admission =
+        new AdmissionControl(environment, settings.maxInFlightBytes(), this::getStallNanos);
     this.conditionChecker = new ConditionChecker(router, batcher);
     environment.addMessageHandler(ReadRequest.class, this::handleReadRequest);
     environment.addMessageHandler(ScanRequest.class, this::handleScanRequest);
@@ -63,7 +66,12 @@ public final class Gateway {
     ClientCall call =
         admitRead(client, request.requestId(), request.priority(), request.selector(), sizeBytes);
     if (call != null) {
-      router.routeRead(request.priority(), request.selector(), request.keys(), call::sendReply);
+      call.session()
+          .startRead(
+              call,
+              () ->
+                  router.routeRead(
+                      request.priority(), request.selector(), request.keys(), call::sendReply));
     }
   }
 
@@ -75,7 +83,7 @@ public final class Gateway {
     ClientCall call =
         admitRead(client, request.requestId(), request.priority(), request.selector(), sizeBytes);
     if (call != null) {
-      router.routeScan(request, call::sendReply);
+      call.session().startRead(call, () -> router.routeScan(request, call::sendReply));
     }
   }
 
@@ -84,14 +92,20 @@ public final class Gateway {
     ClientCall call =
         admitRead(client, request.requestId(), request.priority(), request.selector(), sizeBytes);
     if (call != null) {
-      router.routeTableScan(request, call::sendReply);
+      call.session().startRead(call, () -> router.routeTableScan(request, call::sendReply));
     }
   }
 
   private void handleChangeRequest(Peer client, ChangeRequest request) {
     long sizeBytes = (long) request.tables().size() * AdmissionControl.KEY_OVERHEAD_BYTES;
     ClientCall call =
-        admission.admit(client, request.requestId(), request.priority(), true, sizeBytes);
+        admission.admit(
+            admission.getSession(client),
+            Kind.LONG_POLL,
+            request.requestId(),
+            request.priority(),
+            true,
+            sizeBytes);
     if (call != null) {
       feed.readChanges(request, call::sendReply);
     }
@@ -100,15 +114,21 @@ public final class Gateway {
   private void handleValidateRequest(Peer client, ValidateRequest request) {
     ClientCall call =
         admission.admit(
-            client, request.requestId(), request.priority(), true, request.reads().getSizeBytes());
+            admission.getSession(client),
+            Kind.VERDICT,
+            request.requestId(),
+            request.priority(),
+            true,
+            request.reads().getSizeBytes());
     if (call != null) {
       router.routeValidation(request, call::sendReply);
     }
   }
 
   private void handleCommitRequest(Peer client, CommitRequest request) {
+    ClientSession session = admission.getSession(client);
     // Rule 9: a duplicate that the network made could be refused while the original commits.
-    if (!admission.isNewCommit(client, request.requestId())) {
+    if (!session.isNewCommit(request.requestId())) {
       return;
     }
     long sizeBytes =
@@ -119,7 +139,13 @@ public final class Gateway {
     }
     boolean isContinuation = request.isResubmission() || !request.transaction().reads().isEmpty();
     ClientCall call =
-        admission.admit(client, request.requestId(), request.priority(), isContinuation, sizeBytes);
+        admission.admit(
+            session,
+            Kind.VERDICT,
+            request.requestId(),
+            request.priority(),
+            isContinuation,
+            sizeBytes);
     if (call == null) {
       return;
     }
@@ -131,16 +157,18 @@ public final class Gateway {
   }
 
   private void handlePing(Peer client, Ping ping) {
-    boolean isHealthy =
-        readers.hasReaderForEveryShard()
-            && batcher.getStallNanos() < STALL_TIMEOUT_NANOS
-            && barrier.getRoundAgeNanos() < STALL_TIMEOUT_NANOS;
+    boolean isHealthy = readers.hasReaderForEveryShard() && getStallNanos() < STALL_TIMEOUT_NANOS;
     client.send(new Pong(ping.requestId(), isHealthy));
+  }
+
+  private long getStallNanos() {
+    return Math.max(batcher.getStallNanos(), barrier.getRoundAgeNanos());
   }
 
   private @Nullable ClientCall admitRead(
       Peer client, long requestId, Priority priority, SnapshotSelector selector, long sizeBytes) {
     boolean isContinuation = selector.mode() == SnapshotSelector.Mode.EXACT;
-    return admission.admit(client, requestId, priority, isContinuation, sizeBytes);
+    return admission.admit(
+        admission.getSession(client), Kind.READ, requestId, priority, isContinuation, sizeBytes);
   }
 }

@@ -15,5 +15,5 @@ public record GatewaySettings(
 
   public static final GatewaySettings DEFAULT =
       new GatewaySettings(
-          MICROSECONDS.toNanos(1000), MICROSECONDS.toNanos(1000), 256 << 10, 32 << 20);
+          MICROSECONDS.toNanos(1000), MICROSECONDS.toNanos(1000), 256 << 10, 64 << 20);
 }

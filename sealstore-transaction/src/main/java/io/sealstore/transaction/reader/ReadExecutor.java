@@ -93,7 +93,8 @@ final class ReadExecutor {
             request.limit(),
             maxReplyBytes);
     rowCounter.add(result.rows().size());
-    return new ScanReply(request.requestId(), snapshot, result.rows(), result.hasMore());
+    return new ScanReply(
+        request.requestId(), snapshot, result.rows(), result.hasMore(), result.lastSortKey());
   }
 
   private ClientMessage scanTable(RecordStore store, TableScanRequest request, long snapshot) {

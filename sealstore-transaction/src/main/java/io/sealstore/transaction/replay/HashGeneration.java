@@ -2,6 +2,7 @@ package io.sealstore.transaction.replay;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An exact table of rows that consist of a key and further values. Rows are stored in the order of
@@ -14,6 +15,8 @@ final class HashGeneration extends Generation {
   private static final long KEY_MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final int EMPTY_SLOT = 0;
 
+  private static final int SLOTS_PER_FILTER_WORD = 8;
+
   private final int rowWidth;
   private final long[] cells;
 
@@ -23,6 +26,12 @@ final class HashGeneration extends Generation {
   private final int[] slots;
 
   private int rowCount;
+
+  /**
+   * A Bloom filter of a full generation, with four bits in one word per key. A read with an old
+   * snapshot visits many cold generations, and this is a quarter of the size of their slots.
+   */
+  private long @Nullable [] filter;
 
   HashGeneration(int rowWidth, int maxRowCount) {
     this(
@@ -39,6 +48,9 @@ final class HashGeneration extends Generation {
 
   /** Returns the row of {@code key}, or {@link #NO_ROW}. */
   int findRow(long key) {
+    if (filter != null && (getFilterBits(key) & ~filter[mixKey(key) & (filter.length - 1)]) != 0) {
+      return NO_ROW;
+    }
     int slot = slots[findSlotIndex(key)];
     return slot == EMPTY_SLOT ? NO_ROW : getRow(slot);
   }
@@ -49,6 +61,9 @@ final class HashGeneration extends Generation {
     if (slots[slotIndex] == EMPTY_SLOT) {
       cells[rowCount * rowWidth] = key;
       slots[slotIndex] = getFingerprint(key) | ++rowCount;
+      if (isFull()) {
+        filter = createFilter();
+      }
     }
     return getRow(slots[slotIndex]);
   }
@@ -103,6 +118,19 @@ final class HashGeneration extends Generation {
   @Override
   int getExportBytes() {
     return rowCount * rowWidth * Long.BYTES;
+  }
+
+  private long[] createFilter() {
+    long[] words = new long[Math.max(1, slots.length / SLOTS_PER_FILTER_WORD)];
+    for (int row = 0; row < cells.length; row += rowWidth) {
+      words[mixKey(cells[row]) & (words.length - 1)] |= getFilterBits(cells[row]);
+    }
+    return words;
+  }
+
+  /** A shift uses only the low six bits of its distance. */
+  private static long getFilterBits(long key) {
+    return 1L << key | 1L << (key >>> 6) | 1L << (key >>> 12) | 1L << (key >>> 18);
   }
 
   /** Returns the index of the slot of {@code key}, or of the empty slot where it belongs. */

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One scan of a range of a partition at a snapshot. */
 final class PartitionScan {
+  /** Bounds the pause that deleted records, and those newer than the snapshot, can cause. */
+  static final int MAX_SKIPPED_COUNT = 8192;
+
   private final UndoLog undoLog;
   private final long snapshot;
   private final KeySlice from;
@@ -19,7 +22,9 @@ final class PartitionScan {
   private final List<Row> rows = new ArrayList<>();
   private int remainingRowCount;
   private long remainingBytes;
+  private int skippedCount;
   private boolean hasMore;
+  private byte[] lastSortKey = KeySlice.NO_BYTES;
 
   PartitionScan(
       UndoLog undoLog, long snapshot, Key partition, SortKeyRange range, boolean isReverse) {
@@ -45,7 +50,7 @@ final class PartitionScan {
     if (isReverse && firstRecord != NULL && !hasMore) {
       visitRecord(firstRecord);
     }
-    return new ScanResult(rows, hasMore);
+    return new ScanResult(rows, hasMore, hasMore ? lastSortKey : KeySlice.NO_BYTES);
   }
 
   private boolean visitRecord(long record) {
@@ -57,7 +62,11 @@ final class PartitionScan {
     }
     long version = undoLog.findVersion(record, snapshot);
     if (version == NULL) {
-      return true;
+      if (++skippedCount == MAX_SKIPPED_COUNT) {
+        hasMore = true;
+        lastSortKey = Records.copyKey(record, from.prefixSize);
+      }
+      return !hasMore;
     }
     if (remainingRowCount == 0 || remainingBytes <= 0) {
       hasMore = true;
@@ -66,6 +75,7 @@ final class PartitionScan {
     byte[] sortKey = Records.copyKey(record, from.prefixSize);
     byte[] value = Records.copyValue(version);
     rows.add(new Row(sortKey, Records.getVersion(version), value));
+    lastSortKey = sortKey;
     remainingRowCount--;
     remainingBytes -= RecordStore.ROW_OVERHEAD_BYTES + sortKey.length + value.length;
     return true;

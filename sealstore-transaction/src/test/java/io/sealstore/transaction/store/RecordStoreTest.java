@@ -50,6 +50,25 @@ class RecordStoreTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endsScanPageAfterManyDeletedRecords(boolean isReverse) {
+    int recordCount = 2 * PartitionScan.MAX_SKIPPED_COUNT;
+    for (int number = 0; number < recordCount; number++) {
+      applyWrite(store, createKey(KEY, number), new byte[1], 1);
+    }
+    for (int number = 0; number < recordCount; number++) {
+      applyWrite(store, createKey(KEY, number), null, 2);
+    }
+
+    ScanResult page = store.scan(KEY, SortKeyRange.ALL, isReverse, 2, 10, 1000);
+
+    assertThat(page.rows()).isEmpty();
+    assertThat(page.hasMore()).isTrue();
+    assertThat(ByteBuffer.wrap(page.lastSortKey()).getInt())
+        .isEqualTo(PartitionScan.MAX_SKIPPED_COUNT - (isReverse ? 0 : 1));
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"ascending", "descending", "random"})
   void ordersALargePartitionAndReusesItsMemory(String order) {
     List<Integer> numbers = new ArrayList<>(IntStream.range(0, 30_000).boxed().toList());

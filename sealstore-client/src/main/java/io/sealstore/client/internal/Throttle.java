@@ -1,0 +1,48 @@
+package io.sealstore.client.internal;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * Refuses a part of a connection's new transactions locally while its gateway refuses many of them,
+ * because even a refusal costs the gateway CPU. It sends somewhat more than the gateway admits, and
+ * so notices when the overload ends. See journal/overload.md.
+ */
+final class Throttle {
+  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+  private static final int MIN_SAMPLE_COUNT = 16;
+  private static final double REQUESTS_PER_ADMISSION = 1.3;
+  private static final double MIN_SEND_PROBABILITY = 0.02;
+
+  /** Bounds the reaction to a short interval in which the gateway admits nothing. */
+  private static final double MIN_ADJUSTMENT = 0.7;
+
+  private double sendProbability = 1;
+  private long intervalEndNanos;
+  private int answerCount;
+  private int admissionCount;
+
+  boolean allowsRequest(long nowNanos, RandomGenerator random) {
+    if (nowNanos >= intervalEndNanos) {
+      // With few requests there is little to save, and few answers would end the throttling.
+      double adjustment =
+          answerCount < MIN_SAMPLE_COUNT
+              ? 2
+              : REQUESTS_PER_ADMISSION * admissionCount / answerCount;
+      boolean wasIdle = nowNanos >= intervalEndNanos + 20 * INTERVAL_NANOS;
+      double probability = sendProbability * Math.max(adjustment, MIN_ADJUSTMENT);
+      sendProbability = wasIdle ? 1 : Math.min(Math.max(probability, MIN_SEND_PROBABILITY), 1);
+      intervalEndNanos = nowNanos + INTERVAL_NANOS;
+      answerCount = 0;
+      admissionCount = 0;
+    }
+    return sendProbability == 1 || random.nextDouble() < sendProbability;
+  }
+
+  /** Records the gateway's answer to a request that {@link #allowsRequest} has let pass. */
+  void recordAnswer(boolean isAdmitted) {
+    answerCount++;
+    admissionCount += isAdmitted ? 1 : 0;
+  }
+}

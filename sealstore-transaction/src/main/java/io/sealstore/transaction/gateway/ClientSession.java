@@ -1,0 +1,95 @@
+package io.sealstore.transaction.gateway;
+
+import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.runtime.Peer;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * One client connection. A small read can have a large reply, so the session starts only as many
+ * reads as the sizes of its recent replies allow. The others wait here and not at a reader, whose
+ * connection all clients share.
+ */
+final class ClientSession {
+  /** A client with more unread replies gets no further ones. */
+  static final long MAX_QUEUED_REPLY_BYTES = 8 << 20;
+
+  private static final long READ_WINDOW_BYTES = 4 << 20;
+  private static final long INITIAL_REPLY_BYTES = READ_WINDOW_BYTES / 8;
+  private static final int REPLY_SIZE_SAMPLES = 8;
+
+  private record WaitingRead(ClientCall call, Runnable read) {}
+
+  final Peer client;
+  long inFlightBytes;
+  int inFlightCount;
+  private final Queue<WaitingRead> waitingReads = new ArrayDeque<>(0);
+  private long lastCommitRequestId = Long.MIN_VALUE;
+  private long meanReplyBytes = INITIAL_REPLY_BYTES;
+  private int activeReadCount;
+  private boolean isStartingReads;
+  private boolean isClosed;
+
+  ClientSession(Peer client) {
+    this.client = client;
+  }
+
+  /** Returns whether {@code requestId} is above that of every earlier commit on the connection. */
+  boolean isNewCommit(long requestId) {
+    boolean isNew = requestId > lastCommitRequestId;
+    lastCommitRequestId = Math.max(lastCommitRequestId, requestId);
+    return isNew;
+  }
+
+  boolean acceptsReplies() {
+    return !isClosed && client.getQueuedBytes() <= MAX_QUEUED_REPLY_BYTES;
+  }
+
+  void close() {
+    isClosed = true;
+  }
+
+  /** Runs {@code read} now or later, or else refuses {@code call}. */
+  void startRead(ClientCall call, Runnable read) {
+    if (waitingReads.isEmpty() && isWindowOpen()) {
+      activeReadCount++;
+      read.run();
+    } else {
+      waitingReads.add(new WaitingRead(call, read));
+    }
+  }
+
+  /** Sends the reply to a call of {@link #startRead}. */
+  void finishRead(ClientMessage reply) {
+    long queuedBytes = client.getQueuedBytes();
+    client.send(reply);
+    if (!(reply instanceof Refusal)) {
+      long replyBytes = Math.max(0, client.getQueuedBytes() - queuedBytes);
+      meanReplyBytes += (replyBytes - meanReplyBytes) / REPLY_SIZE_SAMPLES;
+    }
+    activeReadCount--;
+    // A read can finish within its start, and a recursion would be as deep as the queue.
+    if (!isStartingReads) {
+      isStartingReads = true;
+      startWaitingReads();
+      isStartingReads = false;
+    }
+  }
+
+  private void startWaitingReads() {
+    while (!waitingReads.isEmpty() && isWindowOpen()) {
+      WaitingRead waiting = waitingReads.remove();
+      activeReadCount++;
+      if (acceptsReplies()) {
+        waiting.read().run();
+      } else {
+        waiting.call().sendReply(AdmissionControl.createRefusal(0));
+      }
+    }
+  }
+
+  private boolean isWindowOpen() {
+    return activeReadCount * meanReplyBytes < READ_WINDOW_BYTES;
+  }
+}

@@ -1,0 +1,121 @@
+package io.sealstore.transaction.gateway;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+/**
+ * Detects a standing queue and computes how many requests may be in flight while it lasts. By
+ * Little's law, the count in flight divided by the completion rate is the mean delay, wherever the
+ * requests wait: at a reader, in the log, or in this gateway's own sockets.
+ *
+ * <p>There is no limit until the delay has stayed high without falling, because a backlog that
+ * drains is no overload. See journal/overload.md.
+ */
+final class ConcurrencyLimit {
+  static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
+  static final int UNLIMITED = Integer.MAX_VALUE;
+
+  /** So few requests are no queue, so their delay is that of the network and the disks. */
+  static final int MIN_LIMIT = 512;
+
+  private static final long TARGET_QUEUE_NANOS = MILLISECONDS.toNanos(25);
+  private static final long OVERLOAD_QUEUE_NANOS = 2 * TARGET_QUEUE_NANOS;
+  private static final long MAX_BASE_DELAY_NANOS = MILLISECONDS.toNanos(250);
+  private static final long DETECTION_NANOS = MILLISECONDS.toNanos(150);
+  private static final long RECOVERY_NANOS = MILLISECONDS.toNanos(300);
+  private static final double DRAINING_RATIO = 0.9;
+  private static final double SMOOTHING_NANOS = 4 * SAMPLE_INTERVAL_NANOS;
+  private static final long BASE_WINDOW_NANOS = MILLISECONDS.toNanos(500);
+
+/** Covers the error of the base delay, which is a minimum of noisy means. */
+private static final double BASE_DELAY_FACTOR = 1.5;
+
+/** Continuing transactions can hold the count slightly above a limit of {@link #MIN_LIMIT}. */
+private static final double MAX_UNQUEUED_COUNT = 1.25 * MIN_LIMIT;
+
+  /** A gateway with long loop iterations can miss one verdict between two samples. */
+  private static final int MIN_STALL_SAMPLES = 2;
+
+  private int limit = UNLIMITED;
+  private double completionsPerNano;
+  private double baseDelayNanos;
+  private long windowNanos;
+private long windowRequestNanos;
+private long windowCompletionCount;
+private int completionCount;
+  private int stallSampleCount;
+  private long queueAgeNanos;
+  private int initialQueueCount;
+  private long nanosSinceRefusal;
+
+  /** Returns the limit for new transactions of normal priority, or {@link #UNLIMITED}. */
+  int getLimit() {
+    return limit;
+  }
+
+  void recordCompletion() {
+    completionCount++;
+windowCompletionCount++;
+  }
+
+  void recordRefusal() {
+    nanosSinceRefusal = 0;
+  }
+
+  /**
+   * Ends a sample.
+   *
+   * @param isStalled whether requests waited for the log during the whole sample without an answer
+   */
+  void updateLimit(long elapsedNanos, int inFlightCount, boolean isStalled) {
+    double sampleRate = (double) completionCount / elapsedNanos;
+    completionCount = 0;
+    stallSampleCount = isStalled ? stallSampleCount + 1 : 0;
+    if (stallSampleCount >= MIN_STALL_SAMPLES) {
+      // A failover says nothing about capacity.
+      initialQueueCount = 0;
+      return;
+    }
+    completionsPerNano +=
+        (sampleRate - completionsPerNano) * Math.min(1, elapsedNanos / SMOOTHING_NANOS);
+    updateBaseDelay(elapsedNanos, inFlightCount);
+    nanosSinceRefusal += elapsedNanos;
+    if (hasStandingQueue(elapsedNanos, inFlightCount)) {
+      nanosSinceRefusal = 0;
+    } else if (limit == UNLIMITED || nanosSinceRefusal > RECOVERY_NANOS) {
+      limit = UNLIMITED;
+      return;
+    }
+    limit = computeCount(TARGET_QUEUE_NANOS);
+  }
+
+  /** If the network becomes slower, the limit falls to its minimum, where this measures it anew. */
+  private void updateBaseDelay(long elapsedNanos, int inFlightCount) {
+windowNanos += elapsedNanos;
+windowRequestNanos += inFlightCount * elapsedNanos;
+if (windowNanos >= BASE_WINDOW_NANOS) {
+double delayNanos = (double) windowRequestNanos / Math.max(1, windowCompletionCount);
+boolean hadNoQueue = windowRequestNanos <= MAX_UNQUEUED_COUNT * windowNanos;
+baseDelayNanos = Math.min(delayNanos, hadNoQueue ? MAX_BASE_DELAY_NANOS : baseDelayNanos);
+windowNanos = 0;
+windowRequestNanos = 0;
+windowCompletionCount = 0;
+}
+}
+
+  private boolean hasStandingQueue(long elapsedNanos, int inFlightCount) {
+    if (inFlightCount <= computeCount(OVERLOAD_QUEUE_NANOS)) {
+      initialQueueCount = 0;
+    } else if (initialQueueCount == 0 || inFlightCount < DRAINING_RATIO * initialQueueCount) {
+      initialQueueCount = inFlightCount;
+      queueAgeNanos = 0;
+    } else {
+      queueAgeNanos += elapsedNanos;
+    }
+    return initialQueueCount > 0 && queueAgeNanos >= DETECTION_NANOS;
+  }
+
+  /** Returns the count in flight at which a request would queue for {@code queueNanos}. */
+  private int computeCount(long queueNanos) {
+    return Math.max(MIN_LIMIT, (int) (completionsPerNano * (BASE_DELAY_FACTOR * baseDelayNanos + queueNanos)));
+  }
+}

@@ -1,0 +1,204 @@
+package io.sealstore.transaction.gateway;
+
+import static io.sealstore.protocol.transaction.Priority.HIGH;
+import static io.sealstore.protocol.transaction.Priority.LOW;
+import static io.sealstore.protocol.transaction.Priority.NORMAL;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.Priority;
+import io.sealstore.protocol.transaction.Verdict;
+import io.sealstore.transaction.TestNetwork;
+import io.sealstore.transaction.gateway.ClientCall.Kind;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Admits requests to a modelled cluster that serves them in order, at a fixed rate. */
+class AdmissionControlTest {
+  private static final int CAPACITY_PER_MILLI = 100;
+  private static final long MAX_IN_FLIGHT_BYTES = GatewaySettings.DEFAULT.maxInFlightBytes();
+  private static final Outcome COMMITTED = new Outcome(Verdict.COMMITTED, 1, 0);
+
+  private record QueuedCall(ClientCall call, long arrivalMillis) {}
+
+  /** One connection's requests. */
+  private final class Source {
+    final ClientSession session = admission.getSession(new RecordingPeer());
+    final Priority priority;
+    int requestsPerMilli;
+    long requestBytes = 200;
+    Kind kind = Kind.VERDICT;
+    int refusalCount;
+
+    Source(Priority priority, int requestsPerMilli) {
+      this.priority = priority;
+      this.requestsPerMilli = requestsPerMilli;
+    }
+
+    void sendRequests() {
+      for (int count = 0; count < requestsPerMilli; count++) {
+        ClientCall call = admission.admit(session, kind, 0, priority, false, requestBytes);
+        if (call == null) {
+          refusalCount++;
+        } else if (kind != Kind.LONG_POLL) {
+          queue.add(new QueuedCall(call, nowMillis));
+        }
+      }
+    }
+  }
+
+  @AutoClose private final TestNetwork network = new TestNetwork();
+  private final Queue<QueuedCall> queue = new ArrayDeque<>();
+  private long nowMillis;
+  private long stallMillis;
+  private final AdmissionControl admission =
+      new AdmissionControl(
+          network.startNode("gateway"),
+          MAX_IN_FLIGHT_BYTES,
+          () -> MILLISECONDS.toNanos(stallMillis));
+  private int capacityPerMilli = CAPACITY_PER_MILLI;
+  private long baseDelayMillis = 2;
+  private long completionCount;
+  private long maxDelayMillis;
+
+  @Test
+  void keepsThroughputAndDelayAtFourTimesCapacity() {
+    var source = new Source(NORMAL, CAPACITY_PER_MILLI / 2);
+    runMillis(1000, source);
+    source.requestsPerMilli = 4 * CAPACITY_PER_MILLI;
+    runMillis(1000, source);
+
+    runMillis(5000, source);
+
+    assertThat(completionCount).isEqualTo(5000 * CAPACITY_PER_MILLI);
+    assertThat(maxDelayMillis).isLessThan(40);
+
+    source.requestsPerMilli = CAPACITY_PER_MILLI / 2;
+    runMillis(100, source);
+    runMillis(1000, source);
+
+    assertThat(source.refusalCount).isZero();
+    assertThat(maxDelayMillis).isEqualTo(baseDelayMillis);
+  }
+
+  @Test
+  void refusesLowerPrioritiesFirst() {
+    var high = new Source(HIGH, 40);
+    var normal = new Source(NORMAL, 200);
+    var low = new Source(LOW, 200);
+    runMillis(2000, low, normal, high);
+
+    runMillis(1000, low, normal, high);
+
+    assertThat(high.refusalCount).isZero();
+    assertThat(normal.refusalCount).isBetween(140_000, 170_000);
+    assertThat(low.refusalCount).isGreaterThan(normal.refusalCount);
+  }
+
+  @Test
+  void servesOtherClientDuringFloodOfHighPriority() {
+    var flood = new Source(HIGH, 1000);
+    var other = new Source(NORMAL, 2);
+    runMillis(2000, flood, other);
+
+    runMillis(1000, flood, other);
+
+    assertThat(other.refusalCount).isZero();
+    assertThat(maxDelayMillis).isLessThan(150);
+  }
+
+  @Test
+  void limitsBytesOfOneClientAndServesAnother() {
+    var huge = new Source(HIGH, 1);
+    huge.requestBytes = 8 << 20;
+    var other = new Source(NORMAL, 1);
+    capacityPerMilli = 0;
+
+    runMillis(100, huge, other);
+
+    assertThat(huge.refusalCount).isEqualTo(98);
+    assertThat(other.refusalCount).isZero();
+  }
+
+  @Test
+  void refusesNothingDuringFailoverOrWhileItsBacklogDrains() {
+var first = new Source(NORMAL, 30);
+var second = new Source(NORMAL, 30);
+runMillis(1000, first, second);
+capacityPerMilli = 0;
+runMillis(400, first, second);
+capacityPerMilli = CAPACITY_PER_MILLI;
+
+runMillis(2000, first, second);
+
+assertThat(network.getMetric("gateway", "gateway_refusals_total")).isZero();
+  }
+
+  @Test
+  void boundsBytesDuringLongStall() {
+    var source = new Source(NORMAL, 60);
+    capacityPerMilli = 0;
+
+    runMillis(3000, source);
+
+    assertThat(source.refusalCount).isPositive();
+    assertThat(network.getMetric("gateway", "gateway_in_flight_bytes"))
+        .isLessThan(MAX_IN_FLIGHT_BYTES);
+  }
+
+  @Test
+  void stopsRefusingOnceItHasMeasuredSlowerNetwork() {
+    var source = new Source(NORMAL, 60);
+    runMillis(1000, source);
+    baseDelayMillis = 150;
+    runMillis(5000, source);
+
+    runMillis(1000, source);
+
+    assertThat(source.refusalCount).isZero();
+  }
+
+  @Test
+  void doesNotCountLongPollsAsDelay() {
+    var polls = new Source(NORMAL, 10);
+    polls.kind = Kind.LONG_POLL;
+    var source = new Source(NORMAL, 1);
+
+    runMillis(1000, polls, source);
+
+    assertThat(polls.refusalCount + source.refusalCount).isZero();
+  }
+
+  /** Resets all measurements first. */
+  private void runMillis(int durationMillis, Source... sources) {
+    completionCount = 0;
+    maxDelayMillis = 0;
+    for (Source source : sources) {
+      source.refusalCount = 0;
+    }
+    for (int step = 0; step < durationMillis; step++, nowMillis++) {
+      stallMillis = capacityPerMilli == 0 ? stallMillis + 1 : 0;
+      serveRequests();
+      for (Source source : sources) {
+        source.sendRequests();
+        ((RecordingPeer) source.session.client).messages.clear();
+      }
+      network.runFor(MILLISECONDS.toNanos(1));
+    }
+  }
+
+  private void serveRequests() {
+    for (int count = 0; count < capacityPerMilli && !queue.isEmpty(); count++) {
+      long delayMillis = nowMillis - queue.element().arrivalMillis();
+      if (delayMillis < baseDelayMillis) {
+        return;
+      }
+      maxDelayMillis = Math.max(maxDelayMillis, delayMillis);
+      completionCount++;
+      queue.remove().call().sendOutcome(COMMITTED, /* isFromLog= */ true);
+    }
+  }
+}

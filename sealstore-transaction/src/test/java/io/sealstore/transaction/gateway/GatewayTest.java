@@ -1,0 +1,261 @@
+package io.sealstore.transaction.gateway;
+
+import static io.sealstore.protocol.transaction.Priority.NORMAL;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.Key;
+import io.sealstore.Position;
+import io.sealstore.log.NodeContext;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.log.Group;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.CommitReply;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.ReadReply;
+import io.sealstore.protocol.message.ClientMessage.ReadRequest;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.LogMessage.Filled;
+import io.sealstore.protocol.message.LogMessage.Grant;
+import io.sealstore.protocol.message.LogMessage.GrantRequest;
+import io.sealstore.protocol.message.LogMessage.Write;
+import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.message.ReaderMessage.PollReader;
+import io.sealstore.protocol.message.ReaderMessage.ReaderProgress;
+import io.sealstore.protocol.message.ReaderMessage.ShardRead;
+import io.sealstore.protocol.message.ReaderMessage.Verdicts;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.SnapshotSelector;
+import io.sealstore.protocol.transaction.TransactionId;
+import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.protocol.transaction.Verdict;
+import io.sealstore.protocol.transaction.VersionedValue;
+import io.sealstore.transaction.TestNetwork;
+import io.sealstore.transaction.format.FilterFormat;
+import io.sealstore.transaction.replay.ReplayFormat;
+import io.sealstore.transaction.replay.Replayer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A gateway between a recording client, a mock log and two mock readers for each of two shards. */
+class GatewayTest {
+  private static final long SNAPSHOT = Position.getSnapshotAt(10);
+  private static final long OFFSET = 11;
+  private static final long VERSION = Position.pack(5, 0);
+  private static final List<String> READER_IDS = List.of("0a", "0b", "1a", "1b");
+
+  @AutoClose private final TestNetwork network = new TestNetwork();
+  private final Environment gateway = network.startNode("gateway");
+  private final Environment log = network.startNode("log");
+  private final RecordingPeer client = new RecordingPeer();
+  private final List<GrantRequest> grantRequests = new ArrayList<>();
+  private final List<Write> writes = new ArrayList<>();
+  private final List<ReadRequest> shardReads = new ArrayList<>();
+  private final Replayer replayer =
+      new Replayer(ReplayFormat.DEFAULT, BucketRange.ofShard(0, 1), new Metrics());
+
+  @BeforeEach
+  void startGateway() {
+    List<Topology.Node> nodes = new ArrayList<>();
+    for (String id : READER_IDS) {
+      nodes.add(new Topology.Node(id, List.of(Role.READER), "", id.charAt(0) - '0'));
+      startReader(network.startNode(id));
+    }
+    log.addMessageHandler(GrantRequest.class, (_, request) -> grantRequests.add(request));
+    log.addMessageHandler(Write.class, (_, write) -> writes.add(write));
+    var context = NodeContext.create(gateway, new Topology("test", 0, 1, 2, nodes));
+    new Gateway(context, GatewaySettings.DEFAULT);
+    var group = new Group(List.of(new Member("log", 1)));
+    context
+        .layouts()
+        .adoptLayout(new Layout(1, 0, 1, 1, log.getSelf(), group, List.of(group), List.of()));
+    runMillis(50);
+  }
+
+  @Test
+  void readsAllShardsAtOneSnapshotAndKeepsKeyOrder() {
+    List<Key> keys = IntStream.range(0, 20).mapToObj(index -> Key.of("t", "p" + index)).toList();
+
+    sendRequests(createRead(7, keys));
+
+    assertThat(shardReads)
+        .hasSize(2)
+        .allMatch(read -> read.selector().equals(SnapshotSelector.ofExact(SNAPSHOT)));
+    var reply = (ReadReply) client.messages.remove();
+    assertThat(reply.requestId()).isEqualTo(7);
+    assertThat(reply.values()).map(value -> Key.wrapEncoded(value.value())).isEqualTo(keys);
+  }
+
+  @Test
+  void movesReadsFromSilentReadersAndRefusesWithoutAny() {
+    List<Key> keys = IntStream.range(0, 20).mapToObj(index -> Key.of("t", "p" + index)).toList();
+    for (String silentId : List.of("0a", "0b")) {
+      network.setIsolated(silentId, true);
+      sendRequests(createRead(1, keys));
+      runMillis(100);
+      assertThat(client.messages.remove()).isInstanceOf(ReadReply.class);
+      network.setIsolated(silentId, false);
+      runMillis(100);
+    }
+    assertThat(network.getMetric("gateway", "gateway_read_moves_total")).isPositive();
+
+    READER_IDS.forEach(id -> network.setIsolated(id, true));
+    sendRequests(createRead(2, keys));
+    runMillis(3100);
+
+    assertThat(((Refusal) client.messages.remove()).reason()).isEqualTo(Refusal.Reason.UNAVAILABLE);
+    assertThat(client.messages).isEmpty();
+    assertThat(network.getMetric("gateway", "gateway_in_flight_bytes")).isZero();
+  }
+
+  @Test
+  void stopsReadingForClientThatReadsNoReplies() {
+    client.messageBytes = 1 << 20;
+
+    sendRequests(
+        IntStream.range(0, 10_000)
+            .mapToObj(index -> createRead(index, List.of(Key.of("t", "p"))))
+            .toArray(Message[]::new));
+
+    assertThat(shardReads).hasSizeLessThan(20);
+    assertThat(client.messages).hasSize(10_000);
+    assertThat(network.getMetric("gateway", "gateway_in_flight_bytes")).isZero();
+  }
+
+  @Test
+  void widensReadWindowAfterSmallReplies() {
+    sendRequests(
+        IntStream.range(0, 10_000)
+            .mapToObj(index -> createRead(index, List.of(Key.of("t", "p"))))
+            .toArray(Message[]::new));
+
+    assertThat(client.messages).hasSize(10_000).allMatch(ReadReply.class::isInstance);
+  }
+
+  @Test
+  void answersFilteredCommitAtOnceAndOthersFromLog() {
+    var conflict = new Outcome(Verdict.CONFLICT, VERSION, 3);
+    sendRequests(createCommit(1, List.of()), createCommit(2, List.of()));
+
+    sendGrant(OFFSET, new FilterFormat.Refusal(0, conflict));
+    assertThat(client.messages).containsExactly(new CommitReply(1, conflict, false));
+
+    client.messages.clear();
+    sendVerdicts();
+    assertThat(client.messages).containsExactly(createCommitReply(2, OFFSET));
+  }
+
+  @Test
+  void ignoresDuplicateOfCommitRequest() {
+    sendRequests(createCommit(1, List.of()), createCommit(1, List.of()));
+
+    sendGrant(OFFSET);
+    sendVerdicts();
+
+    assertThat(client.messages).containsExactly(createCommitReply(1, OFFSET));
+  }
+
+  @Test
+  void appendsLostEntryAgainAsResubmission() {
+    sendRequests(createCommit(1, List.of()));
+    sendGrant(OFFSET);
+
+    sendFromLog(new Filled(1, OFFSET));
+
+    var input = new FilterFormat();
+    input.decodeInput(grantRequests.getLast().filterInput());
+    assertThat(input.isResubmission(0)).isTrue();
+    sendGrant(OFFSET + 1);
+    sendVerdicts();
+    assertThat(client.messages).containsExactly(createCommitReply(1, OFFSET + 1));
+  }
+
+  @Test
+  void turnsMatchingConditionIntoRead() {
+    Key key = Key.of("t", "p");
+
+    sendRequests(createCommit(1, List.of(new Condition(key, VERSION))));
+
+    var section = new FilterFormat().decodeInput(grantRequests.getLast().filterInput());
+    assertThat(section.getRecord(0).getSnapshot()).isEqualTo(SNAPSHOT);
+    assertThat(section.getReadHashes()).startsWith(key.getHash());
+  }
+
+  /** The value of each key is the key itself. */
+  private void startReader(Environment reader) {
+    reader.addMessageHandler(
+        PollReader.class, (sender, _) -> sender.send(new ReaderProgress(SNAPSHOT, true)));
+    reader.addMessageHandler(
+        ShardRead.class,
+        (sender, read) -> {
+          shardReads.add(read.request());
+          List<VersionedValue> values =
+              read.request().keys().stream()
+                  .map(key -> new VersionedValue(VERSION, key.getEncoded()))
+                  .toList();
+          sender.send(new ReadReply(read.request().requestId(), SNAPSHOT, values));
+        });
+  }
+
+  private static ClientMessage createRead(long requestId, List<Key> keys) {
+    var selector = new SnapshotSelector(SnapshotSelector.Mode.AT_LEAST, 0, 0);
+    return new ReadRequest(requestId, NORMAL, selector, keys);
+  }
+
+  private static ClientMessage createCommit(long requestId, List<Condition> conditions) {
+    var write = Mutation.ofPut(Key.of("t", "p"), new byte[1]);
+    var id = new TransactionId(requestId, 0, 1);
+    var record = new TransactionRecord(id, 0, 0, ReadSet.EMPTY, List.of(write), List.of());
+    return new CommitRequest(requestId, NORMAL, false, record, conditions);
+  }
+
+  private static CommitReply createCommitReply(long requestId, long offset) {
+    var outcome = new Outcome(Verdict.COMMITTED, Position.pack(offset, 0), 0);
+    return new CommitReply(requestId, outcome, true);
+  }
+
+  private void sendRequests(Message... requests) {
+    gateway.schedule(
+        0,
+        () -> {
+          for (Message request : requests) {
+            gateway.deliverMessage(client, request);
+          }
+        });
+    runMillis(5);
+  }
+
+  private void sendGrant(long offset, FilterFormat.Refusal... refusals) {
+    GrantRequest request = grantRequests.getLast();
+    byte[] output = FilterFormat.encodeOutput(List.of(refusals));
+    sendFromLog(new Grant(1, request.incarnation(), request.requestId(), offset, output));
+  }
+
+  private void sendVerdicts() {
+    Write write = writes.getLast();
+    replayer.applyBatch(write.offset(), write.entry(), (_, _, _, _, _, _) -> {});
+    sendFromLog(new Verdicts(replayer.getBatchId(), write.offset(), replayer.collectOutcomes()));
+  }
+
+  private void sendFromLog(Message message) {
+    log.getPeer("gateway").send(message);
+    runMillis(5);
+  }
+
+  private void runMillis(long durationMillis) {
+    network.runFor(MILLISECONDS.toNanos(durationMillis));
+  }
+}

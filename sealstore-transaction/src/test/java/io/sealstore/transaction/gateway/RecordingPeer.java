@@ -1,0 +1,29 @@
+package io.sealstore.transaction.gateway;
+
+import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.runtime.Peer;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/** A client's end of a connection. Each message leaves {@link #messageBytes} unread. */
+final class RecordingPeer implements Peer {
+  final Queue<Message> messages = new ArrayDeque<>();
+  long messageBytes;
+  long queuedBytes;
+
+  @Override
+  public void send(Message message) {
+    messages.add(message);
+    queuedBytes += messageBytes;
+  }
+
+  @Override
+  public long getQueuedBytes() {
+    return queuedBytes;
+  }
+
+  @Override
+  public void disconnect() {
+    throw new AssertionError("the gateway disconnected a client");
+  }
+}
