@@ -42,7 +42,7 @@ class ScanTest {
 
   @Test
   void continuesAfterPageWithOnlyDeletedRecords() {
-var cluster = new ScriptedCluster();
+    var cluster = new ScriptedCluster();
     var page =
         cluster
             .client

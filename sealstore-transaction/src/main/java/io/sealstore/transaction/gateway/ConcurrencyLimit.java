@@ -26,11 +26,11 @@ final class ConcurrencyLimit {
   private static final double SMOOTHING_NANOS = 4 * SAMPLE_INTERVAL_NANOS;
   private static final long BASE_WINDOW_NANOS = MILLISECONDS.toNanos(500);
 
-/** Covers the error of the base delay, which is a minimum of noisy means. */
-private static final double BASE_DELAY_FACTOR = 1.5;
+  /** Covers the error of the base delay, which is a minimum of noisy means. */
+  private static final double BASE_DELAY_FACTOR = 1.5;
 
-/** Continuing transactions can hold the count slightly above a limit of {@link #MIN_LIMIT}. */
-private static final double MAX_UNQUEUED_COUNT = 1.25 * MIN_LIMIT;
+  /** Continuing transactions can hold the count slightly above a limit of {@link #MIN_LIMIT}. */
+  private static final double MAX_UNQUEUED_COUNT = 1.25 * MIN_LIMIT;
 
   /** A gateway with long loop iterations can miss one verdict between two samples. */
   private static final int MIN_STALL_SAMPLES = 2;
@@ -39,9 +39,9 @@ private static final double MAX_UNQUEUED_COUNT = 1.25 * MIN_LIMIT;
   private double completionsPerNano;
   private double baseDelayNanos;
   private long windowNanos;
-private long windowRequestNanos;
-private long windowCompletionCount;
-private int completionCount;
+  private long windowRequestNanos;
+  private long windowCompletionCount;
+  private int completionCount;
   private int stallSampleCount;
   private long queueAgeNanos;
   private int initialQueueCount;
@@ -54,7 +54,7 @@ private int completionCount;
 
   void recordCompletion() {
     completionCount++;
-windowCompletionCount++;
+    windowCompletionCount++;
   }
 
   void recordRefusal() {
@@ -90,17 +90,17 @@ windowCompletionCount++;
 
   /** If the network becomes slower, the limit falls to its minimum, where this measures it anew. */
   private void updateBaseDelay(long elapsedNanos, int inFlightCount) {
-windowNanos += elapsedNanos;
-windowRequestNanos += inFlightCount * elapsedNanos;
-if (windowNanos >= BASE_WINDOW_NANOS) {
-double delayNanos = (double) windowRequestNanos / Math.max(1, windowCompletionCount);
-boolean hadNoQueue = windowRequestNanos <= MAX_UNQUEUED_COUNT * windowNanos;
-baseDelayNanos = Math.min(delayNanos, hadNoQueue ? MAX_BASE_DELAY_NANOS : baseDelayNanos);
-windowNanos = 0;
-windowRequestNanos = 0;
-windowCompletionCount = 0;
-}
-}
+    windowNanos += elapsedNanos;
+    windowRequestNanos += inFlightCount * elapsedNanos;
+    if (windowNanos >= BASE_WINDOW_NANOS) {
+      double delayNanos = (double) windowRequestNanos / Math.max(1, windowCompletionCount);
+      boolean hadNoQueue = windowRequestNanos <= MAX_UNQUEUED_COUNT * windowNanos;
+      baseDelayNanos = Math.min(delayNanos, hadNoQueue ? MAX_BASE_DELAY_NANOS : baseDelayNanos);
+      windowNanos = 0;
+      windowRequestNanos = 0;
+      windowCompletionCount = 0;
+    }
+  }
 
   private boolean hasStandingQueue(long elapsedNanos, int inFlightCount) {
     if (inFlightCount <= computeCount(OVERLOAD_QUEUE_NANOS)) {
@@ -116,6 +116,7 @@ windowCompletionCount = 0;
 
   /** Returns the count in flight at which a request would queue for {@code queueNanos}. */
   private int computeCount(long queueNanos) {
-    return Math.max(MIN_LIMIT, (int) (completionsPerNano * (BASE_DELAY_FACTOR * baseDelayNanos + queueNanos)));
+    return Math.max(
+        MIN_LIMIT, (int) (completionsPerNano * (BASE_DELAY_FACTOR * baseDelayNanos + queueNanos)));
   }
 }

@@ -125,16 +125,16 @@ class AdmissionControlTest {
 
   @Test
   void refusesNothingDuringFailoverOrWhileItsBacklogDrains() {
-var first = new Source(NORMAL, 30);
-var second = new Source(NORMAL, 30);
-runMillis(1000, first, second);
-capacityPerMilli = 0;
-runMillis(400, first, second);
-capacityPerMilli = CAPACITY_PER_MILLI;
+    var first = new Source(NORMAL, 30);
+    var second = new Source(NORMAL, 30);
+    runMillis(1000, first, second);
+    capacityPerMilli = 0;
+    runMillis(400, first, second);
+    capacityPerMilli = CAPACITY_PER_MILLI;
 
-runMillis(2000, first, second);
+    runMillis(2000, first, second);
 
-assertThat(network.getMetric("gateway", "gateway_refusals_total")).isZero();
+    assertThat(network.getMetric("gateway", "gateway_refusals_total")).isZero();
   }
 
   @Test
