@@ -10,10 +10,15 @@ import java.util.regex.Pattern;
 public record Address(String host, int port) {
   private static final Pattern SYNTAX =
       Pattern.compile("(?:\\[([^\\[\\]\\s]+)]|([^:\\[\\]/\\s]+)):(\\d{1,5})");
+  private static final Pattern HOST =
+      Pattern.compile("[\\w.-]+|[\\p{XDigit}.]*:[\\p{XDigit}.]*:[\\p{XDigit}:.]*(%\\w+)?");
   private static final int MAX_PORT = 65_535;
 
-  /** Rejects a {@code port} that is not a TCP port. */
+  /** Rejects a malformed {@code host}, and a {@code port} that is not a TCP port. */
   public Address {
+    if (!HOST.matcher(host).matches()) {
+      throw new IllegalArgumentException("host=\"" + host + "\" is not a name or an IP address");
+    }
     if (port < 1 || port > MAX_PORT) {
       throw new IllegalArgumentException("port=" + port + " is not in 1.." + MAX_PORT);
     }

@@ -1,5 +1,11 @@
 package io.sealstore.client.config;
 
+import tools.jackson.databind.cfg.CoercionInputShape;
+import tools.jackson.databind.cfg.CoercionAction;
+import tools.jackson.databind.type.LogicalType;
+import tools.jackson.core.exc.StreamReadException;
+import java.util.Locale;
+import tools.jackson.databind.JsonNode;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.sealstore.protocol.BucketRange;
@@ -54,10 +60,16 @@ public record ClusterConfig(
     checkRange("tolerance", tolerance, 0, MAX_TOLERANCE);
     checkRange("stripes", stripes, 1, MAX_STRIPES);
     checkRange("shards", shards, 1, BucketRange.BUCKET_COUNT);
+    if (credentialsDirectory != null && credentialsDirectory.isBlank()) {
+      throw new IllegalArgumentException("credentials_directory is empty");
+    }
     nodes = List.copyOf(nodes);
     checkDistinct("id", nodes.stream().map(NodeConfig::id));
     checkDistinct(
         "address", nodes.stream().flatMap(node -> Stream.of(node.address(), node.httpAddress())));
+    checkDistinct(
+        "data_directory",
+        nodes.stream().map(node -> node.dataDirectory() + " on host=" + node.address().host()));
     checkTopology(createTopology(clusterId, tolerance, stripes, shards, nodes));
   }
 
@@ -69,9 +81,17 @@ public record ClusterConfig(
    */
   public static ClusterConfig load(Path file) {
     try {
-      return createMapper().readValue(Files.readString(file), ClusterConfig.class);
+      TomlMapper mapper = createMapper();
+      JsonNode tree = mapper.readTree(Files.readString(file));
+      checkKeys("", tree, ClusterConfig.class);
+      for (int index = 0; index < tree.path("nodes").size(); index++) {
+        checkKeys("nodes[" + index + "].", tree.path("nodes").path(index), NodeConfig.class);
+      }
+      return mapper.treeToValue(tree, ClusterConfig.class);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read cluster file=" + file + ": " + e, e);
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException("invalid cluster file=" + file + ": " + e.getMessage(), e);
     } catch (JacksonException e) {
       throw new IllegalArgumentException(
           "invalid cluster file=" + file + ": " + describeError(e), e);
@@ -200,7 +220,28 @@ public record ClusterConfig(
     }
   }
 
+  /** The library would report a misspelled key only as the absence of the correct one. */
+  private static void checkKeys(String prefix, JsonNode table, Class<? extends Record> type) {
+    List<String> knownKeys =
+        Stream.of(type.getRecordComponents())
+            .map(component -> component.getName().replaceAll("([A-Z])", "_$1").toLowerCase(Locale.ROOT))
+            .toList();
+    for (String key : table.propertyNames()) {
+      if (!knownKeys.contains(key)) {
+        throw new IllegalArgumentException(
+            "unknown key=" + prefix + key + "; the known keys are " + knownKeys);
+      }
+    }
+  }
+
   private static String describeError(JacksonException error) {
+    if (error instanceof StreamReadException && error.getLocation() != null) {
+      return "TOML syntax error at line=%d, column=%d: %s"
+          .formatted(
+              error.getLocation().getLineNr(),
+              error.getLocation().getColumnNr(),
+              error.getOriginalMessage());
+    }
     var path = new StringBuilder();
     for (JacksonException.Reference reference : error.getPath()) {
       String name = reference.getPropertyName();
@@ -210,14 +251,16 @@ public record ClusterConfig(
     String message =
         error.getCause() instanceof IllegalArgumentException cause
             ? cause.getMessage()
-            : path.isEmpty() ? error.getMessage() : error.getOriginalMessage();
+            : error.getOriginalMessage().replaceFirst("Missing required creator property.*", "the key is missing");
     return (path.isEmpty() ? "" : path + ": ") + message;
   }
 
   private static TomlMapper createMapper() {
     return TomlMapper.builder()
         .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-        .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+        .withCoercionConfig(
+            LogicalType.Textual,
+            coercion -> coercion.setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
         .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
         .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
         .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE, EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)

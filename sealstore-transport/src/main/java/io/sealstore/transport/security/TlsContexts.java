@@ -1,5 +1,6 @@
 package io.sealstore.transport.security;
 
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
@@ -45,13 +46,15 @@ record TlsContexts(
 
   /** Netty selects BoringSSL, or the JDK's implementation on a platform without that library. */
   private static SslContext buildContext(
-      SslContextBuilder builder, List<X509Certificate> authorities) throws SSLException {
+      SslContextBuilder builder, List<X509Certificate> authorities) throws IOException, GeneralSecurityException {
     return builder
-        .trustManager(authorities)
+        .trustManager(new CachingTrustManager(authorities))
         .protocols("TLSv1.3")
         // The store is only in memory, where PKCS #12 would spend time on password hashing.
         .keyStoreType("JKS")
         .option(OpenSslContextOption.USE_TASKS, false)
+        // Compressing a certificate of 400 bytes costs more than it saves.
+        .option(OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS, OpenSslCertificateCompressionConfig.newBuilder().build())
         .build();
   }
 
