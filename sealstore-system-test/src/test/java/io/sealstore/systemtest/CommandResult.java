@@ -25,16 +25,20 @@ record CommandResult(int exitCode, String output, String errorOutput) {
   }
 
   static CommandResult runCommand(Object... arguments) throws IOException, InterruptedException {
+    return runProcess(createCommand(arguments));
+  }
+
+  static CommandResult runProcess(ProcessBuilder builder) throws IOException, InterruptedException {
     Path outputFile = Files.createTempFile("sealstore", ".out");
     Path errorFile = Files.createTempFile("sealstore", ".err");
     Process process =
-        createCommand(arguments)
+        builder
             .redirectOutput(outputFile.toFile())
             .redirectError(errorFile.toFile())
             .start();
     try {
       assertThat(process.waitFor(TIMEOUT_SECONDS, SECONDS))
-          .as("%s exits within timeoutSeconds=%d", List.of(arguments), TIMEOUT_SECONDS)
+          .as("%s exits within timeoutSeconds=%d", builder.command(), TIMEOUT_SECONDS)
           .isTrue();
       return new CommandResult(
           process.exitValue(), Files.readString(outputFile), Files.readString(errorFile));

@@ -77,6 +77,7 @@ class NodeStartupTest {
     Files.writeString(clusterFile, Files.readString(clusterFile).replace("127.0.0.1", "0.0.0.0"));
 
     cluster.runSubcommand("server", "--node=gateway-1").assertFailure("0.0.0.0", "--insecure");
+    cluster.runSubcommand("get", "table", "key").assertFailure("0.0.0.0", "--insecure");
   }
 
   @Test

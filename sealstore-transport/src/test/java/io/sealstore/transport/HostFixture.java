@@ -1,5 +1,6 @@
 package io.sealstore.transport;
 
+import io.sealstore.transport.security.Credentials;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -57,6 +58,11 @@ final class HostFixture implements AutoCloseable {
 
   RecordingHost createHost(String nodeId, String clusterId, InetSocketAddress serverAddress) {
     var cluster = new ClusterAddresses(clusterId, Map.of(SERVER_ID, serverAddress), null);
+    return new RecordingHost(new NetworkHost(eventLoops.next(), nodeId, cluster));
+  }
+
+  RecordingHost createTlsHost(String nodeId, InetSocketAddress serverAddress, Credentials credentials) {
+    var cluster = new ClusterAddresses(CLUSTER_ID, Map.of(SERVER_ID, serverAddress), credentials);
     return new RecordingHost(new NetworkHost(eventLoops.next(), nodeId, cluster));
   }
 

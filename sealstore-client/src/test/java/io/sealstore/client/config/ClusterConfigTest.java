@@ -57,12 +57,12 @@ class ClusterConfigTest {
       delimiter = '|',
       textBlock =
           """
-          failure_domain       | failure_zone    | failure_zone
-          stripes = 1          | stripe = 1      | stripe
+          failure_domain       | failure_zone    | key=nodes[1].failure_zone
+          stripes = 1          | stripe = 1      | unknown key=stripe;
           tolerance = 0        | tolerance = -1  | tolerance=-1
           tolerance = 0        | tolerance = 0.5 | tolerance
           tolerance = 0        | tolerance = 1   | role=LAYOUT needs 1 group(s) of 3
-          tolerance = 0        | tolerance =     | line: 2
+          tolerance = 0        | tolerance =     | line=2
           stripes = 1          | stripes = 2     | role=STORAGE needs 2 group(s)
           shards = 1           | shards = 2      | role=READER and shard=1
           id = "n2"            | id = "n1"       | id=n1 is used more than once
@@ -72,6 +72,8 @@ class ClusterConfigTest {
           localhost:8002       | localhost:80020 | port=80020
           localhost:8002       | 127.0.0.1:7001  | address=127.0.0.1:7001 is used more than once
           "gateway"            | "getaway"       | getaway
+          "data/n2"            | false           | nodes[1].data_directory
+          localhost:8002       | local,host:8002 | host="local,host"
           "gateway"            | "reader"        | role=GATEWAY
           """)
   void namesTheError(

@@ -43,6 +43,20 @@ class FailoverTest {
   }
 
   @Test
+  void waitsLongerForTlsHandshakeThanForPing() {
+    cluster.isHandshakePending = true;
+    var result = startRead("a");
+    cluster.receiveRequest(ReadRequest.class);
+    cluster.receiveRequest(ReadRequest.class);
+    assertThat(cluster.getLastGatewayId()).isEqualTo("g0");
+    cluster.answerRead(SNAPSHOT, createValue("v"));
+
+    assertThat(result).isCompleted();
+    assertThat(cluster.getLastGatewayId()).isEqualTo("g1");
+    assertThat(cluster.getNanoTime()).isBetween(SECONDS.toNanos(3), SECONDS.toNanos(4));
+  }
+
+  @Test
   void leavesUnhealthyGateway() {
     var result = startRead("a");
     cluster.receiveRequest(ReadRequest.class);

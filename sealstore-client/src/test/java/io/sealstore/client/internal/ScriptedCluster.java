@@ -75,6 +75,7 @@ final class ScriptedCluster implements Scheduler, ClientHost {
   final AsyncSealstoreClient client = connection.createClient();
   private GatewayPeer lastPeer = new GatewayPeer("none");
   private long nowNanos;
+  boolean isHandshakePending;
 
   static byte[] encodeText(String text) {
     return text.getBytes(UTF_8);
@@ -108,6 +109,11 @@ final class ScriptedCluster implements Scheduler, ClientHost {
   @Override
   public Peer createPeer(String gatewayId) {
     return new GatewayPeer(gatewayId);
+  }
+
+  @Override
+  public boolean isAuthenticating(Peer peer) {
+    return isHandshakePending;
   }
 
   @Override

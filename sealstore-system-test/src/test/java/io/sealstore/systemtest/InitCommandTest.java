@@ -1,0 +1,70 @@
+package io.sealstore.systemtest;
+
+import static io.sealstore.systemtest.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.client.config.ClusterConfig;
+import io.sealstore.client.config.NodeConfig;
+import io.sealstore.protocol.Role;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Only files are created: no node of these clusters starts, and no host is contacted. */
+class InitCommandTest {
+  @TempDir Path directory;
+
+  @Test
+  void createsPrivateCredentialsAndNeverOverwrites() throws Exception {
+    runCommand("init", "--dir", directory, "--hosts=a.invalid,b.invalid,c.invalid").assertSuccess();
+    String authority = Files.readString(directory.resolve("authority.pem"));
+
+    runCommand("init", "--dir", directory, "--hosts=a.invalid", "--tolerance=0")
+        .assertFailure("cluster.toml exists");
+
+    assertThat(directory.resolve("authority.pem")).hasContent(authority);
+    assertThat(loadConfig().nodes())
+        .hasSize(10)
+        .allMatch(node -> node.address().host().equals(node.failureDomain()));
+    for (String name : List.of("authority", "credentials/admin", "credentials/storage-3")) {
+      assertThat(Files.getPosixFilePermissions(directory.resolve(name + ".pem")))
+          .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
+    assertThat(Files.readString(directory.resolve("credentials/ca.crt"))).doesNotContain("PRIVATE");
+  }
+
+  @Test
+  void derivesShapeFromHostsOfEachRole() throws Exception {
+    runCommand(
+            "init",
+            "--dir",
+            directory,
+            "--insecure",
+            "--layout-hosts=l1,l2,l3",
+            "--storage-hosts=s1,s2,s3,s4,s5,s6,s7",
+            "--reader-hosts=r1,r2,r3,r4",
+            "--gateway-hosts=g1,g2,g3")
+        .assertSuccess();
+
+    ClusterConfig config = loadConfig();
+    assertThat(List.of(config.stripes(), config.shards())).containsExactly(2, 2);
+    assertThat(config.nodes()).extracting(NodeConfig::failureDomain).hasSize(17).doesNotHaveDuplicates();
+    assertThat(config.toTopology().getNodes(Role.STORAGE)).hasSize(7);
+    assertThat(config.usesTls()).isFalse();
+  }
+
+  @Test
+  void writesNothingForInvalidHosts() throws Exception {
+    runCommand("init", "--dir", directory, "--hosts=a,b").assertFailure("at least 3 hosts");
+    runCommand("init", "--dir", directory, "--hosts=a,b,c:7400").assertFailure("host=\"c:7400\"");
+
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  private ClusterConfig loadConfig() {
+    return ClusterConfig.load(directory.resolve("cluster.toml"));
+  }
+}

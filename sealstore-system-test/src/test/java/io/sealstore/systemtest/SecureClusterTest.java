@@ -1,0 +1,114 @@
+package io.sealstore.systemtest;
+
+import static io.sealstore.systemtest.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sealstore.Key;
+import io.sealstore.cli.admin.Polling;
+import io.sealstore.cli.local.LocalTopology;
+import io.sealstore.client.SealstoreClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Permissions and rotation on a cluster of processes with mutual TLS. */
+class SecureClusterTest {
+  @TempDir static Path directory;
+  private static ProcessCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = new ProcessCluster(directory, LocalTopology.createDefault(0));
+    runCommand(Stream.concat(Stream.of(cluster.getStartArguments()), Stream.of("--tls")).toArray())
+        .assertSuccess();
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void limitsEachIdentityToItsAccess() throws Exception {
+    runCredentials("issue", "reports", "--access=read-only").assertSuccess();
+    runCredentials("issue", "reports", "--access=admin").assertFailure("reports.pem exists");
+    cluster.runSubcommand("put", "seat", "A1", "--value=held").assertSuccess();
+
+    cluster
+        .runSubcommand("delete", "seat", "A1", "--identity=reports")
+        .assertFailure("PERMISSION_DENIED", "identity=reports");
+    cluster.runSubcommand("checkpoint", "--identity=read-write").assertFailure("access=admin");
+
+    assertThat(cluster.runSubcommand("get", "seat", "A1", "--identity=reports").assertSuccess())
+        .isEqualTo("held\n");
+    cluster.runSubcommand("checkpoint").assertSuccess();
+  }
+
+  @Test
+  void replacesAuthorityWithoutFailedTransaction() throws Exception {
+    var isStopping = new AtomicBoolean();
+    long initialEpoch = cluster.fetchStatus().get("epoch").asLong();
+    try (SealstoreClient client = cluster.connectClient()) {
+      var load =
+          CompletableFuture.runAsync(() -> {
+            while (!isStopping.get()) {
+              writeRecord(client);
+            }
+          });
+      try {
+        rotateAuthority();
+      } finally {
+        isStopping.set(true);
+      }
+      load.join();
+      writeRecord(client);
+    }
+
+    assertThat(cluster.fetchStatus().get("epoch").asLong()).isEqualTo(initialEpoch);
+  }
+
+  private static void rotateAuthority() throws Exception {
+    runCredentials("add-authority").assertSuccess();
+    runCredentials("retire-authorities").assertFailure("signed by an earlier authority");
+    waitUntilReloadCount(1);
+    runCredentials("renew").assertSuccess();
+    waitUntilReloadCount(2);
+    runCredentials("retire-authorities").assertSuccess();
+    waitUntilReloadCount(3);
+    assertThat(Files.readString(directory.resolve("credentials/ca.crt"))).containsOnlyOnce("BEGIN");
+  }
+
+  private static void waitUntilReloadCount(int expectedCount) throws Exception {
+    for (String nodeId : new String[] {"layout-1", "storage-1", "reader-1", "gateway-1"}) {
+      Path logFile = directory.resolve("logs/" + nodeId + ".log");
+      Polling.waitUntil(
+          ProcessCluster.TIMEOUT,
+          () ->
+              Files.readString(logFile).split("Reloaded credentials", -1).length > expectedCount
+                  ? Optional.empty()
+                  : Optional.of(nodeId + " has not reloaded"));
+    }
+  }
+
+  private static void writeRecord(SealstoreClient client) {
+    client.runTransaction(transaction -> {
+      transaction.put(Key.of("rotation", "key"), new byte[1]);
+      return true;
+    });
+  }
+
+  private static CommandResult runCredentials(Object... arguments) throws Exception {
+    return runCommand(
+        Stream.of(Stream.of("credentials"), Stream.of(arguments), Stream.of("--config", cluster.getClusterFile()))
+            .flatMap(part -> part)
+            .toArray());
+  }
+}
