@@ -24,7 +24,6 @@ public final class AccessPolicy {
           entry(AdminMessage.StatusRequest.class, READ_ONLY),
           entry(AdminMessage.HotKeysRequest.class, READ_ONLY),
           entry(AdminMessage.KeyLookupRequest.class, READ_ONLY),
-          entry(AdminMessage.KeyLookupRequest.class, READ_ONLY),
           // A cancellation is a CommitRequest too.
           entry(ClientMessage.CommitRequest.class, READ_WRITE),
           entry(AdminMessage.BootstrapRequest.class, ADMIN),
@@ -32,8 +31,6 @@ public final class AccessPolicy {
           entry(AdminMessage.DrainRequest.class, ADMIN),
           entry(AdminMessage.DigestRequest.class, ADMIN),
           entry(AdminMessage.OutcomeRequest.class, ADMIN),
-          entry(AdminMessage.ReplayRequest.class, ADMIN),
-          entry(AdminMessage.EntryHeaderRequest.class, ADMIN),
           entry(AdminMessage.ReplayRequest.class, ADMIN),
           entry(AdminMessage.EntryHeaderRequest.class, ADMIN),
           // A backup reads the log.
