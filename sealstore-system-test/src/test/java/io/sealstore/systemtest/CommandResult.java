@@ -32,10 +32,7 @@ record CommandResult(int exitCode, String output, String errorOutput) {
     Path outputFile = Files.createTempFile("sealstore", ".out");
     Path errorFile = Files.createTempFile("sealstore", ".err");
     Process process =
-        builder
-            .redirectOutput(outputFile.toFile())
-            .redirectError(errorFile.toFile())
-            .start();
+        builder.redirectOutput(outputFile.toFile()).redirectError(errorFile.toFile()).start();
     try {
       assertThat(process.waitFor(TIMEOUT_SECONDS, SECONDS))
           .as("%s exits within timeoutSeconds=%d", builder.command(), TIMEOUT_SECONDS)

@@ -63,7 +63,8 @@ class DistributionTest {
 
     String classPath = "target/classes:target/dependency/*";
     runIn(project, findOldestJava(), "-cp", classPath, "HoldSeat", copyFilesOf("read-write"));
-    assertThat(runIn(directory, launcher, "get", "--config", copyFilesOf("read-only"), "seat", "A1"))
+    assertThat(
+            runIn(directory, launcher, "get", "--config", copyFilesOf("read-only"), "seat", "A1"))
         .isEqualTo("held\n");
   }
 

@@ -51,7 +51,10 @@ class InitCommandTest {
 
     ClusterConfig config = loadConfig();
     assertThat(List.of(config.stripes(), config.shards())).containsExactly(2, 2);
-    assertThat(config.nodes()).extracting(NodeConfig::failureDomain).hasSize(17).doesNotHaveDuplicates();
+    assertThat(config.nodes())
+        .extracting(NodeConfig::failureDomain)
+        .hasSize(17)
+        .doesNotHaveDuplicates();
     assertThat(config.toTopology().getNodes(Role.STORAGE)).hasSize(7);
     assertThat(config.usesTls()).isFalse();
   }

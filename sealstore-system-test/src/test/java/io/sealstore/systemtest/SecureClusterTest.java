@@ -2,7 +2,6 @@ package io.sealstore.systemtest;
 
 import static io.sealstore.systemtest.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
 import io.sealstore.cli.admin.Polling;
@@ -107,7 +106,10 @@ class SecureClusterTest {
 
   private static CommandResult runCredentials(Object... arguments) throws Exception {
     return runCommand(
-        Stream.of(Stream.of("credentials"), Stream.of(arguments), Stream.of("--config", cluster.getClusterFile()))
+        Stream.of(
+                Stream.of("credentials"),
+                Stream.of(arguments),
+                Stream.of("--config", cluster.getClusterFile()))
             .flatMap(part -> part)
             .toArray());
   }

@@ -1,6 +1,5 @@
 package io.sealstore.transport;
 
-import io.sealstore.transport.security.Credentials;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import io.netty.channel.EventLoopGroup;
 import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.transport.security.Credentials;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Map;
@@ -61,7 +61,8 @@ final class HostFixture implements AutoCloseable {
     return new RecordingHost(new NetworkHost(eventLoops.next(), nodeId, cluster));
   }
 
-  RecordingHost createTlsHost(String nodeId, InetSocketAddress serverAddress, Credentials credentials) {
+  RecordingHost createTlsHost(
+      String nodeId, InetSocketAddress serverAddress, Credentials credentials) {
     var cluster = new ClusterAddresses(CLUSTER_ID, Map.of(SERVER_ID, serverAddress), credentials);
     return new RecordingHost(new NetworkHost(eventLoops.next(), nodeId, cluster));
   }

@@ -91,9 +91,15 @@ class TlsTest {
     RecordingHost client = createClient(new Identity("client", Access.ADMIN), authority);
     var pongs = new LinkedBlockingQueue<Pong>();
     var refusals = new LinkedBlockingQueue<Refusal>();
-    server.host.execute(
-        () -> server.host.getEnvironment().addMessageHandler(Pong.class, (peer, pong) -> pongs.add(pong)));
-    client.host.getEnvironment().addMessageHandler(Refusal.class, (peer, refusal) -> refusals.add(refusal));
+    server.host.execute(() ->
+        server
+            .host
+            .getEnvironment()
+            .addMessageHandler(Pong.class, (peer, pong) -> pongs.add(pong)));
+    client
+        .host
+        .getEnvironment()
+        .addMessageHandler(Refusal.class, (peer, refusal) -> refusals.add(refusal));
 
     client.host.execute(() -> client.host.getPeer(SERVER_ID).send(new Pong(7, true)));
 
@@ -158,7 +164,8 @@ class TlsTest {
   void namesUnusableCredentials() throws Exception {
     Path serverDirectory = directory.resolve("server");
     CertificateBuilder builder = createBuilder().subject("CN=x,OU=node");
-    X509Bundle expired = builder.copy().notAfter(Instant.now().minus(1, DAYS)).buildIssuedBy(authority);
+    X509Bundle expired =
+        builder.copy().notAfter(Instant.now().minus(1, DAYS)).buildIssuedBy(authority);
     Files.writeString(
         serverDirectory.resolve("expired.pem"),
         expired.getCertificatePEM() + expired.getPrivateKeyPEM());
@@ -184,12 +191,14 @@ class TlsTest {
   }
 
   private void startServerAs(Identity identity) throws Exception {
-    server = fixture.createTlsHost(SERVER_ID, ANY_PORT, loadCredentials("server", identity, authority));
+    server =
+        fixture.createTlsHost(SERVER_ID, ANY_PORT, loadCredentials("server", identity, authority));
     address = server.host.listen(ANY_PORT);
   }
 
   private RecordingHost createClient(Identity identity, X509Bundle issuer) throws Exception {
-    return fixture.createTlsHost(identity.name(), address, loadCredentials("client", identity, issuer));
+    return fixture.createTlsHost(
+        identity.name(), address, loadCredentials("client", identity, issuer));
   }
 
   private Credentials loadCredentials(String machine, Identity identity, X509Bundle issuer)

@@ -1,11 +1,5 @@
 package io.sealstore.client.config;
 
-import tools.jackson.databind.cfg.CoercionInputShape;
-import tools.jackson.databind.cfg.CoercionAction;
-import tools.jackson.databind.type.LogicalType;
-import tools.jackson.core.exc.StreamReadException;
-import java.util.Locale;
-import tools.jackson.databind.JsonNode;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.sealstore.protocol.BucketRange;
@@ -19,6 +13,7 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -26,11 +21,16 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.exc.StreamReadException;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.cfg.CoercionAction;
+import tools.jackson.databind.cfg.CoercionInputShape;
 import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.type.LogicalType;
 import tools.jackson.dataformat.toml.TomlMapper;
 
 /**
@@ -224,7 +224,8 @@ public record ClusterConfig(
   private static void checkKeys(String prefix, JsonNode table, Class<? extends Record> type) {
     List<String> knownKeys =
         Stream.of(type.getRecordComponents())
-            .map(component -> component.getName().replaceAll("([A-Z])", "_$1").toLowerCase(Locale.ROOT))
+            .map(component ->
+                component.getName().replaceAll("([A-Z])", "_$1").toLowerCase(Locale.ROOT))
             .toList();
     for (String key : table.propertyNames()) {
       if (!knownKeys.contains(key)) {
@@ -251,7 +252,9 @@ public record ClusterConfig(
     String message =
         error.getCause() instanceof IllegalArgumentException cause
             ? cause.getMessage()
-            : error.getOriginalMessage().replaceFirst("Missing required creator property.*", "the key is missing");
+            : error
+                .getOriginalMessage()
+                .replaceFirst("Missing required creator property.*", "the key is missing");
     return (path.isEmpty() ? "" : path + ": ") + message;
   }
 

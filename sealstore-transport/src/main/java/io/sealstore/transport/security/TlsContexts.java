@@ -1,7 +1,7 @@
 package io.sealstore.transport.security;
 
-import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
 import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -13,7 +13,6 @@ import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
-import javax.net.ssl.SSLException;
 
 /** One validated version of the files of {@link Credentials}. */
 record TlsContexts(
@@ -46,7 +45,8 @@ record TlsContexts(
 
   /** Netty selects BoringSSL, or the JDK's implementation on a platform without that library. */
   private static SslContext buildContext(
-      SslContextBuilder builder, List<X509Certificate> authorities) throws IOException, GeneralSecurityException {
+      SslContextBuilder builder, List<X509Certificate> authorities)
+      throws IOException, GeneralSecurityException {
     return builder
         .trustManager(new CachingTrustManager(authorities))
         .protocols("TLSv1.3")
@@ -54,7 +54,9 @@ record TlsContexts(
         .keyStoreType("JKS")
         .option(OpenSslContextOption.USE_TASKS, false)
         // Compressing a certificate of 400 bytes costs more than it saves.
-        .option(OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS, OpenSslCertificateCompressionConfig.newBuilder().build())
+        .option(
+            OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
+            OpenSslCertificateCompressionConfig.newBuilder().build())
         .build();
   }
 
