@@ -39,6 +39,10 @@ public final class GatewayConnection {
   private int failureCount;
   private int stallCount;
   private long reconnectNanos;
+
+  /** Until its first reply, such a gateway is probably busy with the handshakes of others. */
+  private boolean wasHandshakeSlow;
+
   private long connectTick;
   private long lastReplyTick;
   private long pingId = NO_PING;
@@ -76,6 +80,7 @@ public final class GatewayConnection {
 
   void recordReply(long tick, boolean isServed) {
     lastReplyTick = tick;
+    wasHandshakeSlow = false;
     pingId = NO_PING;
     if (isServed && failureCount > 0) {
       failureCount = 0;
@@ -88,12 +93,13 @@ public final class GatewayConnection {
   void checkHealth(long tick, long sendTick) {
     int shift = Math.min(stallCount, MAX_STALL_SHIFT);
     if (peer != null && core.host.isAuthenticating(peer)) {
+      wasHandshakeSlow = true;
       if (tick - connectTick > HANDSHAKE_TIMEOUT_TICKS << shift) {
         stallCount++;
         closePeer("gateway " + peer + " did not complete the TLS handshake");
       }
     } else if (pingId != NO_PING) {
-      if (tick - pingTick > PING_TIMEOUT_TICKS << shift) {
+      if (tick - pingTick > PING_TIMEOUT_TICKS << (wasHandshakeSlow ? MAX_STALL_SHIFT : shift)) {
         core.counters.pingTimeouts.increment();
         stallCount++;
         closePeer("gateway " + peer + " did not answer a ping");
@@ -129,6 +135,7 @@ public final class GatewayConnection {
     peer = null;
     lastFailure = cause;
     pingId = NO_PING;
+    wasHandshakeSlow = false;
     generation++;
     RandomGenerator random = core.environment.getRandom();
     int gatewayCount = core.gatewayIds.size();

@@ -57,6 +57,21 @@ class FailoverTest {
   }
 
   @Test
+  void keepsConnectionWhoseFirstReplyIsSlowAfterSlowHandshake() {
+    cluster.isHandshakePending = true;
+    var result = startRead("a");
+    ReadRequest request = cluster.receiveRequest(ReadRequest.class);
+    cluster.advanceTime(500);
+    cluster.isHandshakePending = false;
+    cluster.receiveRequest(Ping.class);
+    cluster.advanceTime(1000);
+    cluster.sendReply(new ReadReply(request.requestId(), SNAPSHOT, List.of(createValue("v"))));
+
+    assertThat(result).isCompleted();
+    assertThat(cluster.hasRequests()).isFalse();
+  }
+
+  @Test
   void leavesUnhealthyGateway() {
     var result = startRead("a");
     cluster.receiveRequest(ReadRequest.class);
