@@ -14,6 +14,7 @@ public enum Property {
   SINGLE_LAYOUT("one layout per epoch"),
   EXACTLY_ONCE("exactly once"),
   JUSTIFIED_VERDICT("every abort has a cause"),
+  CHANGE_FEED("the change feed delivers every commit once and in order"),
   FOREIGN_DISK_REFUSAL("a node refuses a foreign disk"),
   NO_EXCEPTION("no unexpected exception"),
   LIVENESS("liveness");

@@ -35,6 +35,7 @@ public final class Workload {
   private final RandomGenerator random;
   private final HistoryOracle history;
   private final OperationRunner runner;
+  private final FeedSubscriber feed;
   private final List<SimulatedClient> clients = new ArrayList<>();
   private final List<OperationKind> weightedKinds = new ArrayList<>();
   private final long meanGapNanos;
@@ -50,6 +51,7 @@ public final class Workload {
     this.random = simulation.getRandom();
     this.history = new HistoryOracle(cluster.getVerdictOracle());
     this.runner = new OperationRunner(simulation, cluster.getVerdictOracle().getModel(), history);
+    this.feed = new FeedSubscriber(cluster);
     this.meanGapNanos = MILLISECONDS.toNanos(simulation.drawLogUniform(6, 30));
     this.maxTimeoutMillis = simulation.drawElement(List.of(300, 3000, 10_000));
     for (int count = random.nextInt(2, 5); count > 0; count--) {
@@ -107,6 +109,7 @@ public final class Workload {
               "operationCount=" + openOperationCount + " have no outcome after the faults ended"));
     }
     runUntilSuccess("a table scan succeeds", OperationKind.TABLE_SCAN, clients.getFirst());
+    feed.finishFeed();
   }
 
   private void runUntilSuccess(String description, OperationKind kind, SimulatedClient client) {
