@@ -29,7 +29,7 @@ final class CredentialsCommand {
   private CredentialsCommand() {}
 
   /** Writes files next to the cluster file and lists them. */
-  private abstract static class Subcommand implements Callable<Integer> {
+  abstract static class Subcommand implements Callable<Integer> {
     @Mixin ClusterFileOption config;
     @Mixin OutputOption output;
 
