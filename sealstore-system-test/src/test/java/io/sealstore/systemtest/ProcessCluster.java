@@ -122,7 +122,7 @@ final class ProcessCluster implements AutoCloseable {
 
   /** Sends SIGKILL and waits until the node has exited. */
   void killNode(String nodeId) throws Exception {
-    findProcess(nodeId).orElseThrow();
+    var _ = findProcess(nodeId).orElseThrow();
     localCluster.stopNode(nodeId);
   }
 
