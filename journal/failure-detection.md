@@ -15,6 +15,7 @@ The options in this section were compared by reasoning. The next section has wha
 |---|---|---|
 | A connection closes, and the reconnect fails | two connection attempts | Only a dead process or host refuses. A broken connection alone proves nothing. |
 | Silence | 500 ms | One 100 ms interval plus stalls of 200 ms on the sender leave 200 ms of slack. |
+| A named member answers no probe | 600 ms | It can send but not receive. Added after a simulation showed it ([simulator](simulator.md)). |
 | Another incarnation knows the current epoch | one heartbeat | A delayed heartbeat of an earlier incarnation carries an earlier epoch. |
 | A named replica is sealed | one heartbeat | A seal is irreversible, so somebody must finish it. |
 | Offsets are outstanding and the watermark stands still | 1 s, doubled up to 16 s while new sequencers release nothing | Covers a sequencer that is cut off from storage only. Full disks are excluded. |
@@ -69,4 +70,3 @@ so the idle cost is linear. Each layout server plans the whole placement on ever
 ## Not detected
 
 A sequencer that reaches the layout servers and storage, but no gateway, has no outstanding offsets and looks idle.
-A replica that sends heartbeats but receives nothing stays a member until the next epoch change.

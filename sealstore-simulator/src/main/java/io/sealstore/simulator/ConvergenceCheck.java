@@ -55,7 +55,7 @@ public final class ConvergenceCheck {
         long trimOffset = cluster.getNode(nodeId).getHealth().trimOffset();
         long[] offsets =
             LongStream.range(Math.max(Layout.FIRST_OFFSET, trimOffset), endOffset)
-                .filter(offset -> Layout.getStripeIndex(offset, layout.stripes().size()) == index)
+                .filter(offset -> getStripeIndex(offset) % layout.stripes().size() == index)
                 .filter(offset -> log.getDecision(offset).entry() != null)
                 .toArray();
         if (!hasEntries(nodeId, offsets)) {
@@ -66,7 +66,12 @@ public final class ConvergenceCheck {
     return true;
   }
 
-  private boolean hasEntries(String nodeId, long[] offsets) {
+  /** An earlier epoch can have had fewer stripes. */
+private int getStripeIndex(long offset) {
+  return Layout.getStripeIndex(offset, log.getLayout(log.getDecision(offset).epoch()).stripes().size());
+}
+
+private boolean hasEntries(String nodeId, long[] offsets) {
     int from = 0;
     while (from < offsets.length) {
       long epoch = log.getDecision(offsets[from]).epoch();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
 import io.sealstore.protocol.message.LogMessage.Write;
+import io.sealstore.simulator.workload.Workload;
 import org.junit.jupiter.api.Test;
 
 class FailoverScenarioTest {
@@ -34,6 +35,23 @@ class FailoverScenarioTest {
 
       assertThat(staleWrite.epoch()).isEqualTo(1);
       assertThat(cluster.getLogOracle().getDecision(offset).epoch()).isEqualTo(2);
+      new ConvergenceCheck(cluster).waitUntilConverged();
+    }
+  }
+
+  @Test
+  void commitsWhileEachNodeRestartsInTurn() {
+    try (var cluster = SimulatedCluster.startCluster(/* seed= */ 1, ClusterSpec.of(1, 1, 1, 0))) {
+      var workload = Workload.startWorkload(cluster);
+      for (SimulatedNode node : cluster.getNodes()) {
+        long commitCount = workload.getCommitCount();
+        node.losePower();
+        workload.waitUntilCommitsResume();
+        assertThat(workload.getCommitCount()).isGreaterThan(commitCount);
+        node.start();
+        cluster.waitUntil(cluster::isFullyReplicated, RECOVERY_TIMEOUT);
+      }
+      workload.finishWorkload();
       new ConvergenceCheck(cluster).waitUntilConverged();
     }
   }

@@ -104,6 +104,23 @@ class RepairTest {
   }
 
   @Test
+  void resumesRepairOfLowerOffsetsAfterDamage() {
+    Node source = fixture.startMember(SETTINGS);
+    Node member = fixture.startNode("b");
+    member.deliver(fixture.createLayout(1, List.of(), member));
+    member.writeEntries(1, 11, 21);
+    member.deliver(fixture.createLayout(2, List.of(createSegment(21)), member));
+    fixture.runFor(100);
+
+    member.disk.corruptEntry(createEntry(1, 15), 100);
+    assertThat(member.readEntries(1, 15)).containsExactly(new byte[0]);
+    source.writeEntries(1, 1, 21);
+    fixture.runFor(3000);
+
+    assertThat(member.health.repairedEpoch).isEqualTo(2);
+  }
+
+  @Test
   void endsIncarnationOnceForDamageInUndecidedSegment() {
     Node member = fixture.startMember(SETTINGS);
     member.writeEntries(1, 1, 21);

@@ -52,7 +52,9 @@ public final class LogOracle {
     return newestLayout;
   }
 
-  /** Returns the lowest offset that is not final. */
+  public Layout getLayout(long epoch) { return Objects.requireNonNull(layouts.get(epoch)); }
+
+/** Returns the lowest offset that is not final. */
   public long getEndOffset() {
     return Layout.FIRST_OFFSET + decisions.size();
   }
