@@ -1,5 +1,6 @@
 package io.sealstore.simulator.runtime;
 
+import io.sealstore.Position;
 import static java.util.stream.Collectors.joining;
 
 import io.sealstore.protocol.log.Member;
@@ -20,7 +21,7 @@ public final class ValueFormat {
       case long[] numbers -> Arrays.toString(numbers);
       case List<?> list ->
           list.stream().map(ValueFormat::formatValue).collect(joining(", ", "[", "]"));
-      case Member member -> member.toString();
+      case Member _, Position _ -> value.toString();
       case Record record when Modifier.isPublic(record.getClass().getModifiers()) ->
           Arrays.stream(record.getClass().getRecordComponents())
               .map(component -> formatComponent(record, component))
