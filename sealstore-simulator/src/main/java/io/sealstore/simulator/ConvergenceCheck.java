@@ -67,11 +67,12 @@ public final class ConvergenceCheck {
   }
 
   /** An earlier epoch can have had fewer stripes. */
-private int getStripeIndex(long offset) {
-  return Layout.getStripeIndex(offset, log.getLayout(log.getDecision(offset).epoch()).stripes().size());
-}
+  private int getStripeIndex(long offset) {
+    return Layout.getStripeIndex(
+        offset, log.getLayout(log.getDecision(offset).epoch()).stripes().size());
+  }
 
-private boolean hasEntries(String nodeId, long[] offsets) {
+  private boolean hasEntries(String nodeId, long[] offsets) {
     int from = 0;
     while (from < offsets.length) {
       long epoch = log.getDecision(offsets[from]).epoch();

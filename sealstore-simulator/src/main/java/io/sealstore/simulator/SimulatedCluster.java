@@ -208,7 +208,8 @@ public final class SimulatedCluster implements AutoCloseable {
   /** Returns whether every group has 2f+1 running named members that report being repaired. */
   public boolean isFullyReplicated() {
     Layout layout = getLayout();
-    return layout.stripes().size() == spec.topology().stripeCount() && layout.sequencer().equals(getSequencer().findMember())
+    return layout.stripes().size() == spec.topology().stripeCount()
+        && layout.sequencer().equals(getSequencer().findMember())
         && isRepaired(layout.layoutServers(), Health::storedEpoch)
         && layout.stripes().stream().allMatch(stripe -> isRepaired(stripe, Health::repairedEpoch));
   }

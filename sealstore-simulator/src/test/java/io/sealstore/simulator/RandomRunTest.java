@@ -14,7 +14,9 @@ import org.junit.jupiter.api.Test;
 class RandomRunTest {
   private static final int SEED_COUNT = 200;
 
-  /** Each is reached by so many seeds that a change of the roles cannot make all of them miss it. */
+  /**
+   * Each is reached by so many seeds that a change of the roles cannot make all of them miss it.
+   */
   private static final List<String> RARE_PATHS =
       List.of(
           "append_losses_total",

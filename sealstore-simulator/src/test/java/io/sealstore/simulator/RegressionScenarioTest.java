@@ -3,7 +3,6 @@ package io.sealstore.simulator;
 import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sealstore.simulator.workload.Workload;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -34,7 +33,11 @@ class RegressionScenarioTest {
         replica.getDirectory().openFile("000000000099-0000000000000001.log").close();
         replica.start();
         // The start-up task has listed the files, and no later task has run yet.
-        cluster.waitUntil(() -> replica.getDirectory().listFiles().stream().anyMatch(name -> name.startsWith("000000000001") && name.endsWith(".index")), RECOVERY_TIMEOUT);
+        cluster.waitUntil(
+            () ->
+                replica.getDirectory().listFiles().stream()
+                    .anyMatch(name -> name.startsWith("000000000001") && name.endsWith(".index")),
+            RECOVERY_TIMEOUT);
         replica.kill();
       }
 

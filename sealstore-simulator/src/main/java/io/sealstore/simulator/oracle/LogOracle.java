@@ -52,9 +52,11 @@ public final class LogOracle {
     return newestLayout;
   }
 
-  public Layout getLayout(long epoch) { return Objects.requireNonNull(layouts.get(epoch)); }
+  public Layout getLayout(long epoch) {
+    return Objects.requireNonNull(layouts.get(epoch));
+  }
 
-/** Returns the lowest offset that is not final. */
+  /** Returns the lowest offset that is not final. */
   public long getEndOffset() {
     return Layout.FIRST_OFFSET + decisions.size();
   }

@@ -1,8 +1,8 @@
 package io.sealstore.simulator.runtime;
 
-import io.sealstore.Position;
 import static java.util.stream.Collectors.joining;
 
+import io.sealstore.Position;
 import io.sealstore.protocol.log.Member;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.RecordComponent;

@@ -31,7 +31,8 @@ class SimulatedDirectoryTest {
 
       ByteBuffer contents = ByteBuffer.allocate(3 * SECTOR_BYTES);
       directory.openFile("log").read(contents, 0);
-      results.add("" + contents.get(0) + contents.get(SECTOR_BYTES) + contents.get(2 * SECTOR_BYTES));
+      results.add(
+          "" + contents.get(0) + contents.get(SECTOR_BYTES) + contents.get(2 * SECTOR_BYTES));
     }
     assertThat(results).containsExactlyInAnyOrder("111", "121", "211", "221");
   }
