@@ -54,7 +54,10 @@ inline merge_report(controller, node, epoch) {
     }
 }
 
-/* A reply from a spare, or one after the recovery quorum, only makes its sender eligible for the next layout. */
+/*
+ * A reply from a spare, or one after the recovery quorum, only makes its sender eligible for the next layout.
+ * The probing phase is the prefix of SEALING in which only unnamed incarnations have replied.
+ */
 inline handle_Sealed(controller, node) {
     controllers[controller].phase != IDLE && !CONTAINS(controllers[controller].replied, node) && IS_RUNNING(node) ->
     handle_Seal(node, SEALING_EPOCH(controller));

@@ -28,6 +28,8 @@ public final class NotAppliedException extends SealstoreException {
     INVALID_REQUEST,
     /** The log no longer holds the changes after the position of a change feed. */
     POSITION_TRIMMED,
+    /** The storage nodes have no space for the commit. Reads continue. */
+    DISK_FULL,
     /** The client's identity lacks the access that the request needs. */
     PERMISSION_DENIED,
     /** The client was closed while no commit was in flight. */

@@ -1,5 +1,6 @@
 package io.sealstore.log;
 
+import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.log.Health;
 
 /** What the roles of one node report to the controllers in its heartbeats. */
@@ -25,6 +26,9 @@ public final class NodeHealth {
   /** Storage: whether the node refuses writes for lack of disk space. */
   public boolean isDiskFull;
 
+  /** Storage: whether the log should be trimmed before the disk becomes full. */
+  public boolean isDiskLow;
+
   /** Storage: lower offsets are trimmed. */
   public long trimOffset;
 
@@ -33,6 +37,18 @@ public final class NodeHealth {
 
   /** Reader: whether it answers reads. */
   public boolean isReaderServing;
+
+  /** Reader: the buckets that it holds. */
+  public BucketRange readerBuckets = BucketRange.NONE;
+
+  /** Reader and gateway: how long the node has not heard from the sequencer of its epoch. */
+  public long sequencerSilenceNanos;
+
+  /** Whether the process is about to exit, so that its roles should take no new work. */
+  public boolean isStopping;
+
+  /** Gateway: whether an admitted request is unanswered. It is not part of a heartbeat. */
+  public boolean hasRequestsInFlight;
 
   public Health createSnapshot() {
     return new Health(
@@ -43,8 +59,12 @@ public final class NodeHealth {
         sealedEpoch,
         repairedEpoch,
         isDiskFull,
+        isDiskLow,
         trimOffset,
         appliedOffset,
-        isReaderServing);
+        isReaderServing,
+        readerBuckets,
+        sequencerSilenceNanos,
+        isStopping);
   }
 }

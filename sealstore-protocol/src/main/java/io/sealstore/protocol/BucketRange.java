@@ -1,10 +1,14 @@
 package io.sealstore.protocol;
 
+import java.util.Comparator;
+import java.util.List;
+
 /** The buckets {@code [from, to)}. Each partition hashes to one bucket, and a shard is a range. */
 public record BucketRange(int from, int to) {
   private static final int BUCKET_BITS = 12;
   public static final int BUCKET_COUNT = 1 << BUCKET_BITS;
   public static final BucketRange ALL = new BucketRange(0, BUCKET_COUNT);
+  public static final BucketRange NONE = new BucketRange(0, 0);
 
   public BucketRange {
     if (from < 0 || from > to || to > BUCKET_COUNT) {
@@ -28,6 +32,25 @@ public record BucketRange(int from, int to) {
 
   public boolean contains(int bucket) {
     return from <= bucket && bucket < to;
+  }
+
+  public boolean contains(BucketRange other) {
+    return from <= other.from && other.to <= to;
+  }
+
+  /** Returns whether each of these buckets is in at least one of {@code ranges}. */
+  public boolean isCoveredBy(List<BucketRange> ranges) {
+    int coveredEnd = from;
+    for (BucketRange range :
+        ranges.stream().sorted(Comparator.comparingInt(BucketRange::from)).toList()) {
+      coveredEnd = range.contains(coveredEnd) ? range.to : coveredEnd;
+    }
+    return coveredEnd >= to;
+  }
+
+  /** Returns the lowest partition hash of {@code bucket}, in unsigned order. */
+  public static long getFirstHash(int bucket) {
+    return (long) bucket << (Long.SIZE - BUCKET_BITS);
   }
 
   private static int getFirstBucket(int shard, int shardCount) {

@@ -28,6 +28,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
 
   private final SingleThreadEventLoop eventLoop;
   private final ClusterAddresses cluster;
+  private final Map<String, InetSocketAddress> addressesByNodeId;
   private final Environment environment;
   private final long originNanos = System.nanoTime();
   private final Map<String, Peer> peersByNodeId = new HashMap<>();
@@ -85,6 +87,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   public NetworkHost(EventLoop eventLoop, String nodeId, ClusterAddresses cluster) {
     this.eventLoop = (SingleThreadEventLoop) eventLoop;
     this.cluster = cluster;
+    this.addressesByNodeId = new ConcurrentHashMap<>(cluster.addressesByNodeId());
     this.environment = new Environment(nodeId, this, this, new SplittableRandom(SEEDS.nextLong()));
     Metrics metrics = environment.getMetrics();
     sentMessages = metrics.getCounter("transport_sent_messages", "Messages queued for a socket");
@@ -195,7 +198,15 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
 
   /** Returns a peer with a connection of its own, which the caller must disconnect at shutdown. */
   public Peer createPeer(String nodeId) {
-    return new OutboundPeer(this, nodeId, cluster.addressesByNodeId().get(nodeId));
+    return new OutboundPeer(this, nodeId);
+  }
+
+  /**
+   * Adds or replaces addresses for the connections that are opened from now on. The others stay,
+   * because a layout may still name their nodes.
+   */
+  public void updateAddresses(Map<String, InetSocketAddress> addresses) {
+    addressesByNodeId.putAll(addresses);
   }
 
   /**
@@ -220,6 +231,10 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
 
   @Nullable Credentials getCredentials() {
     return cluster.credentials();
+  }
+
+  @Nullable InetSocketAddress findAddress(String nodeId) {
+    return addressesByNodeId.get(nodeId);
   }
 
   EventLoop getEventLoop() {

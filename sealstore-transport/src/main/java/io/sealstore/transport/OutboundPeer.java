@@ -5,14 +5,17 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.sealstore.transport.security.Access;
 import io.sealstore.transport.security.Credentials;
 import io.sealstore.transport.security.Identity;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.security.cert.X509Certificate;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /** A configured node. The first message after a disconnect opens a new connection. */
@@ -20,18 +23,24 @@ final class OutboundPeer extends SocketPeer {
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(5);
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(100);
 
+  private static final int RESOLVER_THREAD_COUNT = 4;
+
+  /** Each peer queues at most one task. */
+  private static final Executor RESOLVER_THREADS =
+      Executors.newFixedThreadPool(
+          RESOLVER_THREAD_COUNT,
+          new DefaultThreadFactory("sealstore-resolver", /* daemon= */ true));
+
   private final String nodeId;
-  private final @Nullable InetSocketAddress address;
   private boolean isAttemptScheduled;
   private boolean isEstablished;
   private long backoffNanos;
   private long nextAttemptNanos;
   private @Nullable Throwable lastFailure;
 
-  OutboundPeer(NetworkHost host, String nodeId, @Nullable InetSocketAddress address) {
+  OutboundPeer(NetworkHost host, String nodeId) {
     super(host);
     this.nodeId = nodeId;
-    this.address = address;
   }
 
   @Nullable Throwable getLastFailure() {
@@ -47,7 +56,7 @@ final class OutboundPeer extends SocketPeer {
   boolean requestConnection() {
     if (!isAttemptScheduled && !hasChannel()) {
       isAttemptScheduled = true;
-      host.schedule(Math.max(0, nextAttemptNanos - host.getNanoTime()), this::openConnection);
+      host.schedule(Math.max(0, nextAttemptNanos - host.getNanoTime()), this::startAttempt);
     }
     return true;
   }
@@ -82,18 +91,38 @@ final class OutboundPeer extends SocketPeer {
 
   @Override
   public String toString() {
+    InetSocketAddress address = host.findAddress(nodeId);
     return address == null
         ? nodeId
         : nodeId + " (" + address.getHostString() + ":" + address.getPort() + ")";
   }
 
-  private void openConnection() {
+  /** Resolves on each attempt, through the JDK's cache, because a node can change its address. */
+  private void startAttempt() {
+    InetSocketAddress address = host.findAddress(nodeId);
+    if (address == null
+        || !address.isUnresolved()
+        || NetUtil.createByteArrayFromIpAddressString(address.getHostString()) != null) {
+      openConnection(address == null ? null : resolveAddress(address));
+      return;
+    }
+    // A name server can take seconds, during which the event loop must go on.
+    RESOLVER_THREADS.execute(() -> {
+      InetSocketAddress resolvedAddress = resolveAddress(address);
+      host.execute(() -> openConnection(resolvedAddress));
+    });
+  }
+
+  private void openConnection(@Nullable InetSocketAddress remoteAddress) {
     isAttemptScheduled = false;
     if (getQueuedBytes() == 0) {
       return;
     }
     try {
-      InetSocketAddress remoteAddress = resolveAddress();
+      if (remoteAddress == null || remoteAddress.isUnresolved()) {
+        throw new UnknownHostException(
+            "nodeId=" + nodeId + " has the unknown address=" + remoteAddress);
+      }
       Channel channel = Sockets.createChannel();
       var unused = host.getEventLoop().register(channel);
       attachChannel(channel);
@@ -109,13 +138,10 @@ final class OutboundPeer extends SocketPeer {
     }
   }
 
-  /** Resolves on each attempt, through the JDK's cache, because a node can change its address. */
-  private InetSocketAddress resolveAddress() throws UnknownHostException {
-    if (address == null) {
-      throw new UnknownHostException("nodeId=" + nodeId + " has no configured address");
-    }
+  /** The result is unresolved if the name is unknown. */
+  private static InetSocketAddress resolveAddress(InetSocketAddress address) {
     return address.isUnresolved()
-        ? new InetSocketAddress(InetAddress.getByName(address.getHostString()), address.getPort())
+        ? new InetSocketAddress(address.getHostString(), address.getPort())
         : address;
   }
 }

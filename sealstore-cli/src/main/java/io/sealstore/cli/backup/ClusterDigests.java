@@ -3,6 +3,7 @@ package io.sealstore.cli.backup;
 import io.sealstore.Position;
 import io.sealstore.cli.admin.ClusterAdmin;
 import io.sealstore.cli.admin.Polling;
+import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.Layout;
@@ -39,7 +40,7 @@ public record ClusterDigests(long offset, long verdictDigest, long recordDigest)
           String failure = "a shard has no reader";
           for (CompletableFuture<DigestReply> reply : replies) {
             try {
-              addDigests(digestsByShard, reply.join().digests());
+              addDigests(digestsByShard, reply.join().digests(), topology.shardCount());
             } catch (CompletionException e) {
               failure = String.valueOf(e.getMessage());
             }
@@ -54,9 +55,14 @@ public record ClusterDigests(long offset, long verdictDigest, long recordDigest)
         digestsByShard.values().stream().mapToLong(StateDigests::recordDigest).sum());
   }
 
-  private static void addDigests(Map<Integer, StateDigests> digestsByShard, StateDigests digests)
+  private static void addDigests(
+      Map<Integer, StateDigests> digestsByShard, StateDigests digests, int shardCount)
       throws IOException {
-    StateDigests other = digestsByShard.put(digests.shard(), digests);
+    int shard = BucketRange.getShard(digests.buckets().from(), shardCount);
+    if (!digests.buckets().equals(BucketRange.ofShard(shard, shardCount))) {
+      return; // The reader has yet to restart after a change of the shard count.
+    }
+    StateDigests other = digestsByShard.put(shard, digests);
     if (other != null && !other.equals(digests)) {
       throw new IOException("two readers disagree: " + other + " differs from " + digests);
     }

@@ -60,7 +60,7 @@ final class LogComparison {
         digestCounts.merge(nodeId, 1L, Long::sum);
         checkNoOp(nodeId, replayed.isNoOp(), digests);
         addValue(valuesByProperty, "verdictDigest", nodeId, digests.verdictDigest());
-        String property = "recordDigest of shard=" + digests.shard();
+        String property = "recordDigest of " + digests.buckets();
         addValue(valuesByProperty, property, nodeId, digests.recordDigest());
       }
     });

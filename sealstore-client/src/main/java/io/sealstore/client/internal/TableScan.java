@@ -36,6 +36,7 @@ final class TableScan extends Request {
   private final Queue<Cursor> cursors = new ArrayDeque<>();
   private final CompletableFuture<Position> result = new CompletableFuture<>();
   private long snapshot = NO_POSITION;
+  private int shardCount;
 
   TableScan(
       Session session,
@@ -64,7 +65,7 @@ final class TableScan extends Request {
             : SnapshotSelector.ofExact(snapshot);
     Cursor cursor = cursors.element();
     return new TableScanRequest(
-        requestId, priority, selector, table, cursor.shard(), cursor.resumeToken());
+        requestId, priority, selector, table, cursor.shard(), shardCount, cursor.resumeToken());
   }
 
   @Override
@@ -73,7 +74,8 @@ final class TableScan extends Request {
     if (snapshot == NO_POSITION) {
       snapshot = reply.snapshot();
       snapshotPolicy.acceptSnapshot(snapshot);
-      for (int shard = 1; shard < reply.shardCount(); shard++) {
+      shardCount = reply.shardCount();
+      for (int shard = 1; shard < shardCount; shard++) {
         cursors.add(new Cursor(shard, START_TOKEN));
       }
     }

@@ -3,6 +3,7 @@ package io.sealstore.client.inspect;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.client.inspect.LogVerification.NodeResult;
+import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
@@ -78,7 +79,7 @@ class LogComparisonTest {
   void detectsDifferentRecordsWithinShard() {
     comparison.compareReaders(
         OFFSET, Map.of("r1", createReport(0, 7, 8), "r2", createReport(0, 7, 9)));
-    assertDifference("recordDigest of shard=0");
+    assertDifference("recordDigest of " + BucketRange.ofShard(0, 2));
   }
 
   @Test
@@ -98,7 +99,7 @@ class LogComparisonTest {
 
   @Test
   void detectsBatchThatWasAppliedAtNoOp() {
-    var digests = new StateDigests(OFFSET + 1, 0, 6, 8);
+    var digests = new StateDigests(OFFSET + 1, BucketRange.ALL, 6, 8);
     var noOp = new ReplayedOffset(OFFSET + 1, 2, true, true, List.of(), List.of(digests));
     comparison.compareReaders(OFFSET, Map.of("r1", createReport(0, 7, 8)));
     comparison.compareReaders(OFFSET + 1, Map.of("r1", noOp));
@@ -106,7 +107,8 @@ class LogComparisonTest {
   }
 
   private static ReplayedOffset createReport(int shard, long verdictDigest, long recordDigest) {
-    var digests = new StateDigests(OFFSET, shard, verdictDigest, recordDigest);
+    var digests =
+        new StateDigests(OFFSET, BucketRange.ofShard(shard, 2), verdictDigest, recordDigest);
     return new ReplayedOffset(OFFSET, 2, false, true, List.of(), List.of(digests));
   }
 

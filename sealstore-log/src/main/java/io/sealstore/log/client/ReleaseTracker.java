@@ -20,19 +20,24 @@ import org.jspecify.annotations.Nullable;
 public final class ReleaseTracker {
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
+  /** While the log is idle, a tracker that only polls skips this many intervals between polls. */
+  private static final int IDLE_SKIP_COUNT = 3;
+
   private final Environment environment;
   private final NavigableSet<Long> noOpOffsets = new TreeSet<>();
   private Layout layout = Layout.NONE;
   private final boolean isContinuous;
   private long endOffset = Layout.FIRST_OFFSET;
   private long trimOffset = Layout.FIRST_OFFSET;
+  private long polledEndOffset;
+  private int skippedPollCount;
 
   /** Polls the sequencer. If {@code isContinuous}, it also receives every release at once. */
   public ReleaseTracker(NodeContext context, boolean isContinuous) {
     this.environment = context.environment();
     this.isContinuous = isContinuous;
     environment.addMessageHandler(Release.class, this::handleRelease);
-    environment.scheduleRepeatedly(POLL_INTERVAL_NANOS, this::pollSequencer);
+    environment.scheduleRepeatedly(POLL_INTERVAL_NANOS, this::pollIfDue);
     context.layouts().addListener(this::handleLayout);
     handleLayout(context.layouts().getLayout());
   }
@@ -107,6 +112,14 @@ public final class ReleaseTracker {
     if (release.trimOffset() > trimOffset) {
       trimOffset = release.trimOffset();
       noOpOffsets.headSet(trimOffset).clear();
+    }
+  }
+
+  private void pollIfDue() {
+    if (isContinuous || endOffset > polledEndOffset || ++skippedPollCount > IDLE_SKIP_COUNT) {
+      skippedPollCount = 0;
+      polledEndOffset = endOffset;
+      pollSequencer();
     }
   }
 

@@ -21,6 +21,7 @@ final class CandidateSelector {
   private final NodeMonitor monitor;
   private final FailureDetector detector;
   private final StallDetector stallDetector;
+  private final CutOffDetector cutOffDetector;
   private final MemberHistory history;
   private final Map<String, Member> drainedMembers = new HashMap<>();
 
@@ -32,11 +33,13 @@ final class CandidateSelector {
       NodeMonitor monitor,
       FailureDetector detector,
       StallDetector stallDetector,
+      CutOffDetector cutOffDetector,
       MemberHistory history) {
     this.cluster = cluster;
     this.monitor = monitor;
     this.detector = detector;
     this.stallDetector = stallDetector;
+    this.cutOffDetector = cutOffDetector;
     this.history = history;
   }
 
@@ -51,7 +54,7 @@ final class CandidateSelector {
 
   boolean isDrainPending() {
     Layout layout = cluster.getLayout();
-    return handOverEpoch == layout.epoch()
+    return isHandOverPending()
         || Membership.of(layout).getMembers().stream().anyMatch(this::isDrained);
   }
 
@@ -78,7 +81,8 @@ final class CandidateSelector {
       boolean isNamed =
           named != null && cluster.getLayout().isBootstrapped() && !detector.isLost(named);
       Member member = isNamed ? named : findReadyMember(node.id(), role);
-      if (member == null || detector.hasFailed(node.id())) {
+      Health health = monitor.getHealth(node.id());
+      if (member == null || detector.hasFailed(node.id()) || (!isNamed && health.isStopping())) {
         continue;
       }
       boolean isPreferred =
@@ -91,6 +95,7 @@ final class CandidateSelector {
               member,
               node.failureDomain(),
               isPreferred,
+              role == Role.STORAGE && health.isDiskFull(),
               role == Role.STORAGE ? history.getLastStripeIndex(node.id()) : Candidate.NO_STRIPE));
     }
     // A member that this server has no configuration for stays until f+1 servers lack it too.
@@ -99,7 +104,8 @@ final class CandidateSelector {
           && cluster.getLayout().isBootstrapped()
           && !detector.isLost(named)) {
         candidates.addFirst(
-            new Candidate(named, named.nodeId(), shouldStay(role, isOutage), Candidate.NO_STRIPE));
+            new Candidate(
+                named, named.nodeId(), shouldStay(role, isOutage), false, Candidate.NO_STRIPE));
       }
     }
     return candidates;
@@ -111,8 +117,15 @@ final class CandidateSelector {
 
   /** A stall that is no outage comes from full disks, and another sequencer would not help. */
   private boolean shouldStay(Role role, boolean isOutage) {
-    boolean isStalled = isOutage && stallDetector.isStalled();
-    return role != Role.SEQUENCER || (!isStalled && handOverEpoch != cluster.getLayout().epoch());
+    boolean isStalled =
+        isOutage && (stallDetector.isStalled() || cutOffDetector.isSequencerCutOff());
+    return role != Role.SEQUENCER || (!isStalled && !isHandOverPending());
+  }
+
+  private boolean isHandOverPending() {
+    Layout layout = cluster.getLayout();
+    return handOverEpoch == layout.epoch()
+        || monitor.getHealth(layout.sequencer().nodeId()).isStopping();
   }
 
   private boolean shouldJoin(String nodeId, Role role, boolean hasRestarted, boolean isOutage) {

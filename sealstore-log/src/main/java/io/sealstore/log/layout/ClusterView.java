@@ -2,6 +2,7 @@ package io.sealstore.log.layout;
 
 import io.sealstore.log.LayoutTracker;
 import io.sealstore.log.NodeContext;
+import io.sealstore.log.TopologyTracker;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.Group;
@@ -24,15 +25,22 @@ final class ClusterView {
    */
   private static final int MAX_LAYOUT_NODES_PER_MEMBER = 3;
 
-  private final Topology topology;
+  private final TopologyTracker topologies;
   private final LayoutTracker layouts;
   private final Map<String, Topology.Node> nodesById = new HashMap<>();
-  private final List<Topology.Node> layoutNodes;
-  private final Layout initialLayout;
+  private List<Topology.Node> layoutNodes = List.of();
+  private Layout initialLayout = Layout.NONE;
 
   ClusterView(NodeContext context) {
-    topology = context.topology();
+    topologies = context.topologies();
     layouts = context.layouts();
+    topologies.addListener(this::indexTopology);
+    indexTopology();
+  }
+
+  private void indexTopology() {
+    Topology topology = getTopology();
+    nodesById.clear();
     topology.nodes().forEach(node -> nodesById.put(node.id(), node));
     int groupSize = 2 * topology.tolerance() + 1;
     List<Topology.Node> remainingNodes = new ArrayList<>(topology.getNodes(Role.LAYOUT));
@@ -63,7 +71,7 @@ final class ClusterView {
   }
 
   Topology getTopology() {
-    return topology;
+    return topologies.getTopology();
   }
 
   Layout getLayout() {
@@ -77,7 +85,7 @@ final class ClusterView {
 
   /** Returns the nodes that a layout may name in {@code role}, in the order of preference. */
   List<Topology.Node> getEligibleNodes(Role role) {
-    return role == Role.LAYOUT ? layoutNodes : topology.getNodes(role);
+    return role == Role.LAYOUT ? layoutNodes : getTopology().getNodes(role);
   }
 
   /** Returns the configured nodes that are layout servers or can become one. */

@@ -54,6 +54,7 @@ final class Controller {
   private long waitStartNanos = NOT_WAITING;
   private boolean isWaitingInOutage;
   private double jitter;
+  private long nextPlanNanos;
 
   Controller(
       NodeContext context,
@@ -118,6 +119,13 @@ final class Controller {
   }
 
   private void startAttemptIfDue() {
+    // Placement is most of an idle server's work, and only an urgent change needs it on every tick.
+    if (waitStartNanos == NOT_WAITING
+        && environment.getNanoTime() < nextPlanNanos
+        && !planner.isChangeUrgent()) {
+      return;
+    }
+    nextPlanNanos = environment.getNanoTime() + settings.heartbeatIntervalNanos();
     Optional<Planner.Plan> plan = mayControl() ? createPlan() : Optional.empty();
     if (plan.isEmpty() || detector.findPeerReconfiguration().isPresent()) {
       waitStartNanos = NOT_WAITING;

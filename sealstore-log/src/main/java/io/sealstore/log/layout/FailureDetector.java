@@ -8,7 +8,6 @@ import io.sealstore.protocol.message.LayoutMessage.Suspicions;
 import io.sealstore.protocol.runtime.Environment;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -27,7 +26,7 @@ final class FailureDetector {
   private final NodeMonitor monitor;
   private final LayoutSettings settings;
   private final String selfId;
-  private final List<String> monitoredNodeIds;
+
   private final Map<String, Report> reports = new TreeMap<>();
   private Runnable changeListener = () -> {};
   private @Nullable Suspicions sentSuspicions;
@@ -40,14 +39,7 @@ final class FailureDetector {
     this.monitor = monitor;
     this.settings = settings;
     selfId = environment.getSelf().nodeId();
-    monitoredNodeIds =
-        cluster.getTopology().nodes().stream()
-            .filter(node ->
-                node.hasRole(Role.LAYOUT)
-                    || node.hasRole(Role.SEQUENCER)
-                    || node.hasRole(Role.STORAGE))
-            .map(Topology.Node::id)
-            .toList();
+
     environment.addMessageHandler(
         Suspicions.class, (_, suspicions) -> handleSuspicions(suspicions));
   }
@@ -64,7 +56,12 @@ final class FailureDetector {
    */
   void publishSuspicions(String reconfigurationReason) {
     Layout layout = cluster.getLayout();
-    Set<String> nodeIds = new LinkedHashSet<>(monitoredNodeIds);
+    Set<String> nodeIds = new LinkedHashSet<>();
+    for (Topology.Node node : cluster.getTopology().nodes()) {
+      if (node.hasRole(Role.LAYOUT) || node.hasRole(Role.SEQUENCER) || node.hasRole(Role.STORAGE)) {
+        nodeIds.add(node.id());
+      }
+    }
     Membership.of(layout).getMembers().forEach(member -> nodeIds.add(member.nodeId()));
     var suspicions =
         new Suspicions(

@@ -22,13 +22,17 @@ public final class LayoutServer {
     var detector = new FailureDetector(environment, cluster, monitor, settings);
     var stallDetector = new StallDetector(context, clock, settings);
 
+    var cutOffDetector = new CutOffDetector(context, cluster, monitor, clock, settings);
     var history = new MemberHistory(context, settings);
-    var selector = new CandidateSelector(cluster, monitor, detector, stallDetector, history);
-    var planner = new Planner(cluster, monitor, detector, stallDetector, selector);
+    var selector =
+        new CandidateSelector(cluster, monitor, detector, stallDetector, cutOffDetector, history);
+    var planner = new Planner(cluster, monitor, detector, stallDetector, cutOffDetector, selector);
+    new DiskPressureReporter(environment, cluster, monitor, planner);
     var epochLog = new EpochLog(context);
     var controller =
         new Controller(
             context, cluster, monitor, detector, planner, history, epochLog, store, settings);
+    context.topologies().addListener(monitor::updateNodes);
     monitor.setFailedReconnectListener(controller::checkCluster);
     detector.setChangeListener(controller::checkCluster);
     environment.scheduleRepeatedly(

@@ -27,7 +27,12 @@ final class NodeMonitor {
   private static final int DISCONNECTS_OF_DEAD_PROCESS = 2;
 
   private static final long MAX_QUEUED_BYTES = 1 << 20;
-  private static final long NO_PROBE = Long.MAX_VALUE;
+
+  /** A node is probed after this many heartbeats without an answer to a probe. */
+  private static final int HEARTBEATS_PER_PROBE = 10;
+
+  /** After this many, and so after several probes, it can send but not receive. */
+  private static final int MAX_HEARTBEATS_WITHOUT_ANSWER = HEARTBEATS_PER_PROBE + 5;
 
   private static final class Observation {
     final String nodeId;
@@ -35,11 +40,8 @@ final class NodeMonitor {
     @Nullable Peer inboundPeer;
     @Nullable Heartbeat heartbeat;
     long heartbeatNanos;
-
-    /** When the first probe was sent that this incarnation has not answered. */
-    long unansweredProbeNanos = NO_PROBE;
-
     int disconnectCount;
+    int heartbeatsWithoutAnswer;
     long disconnectNanos;
 
     Observation(String nodeId, Peer outboundPeer) {
@@ -66,17 +68,28 @@ final class NodeMonitor {
     this.cluster = cluster;
     this.clock = clock;
     silenceTimeoutNanos = settings.silenceTimeoutNanos();
-    for (Topology.Node node : cluster.getTopology().nodes()) {
-      var observation = new Observation(node.id(), environment.getPeer(node.id()));
-      observations.put(node.id(), observation);
-      observationsByPeer.put(observation.outboundPeer, observation);
-    }
+    updateNodes();
     failedReconnectCounter =
         environment
             .getMetrics()
             .getCounter("layout_failed_reconnects", "Nodes suspected after a failed reconnect");
     environment.addMessageHandler(Heartbeat.class, this::handleHeartbeat);
     environment.addDisconnectHandler(this::handleDisconnect);
+  }
+
+  /** Starts and stops observing nodes, to match the topology. */
+  void updateNodes() {
+    observations.keySet().removeIf(nodeId -> cluster.findNode(nodeId) == null);
+    observationsByPeer
+        .values()
+        .removeIf(observation -> !observations.containsKey(observation.nodeId));
+    for (Topology.Node node : cluster.getTopology().nodes()) {
+      if (!observations.containsKey(node.id())) {
+        var observation = new Observation(node.id(), environment.getPeer(node.id()));
+        observations.put(node.id(), observation);
+        observationsByPeer.put(observation.outboundPeer, observation);
+      }
+    }
   }
 
   void setFailedReconnectListener(Runnable listener) {
@@ -177,14 +190,16 @@ final class NodeMonitor {
     if (observation == null) {
       return;
     }
+    if (!checkReception(sender, observation, heartbeat)) {
+      return;
+    }
     if (!isUp(heartbeat.node()) && heartbeat.probeId() == 0) {
       // Opening the connection now ends its reconnect backoff, which would delay the next
       // detection.
       observation.outboundPeer.send(createProbe());
     }
-    checkReception(sender, heartbeat, observation);
     observation.heartbeat = heartbeat;
-    observation.heartbeatNanos = Math.min(clock.getNanoTime(), observation.unansweredProbeNanos);
+    observation.heartbeatNanos = clock.getNanoTime();
     observation.disconnectCount = 0;
     if (!sender.equals(observation.outboundPeer) && !sender.equals(observation.inboundPeer)) {
       observationsByPeer.remove(observation.inboundPeer);
@@ -194,27 +209,18 @@ final class NodeMonitor {
   }
 
   /**
-   * Probes each named member after its heartbeat. One that can send but not receive then counts as
-   * silent, although nothing in its heartbeats shows the fault.
+   * Returns whether the node receives this server's messages. It counts heartbeats instead of time,
+   * so the bound holds at any speed of the node; a burst of queued heartbeats is only ignored.
    */
-  private void checkReception(Peer sender, Heartbeat heartbeat, Observation observation) {
+  private boolean checkReception(Peer sender, Observation observation, Heartbeat heartbeat) {
     Heartbeat previous = observation.heartbeat;
     if (heartbeat.probeId() != 0 || previous == null || !previous.node().equals(heartbeat.node())) {
-      observation.unansweredProbeNanos = NO_PROBE;
-    } else if (observation.unansweredProbeNanos != NO_PROBE || isNamed(heartbeat.node())) {
-      observation.unansweredProbeNanos =
-          Math.min(observation.unansweredProbeNanos, clock.getNanoTime());
-      if (sender.getQueuedBytes() < MAX_QUEUED_BYTES) {
-        sender.send(createProbe());
-      }
+      observation.heartbeatsWithoutAnswer = 0;
+    } else if (++observation.heartbeatsWithoutAnswer >= HEARTBEATS_PER_PROBE
+        && sender.getQueuedBytes() < MAX_QUEUED_BYTES) {
+      sender.send(createProbe());
     }
-  }
-
-  private boolean isNamed(Member member) {
-    Layout layout = cluster.getLayout();
-    return layout.sequencer().equals(member)
-        || layout.layoutServers().isNamed(member)
-        || layout.findStripeIndex(member) >= 0;
+    return observation.heartbeatsWithoutAnswer <= MAX_HEARTBEATS_WITHOUT_ANSWER;
   }
 
   private void handleDisconnect(Peer peer) {

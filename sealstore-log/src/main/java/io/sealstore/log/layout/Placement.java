@@ -37,6 +37,7 @@ final class Placement {
     if (!placement.refillGroups(currentGroups)) {
       return Optional.empty();
     }
+    placement.replaceFullMembers();
     placement.addGroups(groupCount);
     return Optional.of(
         placement.groups.stream()
@@ -92,6 +93,23 @@ final class Placement {
       }
     }
     groups.add(group);
+  }
+
+  /** Without a spare, a full member stays: it can still seal, trim and store checkpoints. */
+  private void replaceFullMembers() {
+    for (int index = 0; index < groups.size(); index++) {
+      List<Candidate> group = groups.get(index);
+      for (int memberIndex = 0; memberIndex < group.size(); memberIndex++) {
+        if (group.get(memberIndex).isDiskFull()) {
+          Candidate fullMember = group.remove(memberIndex);
+          Candidate successor =
+              selectSpare(index, spare -> spare.isPreferred() && !spare.isDiskFull())
+                  .orElse(fullMember);
+          group.add(memberIndex, successor);
+          spares.remove(successor.member().nodeId());
+        }
+      }
+    }
   }
 
   private void addGroups(int groupCount) {

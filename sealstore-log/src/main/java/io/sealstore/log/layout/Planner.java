@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Group;
+import io.sealstore.protocol.log.Health;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ final class Planner {
   private final NodeMonitor monitor;
   private final FailureDetector detector;
   private final StallDetector stallDetector;
+  private final CutOffDetector cutOffDetector;
   private final CandidateSelector selector;
 
   Planner(
@@ -40,11 +42,13 @@ final class Planner {
       NodeMonitor monitor,
       FailureDetector detector,
       StallDetector stallDetector,
+      CutOffDetector cutOffDetector,
       CandidateSelector selector) {
     this.cluster = cluster;
     this.monitor = monitor;
     this.detector = detector;
     this.stallDetector = stallDetector;
+    this.cutOffDetector = cutOffDetector;
     this.selector = selector;
   }
 
@@ -66,6 +70,10 @@ final class Planner {
                 selector.isDrainPending() ? Urgency.DRAIN : Urgency.REPAIR,
                 describeChange(current, next),
                 next));
+  }
+
+  boolean isChangeUrgent() {
+    return selector.isDrainPending() || findOutage().isPresent();
   }
 
   /** A seal is irreversible, so it starts only if the heartbeats promise every recovery quorum. */
@@ -152,16 +160,21 @@ final class Planner {
         }
       }
     }
+    if (cutOffDetector.isSequencerCutOff()) {
+      return Optional.of(
+          "sequencer " + layout.sequencer().nodeId() + " is cut off from its clients");
+    }
     if (stallDetector.isStalled() && layout.stripes().stream().allMatch(this::hasDiskSpace)) {
       return Optional.of("sequencer " + layout.sequencer().nodeId() + " releases no offsets");
     }
     return Optional.empty();
   }
 
-  /** Returns whether f+1 members of {@code stripe} accept writes. */
+  /** Returns false if full disks keep {@code stripe} from having f+1 members that accept writes. */
   boolean hasDiskSpace(Group stripe) {
     return stripe.getNodeIds().stream()
-            .filter(nodeId -> !monitor.getHealth(nodeId).isDiskFull())
+            .filter(
+                nodeId -> !monitor.getHealth(nodeId).isDiskFull() && !detector.hasFailed(nodeId))
             .count()
         >= cluster.getLayout().getQuorumSize();
   }
@@ -199,6 +212,13 @@ final class Planner {
     if (monitor.hasRestarted(member)) {
       return member.nodeId() + " restarted";
     }
-    return member.nodeId() + (detector.hasFailed(member.nodeId()) ? " is down" : " is drained");
+    if (detector.hasFailed(member.nodeId())) {
+      return member.nodeId() + " is down";
+    }
+    Health health = monitor.getHealth(member.nodeId());
+    if (health.isStopping()) {
+      return member.nodeId() + " is stopping";
+    }
+    return member.nodeId() + (health.isDiskFull() ? " has a full disk" : " is drained");
   }
 }

@@ -1,5 +1,6 @@
 package io.sealstore.log.layout;
 
+import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.ClusterStatus;
@@ -96,7 +97,7 @@ final class StatusReporter {
                     + selectNodeIds(
                         stripe, member -> monitor.getHealth(member.nodeId()).isDiskFull())
                     + " are full.",
-                "Free or add disk space on these nodes, or run `sealstore checkpoint` to trim the log."));
+                "Commits are refused until the automatic checkpoint has trimmed the log. If that frees too little, add disk space or spare storage nodes."));
       }
     }
     List<String> sequencerIds = cluster.getTopology().getNodeIds(Role.SEQUENCER);
@@ -133,13 +134,18 @@ final class StatusReporter {
   private void addServingOutages(List<Problem> problems) {
     Topology topology = cluster.getTopology();
     Map<Integer, List<String>> readerIdsByShard = new TreeMap<>();
+    List<BucketRange> servedRanges =
+        topology.getNodeIds(Role.READER).stream()
+            .filter(monitor::isUp)
+            .map(monitor::getHealth)
+            .filter(Health::isReaderServing)
+            .map(Health::readerBuckets)
+            .toList();
     for (Topology.Node reader : topology.getNodes(Role.READER)) {
       readerIdsByShard.computeIfAbsent(reader.shard(), _ -> new ArrayList<>()).add(reader.id());
     }
     readerIdsByShard.forEach((shard, readerIds) -> {
-      if (readerIds.stream()
-          .noneMatch(
-              nodeId -> monitor.isUp(nodeId) && monitor.getHealth(nodeId).isReaderServing())) {
+      if (!BucketRange.ofShard(shard, topology.shardCount()).isCoveredBy(servedRanges)) {
         problems.add(
             new Problem(
                 "No reader of shard=" + shard + " is serving.",

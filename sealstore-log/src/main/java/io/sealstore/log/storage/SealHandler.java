@@ -74,7 +74,7 @@ final class SealHandler {
         Math.max(state.sealedEpoch(), index.getHighestEpoch()),
         index.getTrimOffset(),
         releases.getLayout().epoch() == epoch ? releases.getEndOffset() : 0,
-        index.collectEntryRuns(epoch),
+        index.collectEntryRuns(epoch, Math.max(1, releases.getLayout().stripes().size())),
         index.collectMarkerOffsets(epoch));
   }
 

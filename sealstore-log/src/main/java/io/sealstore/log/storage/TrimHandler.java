@@ -12,6 +12,7 @@ import io.sealstore.protocol.message.LogMessage.AnchorRequest;
 import io.sealstore.protocol.message.LogMessage.Trim;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -29,7 +30,7 @@ final class TrimHandler {
   private final Environment environment;
   private final LocalLog log;
   private final ReleaseTracker releases;
-  private final List<String> storageNodeIds;
+
   private long tickCount;
 
   TrimHandler(NodeContext context, LocalLog log, ReleaseTracker releases) {
@@ -37,11 +38,7 @@ final class TrimHandler {
     this.environment = context.environment();
     this.log = log;
     this.releases = releases;
-    String selfId = environment.getSelf().nodeId();
-    this.storageNodeIds =
-        context.topology().getNodeIds(Role.STORAGE).stream()
-            .filter(nodeId -> !nodeId.equals(selfId))
-            .toList();
+
     environment.addMessageHandler(
         Trim.class, (_, trim) -> log.trim(trim.trimOffset(), trim.anchorOffset(), trim.anchor()));
     environment.addMessageHandler(
@@ -60,10 +57,13 @@ final class TrimHandler {
   private void pollAnotherNode() {
     boolean isBehind = releases.getTrimOffset() > log.getIndex().getTrimOffset();
     if ((isBehind || ++tickCount % IDLE_TICK_COUNT == 0)
-        && context.layouts().getLayout().isBootstrapped()
-        && !storageNodeIds.isEmpty()) {
-      String nodeId = storageNodeIds.get(environment.getRandom().nextInt(storageNodeIds.size()));
-      environment.getPeer(nodeId).send(new AnchorRequest(environment.createRequestId()));
+        && context.layouts().getLayout().isBootstrapped()) {
+      List<String> nodeIds = new ArrayList<>(context.topology().getNodeIds(Role.STORAGE));
+      nodeIds.remove(environment.getSelf().nodeId());
+      if (!nodeIds.isEmpty()) {
+        String nodeId = nodeIds.get(environment.getRandom().nextInt(nodeIds.size()));
+        environment.getPeer(nodeId).send(new AnchorRequest(environment.createRequestId()));
+      }
     }
   }
 }

@@ -55,7 +55,7 @@ class PlacementTest {
   @Test
   void returnsNodeToItsLastStripe() {
     List<Candidate> candidates = createCandidates("a1", "b2", "c1", "d2");
-    candidates.add(new Candidate(Fixtures.createMember("e3"), "3", true, 1));
+    candidates.add(new Candidate(Fixtures.createMember("e3"), "3", true, false, 1));
     List<Group> groups =
         List.of(Fixtures.createGroup("a1", "b2"), Fixtures.createGroup("c1", "d2"));
 
@@ -108,13 +108,17 @@ class PlacementTest {
     for (String nodeId : nodeIds) {
       candidates.add(
           new Candidate(
-              Fixtures.createMember(nodeId), nodeId.substring(1), true, Candidate.NO_STRIPE));
+              Fixtures.createMember(nodeId),
+              nodeId.substring(1),
+              true,
+              false,
+              Candidate.NO_STRIPE));
     }
     return candidates;
   }
 
   private static Candidate createAvoidedCandidate(String nodeId) {
     return new Candidate(
-        Fixtures.createMember(nodeId), nodeId.substring(1), false, Candidate.NO_STRIPE);
+        Fixtures.createMember(nodeId), nodeId.substring(1), false, false, Candidate.NO_STRIPE);
   }
 }

@@ -1,5 +1,7 @@
 package io.sealstore.protocol.log;
 
+import io.sealstore.protocol.BucketRange;
+
 /**
  * What the roles of one node report in a heartbeat. The fields of roles that it lacks are unset.
  *
@@ -10,9 +12,14 @@ package io.sealstore.protocol.log;
  * @param sealedEpoch storage: the highest sealed epoch, or -1
  * @param repairedEpoch storage: the epoch in which it holds everything released of its stripe
  * @param isDiskFull storage: whether it refuses writes for lack of disk space
+ * @param isDiskLow storage: whether the log should be trimmed before the disk becomes full
  * @param trimOffset storage: lower offsets are trimmed
  * @param appliedOffset reader: the last applied offset
  * @param isReaderServing reader: whether it answers reads
+ * @param readerBuckets reader: the buckets that it holds
+ * @param sequencerSilenceNanos reader, gateway: how long it has not heard from this epoch's
+ *     sequencer
+ * @param isStopping whether the process is about to exit
  */
 public record Health(
     long storedEpoch,
@@ -22,9 +29,14 @@ public record Health(
     long sealedEpoch,
     long repairedEpoch,
     boolean isDiskFull,
+    boolean isDiskLow,
     long trimOffset,
     long appliedOffset,
-    boolean isReaderServing) {
+    boolean isReaderServing,
+    BucketRange readerBuckets,
+    long sequencerSilenceNanos,
+    boolean isStopping) {
   /** The health of a node that has sent no heartbeat. */
-  public static final Health UNKNOWN = new Health(-1, 0, 0, false, -1, 0, false, 0, 0, false);
+  public static final Health UNKNOWN =
+      new Health(-1, 0, 0, false, -1, 0, false, false, 0, 0, false, BucketRange.NONE, 0, false);
 }

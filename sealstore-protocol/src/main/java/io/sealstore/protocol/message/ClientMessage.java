@@ -2,6 +2,7 @@ package io.sealstore.protocol.message;
 
 import io.sealstore.Key;
 import io.sealstore.Limits;
+import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.transaction.ChangeRow;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Contention;
@@ -15,6 +16,7 @@ import io.sealstore.protocol.transaction.TableRow;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.VerdictRange;
 import io.sealstore.protocol.transaction.VersionedValue;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
@@ -142,6 +144,8 @@ public sealed interface ClientMessage extends Message {
       INVALID_REQUEST,
       /** The log no longer holds the changes after the position. */
       POSITION_TRIMMED,
+      /** The storage nodes have no space for the commit. Reads continue. */
+      DISK_FULL,
       /** The identity of the connection may not send this request. */
       PERMISSION_DENIED
     }
@@ -159,6 +163,8 @@ public sealed interface ClientMessage extends Message {
    * Reads the next records of {@code table} in {@code shard}. Each request renews the retention of
    * its snapshot on the reader that serves it.
    *
+   * @param shardCount that of the scan's first reply, or 0 in its first request. It need not be
+   *     that of the readers, which can change during the scan.
    * @param resumeToken empty at the start, and then that of the shard's previous reply
    */
   @WireId(12)
@@ -168,8 +174,24 @@ public sealed interface ClientMessage extends Message {
       SnapshotSelector selector,
       String table,
       int shard,
+      int shardCount,
       byte[] resumeToken)
-      implements ClientMessage {}
+      implements ClientMessage {
+    public TableScanRequest {
+      Limits.checkLimit("shardCount", shardCount, BucketRange.BUCKET_COUNT);
+      if (shard < 0 || shardCount < 0 || shard >= Math.max(1, shardCount)) {
+        throw new IllegalArgumentException(
+            "shard=" + shard + " is outside shardCount=" + shardCount);
+      }
+    }
+
+    /** Returns the bucket at which the scan continues. A token starts with a partition hash. */
+    public int getNextBucket() {
+      return resumeToken.length >= Long.BYTES
+          ? BucketRange.getBucket(ByteBuffer.wrap(resumeToken).getLong())
+          : BucketRange.ofShard(shard, Math.max(1, shardCount)).from();
+    }
+  }
 
   /** The shard is complete when {@code resumeToken} is empty. {@code rows} may be empty before. */
   @WireId(13)

@@ -116,4 +116,12 @@ public sealed interface LayoutMessage extends Message {
   /** Answers a {@link Prepare} or {@link Accept} whose ballot is below {@code promisedBallot}. */
   @WireId(139)
   record Preempted(long epoch, Ballot promisedBallot) implements LayoutMessage {}
+
+  /**
+   * Answers the heartbeats of readers and gateways while a replica is low on disk space.
+   *
+   * @param fullNodeIds the full replicas of the stripes that cannot store a batch, if any
+   */
+  @WireId(140)
+  record DiskPressure(List<String> fullNodeIds) implements LayoutMessage {}
 }

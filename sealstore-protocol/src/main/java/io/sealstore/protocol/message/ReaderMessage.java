@@ -1,5 +1,6 @@
 package io.sealstore.protocol.message;
 
+import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.ScanRequest;
 import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
@@ -33,9 +34,10 @@ public sealed interface ReaderMessage extends Message {
   @WireId(43)
   record PollReader(long gatewayIncarnation, boolean wantsVerdicts) implements ReaderMessage {}
 
-  /** The reader has applied the log through {@code snapshot}. */
+  /** The reader holds {@code buckets} and has applied the log through {@code snapshot}. */
   @WireId(44)
-  record ReaderProgress(long snapshot, boolean isServing) implements ReaderMessage {}
+  record ReaderProgress(long snapshot, boolean isServing, BucketRange buckets)
+      implements ReaderMessage {}
 
   /** One outcome per record of the batch, whose entry the reader has applied at {@code offset}. */
   @WireId(45)

@@ -4,6 +4,7 @@ import static io.sealstore.simulator.runtime.Property.DURABILITY;
 import static io.sealstore.simulator.runtime.Property.SAME_PREFIX;
 
 import io.sealstore.Position;
+import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.message.AdminMessage.DigestReply;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
@@ -24,7 +25,7 @@ import java.util.Objects;
 
 /** Checks each value, verdict and digest that a reader or a gateway sends against the true log. */
 public final class ReplyOracle {
-  private record ShardOffset(int shard, long offset) {}
+  private record ShardOffset(BucketRange buckets, long offset) {}
 
   private final LogOracle log;
   private final VerdictOracle verdicts;
@@ -96,7 +97,7 @@ public final class ReplyOracle {
   private void checkDigests(StateDigests digests) {
     Long recordDigest =
         recordDigests.putIfAbsent(
-            new ShardOffset(digests.shard(), digests.offset()), digests.recordDigest());
+            new ShardOffset(digests.buckets(), digests.offset()), digests.recordDigest());
     SAME_PREFIX.check(
         Objects.equals(digests.verdictDigest(), verdicts.findDigest(digests.offset()))
             && (recordDigest == null || recordDigest == digests.recordDigest()),

@@ -17,6 +17,7 @@ import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.transaction.format.EntryKind;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Fills the catalog until it can restore a shard above the trim offset. Anchors are only a
@@ -32,7 +33,7 @@ final class CheckpointLocator implements LogTailer.Listener {
   private final CheckpointCatalog catalog;
   private final ReleaseTracker releases;
   private final Runnable onLocated;
-  private final List<String> storageNodeIds;
+  private final Supplier<List<String>> storageNodeIds;
   private final int quorumSize;
   private final LogTailer scanner;
   private final Metrics.Counter scanCounter;
@@ -52,7 +53,7 @@ final class CheckpointLocator implements LogTailer.Listener {
     this.catalog = catalog;
     this.releases = releases;
     this.onLocated = onLocated;
-    this.storageNodeIds = context.topology().getNodeIds(Role.STORAGE);
+    this.storageNodeIds = () -> context.topology().getNodeIds(Role.STORAGE);
     this.quorumSize = context.topology().tolerance() + 1;
     this.scanner = new LogTailer(context, releases, fetcher, TagRange.NONE, this);
     this.scanCounter =
@@ -88,7 +89,7 @@ final class CheckpointLocator implements LogTailer.Listener {
   }
 
   private void sendRequests(long id) {
-    storageNodeIds.forEach(nodeId -> environment.getPeer(nodeId).send(new AnchorRequest(id)));
+    storageNodeIds.get().forEach(nodeId -> environment.getPeer(nodeId).send(new AnchorRequest(id)));
     environment.schedule(ANCHOR_TIMEOUT_NANOS, () -> handleTimeout(id));
   }
 
@@ -112,7 +113,7 @@ final class CheckpointLocator implements LogTailer.Listener {
       catalog.addAnchor(anchor.anchor());
     }
     replyCount++;
-    if (replyCount == storageNodeIds.size() || (replyCount >= quorumSize && canRestore())) {
+    if (replyCount == storageNodeIds.get().size() || (replyCount >= quorumSize && canRestore())) {
       finishRequests();
     }
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.OnDemandTimer;
+import io.sealstore.log.client.DiskPressureTracker;
 import io.sealstore.log.client.LogTailer;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
@@ -22,6 +23,9 @@ final class CheckpointScheduler {
   /** The log grows by this multiple of all shards' checkpoints between two starts. */
   private static final int LOG_BYTES_PER_CHECKPOINT_BYTE = 2;
 
+  /** While a disk is low on space, the interval between checkpoints is this many times shorter. */
+  private static final int LOW_DISK_INTERVAL_DIVISOR = 4;
+
   /** A replica that lags by more offsets would write a checkpoint that is already old. */
   private static final int MAX_LAG = 4096;
 
@@ -32,6 +36,7 @@ final class CheckpointScheduler {
   private final BucketRange buckets;
   private final CheckpointCatalog catalog;
   private final LogTailer tailer;
+  private final DiskPressureTracker diskPressure;
   private final ConfirmingAppender appender;
   private final int replicaIndex;
   private final OnDemandTimer stepTimer;
@@ -54,12 +59,14 @@ final class CheckpointScheduler {
       CheckpointSettings settings,
       BucketRange buckets,
       CheckpointCatalog catalog,
-      LogTailer tailer) {
+      LogTailer tailer,
+      DiskPressureTracker diskPressure) {
     this.environment = context.environment();
     this.settings = settings;
     this.buckets = buckets;
     this.catalog = catalog;
     this.tailer = tailer;
+    this.diskPressure = diskPressure;
     this.appender = new ConfirmingAppender(context);
     this.replicaIndex = findReplicaIndex(context.topology(), environment.getSelf().nodeId());
     this.stepTimer = new OnDemandTimer(environment, this::runStep);
@@ -103,7 +110,11 @@ final class CheckpointScheduler {
     long growthBytes = state.replayer().getLogBytes() - last.header().startLogBytes();
     intervalBytes =
         Math.max(settings.minLogBytes(), LOG_BYTES_PER_CHECKPOINT_BYTE * catalog.getTotalBytes());
-    isRequested = requestOffset > last.getStartOffset();
+    intervalBytes /= diskPressure.isLow() ? LOW_DISK_INTERVAL_DIVISOR : 1;
+    // A full log stops growing, so any batch that a checkpoint would allow to trim is reason
+    // enough.
+    isRequested =
+        requestOffset > last.getStartOffset() || (diskPressure.isFull() && growthBytes > 0);
     if (!isRequested && growthBytes < intervalBytes) {
       stopWriting();
       resetTurn();

@@ -3,6 +3,7 @@ package io.sealstore.transaction.checkpoint;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.NodeContext;
+import io.sealstore.log.client.DiskPressureTracker;
 import io.sealstore.log.client.EntryFetcher;
 import io.sealstore.log.client.LogTailer;
 import io.sealstore.log.client.ReleaseTracker;
@@ -62,8 +63,10 @@ public final class Checkpoints {
     this.locator =
         new CheckpointLocator(context, buckets, catalog, releases, fetcher, this::startLoading);
     this.pipeline = new EntryPipeline(context, fetcher, this::finishRestore, this::abortRestore);
-    this.scheduler = new CheckpointScheduler(context, settings, buckets, catalog, tailer);
-    this.trimmer = new LogTrimmer(context, settings, catalog, releases);
+    var diskPressure = new DiskPressureTracker(context.environment());
+    this.scheduler =
+        new CheckpointScheduler(context, settings, buckets, catalog, tailer, diskPressure);
+    this.trimmer = new LogTrimmer(context, settings, catalog, releases, diskPressure);
     this.requests = new CheckpointRequests(context);
     Metrics metrics = context.environment().getMetrics();
     this.restoreCounter = metrics.getCounter("restore_starts", "Restores from a checkpoint");

@@ -3,6 +3,7 @@ package io.sealstore.transaction.checkpoint;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.log.NodeContext;
+import io.sealstore.log.client.DiskPressureTracker;
 import io.sealstore.log.client.ReleaseTracker;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
@@ -29,6 +30,7 @@ final class LogTrimmer {
   private final CheckpointSettings settings;
   private final CheckpointCatalog catalog;
   private final ReleaseTracker releases;
+  private final DiskPressureTracker diskPressure;
   private final Queue<DelayedTrim> delayedTrims = new ArrayDeque<>();
   private long scheduledOffset = Layout.FIRST_OFFSET;
   private long trimOffset = Layout.FIRST_OFFSET;
@@ -41,12 +43,14 @@ final class LogTrimmer {
       NodeContext context,
       CheckpointSettings settings,
       CheckpointCatalog catalog,
-      ReleaseTracker releases) {
+      ReleaseTracker releases,
+      DiskPressureTracker diskPressure) {
     this.context = context;
     this.environment = context.environment();
     this.settings = settings;
     this.catalog = catalog;
     this.releases = releases;
+    this.diskPressure = diskPressure;
     environment
         .getMetrics()
         .setGauge("checkpoint_bytes", "Size of all shards' checkpoints", catalog::getTotalBytes);
@@ -67,7 +71,9 @@ final class LogTrimmer {
     while (!delayedTrims.isEmpty() && nowNanos - delayedTrims.element().deadlineNanos() >= 0) {
       trimOffset = Math.max(trimOffset, delayedTrims.remove().trimOffset());
     }
-    if (safeOffset > requestOffset) {
+    if (diskPressure.isLow()) {
+      trimOffset = Math.max(trimOffset, safeOffset);
+    } else if (safeOffset > requestOffset) {
       trimOffset = Math.max(trimOffset, requestOffset + 1);
     }
     long anchorOffset = catalog.getAnchorOffset();

@@ -3,6 +3,7 @@ package io.sealstore.transaction.gateway;
 import io.sealstore.Position;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.Pacer;
+import io.sealstore.log.client.DiskPressureTracker;
 import io.sealstore.log.client.LogAppender;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.LogMessage.Grant;
@@ -32,6 +33,7 @@ final class CommitBatcher {
   private final Environment environment;
   private final GatewaySettings settings;
   private final ReaderPool readers;
+  private final DiskPressureTracker diskPressure;
   private final LogAppender appender;
   private final Pacer pacer;
   private final Deque<Commit> queue = new ArrayDeque<>();
@@ -42,10 +44,15 @@ final class CommitBatcher {
   private int unansweredCount;
   private long lastProgressNanos;
 
-  CommitBatcher(NodeContext context, GatewaySettings settings, ReaderPool readers) {
+  CommitBatcher(
+      NodeContext context,
+      GatewaySettings settings,
+      ReaderPool readers,
+      DiskPressureTracker diskPressure) {
     this.environment = context.environment();
     this.settings = settings;
     this.readers = readers;
+    this.diskPressure = diskPressure;
     this.appender = new LogAppender(context);
     this.pacer = new Pacer(environment, settings.batchIntervalNanos());
     this.batchCount = environment.getMetrics().getCounter("gateway_batches", "Entries written");
@@ -159,6 +166,12 @@ final class CommitBatcher {
         writtenBatches.put(batchId, this);
       }
       return BatchEntry.encode(environment.getSelf().incarnation(), batchId, transactions);
+    }
+
+    /** The gateway admits no new commit now, so the reserve takes only those in flight. */
+    @Override
+    public boolean mayUseReserve() {
+      return diskPressure.isFull();
     }
 
     /** The lost entry may still be in the log, so the filter must not refuse these copies. */

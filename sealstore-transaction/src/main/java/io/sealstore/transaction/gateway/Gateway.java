@@ -4,16 +4,19 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.Key;
 import io.sealstore.log.NodeContext;
+import io.sealstore.log.client.DiskPressureTracker;
 import io.sealstore.log.client.ReadBarrier;
 import io.sealstore.protocol.message.ClientMessage.ChangeRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.Ping;
 import io.sealstore.protocol.message.ClientMessage.Pong;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.ScanRequest;
 import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
 import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Priority;
@@ -30,6 +33,8 @@ public final class Gateway {
   private static final long STALL_TIMEOUT_NANOS = MILLISECONDS.toNanos(750);
 
   private final AdmissionControl admission;
+  private final DiskPressureTracker diskPressure;
+  private final Counter diskFullRefusalCount;
   private final ReaderPool readers;
   private final ReadBarrier barrier;
   private final ReadRouter router;
@@ -39,13 +44,17 @@ public final class Gateway {
 
   public Gateway(NodeContext context, GatewaySettings settings) {
     Environment environment = context.environment();
-
+    this.diskPressure = new DiskPressureTracker(environment);
+    this.diskFullRefusalCount =
+        environment
+            .getMetrics()
+            .getCounter("gateway_disk_full_refusals", "Commits refused for disk space");
     this.readers = new ReaderPool(context);
     this.barrier = new ReadBarrier(context, settings.barrierIntervalNanos());
     var calls = new ReaderCalls(environment, readers);
     this.router = new ReadRouter(readers, calls, barrier, environment);
     this.feed = new ChangeFeedService(context, readers, calls, barrier);
-    this.batcher = new CommitBatcher(context, settings, readers);
+    this.batcher = new CommitBatcher(context, settings, readers, diskPressure);
     this.admission =
         new AdmissionControl(environment, settings.maxInFlightBytes(), this::getStallNanos);
     this.conditionChecker = new ConditionChecker(router, batcher);
@@ -129,6 +138,13 @@ public final class Gateway {
     ClientSession session = admission.getSession(client);
     // Rule 9: a duplicate that the network made could be refused while the original commits.
     if (!session.isNewCommit(request.requestId())) {
+      return;
+    }
+    // Only the log can answer a resubmission, and refusing it would leave its outcome unknown.
+    if (diskPressure.isFull() && !request.isResubmission()) {
+      diskFullRefusalCount.increment();
+      String detail = "the disks of storage nodes=" + diskPressure.getFullNodeIds() + " are full";
+      client.send(new Refusal(request.requestId(), Refusal.Reason.DISK_FULL, detail));
       return;
     }
     long sizeBytes =

@@ -73,19 +73,22 @@ final class ReadRouter {
   }
 
   void routeTableScan(TableScanRequest scan, Consumer<ClientMessage> onReply) {
-    if (scan.shard() < 0 || scan.shard() >= readers.getShardCount()) {
-      String detail = "shard=" + scan.shard() + " is outside shardCount=" + readers.getShardCount();
-      onReply.accept(new Refusal(0, Refusal.Reason.INVALID_REQUEST, detail));
-      return;
-    }
+
     resolveSelector(
         scan.selector(),
         selector -> {
           long id = environment.createRequestId();
           var request =
               new TableScanRequest(
-                  id, scan.priority(), selector, scan.table(), scan.shard(), scan.resumeToken());
-          calls.startCall(scan.shard(), id, new ShardTableScan(request), onReply);
+                  id,
+                  scan.priority(),
+                  selector,
+                  scan.table(),
+                  scan.shard(),
+                  scan.shardCount(),
+                  scan.resumeToken());
+          calls.startCall(
+              readers.getShard(scan.getNextBucket()), id, new ShardTableScan(request), onReply);
         });
   }
 
@@ -177,7 +180,6 @@ final class ReadRouter {
   }
 
   private int getShard(Key key) {
-    return BucketRange.getShard(
-        BucketRange.getBucket(key.getPartitionHash()), readers.getShardCount());
+    return readers.getShard(BucketRange.getBucket(key.getPartitionHash()));
   }
 }

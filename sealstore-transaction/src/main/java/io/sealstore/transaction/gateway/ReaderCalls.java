@@ -2,6 +2,7 @@ package io.sealstore.transaction.gateway;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
@@ -24,6 +25,7 @@ final class ReaderCalls {
   private static final class Call {
     final long requestId;
     final ReaderMessage message;
+    final BucketRange buckets;
     final Consumer<ClientMessage> onReply;
     RemoteReader reader;
     int checkCount;
@@ -31,10 +33,12 @@ final class ReaderCalls {
     Call(
         long requestId,
         ReaderMessage message,
+        BucketRange buckets,
         Consumer<ClientMessage> onReply,
         RemoteReader reader) {
       this.requestId = requestId;
       this.message = message;
+      this.buckets = buckets;
       this.onReply = onReply;
       this.reader = reader;
     }
@@ -67,18 +71,22 @@ final class ReaderCalls {
       int shard, long requestId, ReaderMessage message, Consumer<ClientMessage> onReply) {
     RemoteReader reader = readers.findReader(shard);
     if (reader == null) {
-      onReply.accept(createUnavailableRefusal(shard));
+      onReply.accept(createUnavailableRefusal(readers.getBuckets(shard)));
     } else {
-      startCall(reader, requestId, message, onReply);
+      sendCall(new Call(requestId, message, readers.getBuckets(shard), onReply, reader));
     }
   }
 
   /** Starts at {@code reader}, and moves like any call to a healthier replica of its shard. */
   void startCall(
       RemoteReader reader, long requestId, ReaderMessage message, Consumer<ClientMessage> onReply) {
-    calls.put(requestId, new Call(requestId, message, onReply, reader));
-    reader.callCount++;
-    reader.peer.send(message);
+    sendCall(new Call(requestId, message, reader.buckets, onReply, reader));
+  }
+
+  private void sendCall(Call call) {
+    calls.put(call.requestId, call);
+    call.reader.callCount++;
+    call.reader.peer.send(call.message);
   }
 
   private void handleReply(Peer sender, ClientMessage reply, long snapshot) {
@@ -106,10 +114,10 @@ final class ReaderCalls {
       return;
     }
     for (Call call : List.copyOf(calls.values())) {
-      RemoteReader best = readers.findReader(call.reader.shard);
+      RemoteReader best = readers.findReader(call.buckets);
       if (best == null || ++call.checkCount > TIMEOUT_NANOS / ReaderPool.POLL_INTERVAL_NANOS) {
-        finishCall(call.requestId, createUnavailableRefusal(call.reader.shard));
-      } else if (best.isHealthierThan(call.reader)) {
+        finishCall(call.requestId, createUnavailableRefusal(call.buckets));
+      } else if (best.isHealthierThan(call.reader) || !call.reader.buckets.contains(call.buckets)) {
         moveCount.increment();
         call.reader.callCount--;
         call.reader = best;
@@ -119,8 +127,8 @@ final class ReaderCalls {
     }
   }
 
-  private static Refusal createUnavailableRefusal(int shard) {
+  private static Refusal createUnavailableRefusal(BucketRange buckets) {
     return new Refusal(
-        0, Refusal.Reason.UNAVAILABLE, "no reader of shard=" + shard + " is serving");
+        0, Refusal.Reason.UNAVAILABLE, "no reader of buckets=" + buckets + " is serving");
   }
 }

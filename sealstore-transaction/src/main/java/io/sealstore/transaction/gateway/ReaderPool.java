@@ -3,6 +3,7 @@ package io.sealstore.transaction.gateway;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.NodeContext;
+import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.message.ReaderMessage.PollReader;
@@ -12,15 +13,21 @@ import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.transaction.gateway.RemoteReader.Health;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Polls all readers, and chooses which of them serve each shard and which send verdicts. */
+/**
+ * Polls all readers, and chooses which of them serve each shard and which send verdicts. The shards
+ * are cut wherever the range of a reader starts or ends, so while the shard count changes, readers
+ * with old and new ranges serve side by side.
+ */
 final class ReaderPool {
   static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
@@ -32,7 +39,10 @@ final class ReaderPool {
   private final Map<Peer, RemoteReader> readersByPeer = new HashMap<>();
 
   /** Constant during a batch of events, so that its requests share one packet per shard. */
-  private final @Nullable RemoteReader[] chosenReaders;
+  private @Nullable RemoteReader[] chosenReaders = new RemoteReader[1];
+
+  private BucketRange[] shardRanges = {BucketRange.ALL};
+  private final short[] shardsByBucket = new short[BucketRange.BUCKET_COUNT];
 
   private long newestSnapshot;
   private long snapshotOnePollAgo;
@@ -40,21 +50,21 @@ final class ReaderPool {
 
   ReaderPool(NodeContext context) {
     this.environment = context.environment();
-    this.chosenReaders = new RemoteReader[context.topology().shardCount()];
-    for (Topology.Node node : context.topology().getNodes(Role.READER)) {
-      var reader = new RemoteReader(environment.getPeer(node.id()), node.shard());
-      readers.add(reader);
-      readersByPeer.put(reader.peer, reader);
-    }
-    Collections.shuffle(readers, environment.getRandom());
+    updateReaders(context.topology());
+    context.topologies().addListener(() -> updateReaders(context.topology()));
     environment.addMessageHandler(ReaderProgress.class, this::handleReaderProgress);
     environment.addDisconnectHandler(this::handleDisconnect);
     environment.addFlushHandler(this::chooseReaders);
     environment.scheduleRepeatedly(POLL_INTERVAL_NANOS, this::pollReaders);
   }
 
-  int getShardCount() {
-    return chosenReaders.length;
+  /** The result is valid until the next event. */
+  int getShard(int bucket) {
+    return shardsByBucket[bucket];
+  }
+
+  BucketRange getBuckets(int shard) {
+    return shardRanges[shard];
   }
 
   /** Returns the newest snapshot that any reader has reported, or 0. */
@@ -75,13 +85,27 @@ final class ReaderPool {
     return chosenReaders[shard];
   }
 
+  /** Returns the best reader that holds all of {@code buckets}. */
+  @Nullable RemoteReader findReader(BucketRange buckets) {
+    RemoteReader best = null;
+    for (RemoteReader reader : readers) {
+      if (reader.isServing && reader.buckets.contains(buckets) && isPreferable(reader, best)) {
+        best = reader;
+      }
+    }
+    return best;
+  }
+
   /** Returns the shard whose reader is best for a request that any shard can serve. */
   int chooseAnyShard() {
-    RemoteReader best = null;
-    for (RemoteReader reader : chosenReaders) {
-      best = reader != null && isPreferable(reader, best) ? reader : best;
+    int bestShard = 0;
+    for (int shard = 1; shard < chosenReaders.length; shard++) {
+      RemoteReader reader = chosenReaders[shard];
+      if (reader != null && isPreferable(reader, chosenReaders[bestShard])) {
+        bestShard = shard;
+      }
     }
-    return best == null ? 0 : best.shard;
+    return bestShard;
   }
 
   /** Returns the serving readers, as of the last poll with the healthiest first. */
@@ -114,7 +138,41 @@ final class ReaderPool {
       reader.isServing = progress.isServing();
       reader.snapshot = progress.snapshot(); // A reader that restores moves backwards.
       recordProgress(sender, progress.snapshot());
+      if (!progress.buckets().equals(reader.buckets)) {
+        reader.buckets = progress.buckets();
+        cutShards();
+      }
     }
+  }
+
+  private void updateReaders(Topology topology) {
+    List<Peer> peers = topology.getNodeIds(Role.READER).stream().map(environment::getPeer).toList();
+    readersByPeer.keySet().retainAll(peers);
+    readers.removeIf(reader -> !readersByPeer.containsKey(reader.peer));
+    for (Peer peer : peers) {
+      if (!readersByPeer.containsKey(peer)) {
+        var reader = new RemoteReader(peer);
+        readers.add(environment.getRandom().nextInt(readers.size() + 1), reader);
+        readersByPeer.put(peer, reader);
+      }
+    }
+    cutShards();
+  }
+
+  private void cutShards() {
+    int[] boundaries =
+        Stream.concat(Stream.of(BucketRange.ALL), readers.stream().map(reader -> reader.buckets))
+            .flatMapToInt(range -> IntStream.of(range.from(), range.to()))
+            .sorted()
+            .distinct()
+            .toArray();
+    shardRanges = new BucketRange[boundaries.length - 1];
+    for (int shard = 0; shard < shardRanges.length; shard++) {
+      shardRanges[shard] = new BucketRange(boundaries[shard], boundaries[shard + 1]);
+      Arrays.fill(shardsByBucket, boundaries[shard], boundaries[shard + 1], (short) shard);
+    }
+    chosenReaders = new RemoteReader[shardRanges.length];
+    chooseReaders();
   }
 
   private void handleDisconnect(Peer peer) {
@@ -130,8 +188,14 @@ final class ReaderPool {
       chosenReaders[shard] = null;
     }
     for (RemoteReader reader : readers) {
-      if (reader.isServing && isPreferable(reader, chosenReaders[reader.shard])) {
-        chosenReaders[reader.shard] = reader;
+      if (!reader.isServing) {
+        continue;
+      }
+      int lastShard = getShard(reader.buckets.to() - 1);
+      for (int shard = getShard(reader.buckets.from()); shard <= lastShard; shard++) {
+        if (isPreferable(reader, chosenReaders[shard])) {
+          chosenReaders[shard] = reader;
+        }
       }
     }
   }

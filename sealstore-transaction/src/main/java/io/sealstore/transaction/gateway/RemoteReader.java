@@ -1,5 +1,6 @@
 package io.sealstore.transaction.gateway;
 
+import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.runtime.Peer;
 
 /**
@@ -17,7 +18,7 @@ final class RemoteReader {
   private static final int MAX_UNANSWERED_POLLS = 2;
 
   final Peer peer;
-  final int shard;
+  BucketRange buckets = BucketRange.NONE;
   long snapshot;
   boolean isServing;
   boolean isLagging;
@@ -25,9 +26,8 @@ final class RemoteReader {
   int unansweredPollCount;
   int callCount;
 
-  RemoteReader(Peer peer, int shard) {
+  RemoteReader(Peer peer) {
     this.peer = peer;
-    this.shard = shard;
   }
 
   Health getHealth() {

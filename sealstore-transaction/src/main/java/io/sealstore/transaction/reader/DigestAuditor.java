@@ -37,19 +37,22 @@ final class DigestAuditor {
   private final Environment environment;
   private final Supplier<ShardState> currentState;
   private final Runnable reloadTask;
-  private final List<String> peerIds;
+
   private final Counter comparisonCounter;
   private final Counter mismatchCounter;
   private final Counter divergenceCounter;
   private final Map<Peer, StateDigests> replies = new LinkedHashMap<>();
   private @Nullable StateDigests ownDigests;
+  private List<String> peerIds;
   private long requestId;
 
   DigestAuditor(NodeContext context, Supplier<ShardState> currentState, Runnable reloadTask) {
     this.environment = context.environment();
     this.currentState = currentState;
     this.reloadTask = reloadTask;
-    this.peerIds = selectPeerIds(context.topology(), environment.getSelf().nodeId());
+    String ownId = environment.getSelf().nodeId();
+    this.peerIds = selectPeerIds(context.topology(), ownId);
+    context.topologies().addListener(() -> peerIds = selectPeerIds(context.topology(), ownId));
     var metrics = environment.getMetrics();
     this.comparisonCounter =
         metrics.getCounter("reader_digest_comparisons", "Digests compared with another reader's");
@@ -108,7 +111,8 @@ final class DigestAuditor {
       replies
           .values()
           .removeIf(other ->
-              other.shard() != own.shard() || other.verdictDigest() != own.verdictDigest());
+              !other.buckets().equals(own.buckets())
+                  || other.verdictDigest() != own.verdictDigest());
       if (!isConfirmed(own, StateDigests::recordDigest)) {
         discardState(own);
       }

@@ -3,6 +3,7 @@ package io.sealstore.transaction.reader;
 import static io.sealstore.transaction.store.RecordStore.ROW_OVERHEAD_BYTES;
 
 import io.sealstore.Key;
+import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
@@ -98,10 +99,14 @@ final class ReadExecutor {
   }
 
   private ClientMessage scanTable(RecordStore store, TableScanRequest request, long snapshot) {
+    int shardCount = request.shardCount() == 0 ? shard.shardCount() : request.shardCount();
+    BucketRange requested = BucketRange.ofShard(request.shard(), shardCount);
+    int endBucket = Math.min(requested.to(), shard.buckets().to());
     RecordCursor cursor;
     try {
       Key table = Key.ofScannedTable(request.table());
-      cursor = store.openTableCursor(shard.buckets(), table, snapshot, request.resumeToken());
+      var buckets = new BucketRange(Math.max(requested.from(), shard.buckets().from()), endBucket);
+      cursor = store.openTableCursor(buckets, table, snapshot, request.resumeToken());
     } catch (IllegalArgumentException e) {
       return new Refusal(
           request.requestId(), Refusal.Reason.INVALID_REQUEST, String.valueOf(e.getMessage()));
@@ -110,8 +115,11 @@ final class ReadExecutor {
     var page = new TablePage();
     cursor.visitRecords(MAX_TABLE_VISIT_COUNT, page);
     rowCounter.add(page.rows.size());
-    return new TableScanReply(
-        request.requestId(), snapshot, shard.shardCount(), page.rows, cursor.getResumeToken());
+    byte[] resumeToken = cursor.getResumeToken();
+    if (resumeToken.length == 0 && endBucket < requested.to()) {
+      resumeToken = RecordCursor.createResumeToken(endBucket); // Another reader continues.
+    }
+    return new TableScanReply(request.requestId(), snapshot, shardCount, page.rows, resumeToken);
   }
 
   private final class TablePage implements RecordVisitor {

@@ -112,15 +112,9 @@ final class ReadService {
   }
 
   private void handleTableScan(Peer peer, TableScanRequest request) {
-    if (request.shard() == shard.index()) {
+    if (checkBucket(peer, request, request.getNextBucket())) {
       long sizeBytes = 2L * request.table().length() + request.resumeToken().length;
       enqueueRead(peer, request, request.selector(), sizeBytes);
-    } else {
-      refuse(
-          peer,
-          request,
-          Reason.INVALID_REQUEST,
-          "shard=" + request.shard() + " is not the reader's shard=" + shard.index());
     }
   }
 
@@ -207,13 +201,18 @@ final class ReadService {
 
   /** Refuses {@code request} and returns false if {@code key} belongs to another shard. */
   private boolean checkShard(Peer peer, ClientMessage request, Key key) {
-    boolean isInShard = shard.buckets().contains(BucketRange.getBucket(key.getPartitionHash()));
+    return checkBucket(peer, request, BucketRange.getBucket(key.getPartitionHash()));
+  }
+
+  /** A gateway may not know yet that this reader has restarted with another range. */
+  private boolean checkBucket(Peer peer, ClientMessage request, int bucket) {
+    boolean isInShard = shard.buckets().contains(bucket);
     if (!isInShard) {
       refuse(
           peer,
           request,
-          Reason.INVALID_REQUEST,
-          "key=" + key + " is not in shard=" + shard.index());
+          Reason.UNAVAILABLE,
+          "bucket=" + bucket + " is not in shard=" + shard.index());
     }
     return isInShard;
   }

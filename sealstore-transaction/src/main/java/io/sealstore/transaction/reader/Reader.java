@@ -50,6 +50,7 @@ public final class Reader {
     this.environment = context.environment();
     this.settings = settings;
     this.shard = Shard.of(context);
+    context.health().readerBuckets = shard.buckets();
     this.state = createEmptyState();
     this.retention = new SnapshotRetention(settings.snapshotRetentionNanos());
     this.lagMonitor = new LagMonitor(environment);
@@ -71,9 +72,7 @@ public final class Reader {
     this.checkpoints =
         new Checkpoints(
             context, settings.checkpoints(), shard.buckets(), releases, fetcher, tailer, listener);
-    environment.addMessageHandler(
-        PollReader.class,
-        (gateway, _) -> gateway.send(new ReaderProgress(state.getAppliedSnapshot(), isServing)));
+    environment.addMessageHandler(PollReader.class, (gateway, _) -> gateway.send(createProgress()));
     environment.scheduleRepeatedly(RETENTION_INTERVAL_NANOS, this::discardOldSnapshots);
     environment.addShutdownHandler(() -> state.close());
     registerGauges(environment.getMetrics());
@@ -84,9 +83,15 @@ public final class Reader {
     return state;
   }
 
+  /** A stopping reader still answers what is in flight, while the gateways turn to others. */
+  private ReaderProgress createProgress() {
+    return new ReaderProgress(
+        state.getAppliedSnapshot(), isServing && !context.health().isStopping, shard.buckets());
+  }
+
   private ShardState createEmptyState() {
     var replayer = new Replayer(settings.replayFormat(), shard.buckets(), environment.getMetrics());
-    return new ShardState(settings, shard.index(), replayer);
+    return new ShardState(settings, shard.buckets(), replayer);
   }
 
   /** Discards everything that was derived from the log and derives it again. */

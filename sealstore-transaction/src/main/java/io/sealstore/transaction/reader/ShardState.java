@@ -1,6 +1,7 @@
 package io.sealstore.transaction.reader;
 
 import io.sealstore.Position;
+import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.transaction.EntryVerdicts;
 import io.sealstore.protocol.transaction.StateDigests;
 import io.sealstore.transaction.replay.Replayer;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class ShardState implements AutoCloseable {
   private static final long MAX_HISTORY_BYTES = 256 << 20;
 
-  private final int shard;
+  private final BucketRange buckets;
   private final Replayer replayer;
   private final RecordStore store;
   private final VerdictHistory history = new VerdictHistory(MAX_HISTORY_BYTES);
@@ -24,8 +25,8 @@ final class ShardState implements AutoCloseable {
   private long firstReadableOffset = Long.MAX_VALUE;
 
   /** Creates an empty state, which is unreadable until {@link #finishRestore}. */
-  ShardState(ReaderSettings settings, int shard, Replayer replayer) {
-    this.shard = shard;
+  ShardState(ReaderSettings settings, BucketRange buckets, Replayer replayer) {
+    this.buckets = buckets;
     this.replayer = replayer;
     this.store = new RecordStore(settings.store());
     this.verdictDigests = new long[settings.digestHistorySize()];
@@ -94,7 +95,7 @@ final class ShardState implements AutoCloseable {
       return null;
     }
     int index = (int) (offset % verdictDigests.length);
-    return new StateDigests(offset, shard, verdictDigests[index], recordDigests[index]);
+    return new StateDigests(offset, buckets, verdictDigests[index], recordDigests[index]);
   }
 
   @Override

@@ -22,8 +22,7 @@ public final class RecordCursor {
   private record Head(long block, KeySlice key) {}
 
   private static final int HEAD_BATCH_SIZE = 32;
-  private static final int BUCKET_SHIFT =
-      Long.SIZE - Integer.numberOfTrailingZeros(BucketRange.BUCKET_COUNT);
+
   private static final Comparator<Head> HEAD_ORDER =
       Comparator.comparing(Head::key, RecordCursor::comparePartitions)
           .thenComparing(head -> RecordIndex.isPartitionHeader(head.block()));
@@ -52,8 +51,8 @@ public final class RecordCursor {
     this.store = store;
     this.snapshot = snapshot;
     this.table = table;
-    this.nextHash = (long) buckets.from() << BUCKET_SHIFT;
-    this.lastHash = ((long) buckets.to() << BUCKET_SHIFT) - 1;
+    this.nextHash = BucketRange.getFirstHash(buckets.from());
+    this.lastHash = BucketRange.getFirstHash(buckets.to()) - 1;
     this.isFinished = buckets.from() == buckets.to();
     if (resumeToken.length > 0) {
       readResumeToken(resumeToken, buckets);
@@ -82,6 +81,11 @@ public final class RecordCursor {
     }
     byte[] key = lastKey == null ? KeySlice.NO_BYTES : lastKey.bytes;
     return ByteBuffer.allocate(Long.BYTES + key.length).putLong(nextHash).put(key).array();
+  }
+
+  /** Returns the position before the first record of {@code bucket}. */
+  public static byte[] createResumeToken(int bucket) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(BucketRange.getFirstHash(bucket)).array();
   }
 
   private void readResumeToken(byte[] token, BucketRange buckets) {

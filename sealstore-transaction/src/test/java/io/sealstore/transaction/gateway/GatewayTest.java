@@ -196,8 +196,9 @@ class GatewayTest {
 
   /** The value of each key is the key itself. */
   private void startReader(Environment reader) {
+    var buckets = BucketRange.ofShard(reader.getSelf().nodeId().charAt(0) - '0', 2);
     reader.addMessageHandler(
-        PollReader.class, (sender, _) -> sender.send(new ReaderProgress(SNAPSHOT, true)));
+        PollReader.class, (sender, _) -> sender.send(new ReaderProgress(SNAPSHOT, true, buckets)));
     reader.addMessageHandler(
         ShardRead.class,
         (sender, read) -> {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
 import io.sealstore.Position;
+import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.message.AdminMessage.OutcomeReply;
 import io.sealstore.protocol.message.AdminMessage.OutcomeRequest;
@@ -101,9 +102,9 @@ class ReaderTest extends ReaderFixture {
     assertRefused(createRead(ofExact(Position.pack(1, 0)), KEY), Reason.INVALID_REQUEST);
     assertRefused(createRead(ofExact(-1), KEY), Reason.INVALID_REQUEST);
     assertRefused(createRead(fresh, KEY), Reason.INVALID_REQUEST);
-    assertRefused(createRead(selectAtLeast(0, 0), KEY, findKey(1)), Reason.INVALID_REQUEST);
-    assertRefused(createScan(findKey(1)), Reason.INVALID_REQUEST);
-    assertRefused(createTableScan("t", 1, new byte[0]), Reason.INVALID_REQUEST);
+    assertRefused(createRead(selectAtLeast(0, 0), KEY, findKey(1)), Reason.UNAVAILABLE);
+    assertRefused(createScan(findKey(1)), Reason.UNAVAILABLE);
+    assertRefused(createTableScan("t", 1, new byte[0]), Reason.UNAVAILABLE);
     assertRefused(createTableScan("$system", 0, new byte[0]), Reason.INVALID_REQUEST);
     for (int tokenSize : new int[] {3, 9, 20}) {
       assertRefused(createTableScan("t", 0, new byte[tokenSize]), Reason.INVALID_REQUEST);
@@ -195,7 +196,7 @@ class ReaderTest extends ReaderFixture {
     cluster.isStorageReachable = true;
     cluster.advanceMillis(5000);
     assertThat(sendRequest(new PollReader(1, false), ReaderProgress.class))
-        .isEqualTo(new ReaderProgress(getSnapshotAt(1), true));
+        .isEqualTo(new ReaderProgress(getSnapshotAt(1), true, BucketRange.ofShard(0, 2)));
   }
 
   @Test
@@ -255,6 +256,6 @@ class ReaderTest extends ReaderFixture {
   private static ShardTableScan createTableScan(String table, int shard, byte[] resumeToken) {
     return new ShardTableScan(
         new TableScanRequest(
-            1, Priority.LOW, ofExact(getSnapshotAt(1)), table, shard, resumeToken));
+            1, Priority.LOW, ofExact(getSnapshotAt(1)), table, shard, 2, resumeToken));
   }
 }

@@ -104,20 +104,30 @@ public final class EntryIndex {
     return page == null ? null : page.findEntry(getSlot(offset));
   }
 
-  /** Lists the durable entries of {@code epoch} as triples {@code (firstOffset, stride, count)}. */
-  public long[] collectEntryRuns(long epoch) {
+  /**
+   * Lists the durable entries of {@code epoch} as triples {@code (firstOffset, stride, count)}. The
+   * list is short if {@code stride} is the stripe count of that epoch.
+   */
+  public long[] collectEntryRuns(long epoch, int stride) {
     var runs = new LongArrayList();
+    var offsets = LongStream.builder();
     for (Page page : getPages(epoch)) {
-      if (page.entryCount == PAGE_SLOTS) {
-        appendRun(runs, page.getOffset(0), PAGE_SLOTS);
+      if (page.entryCount == PAGE_SLOTS && stride == stripeCount) {
+        appendRun(runs, page.getOffset(0), stride, PAGE_SLOTS);
         continue;
       }
       for (int slot = 0; slot < PAGE_SLOTS; slot++) {
         if (page.extents[slot] > ABSENT) {
-          appendRun(runs, page.getOffset(slot), 1);
+          if (stride == stripeCount) {
+            appendRun(runs, page.getOffset(slot), stride, 1);
+          } else {
+            offsets.add(page.getOffset(slot));
+          }
         }
       }
     }
+    // The pages of another stripe count interleave the offsets of the epoch's stripe.
+    offsets.build().sorted().forEachOrdered(offset -> appendRun(runs, offset, stride, 1));
     return runs.toLongArray();
   }
 
@@ -188,14 +198,14 @@ public final class EntryIndex {
     }
   }
 
-  private void appendRun(LongArrayList runs, long firstOffset, int count) {
+  private static void appendRun(LongArrayList runs, long firstOffset, int stride, int count) {
     int countIndex = runs.size() - 1;
     if (!runs.isEmpty()
-        && runs.getLong(countIndex - 2) + stripeCount * runs.getLong(countIndex) == firstOffset) {
+        && runs.getLong(countIndex - 2) + stride * runs.getLong(countIndex) == firstOffset) {
       runs.setLong(countIndex, runs.getLong(countIndex) + count);
     } else {
       runs.addLong(firstOffset);
-      runs.addLong(stripeCount);
+      runs.addLong(stride);
       runs.addLong(count);
     }
   }

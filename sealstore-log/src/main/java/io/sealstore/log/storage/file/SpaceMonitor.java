@@ -19,6 +19,10 @@ import org.slf4j.LoggerFactory;
 final class SpaceMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(SpaceMonitor.class);
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Without a trim, the disk is low when the log has 40% of its space, and full at 67%. */
+  private static final int LOW_SPACE_FACTOR = 3;
+
   private static final String RESERVE_FILE_NAME = "storage.reserve";
 
   private final NodeContext context;
@@ -123,6 +127,7 @@ final class SpaceMonitor {
       LOG.info("The disk has space again: freeBytes={}", freeBytes);
     }
     recordUsage(0);
+    context.health().isDiskLow = freeBytes < LOW_SPACE_FACTOR * getRequiredBytes();
     if (!hasAmpleSpace()) {
       catalog.deleteRecyclableFiles(0);
     }

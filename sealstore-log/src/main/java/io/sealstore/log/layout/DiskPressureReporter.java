@@ -1,0 +1,52 @@
+package io.sealstore.log.layout;
+
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.log.Group;
+import io.sealstore.protocol.log.Health;
+import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.message.LayoutMessage.DiskPressure;
+import io.sealstore.protocol.message.LayoutMessage.Heartbeat;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Peer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Tells readers and gateways that replicas lack disk space, for as long as they do. */
+final class DiskPressureReporter {
+  private final ClusterView cluster;
+  private final NodeMonitor monitor;
+  private final Planner planner;
+
+  DiskPressureReporter(
+      Environment environment, ClusterView cluster, NodeMonitor monitor, Planner planner) {
+    this.cluster = cluster;
+    this.monitor = monitor;
+    this.planner = planner;
+    environment.addMessageHandler(Heartbeat.class, this::handleHeartbeat);
+  }
+
+  private void handleHeartbeat(Peer sender, Heartbeat heartbeat) {
+    Topology.Node node = cluster.findNode(heartbeat.node().nodeId());
+    if (node == null
+        || !(node.hasRole(Role.READER) || node.hasRole(Role.GATEWAY))
+        || !monitor.isUp(heartbeat.node())) {
+      return;
+    }
+    boolean isLow = false;
+    List<String> fullNodeIds = new ArrayList<>();
+    for (Group stripe : cluster.getLayout().stripes()) {
+      for (Member replica : stripe.members()) {
+        Health health =
+            monitor.isUp(replica) ? monitor.getHealth(replica.nodeId()) : Health.UNKNOWN;
+        isLow |= health.isDiskLow();
+        if (health.isDiskFull() && !planner.hasDiskSpace(stripe)) {
+          fullNodeIds.add(replica.nodeId());
+        }
+      }
+    }
+    if (isLow || !fullNodeIds.isEmpty()) {
+      sender.send(new DiskPressure(fullNodeIds));
+    }
+  }
+}
