@@ -78,8 +78,8 @@ history. The run therefore also searches the nodes' logs for those events.
 
 ## Results
 
-16 runs of 20 to 60 s with f=1 and f=2, 1 to 3 stripes, 1 to 3 shards and 0 to 2 spares had 114 rounds and 236,695
+18 runs of 20 to 80 s with f=1 and f=2, 1 to 3 stripes, 1 to 3 shards and 0 to 2 spares had 121 rounds and 249,241
 acknowledged commits. They found no anomaly, no difference between replicas, no missed recovery and no violated
-invariant. That is a small sample, at 100 to 1,000 commits/s: the runs shared 18 cores with other work, at load averages
-of 25 to over 90. Their timings say little about the product. Outside full restarts, the longest commit gap was 2.9 s, when
+invariant. That is a small sample, at 60 to 1,000 commits/s: the runs shared 18 cores with other work, at load averages
+of 25 to 110. Their timings say little about the product. Outside full restarts, the longest commit gap was 2.9 s, when
 the sequencer was killed in the first round of a new cluster with f=2, and the new epoch took 1.9 s to decide.
