@@ -20,6 +20,7 @@
     <module>sealstore-client</module>
     <module>sealstore-log</module>
     <module>sealstore-transaction</module>
+    <module>sealstore-http</module>
     <module>sealstore-server</module>
     <module>sealstore-bench</module>
     <module>sealstore-checker</module>
@@ -85,6 +86,11 @@
       <dependency>
         <groupId>io.sealstore</groupId>
         <artifactId>sealstore-transaction</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.sealstore</groupId>
+        <artifactId>sealstore-http</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -24,5 +24,9 @@
       <groupId>io.sealstore</groupId>
       <artifactId>sealstore-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.sealstore</groupId>
+      <artifactId>sealstore-http</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -14,8 +14,6 @@ import picocli.CommandLine.Option;
 
 /** The hosts of a new cluster, and the assignment of its nodes to them. */
 final class HostOptions {
-  /** A node has one port for the binary protocol and one for HTTP. */
-  private static final int PORTS_PER_NODE = 2;
 
   @Option(
       names = "--hosts",
@@ -93,7 +91,7 @@ final class HostOptions {
       String host = hosts.get((nodeCountsByList.merge(hosts, 1, Integer::sum) - 1) % hosts.size());
       int port =
           topology.basePort()
-              + PORTS_PER_NODE * (nodeCountsByHost.merge(host, 1, Integer::sum) - 1);
+              + LocalTopology.PORTS_PER_NODE * (nodeCountsByHost.merge(host, 1, Integer::sum) - 1);
       nodes.add(
           new NodeConfig(
               node.id(),

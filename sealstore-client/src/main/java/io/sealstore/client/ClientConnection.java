@@ -1,6 +1,10 @@
 package io.sealstore.client;
 
+import io.netty.channel.EventLoop;
 import io.sealstore.client.internal.GatewayConnection;
+import io.sealstore.protocol.Role;
+import io.sealstore.transport.ClusterAddresses;
+import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 
 /**
@@ -14,6 +18,17 @@ public final class ClientConnection {
   ClientConnection(GatewayConnection connection, ScheduledExecutorService eventLoop) {
     this.connection = connection;
     this.eventLoop = eventLoop;
+  }
+
+  /**
+   * Internal. Returns a connection that starts at {@code gatewayId} and lasts as long as {@code
+   * eventLoop}, for a server whose own sockets use that thread.
+   */
+  public static ClientConnection openOnEventLoop(
+      EventLoop eventLoop, ClientConfig config, ClusterAddresses addresses, String gatewayId) {
+    List<String> gatewayIds = config.cluster().toTopology().getNodeIds(Role.GATEWAY);
+    return new ClientThread(eventLoop, addresses, gatewayIds)
+        .createConnection(gatewayIds.indexOf(gatewayId));
   }
 
   /**

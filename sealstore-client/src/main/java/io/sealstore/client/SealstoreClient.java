@@ -115,8 +115,8 @@ public final class SealstoreClient implements AutoCloseable {
   /**
    * Commits the writes of {@code writer}, in one round trip, if each key of {@code
    * expectedVersions} has that {@linkplain VersionedRecord#version version}, or has no record for
-   * {@link VersionedRecord#ABSENT_VERSION}. The writer runs once and must write something. The
-   * options must not have an idempotency key.
+   * {@link VersionedRecord#ABSENT_VERSION}. The writer runs once and must write something. A repeat
+   * of an idempotency key is a duplicate whatever the versions are now.
    *
    * @throws NotAppliedException with {@link NotAppliedException.Reason#CONDITION_FAILED} if a
    *     version differs, or if the transaction had no effect for another reason

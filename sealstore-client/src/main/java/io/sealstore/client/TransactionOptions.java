@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param readMode how the transaction makes sure that its reads are current
  * @param minimumPosition a position that the snapshot must include
  * @param idempotencyKey see {@link #withIdempotencyKey}
+ * @param maxReadBytes see {@link #withMaxReadBytes}
  */
 public record TransactionOptions(
     Duration timeout,
@@ -24,7 +25,8 @@ public record TransactionOptions(
     Priority priority,
     ReadMode readMode,
     Position minimumPosition,
-    @Nullable String idempotencyKey) {
+    @Nullable String idempotencyKey,
+    long maxReadBytes) {
   private static final Duration MAX_TIMEOUT = Duration.ofDays(1);
 
   /** How long after its transaction began an idempotency key is remembered at least. */
@@ -38,7 +40,8 @@ public record TransactionOptions(
           Priority.NORMAL,
           ReadMode.OPTIMISTIC,
           new Position(0),
-          null);
+          null,
+          Long.MAX_VALUE);
 
   /** Rejects values that are out of range. */
   public TransactionOptions {
@@ -48,6 +51,9 @@ public record TransactionOptions(
     }
     if (maxAttemptCount < 1) {
       throw new IllegalArgumentException("maxAttemptCount=" + maxAttemptCount + " is not positive");
+    }
+    if (maxReadBytes < 1) {
+      throw new IllegalArgumentException("maxReadBytes=" + maxReadBytes + " is not positive");
     }
     if (minimumPosition.value() < 0) {
       throw new IllegalArgumentException(
@@ -65,25 +71,49 @@ public record TransactionOptions(
   /** Returns a copy with {@code timeout}, which is at most one day. */
   public TransactionOptions withTimeout(Duration timeout) {
     return new TransactionOptions(
-        timeout, maxAttemptCount, priority, readMode, minimumPosition, idempotencyKey);
+        timeout,
+        maxAttemptCount,
+        priority,
+        readMode,
+        minimumPosition,
+        idempotencyKey,
+        maxReadBytes);
   }
 
   /** Returns a copy that runs the function at most {@code maxAttemptCount} times. */
   public TransactionOptions withMaxAttemptCount(int maxAttemptCount) {
     return new TransactionOptions(
-        timeout, maxAttemptCount, priority, readMode, minimumPosition, idempotencyKey);
+        timeout,
+        maxAttemptCount,
+        priority,
+        readMode,
+        minimumPosition,
+        idempotencyKey,
+        maxReadBytes);
   }
 
   /** Returns a copy with {@code priority}. */
   public TransactionOptions withPriority(Priority priority) {
     return new TransactionOptions(
-        timeout, maxAttemptCount, priority, readMode, minimumPosition, idempotencyKey);
+        timeout,
+        maxAttemptCount,
+        priority,
+        readMode,
+        minimumPosition,
+        idempotencyKey,
+        maxReadBytes);
   }
 
   /** Returns a copy with {@code readMode}. */
   public TransactionOptions withReadMode(ReadMode readMode) {
     return new TransactionOptions(
-        timeout, maxAttemptCount, priority, readMode, minimumPosition, idempotencyKey);
+        timeout,
+        maxAttemptCount,
+        priority,
+        readMode,
+        minimumPosition,
+        idempotencyKey,
+        maxReadBytes);
   }
 
   /**
@@ -92,7 +122,13 @@ public record TransactionOptions(
    */
   public TransactionOptions withMinimumPosition(Position minimumPosition) {
     return new TransactionOptions(
-        timeout, maxAttemptCount, priority, readMode, minimumPosition, idempotencyKey);
+        timeout,
+        maxAttemptCount,
+        priority,
+        readMode,
+        minimumPosition,
+        idempotencyKey,
+        maxReadBytes);
   }
 
   /**
@@ -103,6 +139,28 @@ public record TransactionOptions(
    */
   public TransactionOptions withIdempotencyKey(String idempotencyKey) {
     return new TransactionOptions(
-        timeout, maxAttemptCount, priority, readMode, minimumPosition, idempotencyKey);
+        timeout,
+        maxAttemptCount,
+        priority,
+        readMode,
+        minimumPosition,
+        idempotencyKey,
+        maxReadBytes);
+  }
+
+  /**
+   * Returns a copy that bounds the memory of each read. A scan ends its page at the record that
+   * reaches {@code maxReadBytes}, and a read of keys whose values exceed it throws {@link
+   * IllegalArgumentException}.
+   */
+  public TransactionOptions withMaxReadBytes(long maxReadBytes) {
+    return new TransactionOptions(
+        timeout,
+        maxAttemptCount,
+        priority,
+        readMode,
+        minimumPosition,
+        idempotencyKey,
+        maxReadBytes);
   }
 }

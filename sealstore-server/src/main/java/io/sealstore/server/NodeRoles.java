@@ -31,7 +31,8 @@ public final class NodeRoles {
                 new MetricsReply(
                     request.requestId(),
                     environment.getSelf(),
-                    environment.getMetrics().collectSamples())));
+                    environment.getMetrics().collectSamples(),
+                    environment.getMetrics().collectHistograms())));
     var node = context.topology().getNode(environment.getSelf().nodeId());
     // Flush handlers run in reverse, so the order of Role lets a gateway flush before the log does.
     for (Role role : Role.values()) {
@@ -42,6 +43,7 @@ public final class NodeRoles {
     if (node.hasRole(Role.READER) || node.hasRole(Role.GATEWAY)) {
       var _ = new SequencerMonitor(context, settings.layout());
     }
+    RoleReadiness.registerGauges(context);
     var _ = new HeartbeatSender(context, settings.layout());
   }
 

@@ -4,8 +4,11 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.sealstore.client.ClientConfig;
+import io.sealstore.client.config.Address;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
+import io.sealstore.http.HttpService;
+import io.sealstore.http.server.HttpLimits;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.IncompatibleDiskException;
@@ -49,6 +52,8 @@ public final class NodeServer {
   private final InetSocketAddress listenAddress;
   private final BiConsumer<NodeContext, Disk> roleStarter;
   private final ProcessMetrics processMetrics = new ProcessMetrics();
+  private final HttpLimits httpLimits =
+      HttpLimits.ofResources(Runtime.getRuntime().maxMemory(), getDescriptorCount() / 4);
   private long restartCount;
 
   /**
@@ -86,7 +91,8 @@ public final class NodeServer {
     // time.
     MessageCodec.getMessageTypes().forEach(RecordCodec::prepareCodec);
     EventLoopGroup eventLoops = EventLoops.createGroup(node.id(), 1);
-    try (var _ = new IdempotencySweeper(config, node.id())) {
+    try (var _ = new IdempotencySweeper(config, node.id());
+        var _ = startHttpService()) {
       Duration backoff = MIN_BACKOFF;
       while (true) {
         long startNanos = System.nanoTime();
@@ -121,11 +127,19 @@ public final class NodeServer {
     }
   }
 
-  /** Leaves file descriptors for files and for a connection to every other node. */
+  private @Nullable HttpService startHttpService() throws IOException {
+    Address address = node.httpAddress();
+    return address == null ? null : new HttpService(config, addresses, node, address, httpLimits);
+  }
+
+  private static long getDescriptorCount() {
+    return ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+        .getMaxFileDescriptorCount();
+  }
+
+  /** Leaves file descriptors for files, for HTTP and for a connection to every other node. */
   private long getMaxConnectionCount() {
-    long descriptorCount =
-        ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
-            .getMaxFileDescriptorCount();
+    long descriptorCount = getDescriptorCount() - httpLimits.maxConnectionCount();
     return Math.max(
         descriptorCount / 2, descriptorCount - RESERVED_DESCRIPTOR_COUNT - cluster.nodes().size());
   }

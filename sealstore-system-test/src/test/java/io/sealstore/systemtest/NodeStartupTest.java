@@ -50,7 +50,7 @@ class NodeStartupTest {
 
   @Test
   void namesNodeWhosePortIsInUseAndLeavesNoProcess() throws Exception {
-    int storagePort = cluster.getBasePort() + 1;
+    int storagePort = cluster.getBasePort() + LocalTopology.PORTS_PER_NODE;
     try (var _ = new ServerSocket(storagePort, 1, InetAddress.getLoopbackAddress())) {
       runCommand(cluster.getStartArguments())
           .assertFailure("node=storage-1 failed to start", "cannot listen", ":" + storagePort);

@@ -17,8 +17,8 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 
 /** Creates sockets and sets their options. */
-final class Sockets {
-  static final ByteBufAllocator ALLOCATOR = PooledByteBufAllocator.DEFAULT;
+public final class Sockets {
+  public static final ByteBufAllocator ALLOCATOR = PooledByteBufAllocator.DEFAULT;
 
   /** A peer with more unsent bytes than this is disconnected. It exceeds two maximal frames. */
   static final int MAX_QUEUED_BYTES = 64 << 20;
@@ -47,7 +47,8 @@ final class Sockets {
     return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
   }
 
-  static ServerBootstrap createServerBootstrap() {
+  /** Returns a bootstrap for the groups of {@link EventLoops}. */
+  public static ServerBootstrap createServerBootstrap() {
     return new ServerBootstrap()
         .channel(
             Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
@@ -72,7 +73,7 @@ final class Sockets {
   }
 
   /** Closes below the TLS handler, which would first try to send what is queued. */
-  static void abortChannel(Channel channel) {
+  public static void abortChannel(Channel channel) {
     ChannelHandlerContext firstHandler = channel.pipeline().firstContext();
     var unused = firstHandler == null ? channel.close() : firstHandler.close();
   }

@@ -20,7 +20,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -56,10 +55,7 @@ public final class ClusterAdmin implements AutoCloseable {
     List<StatusReport.Node> nodes = nodeReplies.stream().map(CompletableFuture::join).toList();
     return layoutReplies.stream()
         .flatMap(reply -> reply.join().stream())
-        .max(
-            Comparator.<ClusterStatus>comparingLong(status -> status.layout().epoch())
-                .thenComparing(ClusterStatus::isAvailable)
-                .thenComparingLong(ClusterStatus::watermark))
+        .max(ClusterStatus.BY_RECENCY)
         .map(status -> StatusReport.create(status, nodes))
         .orElseGet(() -> StatusReport.createWithoutLayout(nodes));
   }

@@ -1,5 +1,7 @@
 package io.sealstore.cli.local;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sealstore.client.config.Address;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
@@ -11,6 +13,7 @@ import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +30,9 @@ public record LocalTopology(
     int shardCount,
     int readerReplicaCount,
     int gatewayCount) {
+  /** The binary port, then the HTTP port. */
+  public static final int PORTS_PER_NODE = 2;
+
   private static final int DEFAULT_BASE_PORT = 7400;
   private static final int MAX_COUNT = 1000;
   private static final int FREE_PORT_ATTEMPTS = 100;
@@ -71,7 +77,8 @@ public record LocalTopology(
     for (int attempt = 0; attempt < FREE_PORT_ATTEMPTS; attempt++) {
       var candidate = withBasePort(new Random().nextInt(MIN_FREE_PORT, MAX_FREE_PORT));
       if (candidate.createConfig("candidate").nodes().stream()
-          .allMatch(node -> isPortFree(node.address()))) {
+          .flatMap(node -> Stream.of(node.address(), requireNonNull(node.httpAddress())))
+          .allMatch(LocalTopology::isPortFree)) {
         return candidate;
       }
     }
@@ -98,8 +105,10 @@ public record LocalTopology(
   }
 
   private void addNode(List<NodeConfig> nodes, String id, @Nullable Integer shard, Role... roles) {
-    var address = new Address("127.0.0.1", basePort + nodes.size());
-    nodes.add(new NodeConfig(id, address, List.of(roles), "data/" + id, null, shard, null));
+    int port = basePort + PORTS_PER_NODE * nodes.size();
+    var address = new Address("127.0.0.1", port);
+    var httpAddress = new Address("127.0.0.1", port + 1);
+    nodes.add(new NodeConfig(id, address, List.of(roles), "data/" + id, null, shard, httpAddress));
   }
 
   private static boolean isPortFree(Address address) {

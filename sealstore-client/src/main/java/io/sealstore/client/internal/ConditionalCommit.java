@@ -8,11 +8,14 @@ import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.TransactionResult.Kind;
+import io.sealstore.client.VersionedRecord;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Outcome;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -38,12 +41,19 @@ final class ConditionalCommit implements Commit.Listener {
     this.session = session;
     this.options = options;
     this.deadlineNanos = session.computeDeadlineNanos(options);
-    addConditions(expectedVersions);
     writer.accept(writes);
-    writes.trySeal();
     if (writes.isEmpty()) {
       throw new IllegalArgumentException("the writer of a conditional transaction wrote nothing");
     }
+    Map<Key, Long> versions = expectedVersions;
+    String idempotencyKey = options.idempotencyKey();
+    if (idempotencyKey != null) {
+      versions = new HashMap<>(expectedVersions);
+      versions.put(IdempotencyRecords.createKey(idempotencyKey), VersionedRecord.ABSENT_VERSION);
+      IdempotencyRecords.putRecord(writes, idempotencyKey, session.core.host.getWallClockMillis());
+    }
+    addConditions(versions);
+    writes.trySeal();
   }
 
   CompletableFuture<TransactionResult<@Nullable Void>> startCommit() {
@@ -59,7 +69,7 @@ final class ConditionalCommit implements Commit.Listener {
               new TransactionResult<>(
                   Kind.COMMITTED, null, new Position(outcome.position()), attemptCount));
       case CANCELLED ->
-          failWithKey(
+          failUnlessDuplicate(
               Reason.CONDITION_FAILED, outcome, "the record does not have the expected version");
       case OUT_OF_BOUNDS -> handleFailure(Commit.createBoundsFailure(writes, outcome));
       default -> {
@@ -68,7 +78,8 @@ final class ConditionalCommit implements Commit.Listener {
           session.core.counters.retries.increment();
           startAttempt();
         } else {
-          failWithKey(Reason.CONFLICT, outcome, "a concurrent write followed the comparison");
+          failUnlessDuplicate(
+              Reason.CONFLICT, outcome, "a concurrent write followed the comparison");
         }
       }
     }
@@ -99,6 +110,40 @@ final class ConditionalCommit implements Commit.Listener {
     attemptCount++;
     new Commit(session, options.priority(), deadlineNanos, writes, this)
         .commitWithConditions(conditions);
+  }
+
+  /** The gateway names only one failed condition, and the first copy may have caused any. */
+  private void failUnlessDuplicate(Reason reason, Outcome outcome, String detail) {
+    String idempotencyKey = options.idempotencyKey();
+    if (idempotencyKey == null) {
+      failWithKey(reason, outcome, detail);
+      return;
+    }
+    Key key = IdempotencyRecords.createKey(idempotencyKey);
+    long remainingNanos = Math.max(1, deadlineNanos - session.core.environment.getNanoTime());
+    TransactionOptions lookupOptions =
+        TransactionOptions.DEFAULT
+            .withPriority(options.priority())
+            .withTimeout(Duration.ofNanos(remainingNanos));
+    var unused =
+        session
+            .runReadOnly(lookupOptions, tx -> tx.getRecord(key))
+            .handle((lookup, error) -> {
+              if (error != null) {
+                result.completeExceptionally(error);
+              } else if (lookup.value().isPresent()) {
+                var position = new Position(lookup.value().get().version());
+                result.complete(
+                    new TransactionResult<>(Kind.DUPLICATE, null, position, attemptCount));
+              } else if (outcome.causeHash() == key.getHash()) {
+                handleFailure(
+                    new NotAppliedException(
+                        Reason.CONFLICT, null, "the idempotency key was written concurrently"));
+              } else {
+                failWithKey(reason, outcome, detail);
+              }
+              return null;
+            });
   }
 
   private void failWithKey(Reason reason, Outcome outcome, String detail) {

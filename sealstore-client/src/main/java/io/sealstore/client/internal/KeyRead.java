@@ -31,6 +31,7 @@ final class KeyRead<T> extends AttemptRead<T> {
 
   private int missingCount;
   private int firstMissingIndex;
+  private long receivedBytes;
 
   /** {@code keys} must be immutable. */
   KeyRead(Attempt attempt, boolean isTracked, List<Key> keys, Converter<T> converter) {
@@ -80,13 +81,21 @@ final class KeyRead<T> extends AttemptRead<T> {
       }
       if (!replyValues.get(replyIndex).isOmitted()) {
         values[index] = replyValues.get(replyIndex);
+        receivedBytes += values[index].value().length;
         missingCount--;
         if (isTracked) {
           attempt.reads.addKey(keys.get(index));
         }
       }
     }
-    run();
+    long maxBytes = attempt.runner.options.maxReadBytes();
+    if (receivedBytes > maxBytes) {
+      result.completeExceptionally(
+          new IllegalArgumentException(
+              "the values of keyCount=" + keys.size() + " keys exceed maxReadBytes=" + maxBytes));
+    } else {
+      run();
+    }
   }
 
   private List<Key> collectMissingKeys() {

@@ -27,6 +27,7 @@ final class RangeScan extends AttemptRead<ScanPage> {
   private final List<Mutation> ownWrites;
   private final List<VersionedRecord> records = new ArrayList<>();
   private int ownWriteIndex;
+  private long receivedBytes;
   private SortKeyRange unreadRange;
 
   RangeScan(Attempt attempt, boolean isTracked, ScanQuery query) {
@@ -74,6 +75,7 @@ final class RangeScan extends AttemptRead<ScanPage> {
       boolean isOverwritten = mergeOwnWritesThrough(key);
       if (!isOverwritten && !isFull()) {
         records.add(new VersionedRecord(key, row.value(), row.version()));
+        receivedBytes += row.sortKey().length + row.value().length;
       }
     }
     SortKeyRange rest = reply.hasMore() ? getRangeAfter(reply.lastSortKey()) : null;
@@ -117,7 +119,8 @@ final class RangeScan extends AttemptRead<ScanPage> {
   }
 
   private boolean isFull() {
-    return records.size() == query.getLimit();
+    return records.size() == query.getLimit()
+        || receivedBytes >= attempt.runner.options.maxReadBytes();
   }
 
   /** Returns what follows {@code sortKey} in the scan's order, or null if nothing can. */

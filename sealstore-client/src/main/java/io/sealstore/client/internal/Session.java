@@ -76,7 +76,6 @@ final class Session implements AsyncSealstoreClient {
       TransactionOptions options,
       Map<Key, Long> expectedVersions,
       Consumer<WriteOperations> writer) {
-    rejectIdempotencyKey("commitConditionally", options);
     return new ConditionalCommit(this, options, expectedVersions, writer).startCommit();
   }
 

@@ -1,5 +1,6 @@
 package io.sealstore.protocol.log;
 
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -22,6 +23,12 @@ public record ClusterStatus(
     List<NodeStatus> nodes,
     List<EpochChange> epochChanges,
     List<Problem> problems) {
+  /** Orders the reports of several layout servers, with the most recent one last. */
+  public static final Comparator<ClusterStatus> BY_RECENCY =
+      Comparator.<ClusterStatus>comparingLong(status -> status.layout().epoch())
+          .thenComparing(ClusterStatus::isAvailable)
+          .thenComparingLong(ClusterStatus::watermark);
+
   /**
    * The last heartbeat of one node.
    *

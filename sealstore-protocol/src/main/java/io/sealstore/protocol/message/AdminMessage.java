@@ -3,6 +3,7 @@ package io.sealstore.protocol.message;
 import io.sealstore.Key;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.runtime.LatencyHistogram;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.ReplayedOffset;
@@ -21,7 +22,11 @@ public sealed interface AdminMessage extends Message {
 
   /** The current value of each metric of {@code node}. */
   @WireId(161)
-  record MetricsReply(long requestId, Member node, List<Metrics.Sample> samples)
+  record MetricsReply(
+      long requestId,
+      Member node,
+      List<Metrics.Sample> samples,
+      List<LatencyHistogram.Snapshot> histograms)
       implements AdminMessage {}
 
   /** The request failed for the reason in {@code detail}. */

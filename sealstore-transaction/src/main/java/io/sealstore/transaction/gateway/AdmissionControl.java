@@ -31,6 +31,8 @@ final class AdmissionControl {
   private final Map<Peer, ClientSession> sessions = new HashMap<>();
   private final Counter refusalCount;
   private final Counter shedCount;
+  private final LatencySampler readLatency;
+  private final LatencySampler commitLatency;
   private long inFlightBytes;
   private int inFlightCount;
   private int activeSessionCount;
@@ -45,6 +47,16 @@ final class AdmissionControl {
     Metrics metrics = environment.getMetrics();
     this.refusalCount = metrics.getCounter("gateway_refusals", "Requests refused for overload");
     this.shedCount = metrics.getCounter("gateway_delay_refusals", "Refusals for queueing delay");
+    this.readLatency =
+        new LatencySampler(
+            environment,
+            "gateway_read_latency",
+            "From the admission of a read, scan or validation to its reply");
+    this.commitLatency =
+        new LatencySampler(
+            environment,
+            "gateway_commit_latency",
+            "From the admission of a commit attempt to its reply");
     metrics.setGauge("gateway_in_flight_bytes", "Size of admitted requests", () -> inFlightBytes);
     metrics.setGauge("gateway_in_flight_requests", "Admitted requests", () -> inFlightCount);
     metrics.setGauge("gateway_connections", "Client connections", sessions::size);
@@ -81,7 +93,13 @@ final class AdmissionControl {
       shedCount.increment();
     } else if (!exceedsByteLimit(session, priority, isContinuation) && session.acceptsReplies()) {
       var call =
-          new ClientCall(this, session, kind, requestId, REQUEST_OVERHEAD_BYTES + requestBytes);
+          new ClientCall(
+              this,
+              session,
+              kind,
+              requestId,
+              REQUEST_OVERHEAD_BYTES + requestBytes,
+              startMeasurement(kind));
       addLoad(call, 1);
       return call;
     }
@@ -95,6 +113,14 @@ final class AdmissionControl {
     if (call.kind() != ClientCall.Kind.LONG_POLL) {
       concurrency.recordCompletion();
     }
+  }
+
+  private LatencySampler.@Nullable Measurement startMeasurement(ClientCall.Kind kind) {
+    return switch (kind) {
+      case READ, VALIDATION -> readLatency.startCall();
+      case COMMIT -> commitLatency.startCall();
+      case LONG_POLL -> null;
+    };
   }
 
   private void addLoad(ClientCall call, int sign) {

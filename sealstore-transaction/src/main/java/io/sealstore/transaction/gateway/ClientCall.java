@@ -9,16 +9,24 @@ import io.sealstore.protocol.message.ClientMessage.ScanReply;
 import io.sealstore.protocol.message.ClientMessage.TableScanReply;
 import io.sealstore.protocol.message.ClientMessage.ValidateReply;
 import io.sealstore.protocol.transaction.Outcome;
+import org.jspecify.annotations.Nullable;
 
 /** An admitted request. Exactly one reply ends it and returns its share of the gateway's memory. */
 record ClientCall(
-    AdmissionControl admission, ClientSession session, Kind kind, long requestId, long sizeBytes) {
+    AdmissionControl admission,
+    ClientSession session,
+    Kind kind,
+    long requestId,
+    long sizeBytes,
+    LatencySampler.@Nullable Measurement measurement) {
   /** What a request waits for. */
   enum Kind {
     /** A reader. It starts through {@link ClientSession#startRead}. */
     READ,
-    /** The verdict of a commit or a validation. */
-    VERDICT,
+    /** The verdict of a commit. */
+    COMMIT,
+    /** The verdict of a validation. */
+    VALIDATION,
     /** A future commit, so its duration is no sign of overload. */
     LONG_POLL
   }
@@ -47,6 +55,9 @@ record ClientCall(
   }
 
   private void finishCall(ClientMessage reply) {
+    if (measurement != null) {
+      measurement.recordEnd();
+    }
     admission.finishCall(this);
     if (kind == Kind.READ) {
       session.finishRead(reply);

@@ -58,6 +58,12 @@ public final class Gateway {
     this.admission =
         new AdmissionControl(environment, settings.maxInFlightBytes(), this::getStallNanos);
     this.conditionChecker = new ConditionChecker(router, batcher);
+    environment
+        .getMetrics()
+        .setReadinessGauge(
+            "gateway",
+            "Every shard has a serving reader, and neither commits nor read barriers are stalled",
+            this::isHealthy);
     environment.addMessageHandler(ReadRequest.class, this::handleReadRequest);
     environment.addMessageHandler(ScanRequest.class, this::handleScanRequest);
     environment.addMessageHandler(TableScanRequest.class, this::handleTableScanRequest);
@@ -124,7 +130,7 @@ public final class Gateway {
     ClientCall call =
         admission.admit(
             admission.getSession(client),
-            Kind.VERDICT,
+            Kind.VALIDATION,
             request.requestId(),
             request.priority(),
             true,
@@ -157,7 +163,7 @@ public final class Gateway {
     ClientCall call =
         admission.admit(
             session,
-            Kind.VERDICT,
+            Kind.COMMIT,
             request.requestId(),
             request.priority(),
             isContinuation,
@@ -173,8 +179,11 @@ public final class Gateway {
   }
 
   private void handlePing(Peer client, Ping ping) {
-    boolean isHealthy = readers.hasReaderForEveryShard() && getStallNanos() < STALL_TIMEOUT_NANOS;
-    client.send(new Pong(ping.requestId(), isHealthy));
+    client.send(new Pong(ping.requestId(), isHealthy()));
+  }
+
+  private boolean isHealthy() {
+    return readers.hasReaderForEveryShard() && getStallNanos() < STALL_TIMEOUT_NANOS;
   }
 
   private long getStallNanos() {

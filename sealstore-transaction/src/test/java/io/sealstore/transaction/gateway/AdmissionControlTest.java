@@ -30,7 +30,7 @@ class AdmissionControlTest {
     final Priority priority;
     int requestsPerMilli;
     long requestBytes = 200;
-    Kind kind = Kind.VERDICT;
+    Kind kind = Kind.COMMIT;
     int refusalCount;
 
     Source(Priority priority, int requestsPerMilli) {

@@ -1,0 +1,84 @@
+package io.sealstore.http;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.sealstore.client.ClientConfig;
+import io.sealstore.client.ClientConnection;
+import io.sealstore.client.config.Address;
+import io.sealstore.client.config.NodeConfig;
+import io.sealstore.http.api.ApiRoutes;
+import io.sealstore.http.monitoring.NodeRoutes;
+import io.sealstore.http.monitoring.StatusRoutes;
+import io.sealstore.http.server.HttpLimits;
+import io.sealstore.http.server.HttpListener;
+import io.sealstore.http.server.Route;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.transport.AdminClient;
+import io.sealstore.transport.ClusterAddresses;
+import io.sealstore.transport.EventLoops;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The HTTP interface of one node. It has a thread of its own and is an ordinary client of the
+ * cluster, so it shares no state with the node's roles and outlives their incarnations.
+ */
+public final class HttpService implements AutoCloseable {
+  private final EventLoopGroup eventLoops = EventLoops.createGroup("http", 1);
+  private final EventLoop eventLoop = eventLoops.next();
+  private final Metrics metrics = new Metrics();
+  private final ClientConfig config;
+  private final ClusterAddresses addresses;
+  private final NodeConfig node;
+  private volatile @Nullable AdminClient admin;
+
+  /**
+   * Starts to listen on {@code address}.
+   *
+   * @param addresses the result of {@code config.toClusterAddresses()}, with the node's credentials
+   */
+  public HttpService(
+      ClientConfig config,
+      ClusterAddresses addresses,
+      NodeConfig node,
+      Address address,
+      HttpLimits limits)
+      throws IOException {
+    this.config = config;
+    this.addresses = addresses;
+    this.node = node;
+    try {
+      new HttpListener(address, addresses.credentials(), limits, metrics, this::createRoutes)
+          .listen(eventLoop);
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
+  }
+
+  @Override
+  public void close() {
+    EventLoops.shutDownGroup(eventLoops).awaitUninterruptibly();
+    AdminClient openAdmin = admin;
+    if (openAdmin != null) {
+      openAdmin.close();
+    }
+  }
+
+  /** Runs at the first connection, so that a node's start loads no JSON or HTTP classes. */
+  private List<Route> createRoutes() {
+    var adminClient = new AdminClient(addresses);
+    admin = adminClient;
+    List<Route> routes = new ArrayList<>();
+    routes.addAll(new NodeRoutes(node.id(), adminClient, metrics, eventLoop).getRoutes());
+    routes.addAll(new StatusRoutes(config, adminClient).getRoutes());
+    if (node.hasRole(Role.GATEWAY)) {
+      var connection = ClientConnection.openOnEventLoop(eventLoop, config, addresses, node.id());
+      routes.addAll(ApiRoutes.createRoutes(connection::createClient));
+    }
+    return routes;
+  }
+}

@@ -1,0 +1,35 @@
+package io.sealstore.http.api;
+
+import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.http.api.Bodies.CommitRequest;
+import io.sealstore.http.api.Bodies.OutcomeRequest;
+import io.sealstore.http.api.Bodies.ReadRequest;
+import io.sealstore.http.api.Bodies.ScanRequest;
+import io.sealstore.http.server.Response;
+import io.sealstore.http.server.Route;
+import io.sealstore.transport.security.Access;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** The routes of the JSON API, which {@code openapi.json} describes. */
+public final class ApiRoutes {
+  private ApiRoutes() {}
+
+  /** Returns routes whose clients come from {@code clientFactory}. */
+  public static List<Route> createRoutes(Supplier<AsyncSealstoreClient> clientFactory) {
+    AsyncSealstoreClient client = clientFactory.get();
+    var reads = new ReadHandler(client);
+    var commits = new CommitHandler(client);
+    return List.of(
+        Route.ofPost("/v1/read", Access.READ_ONLY, ReadRequest.class, reads::readKeys),
+        Route.ofPost("/v1/scan", Access.READ_ONLY, ScanRequest.class, reads::scanPartition),
+        Route.ofPost("/v1/commit", Access.READ_WRITE, CommitRequest.class, commits::commitWrites),
+        // A lookup cancels a transaction that is still undecided.
+        Route.ofPost(
+            "/v1/outcome", Access.READ_WRITE, OutcomeRequest.class, commits::resolveOutcome),
+        // A client remembers the positions that it reads, and a subscriber chooses its own.
+        Route.ofGet(
+            "/v1/changes", request -> new ChangeStream(clientFactory.get(), request).startStream()),
+        Route.ofResource("/openapi.json", ApiRoutes.class, "openapi.json", Response.JSON));
+  }
+}

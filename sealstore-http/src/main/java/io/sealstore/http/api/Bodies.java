@@ -1,0 +1,104 @@
+package io.sealstore.http.api;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.sealstore.Key;
+import io.sealstore.Limits;
+import io.sealstore.Position;
+import io.sealstore.client.ReadMode;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.http.json.Required;
+import io.sealstore.protocol.transaction.Priority;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The JSON bodies of the API. Each record is the schema of the same name in {@code openapi.json}.
+ */
+interface Bodies {
+  record ReadRequest(
+      @Nullable List<Key> keys, @Nullable List<Key> counters, @Nullable Options options) {}
+
+  /** An absent record has version 0 and no value. */
+  record StoredRecord(Key key, byte @Nullable [] value, long version) {}
+
+  record CounterValue(Key key, long value) {}
+
+  record ReadResponse(long position, List<StoredRecord> records, List<CounterValue> counters) {}
+
+  record ScanRequest(
+      @Required String table,
+      @Required byte[] partitionKey,
+      byte @Nullable [] prefix,
+      byte @Nullable [] from,
+      byte @Nullable [] to,
+      @Nullable Integer limit,
+      @Nullable Boolean reverse,
+      @Nullable Options options) {}
+
+  record ScanResponse(long position, List<StoredRecord> records, @Nullable ScanRequest next) {}
+
+  record Condition(@Required Key key, @Required Long version) {}
+
+  record Put(@Required Key key, @Required byte[] value) {}
+
+  record Addition(@Required Key key, @Required Long delta, @Nullable Long minimum) {}
+
+  record CommitRequest(
+      @Nullable List<Condition> conditions,
+      @Nullable List<Put> puts,
+      @Nullable List<Key> deletes,
+      @Nullable List<Addition> additions,
+      @Nullable String idempotencyKey,
+      @Nullable Options options) {}
+
+  record CommitResponse(long position, boolean duplicate) {}
+
+  record OutcomeRequest(@Required String transactionId, @Nullable Options options) {}
+
+  record OutcomeResponse(boolean committed, @Nullable Long position) {}
+
+  record ChangeEvent(
+      long position, List<Put> puts, List<Key> deletes, List<CounterValue> counters) {}
+
+  /** The settings that any request can have. */
+  record Options(
+      @Nullable Integer timeoutMillis,
+      @Nullable String priority,
+      @Nullable Boolean stale,
+      @Nullable Long minimumPosition) {
+    /** A request holds its connection and its memory for this long. */
+    private static final int MAX_TIMEOUT_MILLIS = 60_000;
+
+    static TransactionOptions toTransactionOptions(@Nullable Options options) {
+      TransactionOptions result = TransactionOptions.DEFAULT;
+      if (options == null) {
+        return result;
+      }
+      if (options.timeoutMillis != null) {
+        Limits.checkLimit("timeoutMillis", options.timeoutMillis, MAX_TIMEOUT_MILLIS);
+        result = result.withTimeout(Duration.ofMillis(options.timeoutMillis));
+      }
+      if (options.priority != null) {
+        result = result.withPriority(parsePriority(options.priority));
+      }
+      if (options.minimumPosition != null) {
+        result = result.withMinimumPosition(new Position(options.minimumPosition));
+      }
+      return requireNonNullElse(options.stale, false)
+          ? result.withReadMode(ReadMode.STALE)
+          : result;
+    }
+
+    private static Priority parsePriority(String text) {
+      return switch (text) {
+        case "low" -> Priority.LOW;
+        case "normal" -> Priority.NORMAL;
+        case "high" -> Priority.HIGH;
+        default ->
+            throw new IllegalArgumentException("priority=" + text + " is not low, normal or high");
+      };
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package io.sealstore.http.api;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.sealstore.Key;
+import io.sealstore.client.AsyncReadTransaction;
+import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.ScanQuery;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.VersionedRecord;
+import io.sealstore.http.api.Bodies.CounterValue;
+import io.sealstore.http.api.Bodies.Options;
+import io.sealstore.http.api.Bodies.ReadRequest;
+import io.sealstore.http.api.Bodies.ReadResponse;
+import io.sealstore.http.api.Bodies.ScanRequest;
+import io.sealstore.http.api.Bodies.ScanResponse;
+import io.sealstore.http.api.Bodies.StoredRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
+
+/** Answers each read and scan with one read-only transaction. */
+final class ReadHandler {
+  private static final int MAX_RECORD_COUNT = 1000;
+  private static final int DEFAULT_SCAN_LIMIT = 100;
+
+  /** Fits into one reply of a reader, so no request holds records while it waits for more. */
+  private static final int MAX_READ_BYTES = 4_000_000;
+
+  private static final byte[] NO_BOUND = {};
+
+  private record Values(List<StoredRecord> records, List<CounterValue> counters) {}
+
+  private final AsyncSealstoreClient client;
+
+  ReadHandler(AsyncSealstoreClient client) {
+    this.client = client;
+  }
+
+  CompletionStage<ReadResponse> readKeys(ReadRequest request) {
+    List<Key> keys = requireNonNullElse(request.keys(), List.of());
+    List<Key> counters = requireNonNullElse(request.counters(), List.of());
+    checkRecordCount("keyCount", keys.size() + counters.size());
+    return client
+        .runReadOnly(
+            createOptions(request.options()),
+            tx ->
+                readCounters(tx, counters)
+                    .thenCompose(counterValues ->
+                        tx.getRecords(keys)
+                            .thenApply(
+                                records -> new Values(toRecords(keys, records), counterValues))))
+        .thenApply(result ->
+            new ReadResponse(
+                result.position().value(), result.value().records(), result.value().counters()));
+  }
+
+  CompletionStage<ScanResponse> scanPartition(ScanRequest request) {
+    ScanQuery query = createQuery(request);
+    return client
+        .runReadOnly(createOptions(request.options()), tx -> tx.scan(query))
+        .thenApply(result ->
+            new ScanResponse(
+                result.position().value(),
+                result.value().records().stream().map(ReadHandler::toRecord).toList(),
+                result.value().nextQuery().map(next -> toRequest(next, request)).orElse(null)));
+  }
+
+  private static TransactionOptions createOptions(@Nullable Options options) {
+    return Options.toTransactionOptions(options).withMaxReadBytes(MAX_READ_BYTES);
+  }
+
+  private static CompletableFuture<List<CounterValue>> readCounters(
+      AsyncReadTransaction tx, List<Key> keys) {
+    List<CompletableFuture<CounterValue>> reads = new ArrayList<>(keys.size());
+    for (Key key : keys) {
+      reads.add(tx.getCounter(key).thenApply(value -> new CounterValue(key, value)));
+    }
+    return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> reads.stream().map(CompletableFuture::join).toList());
+  }
+
+  private static List<StoredRecord> toRecords(
+      List<Key> keys, List<Optional<VersionedRecord>> records) {
+    List<StoredRecord> result = new ArrayList<>(keys.size());
+    for (int index = 0; index < keys.size(); index++) {
+      Optional<VersionedRecord> record = records.get(index);
+      result.add(
+          record.isPresent()
+              ? toRecord(record.get())
+              : new StoredRecord(keys.get(index), null, VersionedRecord.ABSENT_VERSION));
+    }
+    return result;
+  }
+
+  private static StoredRecord toRecord(VersionedRecord record) {
+    return new StoredRecord(record.key(), record.value(), record.version());
+  }
+
+  private static ScanQuery createQuery(ScanRequest request) {
+    int limit = requireNonNullElse(request.limit(), DEFAULT_SCAN_LIMIT);
+    checkRecordCount("limit", limit);
+    ScanQuery query =
+        ScanQuery.ofPartition(Key.of(request.table(), request.partitionKey(), NO_BOUND))
+            .withLimit(limit);
+    if (requireNonNullElse(request.reverse(), false)) {
+      query = query.withReverseOrder();
+    }
+    if (request.prefix() == null) {
+      return query.withRange(
+          requireNonNullElse(request.from(), NO_BOUND), requireNonNullElse(request.to(), NO_BOUND));
+    }
+    if (request.from() != null || request.to() != null) {
+      throw new IllegalArgumentException("prefix cannot be combined with from or to");
+    }
+    return query.withPrefix(request.prefix());
+  }
+
+  private static ScanRequest toRequest(ScanQuery query, ScanRequest previous) {
+    return new ScanRequest(
+        previous.table(),
+        previous.partitionKey(),
+        null,
+        query.getFrom(),
+        query.getTo(),
+        previous.limit(),
+        previous.reverse(),
+        previous.options());
+  }
+
+  private static void checkRecordCount(String name, int count) {
+    if (count < 1 || count > MAX_RECORD_COUNT) {
+      throw new IllegalArgumentException(name + "=" + count + " is not in 1.." + MAX_RECORD_COUNT);
+    }
+  }
+}

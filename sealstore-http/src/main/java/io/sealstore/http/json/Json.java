@@ -1,0 +1,109 @@
+package io.sealstore.http.json;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import io.sealstore.Limits;
+import java.nio.ByteBuffer;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.cfg.CoercionAction;
+import tools.jackson.databind.cfg.CoercionInputShape;
+import tools.jackson.databind.exc.InvalidNullException;
+import tools.jackson.databind.exc.UnrecognizedPropertyException;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.type.LogicalType;
+
+/** Maps records to JSON and back, strictly: nothing in a request is ignored or coerced. */
+public final class Json {
+  private static final int MAX_NESTING_DEPTH = 8;
+
+  /** Bounds the objects of one request. The largest transaction has 35 tokens per key. */
+  private static final long MAX_TOKEN_COUNT = 40L * Limits.MAX_TRANSACTION_KEYS;
+
+  private static final int MAX_STRING_LENGTH = 2 * Limits.MAX_VALUE_BYTES;
+  private static final int MAX_NAME_LENGTH = 100;
+  private static final JsonMapper MAPPER = createMapper();
+
+  private Json() {}
+
+  /**
+   * Throws {@link IllegalArgumentException}, with the path of the field, if the body is invalid.
+   */
+  public static <T> T parseBody(ByteBuffer body, Class<T> type) {
+    T result;
+    try {
+      result = MAPPER.readValue(body.array(), 0, body.limit(), type);
+    } catch (JacksonException e) {
+      throw new IllegalArgumentException(formatPath(e) + ": " + describeError(e), e);
+    }
+    if (result == null) {
+      throw new IllegalArgumentException("body=null is not an object");
+    }
+    return result;
+  }
+
+  /** Returns one line of JSON. */
+  public static byte[] encodeValue(Object value) {
+    return MAPPER.writeValueAsBytes(value);
+  }
+
+  private static JsonMapper createMapper() {
+    var constraints =
+        StreamReadConstraints.builder()
+            .maxNestingDepth(MAX_NESTING_DEPTH)
+            .maxTokenCount(MAX_TOKEN_COUNT)
+            .maxStringLength(MAX_STRING_LENGTH)
+            .maxNameLength(MAX_NAME_LENGTH)
+            .build();
+    var module = new SimpleModule();
+    BytesFormat.registerWith(module);
+    Int64Format.registerWith(module);
+    KeyFormat.registerWith(module);
+    return JsonMapper.builder(JsonFactory.builder().streamReadConstraints(constraints).build())
+        .addModule(module)
+        .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+        .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+        .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+        .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+        .withCoercionConfig(
+            LogicalType.Textual,
+            config ->
+                config
+                    .setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
+                    .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
+                    .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
+        .enable(tools.jackson.databind.cfg.EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+        .changeDefaultNullHandling(_ -> JsonSetter.Value.forContentNulls(Nulls.FAIL))
+        .changeDefaultPropertyInclusion(
+            inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))
+        .build();
+  }
+
+  private static String formatPath(JacksonException error) {
+    var path = new StringBuilder("body");
+    for (JacksonException.Reference step : error.getPath()) {
+      path.append(
+          step.getIndex() >= 0 ? "[" + step.getIndex() + "]" : "." + step.getPropertyName());
+    }
+    return path.toString();
+  }
+
+  private static String describeError(JacksonException error) {
+    if (error instanceof UnrecognizedPropertyException unknown) {
+      return "unknown field; expected one of "
+          + unknown.getKnownPropertyIds().stream().map(String::valueOf).sorted().toList();
+    }
+    if (error instanceof InvalidNullException) {
+      return "null is not allowed";
+    }
+    return error.getCause() instanceof IllegalArgumentException cause
+        ? String.valueOf(cause.getMessage())
+        : error.getOriginalMessage();
+  }
+}

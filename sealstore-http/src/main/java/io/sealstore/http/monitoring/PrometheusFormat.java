@@ -1,0 +1,84 @@
+package io.sealstore.http.monitoring;
+
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.sealstore.http.server.Response;
+import io.sealstore.protocol.runtime.LatencyHistogram;
+import io.sealstore.protocol.runtime.Metrics.Sample;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.List;
+
+/** Converts samples to the Prometheus text format. */
+final class PrometheusFormat {
+  private static final String PREFIX = "sealstore_";
+  private static final String COUNTER_SUFFIX = "_total";
+  private static final double NANOS_PER_SECOND = 1e9;
+
+  private PrometheusFormat() {}
+
+  static Response createResponse(List<Sample> samples, List<LatencyHistogram.Snapshot> histograms) {
+    var snapshots = MetricSnapshots.builder();
+    samples.forEach(sample -> snapshots.metricSnapshot(convertSample(sample)));
+    histograms.forEach(histogram -> snapshots.metricSnapshot(convertHistogram(histogram)));
+    var output = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create().write(output, snapshots.build());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new Response(200, PrometheusTextFormatWriter.CONTENT_TYPE, output.toByteArray(), null);
+  }
+
+  /** Returns the upper bound of each bucket of a histogram but the last, which has none. */
+  static List<Double> getBoundsSeconds() {
+    return Arrays.stream(LatencyHistogram.getBoundsNanos())
+        .mapToObj(nanos -> nanos / NANOS_PER_SECOND)
+        .toList();
+  }
+
+  private static MetricSnapshot convertSample(Sample sample) {
+    String name = PREFIX + sample.name();
+    double value = (double) sample.value();
+    if (name.endsWith(COUNTER_SUFFIX)) {
+      return CounterSnapshot.builder()
+          .name(name.substring(0, name.length() - COUNTER_SUFFIX.length()))
+          .help(sample.description())
+          .dataPoint(CounterDataPointSnapshot.builder().value(value).build())
+          .build();
+    }
+    return GaugeSnapshot.builder()
+        .name(name)
+        .help(sample.description())
+        .dataPoint(GaugeDataPointSnapshot.builder().value(value).build())
+        .build();
+  }
+
+  private static MetricSnapshot convertHistogram(LatencyHistogram.Snapshot histogram) {
+    var buckets = ClassicHistogramBuckets.builder();
+    List<Double> bounds = getBoundsSeconds();
+    for (int index = 0; index < histogram.counts().length; index++) {
+      double bound = index < bounds.size() ? bounds.get(index) : Double.POSITIVE_INFINITY;
+      buckets.bucket(bound, histogram.counts()[index]);
+    }
+    return HistogramSnapshot.builder()
+        .name(PREFIX + histogram.name() + "_seconds")
+        .help(histogram.description())
+        .dataPoint(
+            HistogramDataPointSnapshot.builder()
+                .classicHistogramBuckets(buckets.build())
+                .sum(histogram.sumMicros() / 1e6)
+                .build())
+        .build();
+  }
+}

@@ -1,0 +1,135 @@
+package io.sealstore.http.monitoring;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.sealstore.client.ClientConfig;
+import io.sealstore.client.config.ClusterConfig;
+import io.sealstore.client.config.NodeConfig;
+import io.sealstore.client.inspect.LogInspector;
+import io.sealstore.http.server.Route;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.ClusterStatus;
+import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.message.AdminMessage;
+import io.sealstore.protocol.message.AdminMessage.MetricsReply;
+import io.sealstore.protocol.message.AdminMessage.MetricsRequest;
+import io.sealstore.protocol.message.AdminMessage.StatusReply;
+import io.sealstore.protocol.message.AdminMessage.StatusRequest;
+import io.sealstore.protocol.message.Message;
+import io.sealstore.transport.AdminClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The status page, and the documents that it polls. */
+public final class StatusRoutes {
+  private static final Duration TIMEOUT = Duration.ofMillis(500);
+
+  private static final Duration OVERVIEW_MAX_AGE = Duration.ofMillis(500);
+  private static final Duration HOT_KEYS_MAX_AGE = Duration.ofSeconds(4);
+  private static final int HOT_KEY_COUNT = 10;
+
+  /** The cumulative metrics of one reader or gateway. The page computes the rates. */
+  private record NodeMetrics(
+      Member member, Map<String, Long> values, Map<String, long[]> histograms) {}
+
+  /** {@code status} is absent if no layout server has answered. */
+  private record Overview(
+      String clusterId,
+      long timeMillis,
+      Map<String, List<Role>> roles,
+      @Nullable ClusterStatus status,
+      List<NodeMetrics> metrics,
+      List<Double> latencyBoundsSeconds) {}
+
+  private final ClusterConfig cluster;
+  private final AdminClient admin;
+  private final ClientConfig config;
+
+  public StatusRoutes(ClientConfig config, AdminClient admin) {
+    this.config = config;
+    this.cluster = config.cluster();
+    this.admin = admin;
+  }
+
+  public List<Route> getRoutes() {
+    return List.of(
+        Route.ofResource("/", getClass(), "status.html", "text/html; charset=utf-8"),
+        Route.ofResource("/status.js", getClass(), "status.js", "text/javascript; charset=utf-8"),
+        Route.ofResource("/status.css", getClass(), "status.css", "text/css; charset=utf-8"),
+        Route.ofGet("/status.json", new CachedDocument(OVERVIEW_MAX_AGE, this::fetchOverview)),
+        Route.ofGet("/hot-keys.json", new CachedDocument(HOT_KEYS_MAX_AGE, this::fetchHotKeys)));
+  }
+
+  private CompletableFuture<Overview> fetchOverview() {
+    long timeMillis = NANOSECONDS.toMillis(System.nanoTime());
+    Map<String, List<Role>> roles = new LinkedHashMap<>();
+    cluster.nodes().forEach(node -> roles.put(node.id(), node.roles()));
+    var metrics =
+        askNodes(findNodes(Role.READER, Role.GATEWAY), MetricsRequest::new, MetricsReply.class);
+    return askNodes(findNodes(Role.LAYOUT), StatusRequest::new, StatusReply.class)
+        .thenCombine(
+            metrics,
+            (statusReplies, metricsReplies) ->
+                new Overview(
+                    cluster.clusterId(),
+                    timeMillis,
+                    roles,
+                    statusReplies.stream()
+                        .map(StatusReply::status)
+                        .max(ClusterStatus.BY_RECENCY)
+                        .orElse(null),
+                    metricsReplies.stream().map(StatusRoutes::toNodeMetrics).toList(),
+                    PrometheusFormat.getBoundsSeconds()));
+  }
+
+  /** The inspector blocks, and its threads would be idle on a node whose page nobody opens. */
+  private CompletableFuture<List<LogInspector.HotKey>> fetchHotKeys() {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try (var inspector = new LogInspector(config)) {
+            return inspector.fetchHotKeys(HOT_KEY_COUNT);
+          } catch (IOException e) {
+            throw new CompletionException(e);
+          }
+        },
+        Thread::startVirtualThread);
+  }
+
+  private List<String> findNodes(Role... roles) {
+    return cluster.nodes().stream()
+        .filter(node -> Arrays.stream(roles).anyMatch(node::hasRole))
+        .map(NodeConfig::id)
+        .toList();
+  }
+
+  /** Returns the replies of the nodes that answer in time. */
+  private <R extends AdminMessage> CompletableFuture<List<R>> askNodes(
+      List<String> nodeIds, LongFunction<Message> requestFactory, Class<R> replyType) {
+    List<CompletableFuture<Optional<R>>> replies =
+        nodeIds.stream()
+            .map(nodeId ->
+                admin
+                    .sendRequest(nodeId, requestFactory, replyType, TIMEOUT)
+                    .handle((reply, _) -> Optional.ofNullable(reply)))
+            .toList();
+    return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> replies.stream().flatMap(reply -> reply.join().stream()).toList());
+  }
+
+  private static NodeMetrics toNodeMetrics(MetricsReply reply) {
+    var metrics = new NodeMetrics(reply.node(), new TreeMap<>(), new TreeMap<>());
+    reply.samples().forEach(sample -> metrics.values().put(sample.name(), sample.value()));
+    reply.histograms().forEach(entry -> metrics.histograms().put(entry.name(), entry.counts()));
+    return metrics;
+  }
+}

@@ -1,0 +1,60 @@
+package io.sealstore.http.server;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
+import io.sealstore.transport.security.Access;
+import io.sealstore.transport.security.Credentials;
+import io.sealstore.transport.security.Identity;
+import java.security.cert.X509Certificate;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
+
+/** Authenticates one connection by its client certificate, if the cluster uses TLS. */
+final class ConnectionIdentity {
+  /** Verifying the issuer costs as much as many requests. */
+  private static final long TRUST_CHECK_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  private final @Nullable Credentials credentials;
+  private final Channel channel;
+  private @Nullable Identity identity;
+  private long trustCheckNanos;
+
+  /** Adds the TLS handler to {@code channel}, whose pipeline must be empty. */
+  ConnectionIdentity(Channel channel, @Nullable Credentials credentials) {
+    this.channel = channel;
+    this.credentials = credentials;
+    if (credentials != null) {
+      channel.pipeline().addLast(credentials.getServerContext().newHandler(channel.alloc()));
+    }
+  }
+
+  /** Throws unless the client has {@code required} access from an authority that is trusted now. */
+  void checkAccess(Access required) {
+    if (credentials == null) {
+      return;
+    }
+    if (identity == null || System.nanoTime() - trustCheckNanos > TRUST_CHECK_INTERVAL_NANOS) {
+      identity = verifyIdentity(credentials);
+      trustCheckNanos = System.nanoTime();
+    }
+    if (!identity.access().includes(required)) {
+      throw new HttpFailure(
+          ErrorCode.PERMISSION_DENIED, identity + " lacks the required access=" + required);
+    }
+  }
+
+  private Identity verifyIdentity(Credentials credentials) {
+    SSLSession session = channel.pipeline().get(SslHandler.class).engine().getSession();
+    try {
+      if (!credentials.isIssuerTrusted((X509Certificate) session.getPeerCertificates()[0])) {
+        throw new SSLPeerUnverifiedException("the certificate's authority has been retired");
+      }
+      return Identity.fromSession(session);
+    } catch (SSLPeerUnverifiedException e) {
+      throw new HttpFailure(ErrorCode.PERMISSION_DENIED, String.valueOf(e.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package io.sealstore.http.server;
+
+import io.sealstore.Key;
+import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.OutcomeUnknownException;
+import java.io.IOException;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/** The failure of one request, as its client sees it. */
+public final class HttpFailure extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  /** A message can quote the request. */
+  private static final int MAX_MESSAGE_LENGTH = 500;
+
+  /**
+   * The JSON form of a failure.
+   *
+   * @param outcome {@code not_applied} or {@code unknown}
+   */
+  public record ErrorBody(
+      ErrorCode error,
+      String outcome,
+      String message,
+      @Nullable Key key,
+      @Nullable String transactionId) {}
+
+  private final transient ErrorBody body;
+
+  public HttpFailure(ErrorCode code, String message) {
+    this(code, message, null, null);
+  }
+
+  private HttpFailure(
+      ErrorCode code, String message, @Nullable Key key, @Nullable String transactionId) {
+    super(message, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+    this.body =
+        new ErrorBody(
+            code,
+            code.isNotApplied() ? "not_applied" : "unknown",
+            message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH)),
+            key,
+            transactionId);
+  }
+
+  /** Classifies {@code error}. The client library reports a bad argument before it sends. */
+  public static HttpFailure fromThrowable(Throwable error) {
+    String message = String.valueOf(error.getMessage());
+    return switch (error) {
+      case CompletionException wrapper when wrapper.getCause() != null ->
+          fromThrowable(wrapper.getCause());
+      case HttpFailure failure -> failure;
+      case NotAppliedException failure ->
+          new HttpFailure(
+              ErrorCode.fromReason(failure.getReason()),
+              message,
+              failure.getKey().orElse(null),
+              null);
+      case OutcomeUnknownException failure ->
+          new HttpFailure(ErrorCode.OUTCOME_UNKNOWN, message, null, failure.getTransactionId());
+      case IllegalArgumentException _ -> new HttpFailure(ErrorCode.INVALID_REQUEST, message);
+      case IOException _ -> new HttpFailure(ErrorCode.UNAVAILABLE, message);
+      default -> new HttpFailure(ErrorCode.INTERNAL_ERROR, "see the node's log");
+    };
+  }
+
+  public ErrorCode getCode() {
+    return body.error();
+  }
+
+  public ErrorBody toBody() {
+    return body;
+  }
+}

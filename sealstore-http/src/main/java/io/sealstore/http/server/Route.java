@@ -1,0 +1,56 @@
+package io.sealstore.http.server;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.netty.handler.codec.http.HttpMethod;
+import io.sealstore.http.json.Json;
+import io.sealstore.transport.security.Access;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.Set;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
+
+/**
+ * The only method of one path.
+ *
+ * @param access what a client certificate must grant
+ * @param handler runs on the listener's event loop, and its stage must complete in bounded time
+ */
+public record Route(
+    HttpMethod method,
+    String path,
+    Access access,
+    Function<Request, CompletionStage<Response>> handler) {
+
+  public static Route ofGet(String path, Function<Request, CompletionStage<Response>> handler) {
+    return new Route(HttpMethod.GET, path, Access.READ_ONLY, handler);
+  }
+
+  /** Returns a route whose request and response bodies are JSON. */
+  public static <T> Route ofPost(
+      String path, Access access, Class<T> bodyType, Function<T, CompletionStage<?>> handler) {
+    return new Route(
+        HttpMethod.POST,
+        path,
+        access,
+        request -> {
+          request.checkParameters(Set.of());
+          return handler
+              .apply(Json.parseBody(request.body(), bodyType))
+              .thenApply(result -> Response.ofJson(200, result));
+        });
+  }
+
+  /** Returns a route that serves a class path resource next to {@code owner}. */
+  public static Route ofResource(String path, Class<?> owner, String name, String contentType) {
+    try (InputStream input = requireNonNull(owner.getResourceAsStream(name), name)) {
+      var response = new Response(200, contentType, input.readAllBytes(), null);
+      return ofGet(path, _ -> completedFuture(response));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

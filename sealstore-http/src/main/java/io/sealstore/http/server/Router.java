@@ -1,0 +1,65 @@
+package io.sealstore.http.server;
+
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.runtime.Metrics.Counter;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Checks the head of a request and finds its route, and turns failures into responses. */
+final class Router {
+  private static final Logger LOG = LoggerFactory.getLogger(Router.class);
+
+  private final Map<String, Route> routesByPath = new TreeMap<>();
+  private final OriginPolicy originPolicy;
+  private final Counter clientErrorCount;
+  private final Counter serverErrorCount;
+
+  Router(List<Route> routes, OriginPolicy originPolicy, Metrics metrics) {
+    routes.forEach(route -> routesByPath.put(route.path(), route));
+    this.originPolicy = originPolicy;
+    clientErrorCount = metrics.getCounter("http_client_errors", "HTTP errors with status 4xx");
+    serverErrorCount = metrics.getCounter("http_server_errors", "HTTP errors with status 5xx");
+  }
+
+  /** Returns the route of {@code head}, or throws {@link HttpFailure}. */
+  Route findRoute(HttpRequest head, String path) {
+    originPolicy.checkRequest(path, head.headers());
+    Route route = routesByPath.get(path);
+    if (route == null) {
+      throw new HttpFailure(
+          ErrorCode.NOT_FOUND,
+          "path=%s is not one of %s; only gateways serve /v1"
+              .formatted(path, routesByPath.keySet()));
+    }
+    if (!route.method().equals(head.method())) {
+      throw new HttpFailure(
+          ErrorCode.METHOD_NOT_ALLOWED,
+          "path=" + path + " requires method=" + route.method() + ", not " + head.method());
+    }
+    // A page of another origin can send this type only after a preflight request, which fails.
+    CharSequence type = HttpUtil.getMimeType(head);
+    if (route.method().equals(HttpMethod.POST)
+        && !HttpHeaderValues.APPLICATION_JSON.contentEqualsIgnoreCase(type)) {
+      throw new HttpFailure(
+          ErrorCode.UNSUPPORTED_MEDIA_TYPE, "Content-Type=" + type + " is not application/json");
+    }
+    return route;
+  }
+
+  Response createErrorResponse(Throwable error) {
+    HttpFailure failure = HttpFailure.fromThrowable(error);
+    if (failure.getCode() == ErrorCode.INTERNAL_ERROR) {
+      LOG.error("An HTTP request failed unexpectedly", error);
+    }
+    int status = failure.getCode().getStatus();
+    (status < 500 ? clientErrorCount : serverErrorCount).increment();
+    return Response.ofJson(status, failure.toBody());
+  }
+}
