@@ -52,6 +52,12 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   /** Keeps roles that exchange messages within the node from starving the sockets. */
   private static final int MAX_FLUSH_ROUNDS = 8;
 
+  /**
+   * A batch ends early once it has this many messages for each connection that it writes. Batches
+   * otherwise merge at every hop and never split, until one node works while all others wait.
+   */
+  private static final int FULL_BATCH_MESSAGES_PER_PEER = 64;
+
   final Metrics.Counter sentMessages;
   final Metrics.Counter sentBytes;
   final Metrics.Counter outputOverflows;
@@ -76,6 +82,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   private @Nullable TlsAcceptor tlsAcceptor;
   private boolean isRunning = true;
   private boolean isFlushScheduled;
+  private int batchMessageCount;
   private long nextWarningNanos;
 
   /**
@@ -259,6 +266,13 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     }
   }
 
+  /** Called between two messages from a socket. */
+  void flushIfBatchIsFull() {
+    if (++batchMessageCount >= FULL_BATCH_MESSAGES_PER_PEER * Math.max(1, unflushedPeers.size())) {
+      flushBatch();
+    }
+  }
+
   /** Runs {@code event} after the current one, in the same batch if possible. */
   void deferEvent(Runnable event) {
     deferredEvents.add(event);
@@ -320,8 +334,9 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     }
   }
 
-  private void finishBatch() {
+  private void flushBatch() {
     eventBatches.increment();
+    batchMessageCount = 0;
     int roundCount = 0;
     do {
       for (int count = deferredEvents.size(); count > 0; count--) {
@@ -332,6 +347,10 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     while (!unflushedPeers.isEmpty()) {
       unflushedPeers.remove().flushOutput();
     }
+  }
+
+  private void finishBatch() {
+    flushBatch();
     if (deferredEvents.isEmpty()) {
       isFlushScheduled = false;
     } else {

@@ -123,6 +123,7 @@ abstract class SocketPeer implements Peer {
     if (host.getCredentials() == null
         || (identity != null && AccessPolicy.isAllowed(identity.access(), message.getClass()))) {
       host.deliverMessage(this, message);
+      host.flushIfBatchIsFull();
     } else {
       denyMessage(message);
     }
