@@ -15,7 +15,8 @@ final class Attempt {
   final TransactionRunner<?> runner;
   final WriteBuffer writes = new WriteBuffer();
   final ReadTracker reads = new ReadTracker();
-  private long snapshot = NO_POSITION;
+  private final long delayNanos;
+private long snapshot = NO_POSITION;
   private long firstReadNanos;
   private boolean isSelectingSnapshot;
   private @Nullable List<AttemptRead<?>> waitingReads;
@@ -23,7 +24,9 @@ final class Attempt {
   private @Nullable NotAppliedException failure;
   private boolean hasEnded;
 
-  Attempt(TransactionRunner<?> runner) {
+  /** The first read is sent {@code delayNanos} after its call. */
+Attempt(TransactionRunner<?> runner, long delayNanos) {
+this.delayNanos = delayNanos;
     this.runner = runner;
   }
 
@@ -67,8 +70,8 @@ final class Attempt {
       if (!read.isTracked) {
         runner.snapshotPolicy.avoidValidation();
       }
-      dispatcher.submitFirstRead(read);
-      firstReadNanos = dispatcher.getRecentNanos();
+      dispatcher.submitFirstRead(read, delayNanos);
+firstReadNanos = dispatcher.getRecentNanos() + delayNanos;
     }
   }
 

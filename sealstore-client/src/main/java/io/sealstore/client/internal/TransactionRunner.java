@@ -1,5 +1,6 @@
 package io.sealstore.client.internal;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static io.sealstore.client.internal.ClientCore.NO_POSITION;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -31,7 +32,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs attempts until one commits or is validated (rule 10), or the transaction fails. */
 final class TransactionRunner<T extends @Nullable Object> implements Commit.Listener {
-  final Session session;
+  private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(250);
+private static final int MAX_BACKOFF_SHIFT = 10;
+
+final Session session;
   final TransactionOptions options;
   final long deadlineNanos;
   final SnapshotPolicy snapshotPolicy;
@@ -40,8 +44,10 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
   private final @Nullable Function<AsyncTransaction, CompletionStage<T>> function;
 
   private final CompletableFuture<TransactionResult<T>> result = new CompletableFuture<>();
-  private Attempt attempt = new Attempt(this);
-  private int attemptCount = 1;
+  private Attempt attempt = new Attempt(this, 0);
+private int backoffCount;
+private long nextDelayNanos;
+private int attemptCount = 1;
   private int conflictCount;
   private long firstSnapshot = NO_POSITION;
   private @Nullable Key lastConflictKey;
@@ -94,7 +100,11 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
       default -> {
         // A position from the log is already the session's known position.
         if (!isFromLog && outcome.verdict() == Verdict.CONFLICT) {
-          snapshotPolicy.preferPosition(outcome.position());
+          if (outcome.position() > attempt.getSnapshot()) {
+snapshotPolicy.preferPosition(outcome.position());
+} else {
+nextDelayNanos = drawBackoffNanos();
+}
         }
         retryAfterAbort(outcome);
       }
@@ -244,7 +254,18 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
     }
   }
 
-  private boolean canRetry() {
+  /**
+ * An older transaction has reserved the key. If all that wait for it retried at once, each commit
+ * would cost one attempt per contender.
+ */
+private long drawBackoffNanos() {
+long attemptNanos = session.core.environment.getNanoTime() - attempt.getFirstReadNanos();
+int shift = Math.min(++backoffCount, MAX_BACKOFF_SHIFT);
+long maxNanos = Math.min(Math.max(attemptNanos, 1) << shift, MAX_BACKOFF_NANOS);
+return session.core.environment.getRandom().nextLong(maxNanos / 2, maxNanos);
+}
+
+private boolean canRetry() {
     return attemptCount < options.maxAttemptCount()
         && session.core.environment.getNanoTime() < deadlineNanos;
   }
@@ -256,8 +277,9 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
     session.core.counters.retries.increment();
     snapshotPolicy.avoidValidation();
     attemptCount++;
-    attempt = new Attempt(this);
-    startAttempt();
+    attempt = new Attempt(this, nextDelayNanos);
+nextDelayNanos = 0;
+startAttempt();
   }
 
   private void returnWithoutWrites(long snapshot) {

@@ -1,5 +1,7 @@
 package io.sealstore.client.internal;
 
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import static io.sealstore.client.TransactionOptions.DEFAULT;
 import static io.sealstore.client.internal.ScriptedCluster.LATER_SNAPSHOT;
 import static io.sealstore.client.internal.ScriptedCluster.POSITION;
@@ -39,6 +41,25 @@ class TransactionRunnerTest {
   private final ScriptedCluster cluster = new ScriptedCluster();
 
   @Test
+void backsOffAfterRefusalForReservation() {
+Key key = Key.of("t", "reserved");
+var result = cluster.client.runTransaction(tx -> tx.get(key).thenAccept(value -> tx.put(key, new byte[1])));
+cluster.answerRead(SNAPSHOT, VersionedValue.ABSENT);
+cluster.advanceTime(4);
+
+var refusal = new Outcome(Verdict.CONFLICT, SNAPSHOT, key.getHash());
+cluster.sendReply(new CommitReply(cluster.receiveRequest(CommitRequest.class).requestId(), refusal, false));
+
+cluster.advanceTime(3);
+assertThat(cluster.hasRequests()).isFalse();
+cluster.advanceTime(5);
+assertThat(cluster.hasRequests()).isTrue();
+cluster.answerRead(SNAPSHOT, VersionedValue.ABSENT);
+cluster.acceptCommit();
+assertThat(getValue(result).attemptCount()).isEqualTo(2);
+}
+
+@Test
   void skipsBarrierAndThenReadsOwnCommit() {
     var result = cluster.client.runTransaction(TransactionRunnerTest::holdSeat);
     assertThat(cluster.answerRead(SNAPSHOT, FREE).selector())

@@ -172,7 +172,7 @@ final class AdmissionControl {
     long nowNanos = environment.getNanoTime();
     long elapsedNanos = nowNanos - lastSampleNanos;
     lastSampleNanos = nowNanos;
-    concurrency.updateLimit(elapsedNanos, inFlightCount, stallNanos.getAsLong() >= elapsedNanos);
+    concurrency.updateLimit(elapsedNanos, inFlightCount, stallNanos.getAsLong());
   }
 
   private void handleDisconnect(Peer peer) {

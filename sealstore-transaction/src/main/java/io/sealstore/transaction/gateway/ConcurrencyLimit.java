@@ -32,8 +32,8 @@ final class ConcurrencyLimit {
   /** Continuing transactions can hold the count slightly above a limit of {@link #MIN_LIMIT}. */
   private static final double MAX_UNQUEUED_COUNT = 1.25 * MIN_LIMIT;
 
-  /** A gateway with long loop iterations can miss one verdict between two samples. */
-  private static final int MIN_STALL_SAMPLES = 2;
+  /** On a CPU-bound gateway, a sample is one loop iteration, and an answer takes up to three. */
+private static final int MIN_STALL_SAMPLES = 4;
 
   private int limit = UNLIMITED;
   private double completionsPerNano;
@@ -42,7 +42,7 @@ final class ConcurrencyLimit {
   private long windowRequestNanos;
   private long windowCompletionCount;
   private int completionCount;
-  private int stallSampleCount;
+  
   private long queueAgeNanos;
   private int initialQueueCount;
   private long nanosSinceRefusal;
@@ -64,13 +64,12 @@ final class ConcurrencyLimit {
   /**
    * Ends a sample.
    *
-   * @param isStalled whether requests waited for the log during the whole sample without an answer
+   * @param stallNanos how long the log has left requests without any answer
    */
-  void updateLimit(long elapsedNanos, int inFlightCount, boolean isStalled) {
+  void updateLimit(long elapsedNanos, int inFlightCount, long stallNanos) {
     double sampleRate = (double) completionCount / elapsedNanos;
     completionCount = 0;
-    stallSampleCount = isStalled ? stallSampleCount + 1 : 0;
-    if (stallSampleCount >= MIN_STALL_SAMPLES) {
+    if (stallNanos >= MIN_STALL_SAMPLES * elapsedNanos) {
       // A failover says nothing about capacity.
       initialQueueCount = 0;
       return;

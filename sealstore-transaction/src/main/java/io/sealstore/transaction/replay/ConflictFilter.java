@@ -89,8 +89,7 @@ public final class ConflictFilter implements GrantFilter {
         Claimant.of(record, input.getPriorityLevel(index), input.getContention(index));
     Outcome conflict = record.isCancellation() ? null : findConflict(writes, section, record);
     if (!record.isCancellation() && !input.isResubmission(index)) {
-      Outcome refusal =
-          conflict != null ? conflict : findAdvisoryConflict(section, record, claimant);
+      Outcome refusal = findRefusal(section, record, claimant, conflict);
       if (refusal != null) {
         conflictCounter.increment();
         hotKeys.recordConflict(refusal.causeHash());
@@ -106,12 +105,14 @@ public final class ConflictFilter implements GrantFilter {
     return null;
   }
 
-  private @Nullable Outcome findAdvisoryConflict(
-      ConflictSection section, RecordView record, Claimant claimant) {
-    Outcome conflict =
-        claimant.isStarving() ? findConflict(uncertainWrites, section, record) : null;
-    return conflict != null ? conflict : reservations.findConflict(section, record, claimant);
-  }
+  /** A reservation hides the position of a conflict, so that the client backs off. */
+private @Nullable Outcome findRefusal(ConflictSection section, RecordView record, Claimant claimant, @Nullable Outcome conflict) {
+Outcome reserved = reservations.findConflict(section, record, claimant);
+if (conflict == null) {
+return reserved == null && claimant.isStarving() ? findConflict(uncertainWrites, section, record) : reserved;
+}
+return reserved == null ? conflict : new Outcome(Verdict.CONFLICT, reserved.position(), conflict.causeHash());
+}
 
   private void recordWrites(ConflictSection section, RecordView record, long position) {
     if (record.getCounterUpdates().isEmpty()) {
