@@ -16,7 +16,7 @@ final class Attempt {
   final WriteBuffer writes = new WriteBuffer();
   final ReadTracker reads = new ReadTracker();
   private final long delayNanos;
-private long snapshot = NO_POSITION;
+  private long snapshot = NO_POSITION;
   private long firstReadNanos;
   private boolean isSelectingSnapshot;
   private @Nullable List<AttemptRead<?>> waitingReads;
@@ -25,8 +25,8 @@ private long snapshot = NO_POSITION;
   private boolean hasEnded;
 
   /** The first read is sent {@code delayNanos} after its call. */
-Attempt(TransactionRunner<?> runner, long delayNanos) {
-this.delayNanos = delayNanos;
+  Attempt(TransactionRunner<?> runner, long delayNanos) {
+    this.delayNanos = delayNanos;
     this.runner = runner;
   }
 
@@ -71,7 +71,7 @@ this.delayNanos = delayNanos;
         runner.snapshotPolicy.avoidValidation();
       }
       dispatcher.submitFirstRead(read, delayNanos);
-firstReadNanos = dispatcher.getRecentNanos() + delayNanos;
+      firstReadNanos = dispatcher.getRecentNanos() + delayNanos;
     }
   }
 

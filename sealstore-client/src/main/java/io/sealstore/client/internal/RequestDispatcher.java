@@ -74,23 +74,25 @@ final class RequestDispatcher {
   }
 
   /** Submits the read that starts an attempt, whose refusal wastes no earlier work. */
-void submitFirstRead(Request request, long delayNanos) {
-request.isThrottleable = request.priority != Priority.HIGH;
-if (delayNanos == 0 || isClosed) {
-submitRequest(request);
-return;
-}
-// The table fails the request on close, but its ticks are too coarse for this delay.
-recentNanos = environment.getNanoTime();
-addRequest(request, recentNanos + delayNanos);
-long requestId = request.requestId;
-environment.schedule(delayNanos, () -> {
-if (table.findRequest(requestId) != null) {
-withdrawRequest(request);
-submitRequest(request);
-}
-});
-}
+  void submitFirstRead(Request request, long delayNanos) {
+    request.isThrottleable = request.priority != Priority.HIGH;
+    if (delayNanos == 0 || isClosed) {
+      submitRequest(request);
+      return;
+    }
+    // The table fails the request on close, but its ticks are too coarse for this delay.
+    recentNanos = environment.getNanoTime();
+    addRequest(request, recentNanos + delayNanos);
+    long requestId = request.requestId;
+    environment.schedule(
+        delayNanos,
+        () -> {
+          if (table.findRequest(requestId) != null) {
+            withdrawRequest(request);
+            submitRequest(request);
+          }
+        });
+  }
 
   /** Sends {@code request} again after an exponential backoff with full jitter. */
   void resendAfterBackoff(Request request) {

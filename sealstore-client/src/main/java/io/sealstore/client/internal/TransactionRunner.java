@@ -1,8 +1,8 @@
 package io.sealstore.client.internal;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static io.sealstore.client.internal.ClientCore.NO_POSITION;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sealstore.Key;
@@ -33,9 +33,9 @@ import org.jspecify.annotations.Nullable;
 /** Runs attempts until one commits or is validated (rule 10), or the transaction fails. */
 final class TransactionRunner<T extends @Nullable Object> implements Commit.Listener {
   private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(250);
-private static final int MAX_BACKOFF_SHIFT = 10;
+  private static final int MAX_BACKOFF_SHIFT = 10;
 
-final Session session;
+  final Session session;
   final TransactionOptions options;
   final long deadlineNanos;
   final SnapshotPolicy snapshotPolicy;
@@ -45,9 +45,9 @@ final Session session;
 
   private final CompletableFuture<TransactionResult<T>> result = new CompletableFuture<>();
   private Attempt attempt = new Attempt(this, 0);
-private int backoffCount;
-private long nextDelayNanos;
-private int attemptCount = 1;
+  private int backoffCount;
+  private long nextDelayNanos;
+  private int attemptCount = 1;
   private int conflictCount;
   private long firstSnapshot = NO_POSITION;
   private @Nullable Key lastConflictKey;
@@ -101,10 +101,10 @@ private int attemptCount = 1;
         // A position from the log is already the session's known position.
         if (!isFromLog && outcome.verdict() == Verdict.CONFLICT) {
           if (outcome.position() > attempt.getSnapshot()) {
-snapshotPolicy.preferPosition(outcome.position());
-} else {
-nextDelayNanos = drawBackoffNanos();
-}
+            snapshotPolicy.preferPosition(outcome.position());
+          } else {
+            nextDelayNanos = drawBackoffNanos();
+          }
         }
         retryAfterAbort(outcome);
       }
@@ -255,17 +255,17 @@ nextDelayNanos = drawBackoffNanos();
   }
 
   /**
- * An older transaction has reserved the key. If all that wait for it retried at once, each commit
- * would cost one attempt per contender.
- */
-private long drawBackoffNanos() {
-long attemptNanos = session.core.environment.getNanoTime() - attempt.getFirstReadNanos();
-int shift = Math.min(++backoffCount, MAX_BACKOFF_SHIFT);
-long maxNanos = Math.min(Math.max(attemptNanos, 1) << shift, MAX_BACKOFF_NANOS);
-return session.core.environment.getRandom().nextLong(maxNanos / 2, maxNanos);
-}
+   * An older transaction has reserved the key. If all that wait for it retried at once, each commit
+   * would cost one attempt per contender.
+   */
+  private long drawBackoffNanos() {
+    long attemptNanos = session.core.environment.getNanoTime() - attempt.getFirstReadNanos();
+    int shift = Math.min(++backoffCount, MAX_BACKOFF_SHIFT);
+    long maxNanos = Math.min(Math.max(attemptNanos, 1) << shift, MAX_BACKOFF_NANOS);
+    return session.core.environment.getRandom().nextLong(maxNanos / 2, maxNanos);
+  }
 
-private boolean canRetry() {
+  private boolean canRetry() {
     return attemptCount < options.maxAttemptCount()
         && session.core.environment.getNanoTime() < deadlineNanos;
   }
@@ -278,8 +278,8 @@ private boolean canRetry() {
     snapshotPolicy.avoidValidation();
     attemptCount++;
     attempt = new Attempt(this, nextDelayNanos);
-nextDelayNanos = 0;
-startAttempt();
+    nextDelayNanos = 0;
+    startAttempt();
   }
 
   private void returnWithoutWrites(long snapshot) {

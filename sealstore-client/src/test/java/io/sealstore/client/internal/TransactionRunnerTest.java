@@ -1,7 +1,5 @@
 package io.sealstore.client.internal;
 
-import io.sealstore.protocol.message.ClientMessage.CommitRequest;
-import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import static io.sealstore.client.TransactionOptions.DEFAULT;
 import static io.sealstore.client.internal.ScriptedCluster.LATER_SNAPSHOT;
 import static io.sealstore.client.internal.ScriptedCluster.POSITION;
@@ -17,6 +15,8 @@ import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.ReadMode;
+import io.sealstore.protocol.message.ClientMessage.CommitReply;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.ValidateReply;
@@ -41,25 +41,28 @@ class TransactionRunnerTest {
   private final ScriptedCluster cluster = new ScriptedCluster();
 
   @Test
-void backsOffAfterRefusalForReservation() {
-Key key = Key.of("t", "reserved");
-var result = cluster.client.runTransaction(tx -> tx.get(key).thenAccept(value -> tx.put(key, new byte[1])));
-cluster.answerRead(SNAPSHOT, VersionedValue.ABSENT);
-cluster.advanceTime(4);
+  void backsOffAfterRefusalForReservation() {
+    Key key = Key.of("t", "reserved");
+    var result =
+        cluster.client.runTransaction(
+            tx -> tx.get(key).thenAccept(value -> tx.put(key, new byte[1])));
+    cluster.answerRead(SNAPSHOT, VersionedValue.ABSENT);
+    cluster.advanceTime(4);
 
-var refusal = new Outcome(Verdict.CONFLICT, SNAPSHOT, key.getHash());
-cluster.sendReply(new CommitReply(cluster.receiveRequest(CommitRequest.class).requestId(), refusal, false));
+    var refusal = new Outcome(Verdict.CONFLICT, SNAPSHOT, key.getHash());
+    cluster.sendReply(
+        new CommitReply(cluster.receiveRequest(CommitRequest.class).requestId(), refusal, false));
 
-cluster.advanceTime(3);
-assertThat(cluster.hasRequests()).isFalse();
-cluster.advanceTime(5);
-assertThat(cluster.hasRequests()).isTrue();
-cluster.answerRead(SNAPSHOT, VersionedValue.ABSENT);
-cluster.acceptCommit();
-assertThat(getValue(result).attemptCount()).isEqualTo(2);
-}
+    cluster.advanceTime(3);
+    assertThat(cluster.hasRequests()).isFalse();
+    cluster.advanceTime(5);
+    assertThat(cluster.hasRequests()).isTrue();
+    cluster.answerRead(SNAPSHOT, VersionedValue.ABSENT);
+    cluster.acceptCommit();
+    assertThat(getValue(result).attemptCount()).isEqualTo(2);
+  }
 
-@Test
+  @Test
   void skipsBarrierAndThenReadsOwnCommit() {
     var result = cluster.client.runTransaction(TransactionRunnerTest::holdSeat);
     assertThat(cluster.answerRead(SNAPSHOT, FREE).selector())

@@ -33,7 +33,7 @@ final class ConcurrencyLimit {
   private static final double MAX_UNQUEUED_COUNT = 1.25 * MIN_LIMIT;
 
   /** On a CPU-bound gateway, a sample is one loop iteration, and an answer takes up to three. */
-private static final int MIN_STALL_SAMPLES = 4;
+  private static final int MIN_STALL_SAMPLES = 4;
 
   private int limit = UNLIMITED;
   private double completionsPerNano;
@@ -42,7 +42,7 @@ private static final int MIN_STALL_SAMPLES = 4;
   private long windowRequestNanos;
   private long windowCompletionCount;
   private int completionCount;
-  
+
   private long queueAgeNanos;
   private int initialQueueCount;
   private long nanosSinceRefusal;

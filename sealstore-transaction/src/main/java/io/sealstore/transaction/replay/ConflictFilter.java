@@ -106,13 +106,18 @@ public final class ConflictFilter implements GrantFilter {
   }
 
   /** A reservation hides the position of a conflict, so that the client backs off. */
-private @Nullable Outcome findRefusal(ConflictSection section, RecordView record, Claimant claimant, @Nullable Outcome conflict) {
-Outcome reserved = reservations.findConflict(section, record, claimant);
-if (conflict == null) {
-return reserved == null && claimant.isStarving() ? findConflict(uncertainWrites, section, record) : reserved;
-}
-return reserved == null ? conflict : new Outcome(Verdict.CONFLICT, reserved.position(), conflict.causeHash());
-}
+  private @Nullable Outcome findRefusal(
+      ConflictSection section, RecordView record, Claimant claimant, @Nullable Outcome conflict) {
+    Outcome reserved = reservations.findConflict(section, record, claimant);
+    if (conflict == null) {
+      return reserved == null && claimant.isStarving()
+          ? findConflict(uncertainWrites, section, record)
+          : reserved;
+    }
+    return reserved == null
+        ? conflict
+        : new Outcome(Verdict.CONFLICT, reserved.position(), conflict.causeHash());
+  }
 
   private void recordWrites(ConflictSection section, RecordView record, long position) {
     if (record.getCounterUpdates().isEmpty()) {
