@@ -26,6 +26,7 @@
     <module>sealstore-checker</module>
     <module>sealstore-simulator</module>
     <module>sealstore-cli</module>
+    <module>sealstore-peers</module>
     <module>sealstore-system-test</module>
   </modules>
 
@@ -116,6 +117,11 @@
       <dependency>
         <groupId>io.sealstore</groupId>
         <artifactId>sealstore-cli</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.sealstore</groupId>
+        <artifactId>sealstore-peers</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -33,3 +33,11 @@ run_maven() {
     "Install Maven 3.8.7 or later ('apt-get install maven' or 'brew install maven')."
   (cd "${root_directory:?}" && mvn --batch-mode --no-transfer-progress "$@")
 }
+
+# Builds the module $1, which is not part of the distribution, and prints its class path.
+build_tool_classpath() {
+  local target_directory=${root_directory:?}/$1/target
+  run_maven --quiet -Pquick -DskipTests --projects "$1" --also-make package \
+    dependency:build-classpath -DincludeScope=runtime -Dmdep.outputFile=target/classpath >&2 &&
+    echo "$target_directory/classes:$(<"$target_directory/classpath")"
+}

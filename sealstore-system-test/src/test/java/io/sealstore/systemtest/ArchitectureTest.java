@@ -43,6 +43,7 @@ class ArchitectureTest {
     "http,        protocol transport client",
     "server,      protocol transport client log transaction http",
     "bench,       protocol transport client",
+    "peers,       protocol bench",
     "checker,     protocol transport client",
     "simulator,   protocol transport client log transaction server checker",
     "cli,         protocol transport client log transaction server checker bench",

@@ -104,6 +104,11 @@ final class Booker implements Workload.Visitor {
     }
 
     @Override
+    public List<byte[]> listExpectedPrefixes() {
+      return booking.listValuePrefixes(from);
+    }
+
+    @Override
     public boolean isUrgent() {
       return from != Status.FREE;
     }

@@ -21,6 +21,7 @@ record Booking(long holdId, int[] seats) {
   static final String PAYMENT_TABLE = "payment";
 
   private static final int HOLD_BYTES = 96;
+  private static final int HOLD_HEADER_BYTES = Long.BYTES + 2;
   private static final int PAYMENT_BYTES = 128;
   private static final byte[] NO_SORT_KEY = {};
 
@@ -67,6 +68,24 @@ record Booking(long holdId, int[] seats) {
       keys.add(createKey(PAYMENT_TABLE, holdId));
     }
     return keys;
+  }
+
+  /** Returns the values at {@link #listKeys} without their random padding. */
+  List<byte[]> listValuePrefixes(Status status) {
+    RandomGenerator zeros = () -> 0;
+    List<byte[]> prefixes = new ArrayList<>(seats.length + 2);
+    for (int index = 0; index < seats.length; index++) {
+      prefixes.add(
+          Arrays.copyOf(createSeatValue(index, status).encode(zeros), SeatValue.FIELD_BYTES));
+    }
+    if (status != Status.FREE) {
+      int fieldBytes = HOLD_HEADER_BYTES + Integer.BYTES * seats.length;
+      prefixes.add(Arrays.copyOf(encodeHold(status, zeros), fieldBytes));
+    }
+    if (status == Status.PAID) {
+      prefixes.add(ByteBuffer.allocate(Long.BYTES).putLong(holdId).array());
+    }
+    return prefixes;
   }
 
   /**

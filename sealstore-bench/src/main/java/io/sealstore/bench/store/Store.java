@@ -64,6 +64,15 @@ public interface Store extends AutoCloseable {
     /** Decides on the values of the read keys. It runs once per attempt. */
     void decide(List<Optional<byte[]>> values, Writes writes);
 
+    /**
+     * Returns, by read key, the leading bytes of the values on which {@link #decide} writes, or
+     * nothing if they are unknown. They suffice as its input, so a store that can compare them on
+     * the server needs no round trip for the reads.
+     */
+    default List<byte[]> listExpectedPrefixes() {
+      return List.of();
+    }
+
     /** Returns whether a store with priorities should prefer this operation under overload. */
     default boolean isUrgent() {
       return false;

@@ -1,0 +1,99 @@
+package io.sealstore.peers;
+
+import io.etcd.jetcd.KV;
+import io.sealstore.bench.BenchOptions;
+import io.sealstore.bench.BenchReport;
+import io.sealstore.bench.Benchmark;
+import io.sealstore.bench.onsale.OnsaleWorkload;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Runs onsale in a closed loop on a store that scripts/compare has started, and prints JSON. */
+@Command(name = "peer-benchmark")
+public final class PeerBenchmark implements Callable<Integer> {
+  private static final String HOST = "127.0.0.1";
+  private static final double HOT_SHARE = 0.3;
+
+  @Parameters(paramLabel = "STORE")
+  String storeName;
+
+  @Option(names = "--port", required = true)
+  int port;
+
+  @Option(names = "--server-pids", required = true, split = ",")
+  List<Long> serverPids;
+
+  @Option(names = "--clients", required = true)
+  int clientCount;
+
+  @Option(names = "--scale", required = true)
+  double scale;
+
+  @Option(names = "--warm-up", required = true)
+  int warmUpSeconds;
+
+  @Option(names = "--duration", required = true)
+  int durationSeconds;
+
+  @Option(names = "--seed", required = true)
+  long seed;
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new PeerBenchmark()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, SQLException {
+    var options =
+        new BenchOptions(
+            scale,
+            clientCount,
+            /* connectionCount= */ clientCount,
+            /* visitsPerSecond= */ 0,
+            BenchOptions.Burst.NONE,
+            HOT_SHARE,
+            Duration.ofSeconds(warmUpSeconds),
+            Duration.ofSeconds(durationSeconds),
+            seed);
+    List<ProcessHandle> servers = serverPids.stream().map(PeerBenchmark::findProcess).toList();
+    try (var store = new PeerStore(createConnector(), servers)) {
+      BenchReport report =
+          new Benchmark(store, new OnsaleWorkload(scale), options, System.err::println)
+              .runBenchmark();
+      System.out.println(JsonMapper.shared().writeValueAsString(report));
+      return report.auditPassed() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+  }
+
+  private Callable<PeerConnection> createConnector() throws IOException, SQLException {
+    if (storeName.startsWith("postgres")) {
+      var connection = new PostgresFunctionConnection(HOST, port);
+      connection.createSchema();
+      connection.close();
+    }
+    return switch (storeName) {
+      case "valkey" -> () -> new ValkeyConnection(HOST, port);
+      case "postgres-function" -> () -> new PostgresFunctionConnection(HOST, port);
+      case "postgres-serializable" -> () -> new PostgresSerializableConnection(HOST, port);
+      case "etcd" -> {
+        KV kv = EtcdConnection.createClient(HOST, port).getKVClient();
+        yield () -> new EtcdConnection(kv);
+      }
+      default -> throw new IllegalArgumentException("store=" + storeName + " is unknown");
+    };
+  }
+
+  private static ProcessHandle findProcess(long pid) {
+    return ProcessHandle.of(pid)
+        .orElseThrow(() -> new IllegalArgumentException("server pid=" + pid + " is not running"));
+  }
+}

@@ -1,0 +1,123 @@
+package io.sealstore.peers;
+
+import io.sealstore.Key;
+import io.sealstore.bench.store.Store;
+import io.sealstore.peers.PeerConnection.Verdict;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+
+/** Runs operations on blocking connections, each with a virtual thread as its event loop. */
+final class PeerStore implements Store {
+  private final Callable<PeerConnection> connector;
+  private final List<ProcessHandle> servers;
+  private final Queue<ConnectionThread> connections = new ConcurrentLinkedQueue<>();
+  private final Map<Long, Duration> cpuTimesByPid = new HashMap<>();
+
+  /** The CPU time of {@code servers} and of their descendants counts as usage. */
+  PeerStore(Callable<PeerConnection> connector, List<ProcessHandle> servers) {
+    this.connector = connector;
+    this.servers = servers;
+  }
+
+  @Override
+  public Connection createConnection() {
+    var thread =
+        new ConnectionThread(
+            callUnchecked(connector),
+            Executors.newSingleThreadScheduledExecutor(
+                Boolean.getBoolean("platform") ? Thread.ofPlatform().factory() : Thread.ofVirtual().factory()));
+    connections.add(thread);
+    return thread;
+  }
+
+  @Override
+  public void scanTable(String table, BiConsumer<Key, byte[]> visitor) {
+    callUnchecked(() -> {
+      PeerConnection connection = connector.call();
+      try {
+        connection.scanTable(table, visitor);
+      } finally {
+        connection.close();
+      }
+      return true;
+    });
+  }
+
+  @Override
+  public Usage measureUsage() {
+    long cpuNanos =
+        servers.stream()
+            .flatMap(server -> Stream.concat(Stream.of(server), server.descendants()))
+            .mapToLong(this::takeCpuNanos)
+            .sum();
+    return new Usage(cpuNanos / 1000, 0);
+  }
+
+  @Override
+  public void close() {
+    for (ConnectionThread thread : connections) {
+      thread.eventLoop().shutdownNow();
+      callUnchecked(() -> {
+        thread.connection().close();
+        return true;
+      });
+    }
+  }
+
+  private long takeCpuNanos(ProcessHandle process) {
+    Duration previous = cpuTimesByPid.getOrDefault(process.pid(), Duration.ZERO);
+    Duration current = process.info().totalCpuDuration().orElse(previous);
+    cpuTimesByPid.put(process.pid(), current);
+    return current.minus(previous).toNanos();
+  }
+
+  private static <T> T callUnchecked(Callable<T> call) {
+    try {
+      return call.call();
+    } catch (Exception e) {
+      throw new IllegalStateException("the store failed: " + e.getMessage(), e);
+    }
+  }
+
+  private record ConnectionThread(PeerConnection connection, ScheduledExecutorService eventLoop)
+      implements Connection, Client {
+    @Override
+    public ScheduledExecutorService getEventLoop() {
+      return eventLoop;
+    }
+
+    @Override
+    public Client createClient() {
+      return this;
+    }
+
+    @Override
+    public void runOperation(Operation operation) {
+      eventLoop.execute(() -> retryConflicts(operation));
+    }
+
+    /** The comparison injects no faults, so any error of the store fails the run. */
+    private void retryConflicts(Operation operation) {
+      try {
+        int conflictCount = 0;
+        Verdict verdict;
+        while ((verdict = connection.runAttempt(operation)) == Verdict.CONFLICT) {
+          conflictCount++;
+        }
+        operation.handleResult(
+            verdict == Verdict.COMMITTED ? Result.COMMITTED : Result.DECLINED, conflictCount);
+      } catch (Exception e) {
+        operation.handleError(e);
+      }
+    }
+  }
+}
