@@ -27,6 +27,7 @@
     <module>sealstore-simulator</module>
     <module>sealstore-cli</module>
     <module>sealstore-peers</module>
+    <module>sealstore-ycsb</module>
     <module>sealstore-system-test</module>
   </modules>
 
@@ -122,6 +123,11 @@
       <dependency>
         <groupId>io.sealstore</groupId>
         <artifactId>sealstore-peers</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.sealstore</groupId>
+        <artifactId>sealstore-ycsb</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -5,6 +5,8 @@
 
 # Outside the checkout, because PostgreSQL may run as a user that cannot enter it.
 install_directory=${SEALSTORE_PEERS_DIRECTORY:-/var/tmp/sealstore-peers-$EUID}
+[[ ! -e $install_directory || -O $install_directory ]] ||
+  exit_with_error "directory=$install_directory belongs to another user."
 
 # Puts the program $1 on PATH, from the conda-forge package $2, or else names the Debian package $3.
 install_server() {
@@ -14,12 +16,14 @@ install_server() {
     mkdir -p "$install_directory"
     micromamba create --yes --quiet --prefix "$prefix" --channel conda-forge "$2" >&2
   fi
-  [[ ! -e $install_directory || -O $install_directory ]] ||
-    exit_with_error "directory=$install_directory belongs to another user."
   PATH=$prefix/bin:$PATH:$(printf '%s:' /usr/lib/postgresql/*/bin)/usr/bin
   command -v "$program" >/dev/null || exit_with_error "$program not found on PATH." \
     "Install micromamba, or the server ('apt-get install $3')."
-  "$program" --version | sed -n 1p >&2
+}
+
+# conda-forge has etcd 3.4, so a later version on PATH takes precedence.
+install_etcd() {
+  [[ $(etcd --version 2>&1) =~ Version:\ 3\.[5-9] ]] || install_server etcd etcd etcd-server
 }
 
 # Runs the command $2... until it succeeds. $1 describes the condition.
@@ -95,10 +99,9 @@ start_postgres() {
 }
 
 find_etcd_leader() {
-  local status
   for primary_port in $(seq "$base_port" $((base_port + 2))); do
-    status=$(ETCDCTL_API=3 etcdctl --endpoints "127.0.0.1:$primary_port" endpoint status)
-    [[ $status =~ [kMG]B,\ true, ]] && return
+    [[ $(curl --silent --noproxy '*' "http://127.0.0.1:$primary_port/metrics") == \
+      *"etcd_server_is_leader 1"* ]] && return
   done
   return 1
 }
@@ -117,7 +120,7 @@ start_etcd() {
       --listen-client-urls "$client_url" --advertise-client-urls "$client_url" \
       --listen-peer-urls "$peer_url" --initial-advertise-peer-urls "$peer_url" \
       --max-txn-ops 2048 --quota-backend-bytes $((16 << 30)) --election-timeout 5000 \
-      --heartbeat-interval 500
+      --heartbeat-interval 500 --backend-batch-limit ${LIM:-10000}
   done
   wait_until "an etcd leader" find_etcd_leader
 }

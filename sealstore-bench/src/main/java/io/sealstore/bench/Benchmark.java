@@ -47,8 +47,8 @@ public final class Benchmark {
         "warm-up", options.warmUp().toSeconds(), BenchOptions.Burst.NONE, new Statistics());
 
     store.measureUsage();
-    takeStatistics();
     takeMinCommitCount();
+    takeStatistics();
     long startNanos = System.nanoTime();
     progress.accept("measurement started");
     var measured = new Statistics();
@@ -140,7 +140,10 @@ public final class Benchmark {
   }
 
   private long takeMinCommitCount() {
-    return drivers.values().stream().mapToLong(Driver::takeMinCommitCount).min().orElse(0);
+    return drivers.values().stream().map(Driver::takeMinCommitCount).toList().stream()
+        .mapToLong(CompletableFuture::join)
+        .min()
+        .orElse(0);
   }
 
   private Statistics drainVisits() {

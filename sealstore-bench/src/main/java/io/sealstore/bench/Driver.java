@@ -89,15 +89,12 @@ public final class Driver {
   }
 
   /** Returns the fewest commits of any client since the previous call. */
-  long takeMinCommitCount() {
-    return callOnEventLoop(
-            () -> {
-              long minCount =
-                  sessions.stream().mapToLong(session -> session.commitCount).min().orElse(0);
-              sessions.forEach(session -> session.commitCount = 0);
-              return minCount;
-            })
-        .join();
+  CompletableFuture<Long> takeMinCommitCount() {
+    return callOnEventLoop(() -> {
+      long minCount = sessions.stream().mapToLong(session -> session.commitCount).min().orElse(0);
+      sessions.forEach(session -> session.commitCount = 0);
+      return minCount;
+    });
   }
 
   /** Starts Poisson arrivals at {@code visitsPerClientSecond}, or with 0 a closed loop. */

@@ -21,7 +21,7 @@ import java.util.function.BiConsumer;
 
 /**
  * Two round trips to the leader per commit: a read of all keys without a quorum check, then a
- * transaction that compares their revisions. Connections share one HTTP/2 channel.
+ * transaction that compares their revisions. Connections share HTTP/2 channels.
  */
 record EtcdConnection(KV kv) implements PeerConnection {
   /** Each page costs the server a traversal of the whole remaining range. */
@@ -29,11 +29,12 @@ record EtcdConnection(KV kv) implements PeerConnection {
 
   private static final GetOption LOCAL_READ = GetOption.builder().withSerializable(true).build();
 
-  static Client createClient(String host, int port) {
+  static KV openChannel(String host, int port) {
     return Client.builder()
         .endpoints("http://" + host + ":" + port)
         .maxInboundMessageSize(Integer.MAX_VALUE)
-        .build();
+        .build()
+        .getKVClient();
   }
 
   @Override
@@ -55,11 +56,13 @@ record EtcdConnection(KV kv) implements PeerConnection {
     if (writes.isEmpty()) {
       return Verdict.DECLINED;
     }
-    writes.changes().forEach((key, value) ->
-        transaction.Then(
-            value.isPresent()
-                ? Op.put(encodeKey(key), ByteSequence.from(value.get()), PutOption.DEFAULT)
-                : Op.delete(encodeKey(key), DeleteOption.DEFAULT)));
+    writes
+        .changes()
+        .forEach((key, value) ->
+            transaction.Then(
+                value.isPresent()
+                    ? Op.put(encodeKey(key), ByteSequence.from(value.get()), PutOption.DEFAULT)
+                    : Op.delete(encodeKey(key), DeleteOption.DEFAULT)));
     return transaction.commit().join().isSucceeded() ? Verdict.COMMITTED : Verdict.CONFLICT;
   }
 
@@ -84,7 +87,7 @@ record EtcdConnection(KV kv) implements PeerConnection {
     }
   }
 
-  /** The channel belongs to the client. */
+  /** The shared channel stays open until the process exits. */
   @Override
   public void close() {}
 

@@ -10,6 +10,8 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -22,6 +24,7 @@ import tools.jackson.databind.json.JsonMapper;
 public final class PeerBenchmark implements Callable<Integer> {
   private static final String HOST = "127.0.0.1";
   private static final double HOT_SHARE = 0.3;
+  private static final int ETCD_CHANNEL_COUNT = 4;
 
   @Parameters(paramLabel = "STORE")
   String storeName;
@@ -85,8 +88,13 @@ public final class PeerBenchmark implements Callable<Integer> {
       case "postgres-function" -> () -> new PostgresFunctionConnection(HOST, port);
       case "postgres-serializable" -> () -> new PostgresSerializableConnection(HOST, port);
       case "etcd" -> {
-        KV kv = EtcdConnection.createClient(HOST, port).getKVClient();
-        yield () -> new EtcdConnection(kv);
+        List<KV> channels =
+            Stream.generate(() -> EtcdConnection.openChannel(HOST, port))
+                .limit(ETCD_CHANNEL_COUNT)
+                .toList();
+        var connectionCount = new AtomicInteger();
+        yield () ->
+            new EtcdConnection(channels.get(connectionCount.getAndIncrement() % channels.size()));
       }
       default -> throw new IllegalArgumentException("store=" + storeName + " is unknown");
     };

@@ -2,7 +2,6 @@ package io.sealstore.peers;
 
 import io.sealstore.Key;
 import io.sealstore.bench.store.Store;
-import io.sealstore.peers.PeerConnection.Verdict;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -33,8 +32,7 @@ final class PeerStore implements Store {
     var thread =
         new ConnectionThread(
             callUnchecked(connector),
-            Executors.newSingleThreadScheduledExecutor(
-                Boolean.getBoolean("platform") ? Thread.ofPlatform().factory() : Thread.ofVirtual().factory()));
+            Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory()));
     connections.add(thread);
     return thread;
   }
@@ -102,19 +100,22 @@ final class PeerStore implements Store {
 
     @Override
     public void runOperation(Operation operation) {
-      eventLoop.execute(() -> retryConflicts(operation));
+      queueAttempt(operation, 0);
+    }
+
+    /** Each attempt is a task, so that collecting statistics waits for one attempt at most. */
+    private void queueAttempt(Operation operation, int conflictCount) {
+      eventLoop.execute(() -> runAttempt(operation, conflictCount));
     }
 
     /** The comparison injects no faults, so any error of the store fails the run. */
-    private void retryConflicts(Operation operation) {
+    private void runAttempt(Operation operation, int conflictCount) {
       try {
-        int conflictCount = 0;
-        Verdict verdict;
-        while ((verdict = connection.runAttempt(operation)) == Verdict.CONFLICT) {
-          conflictCount++;
+        switch (connection.runAttempt(operation)) {
+          case COMMITTED -> operation.handleResult(Result.COMMITTED, conflictCount);
+          case DECLINED -> operation.handleResult(Result.DECLINED, conflictCount);
+          case CONFLICT -> queueAttempt(operation, conflictCount + 1);
         }
-        operation.handleResult(
-            verdict == Verdict.COMMITTED ? Result.COMMITTED : Result.DECLINED, conflictCount);
       } catch (Exception e) {
         operation.handleError(e);
       }

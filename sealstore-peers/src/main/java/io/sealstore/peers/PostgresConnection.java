@@ -71,10 +71,9 @@ abstract class PostgresConnection implements PeerConnection {
   /** Reads all {@code keys} with one statement. */
   final List<Optional<byte[]>> readValues(List<Key> keys) throws SQLException {
     List<Optional<byte[]>> values = new ArrayList<>();
-    String sql =
-        "SELECT value FROM unnest(?) AS read_key LEFT JOIN records ON key = read_key";
+    String sql = "SELECT value FROM unnest(?) AS read_key LEFT JOIN records ON key = read_key";
     try (ResultSet rows =
-        prepareStatement(sql, List.<Object>of(PeerKeys.encodeKeys(keys))).executeQuery()) {
+        prepareStatement(sql, List.<byte[][]>of(PeerKeys.encodeKeys(keys))).executeQuery()) {
       while (rows.next()) {
         values.add(Optional.ofNullable(rows.getBytes(1)));
       }
@@ -89,10 +88,7 @@ abstract class PostgresConnection implements PeerConnection {
       statements.put(sql, statement);
     }
     for (int index = 0; index < parameters.size(); index++) {
-      Object parameter = parameters.get(index);
-      statement.setObject(
-          index + 1,
-          parameter instanceof byte[][] array ? connection.createArrayOf("bytea", array) : parameter);
+      statement.setObject(index + 1, parameters.get(index));
     }
     return statement;
   }

@@ -79,7 +79,9 @@ final class PostgresFunctionConnection extends PostgresConnection {
     }
   }
 
-  /** Returns {@code values}, which are in the order of {@code fromKeys}, in that of {@code toKeys}. */
+  /**
+   * Returns {@code values}, which are in the order of {@code fromKeys}, in that of {@code toKeys}.
+   */
   private static List<Optional<byte[]>> reorderValues(
       List<Key> fromKeys, List<Optional<byte[]>> values, List<Key> toKeys) {
     return toKeys.stream().map(key -> values.get(fromKeys.indexOf(key))).toList();

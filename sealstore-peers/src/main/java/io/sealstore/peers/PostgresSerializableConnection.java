@@ -39,19 +39,21 @@ final class PostgresSerializableConnection extends PostgresConnection {
     List<Object> parameters = new ArrayList<>();
     List<byte[]> insertedKeys = new ArrayList<>();
     List<byte[]> insertedValues = new ArrayList<>();
-    writes.changes().forEach((key, value) -> {
-      int readIndex = readKeys.indexOf(key);
-      if (value.isEmpty()) {
-        sql.append("DELETE FROM records WHERE key = ?;");
-        parameters.add(PeerKeys.encodeKey(key));
-      } else if (readIndex >= 0 && values.get(readIndex).isPresent()) {
-        sql.append("UPDATE records SET value = ? WHERE key = ?;");
-        parameters.addAll(List.of(value.get(), PeerKeys.encodeKey(key)));
-      } else {
-        insertedKeys.add(PeerKeys.encodeKey(key));
-        insertedValues.add(value.get());
-      }
-    });
+    writes
+        .changes()
+        .forEach((key, value) -> {
+          int readIndex = readKeys.indexOf(key);
+          if (value.isEmpty()) {
+            sql.append("DELETE FROM records WHERE key = ?;");
+            parameters.add(PeerKeys.encodeKey(key));
+          } else if (readIndex >= 0 && values.get(readIndex).isPresent()) {
+            sql.append("UPDATE records SET value = ? WHERE key = ?;");
+            parameters.addAll(List.of(value.get(), PeerKeys.encodeKey(key)));
+          } else {
+            insertedKeys.add(PeerKeys.encodeKey(key));
+            insertedValues.add(value.get());
+          }
+        });
     if (!insertedKeys.isEmpty()) {
       sql.append("INSERT INTO records SELECT * FROM unnest(?, ?);");
       parameters.add(insertedKeys.toArray(byte[][]::new));

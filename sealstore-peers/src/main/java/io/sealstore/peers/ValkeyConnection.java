@@ -80,10 +80,12 @@ final class ValkeyConnection implements PeerConnection {
   private void queueWrites(WriteSet writes) {
     List<byte[]> keysAndValues = new ArrayList<>();
     List<byte[]> deletedKeys = new ArrayList<>();
-    writes.changes().forEach((key, value) -> {
-      (value.isPresent() ? keysAndValues : deletedKeys).add(PeerKeys.encodeKey(key));
-      value.ifPresent(keysAndValues::add);
-    });
+    writes
+        .changes()
+        .forEach((key, value) -> {
+          (value.isPresent() ? keysAndValues : deletedKeys).add(PeerKeys.encodeKey(key));
+          value.ifPresent(keysAndValues::add);
+        });
     if (!keysAndValues.isEmpty()) {
       queueCommand(Command.MSET, keysAndValues.toArray(byte[][]::new));
     }

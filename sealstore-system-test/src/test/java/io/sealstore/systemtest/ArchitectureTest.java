@@ -44,6 +44,7 @@ class ArchitectureTest {
     "server,      protocol transport client log transaction http",
     "bench,       protocol transport client",
     "peers,       protocol bench",
+    "ycsb,        protocol client",
     "checker,     protocol transport client",
     "simulator,   protocol transport client log transaction server checker",
     "cli,         protocol transport client log transaction server checker bench",
