@@ -120,7 +120,7 @@ start_etcd() {
       --listen-client-urls "$client_url" --advertise-client-urls "$client_url" \
       --listen-peer-urls "$peer_url" --initial-advertise-peer-urls "$peer_url" \
       --max-txn-ops 2048 --quota-backend-bytes $((16 << 30)) --election-timeout 5000 \
-      --heartbeat-interval 500 --backend-batch-limit ${LIM:-10000}
+      --heartbeat-interval 500 --backend-batch-limit 200
   done
   wait_until "an etcd leader" find_etcd_leader
 }
