@@ -106,6 +106,7 @@ find_etcd_leader() {
   return 1
 }
 
+# etcd 3.4 copies its write buffer for every read, and the batch limit keeps that buffer small.
 start_etcd() {
   local index members=
   stop_signal=KILL
