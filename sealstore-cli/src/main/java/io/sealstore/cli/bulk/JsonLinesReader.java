@@ -75,7 +75,7 @@ final class JsonLinesReader implements AutoCloseable {
         case "sortKey", "sortKeyBase64" -> sortKey = checkFirst(name, sortKey, readBytes(name));
         case "value", "valueBase64" -> value = checkFirst(name, value, readBytes(name));
         case "counter" -> counter = checkFirst(name, counter, readLong(name));
-        case "version" -> readLong(name);
+        case "version" -> parser.skipChildren();
         default -> throw new IllegalArgumentException("field=\"" + name + "\" is unknown");
       }
     }
@@ -121,8 +121,10 @@ final class JsonLinesReader implements AutoCloseable {
 
   private void checkToken(String name, JsonToken expected, String description) {
     if (parser.currentToken() != expected) {
+      String format = parser.currentToken() == JsonToken.VALUE_STRING ? "\"%s\"" : "%s";
       throw new IllegalArgumentException(
-          "field=%s must be %s, but found %s".formatted(name, description, parser.getString()));
+          "field=%s must be %s, but found %s"
+              .formatted(name, description, format.formatted(parser.getString())));
     }
   }
 

@@ -1,5 +1,7 @@
 package io.sealstore.log.client;
 
+import java.util.ArrayList;
+import org.agrona.collections.LongHashSet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.NodeContext;
@@ -28,6 +30,7 @@ public final class LogTailer {
   private static final int MAX_PUSH_LAG = 2048;
 
   private static final int MAX_FETCH_OFFSETS = 1024;
+  private static final int MAX_FETCHES_PER_STRIPE = 6;
   private static final int MAX_STEP_BYTES = 256 << 10;
   private static final int STEP_BYTES_PER_OFFSET = 64;
 
@@ -48,7 +51,8 @@ public final class LogTailer {
   private final Listener listener;
   private final PushSubscriptions subscriptions;
   private final EntryBuffer buffer = new EntryBuffer();
-  private final Map<Integer, EntryFetcher.Fetch> fetchesByStripe = new TreeMap<>();
+  private final List<ActiveFetch> fetches = new ArrayList<>();
+  private final LongHashSet requestedOffsets = new LongHashSet();
   private final OnDemandTimer nextStepTimer;
   private final OnDemandTimer graceTimer;
   private boolean isRunning;
@@ -58,6 +62,9 @@ public final class LogTailer {
   private long overdueEndOffset;
 
   private long endOffsetAtGraceStart;
+
+  /** Follows what one reply can hold, so that parallel fetches cover adjacent offsets. */
+  private int fetchOffsetCount = MAX_FETCH_OFFSETS;
 
   /** Creates a stopped tailer. {@code releases} should be continuous. */
   public LogTailer(
@@ -92,8 +99,9 @@ public final class LogTailer {
   public void stop() {
     isRunning = false;
     subscriptions.setActive(false);
-    fetchesByStripe.values().forEach(EntryFetcher.Fetch::cancel);
-    fetchesByStripe.clear();
+    fetches.forEach(active -> active.fetch.cancel());
+    fetches.clear();
+    requestedOffsets.clear();
     buffer.clear();
   }
 
@@ -162,62 +170,93 @@ public final class LogTailer {
         offset < Math.min(endOffset, nextOffset + stripeCount);
         offset++) {
       int stripeIndex = Layout.getStripeIndex(offset, stripeCount);
-      // A full buffer may hold everything but the next entry, so that one is fetched regardless.
-      boolean hasRoom =
-          !buffer.isFull() || (offset == nextOffset && !buffer.hasEntry(epoch, offset));
-      if (hasRoom && !fetchesByStripe.containsKey(stripeIndex)) {
+      while (canStartFetch(epoch, offset, stripeIndex)) {
         long[] offsets = listMissingOffsets(epoch, offset, endOffset, stripeCount);
-        if (offsets.length > 0) {
-          startFetch(new EntryFetcher.Query(epoch, stripeIndex, offsets, tags));
+        if (offsets.length == 0) {
+          break;
         }
+        fetches.add(new ActiveFetch(new EntryFetcher.Query(epoch, stripeIndex, offsets, tags)));
       }
     }
+  }
+
+  private boolean canStartFetch(long epoch, long offset, int stripeIndex) {
+    int fetchCount = 0;
+    for (int index = 0; index < fetches.size(); index++) {
+      fetchCount += fetches.get(index).query.stripeIndex() == stripeIndex ? 1 : 0;
+    }
+    // A full buffer may hold everything but the next entry, so that one is fetched regardless.
+    return fetchCount < MAX_FETCHES_PER_STRIPE
+        && (!buffer.isFull() || (offset == nextOffset && isMissing(epoch, offset)));
+  }
+
+  private boolean isMissing(long epoch, long offset) {
+    return !buffer.hasEntry(epoch, offset)
+        && !requestedOffsets.contains(offset)
+        && !releases.isNoOp(offset);
   }
 
   private long[] listMissingOffsets(long epoch, long firstOffset, long endOffset, int stride) {
     var offsets = new LongArrayList();
     long limit = Math.min(endOffset, firstOffset + 2L * MAX_FETCH_OFFSETS * stride);
     for (long offset = firstOffset;
-        offset < limit && offsets.size() < MAX_FETCH_OFFSETS;
+        offset < limit && offsets.size() < fetchOffsetCount;
         offset += stride) {
-      if (!buffer.hasEntry(epoch, offset) && !releases.isNoOp(offset)) {
+      if (isMissing(epoch, offset)) {
         offsets.addLong(offset);
       }
     }
     return offsets.toLongArray();
   }
 
-  private void startFetch(EntryFetcher.Query query) {
-    int stripeIndex = query.stripeIndex();
-    var fetchListener =
-        new EntryFetcher.Listener() {
-          @Override
-          public void handleEntries(String sourceNodeId, List<FetchedEntry> entries) {
-            fetchesByStripe.remove(stripeIndex);
-            for (FetchedEntry fetched : entries) {
-              if (fetched.offset() >= nextOffset
-                  && !buffer.hasEntry(query.epoch(), fetched.offset())) {
-                buffer.addEntry(query.epoch(), fetched.offset(), fetched.entry());
-                subscriptions.switchSource(stripeIndex, sourceNodeId);
-              }
-            }
-          }
-
-          @Override
-          public void handleTrimmed(long trimOffset) {
-            fetchesByStripe.remove(stripeIndex);
-            if (nextOffset < trimOffset) {
-              reportTrimmed(trimOffset);
-            }
-          }
-        };
-    fetchesByStripe.put(
-        stripeIndex,
-        fetcher.startFetch(query, subscriptions.getSourceNodeId(stripeIndex), fetchListener));
-  }
-
   private void reportTrimmed(long trimOffset) {
     stop();
     listener.handleTrimmed(trimOffset);
+  }
+
+
+  private final class ActiveFetch implements EntryFetcher.Listener {
+    private final EntryFetcher.Query query;
+    private final EntryFetcher.Fetch fetch;
+
+    ActiveFetch(EntryFetcher.Query query) {
+      this.query = query;
+      for (long offset : query.offsets()) {
+        requestedOffsets.add(offset);
+      }
+      this.fetch =
+          fetcher.startFetch(query, subscriptions.getSourceNodeId(query.stripeIndex()), this);
+    }
+
+    @Override
+    public void handleEntries(String sourceNodeId, List<FetchedEntry> entries) {
+      finishFetch();
+      if (entries.size() < query.offsets().length) {
+        fetchOffsetCount = entries.size();
+      } else if (entries.size() >= fetchOffsetCount) {
+        fetchOffsetCount = Math.min(MAX_FETCH_OFFSETS, fetchOffsetCount + fetchOffsetCount / 4 + 1);
+      }
+      for (FetchedEntry fetched : entries) {
+        if (fetched.offset() >= nextOffset && !buffer.hasEntry(query.epoch(), fetched.offset())) {
+          buffer.addEntry(query.epoch(), fetched.offset(), fetched.entry());
+          subscriptions.switchSource(query.stripeIndex(), sourceNodeId);
+        }
+      }
+    }
+
+    @Override
+    public void handleTrimmed(long trimOffset) {
+      finishFetch();
+      if (nextOffset < trimOffset) {
+        reportTrimmed(trimOffset);
+      }
+    }
+
+    private void finishFetch() {
+      fetches.remove(this);
+      for (long offset : query.offsets()) {
+        requestedOffsets.remove(offset);
+      }
+    }
   }
 }
