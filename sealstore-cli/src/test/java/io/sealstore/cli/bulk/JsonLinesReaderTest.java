@@ -1,15 +1,15 @@
 package io.sealstore.cli.bulk;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import io.sealstore.Key;
-import java.util.Objects;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sealstore.Key;
 import java.io.ByteArrayInputStream;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class JsonLinesReaderTest {
   private static final String VALID_LINE = "{'table':'t','partitionKey':'p','value':'é'}";

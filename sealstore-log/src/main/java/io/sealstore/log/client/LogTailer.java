@@ -1,7 +1,5 @@
 package io.sealstore.log.client;
 
-import java.util.ArrayList;
-import org.agrona.collections.LongHashSet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.NodeContext;
@@ -12,10 +10,10 @@ import io.sealstore.protocol.log.TagRange;
 import io.sealstore.protocol.message.LogMessage.PushEntry;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.agrona.collections.LongArrayList;
+import org.agrona.collections.LongHashSet;
 
 /**
  * Delivers the released log in order. Near the head, replicas push entries ahead of their release;
@@ -213,7 +211,6 @@ public final class LogTailer {
     stop();
     listener.handleTrimmed(trimOffset);
   }
-
 
   private final class ActiveFetch implements EntryFetcher.Listener {
     private final EntryFetcher.Query query;
