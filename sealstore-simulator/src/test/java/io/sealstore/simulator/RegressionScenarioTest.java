@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 /** Scripted forms of the failures that random runs have found (journal/simulator.md). */
 class RegressionScenarioTest {
   private static final ClusterSpec SPEC = ClusterSpec.of(1, 1, 1, 0);
+  private static final int MAX_START_UP_OPERATIONS = 20;
 
   @Test
   void replacesSequencerThatCannotReceive() {
@@ -25,26 +26,23 @@ class RegressionScenarioTest {
   }
 
   @Test
-  void keepsStartRecordsAfterInterruptedFileCreation() throws IOException {
-    try (var cluster = SimulatedCluster.startCluster(/* seed= */ 1, SPEC)) {
-      List<SimulatedNode> replicas = cluster.getReplicas(0);
-      replicas.forEach(SimulatedNode::kill);
-      for (SimulatedNode replica : replicas.subList(0, 2)) {
-        replica.getDirectory().openFile("000000000099-0000000000000001.log").close();
-        replica.start();
-        // The start-up task has listed the files, and no later task has run yet.
-        cluster.waitUntil(
-            () ->
-                replica.getDirectory().listFiles().stream()
-                    .anyMatch(name -> name.startsWith("000000000001") && name.endsWith(".index")),
-            RECOVERY_TIMEOUT);
-        replica.kill();
+  void keepsStartRecordsAfterCrashesDuringFileCreationAndStartUp() throws IOException {
+    for (int operationCount = 1; operationCount <= MAX_START_UP_OPERATIONS; operationCount++) {
+      try (var cluster = SimulatedCluster.startCluster(/* seed= */ operationCount, SPEC)) {
+        List<SimulatedNode> replicas = cluster.getReplicas(0);
+        replicas.forEach(SimulatedNode::kill);
+        for (SimulatedNode replica : replicas.subList(0, 2)) {
+          replica.getDirectory().openFile("000000000099-0000000000000001.log").close();
+          replica.getDirectory().crashBeforeOperation(operationCount, replica::kill);
+          replica.start();
+          cluster.waitUntil(() -> replica.findMember() == null, RECOVERY_TIMEOUT);
+        }
+
+        replicas.forEach(SimulatedNode::start);
+        cluster.waitUntil(cluster::isFullyReplicated, RECOVERY_TIMEOUT);
+
+        assertThat(cluster.getLayout().epoch()).isGreaterThan(1);
       }
-
-      replicas.forEach(SimulatedNode::start);
-      cluster.waitUntil(cluster::isFullyReplicated, RECOVERY_TIMEOUT);
-
-      assertThat(cluster.getLayout().epoch()).isGreaterThan(1);
     }
   }
 }

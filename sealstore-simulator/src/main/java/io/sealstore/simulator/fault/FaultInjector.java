@@ -56,7 +56,10 @@ public final class FaultInjector {
           LogMessage.Trim.class,
           LogMessage.Anchor.class);
 
-  private static final long BACKUP_INTERVAL_NANOS = MILLISECONDS.toNanos(300);
+  /** Long enough for the other side of a partition to commit in a new epoch. */
+private static final long FAILOVER_MILLIS = 1000;
+
+private static final long BACKUP_INTERVAL_NANOS = MILLISECONDS.toNanos(300);
 
   private final SimulatedCluster cluster;
   private final Simulation simulation;
@@ -135,7 +138,19 @@ public final class FaultInjector {
     return simulation.drawElement(cluster.getNetwork().getHostIds());
   }
 
-  private void aimFault(Transmission sent) {
+  private List<String> drawSequencerSide() {
+  List<String> side = new ArrayList<>(cluster.getNetwork().getHostIds());
+  cluster.getNodes().forEach(node -> side.remove(node.getId()));
+  side.removeIf(_ -> simulation.drawBoolean(0.5));
+  side.add(simulation.drawElement(cluster.getNodes(Role.GATEWAY)).getId());
+  side.add(simulation.drawElement(cluster.getNodes(Role.READER)).getId());
+  if (cluster.getLayout().isBootstrapped()) {
+    side.add(cluster.getSequencer().getId());
+  }
+  return side;
+}
+
+private void aimFault(Transmission sent) {
     if (isRunning
         && AIMED_TYPES.contains(sent.message().getClass())
         && simulation.drawBoolean(aimRate / (1 + pendingRepairs.size()))) {
@@ -163,7 +178,7 @@ public final class FaultInjector {
     if (repair == null) {
       return false;
     }
-    long durationMillis = simulation.drawLogUniform(maxDurationMillis / 50, maxDurationMillis);
+    long durationMillis = kind == FaultKind.SEQUENCER_SPLIT ? FAILOVER_MILLIS : simulation.drawLogUniform(maxDurationMillis / 50, maxDurationMillis);
     simulation.writeTrace(
         "fault " + kind + " near " + hostId + " durationMillis=" + durationMillis);
     simulation.countPath("fault_" + kind.name().toLowerCase(Locale.ROOT), 1);
@@ -206,7 +221,8 @@ public final class FaultInjector {
       case CONNECTION_RESET -> applyToProcess(host, SimulatedProcess::resetConnections);
       case ISOLATION -> networkFaults.isolateHost(host.getId());
       case SPLIT -> networkFaults.splitNetwork();
-      case ONE_WAY_PARTITION -> networkFaults.cutOneWay(host.getId());
+      case SEQUENCER_SPLIT -> networkFaults.splitNetwork(drawSequencerSide());
+case ONE_WAY_PARTITION -> networkFaults.cutOneWay(host.getId());
       case PARTIAL_PARTITION -> networkFaults.cutPartially(host.getId());
       case FLAPPING -> networkFaults.startFlapping(host.getId());
       case CONGESTION -> networkFaults.congestHost(host);

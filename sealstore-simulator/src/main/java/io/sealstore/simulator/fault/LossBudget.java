@@ -20,22 +20,29 @@ final class LossBudget {
   /** Nodes whose damage may be undetected for any time, so they count until the end of the run. */
   private final Set<SimulatedNode> damagedNodes = new LinkedHashSet<>();
 
-  LossBudget(SimulatedCluster cluster) {
+  private long lastReplacementEpoch;
+
+LossBudget(SimulatedCluster cluster) {
     this.cluster = cluster;
   }
 
   boolean tryChargeReplacement(SimulatedNode node) {
-    return tryCharge(replacedNodes, node);
+    boolean isCharged = tryCharge(replacedNodes, node);
+if (isCharged) { lastReplacementEpoch = cluster.getLayout().epoch(); }
+return isCharged;
   }
 
   boolean tryChargeDamage(SimulatedNode node) {
     return tryCharge(damagedNodes, node);
   }
 
-  /** A layout node that has not stored the newest layout is as stale as a rolled back one. */
+  /**
+ * The next layout can still name a spare's incarnation whose disk is gone, so the epoch must have
+ * changed. A layout node that has not stored the newest layout is as stale as a rolled back one.
+ */
   void releaseRepairedNodes() {
     long epoch = cluster.getLayout().epoch();
-    if (!replacedNodes.isEmpty()
+    if (epoch > lastReplacementEpoch
         && cluster.isFullyReplicated()
         && cluster.getNodes(Role.LAYOUT).stream()
             .allMatch(node -> node.getHealth().storedEpoch() == epoch)) {

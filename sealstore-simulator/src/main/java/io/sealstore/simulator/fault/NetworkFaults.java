@@ -41,8 +41,9 @@ final class NetworkFaults {
     return cutBothWays(List.of(hostId), network.getHostIds());
   }
 
-  Runnable splitNetwork() {
-    List<String> side = drawHosts();
+  Runnable splitNetwork() { return splitNetwork(drawHosts()); }
+
+Runnable splitNetwork(List<String> side) {
     return cutBothWays(
         side, network.getHostIds().stream().filter(id -> !side.contains(id)).toList());
   }

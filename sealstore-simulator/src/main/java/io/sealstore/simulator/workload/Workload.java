@@ -1,5 +1,7 @@
 package io.sealstore.simulator.workload;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.client.NotAppliedException;
@@ -27,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Random operations of several clients, each of whose results is checked against the log. */
 public final class Workload {
-  private static final int MAX_OPEN_OPERATIONS = 24;
+  /** Per client, so that one that is cut off does not stop the others. */
+private static final int MAX_OPEN_OPERATIONS = 10;
   private static final long LOOKUP_DELAY_NANOS = MILLISECONDS.toNanos(20);
 
   private final SimulatedCluster cluster;
@@ -38,10 +41,11 @@ public final class Workload {
   private final FeedSubscriber feed;
   private final List<SimulatedClient> clients = new ArrayList<>();
   private final List<OperationKind> weightedKinds = new ArrayList<>();
-  private final long meanGapNanos;
+  private final Set<Operation> openOperations = new LinkedHashSet<>();
+private final long meanGapNanos;
   private final long maxTimeoutMillis;
   private boolean isRunning;
-  private int openOperationCount;
+  
   private int idempotencyKeyCount;
   private long commitCount;
 
@@ -103,10 +107,10 @@ public final class Workload {
   public void finishWorkload() {
     stopOperations();
     waitUntilCommitsResume();
-    if (!cluster.tryPollUntil(() -> openOperationCount == 0, SimulatedCluster.RECOVERY_TIMEOUT)) {
+    if (!cluster.tryPollUntil(() -> openOperations.isEmpty(), SimulatedCluster.RECOVERY_TIMEOUT)) {
       throw simulation.createFailure(
           Property.NO_SILENT_LOSS.createViolation(
-              "operationCount=" + openOperationCount + " have no outcome after the faults ended"));
+              openOperations + " have no outcome after the faults ended"));
     }
     runUntilSuccess("a table scan succeeds", OperationKind.TABLE_SCAN, clients.getFirst());
     feed.finishFeed();
@@ -122,15 +126,20 @@ public final class Workload {
   private void startBurst() {
 
     for (int count = random.nextInt(4) == 0 ? random.nextInt(2, 8) : 1; count > 0; count--) {
-      if (isRunning && openOperationCount < MAX_OPEN_OPERATIONS) {
+      SimulatedClient client = simulation.drawElement(clients);
+if (isRunning && countOpenOperations(client) < MAX_OPEN_OPERATIONS) {
         OperationKind kind = simulation.drawElement(weightedKinds);
-        var _ = startOperation(kind, simulation.drawElement(clients), drawOptions(kind));
+        var _ = startOperation(kind, client, drawOptions(kind));
       }
     }
     scheduleBurst();
   }
 
-  private void scheduleBurst() {
+  private long countOpenOperations(SimulatedClient client) {
+ return openOperations.stream().filter(operation -> operation.clientId.equals(client.getId())).count();
+}
+
+private void scheduleBurst() {
     simulation.schedule(random.nextLong(2 * meanGapNanos), this::startBurst);
   }
 
@@ -159,7 +168,7 @@ public final class Workload {
     if (simulation.isTracing()) {
       simulation.writeTrace("begin " + operation + " " + kind + " " + options);
     }
-    openOperationCount++;
+    openOperations.add(operation);
     return runner
         .startOperation(kind, client.getApi(), options, operation)
         .handle((result, failure) -> {
@@ -184,12 +193,12 @@ public final class Workload {
       case null -> handleSuccess(operation, result);
       case DeclinedException _ -> {
         history.reportDeclined(operation);
-        endOperation("declined");
+        endOperation(operation, "declined");
       }
       case NotAppliedException notApplied
           when notApplied.getReason() != NotAppliedException.Reason.INVALID_REQUEST -> {
         history.reportNotApplied(operation);
-        endOperation("not_applied_" + notApplied.getReason());
+        endOperation(operation, "not_applied_" + notApplied.getReason());
       }
       case OutcomeUnknownException unknown -> resolveOutcome(operation, unknown.getTransactionId());
       default -> throw Property.NO_EXCEPTION.createViolation(operation.toString(), cause);
@@ -206,7 +215,7 @@ public final class Workload {
       case READ_ONLY -> history.reportReadOnly(operation, position);
       case DUPLICATE -> history.reportDuplicate(operation, position);
     }
-    endOperation(result.kind().name());
+    endOperation(operation, result.kind().name());
   }
 
   /** Asks through any client until there is an answer, or the client table has evicted it. */
@@ -214,7 +223,7 @@ public final class Workload {
     if (cluster
         .getVerdictOracle()
         .isForgotten(PrintableIds.parseCancellation(transactionId).id())) {
-      endOperation("lookup_evicted");
+      endOperation(operation, "lookup_evicted");
       return;
     }
     SimulatedClient client = simulation.drawElement(clients);
@@ -231,17 +240,17 @@ public final class Workload {
                           resolveOutcome(operation, transactionId);
                         } else if (position.isPresent()) {
                           history.reportResolved(operation, position.get().value());
-                          endOperation("lookup_committed");
+                          endOperation(operation, "lookup_committed");
                         } else {
                           history.reportNotApplied(operation);
-                          endOperation("lookup_not_applied");
+                          endOperation(operation, "lookup_not_applied");
                         }
                       }));
         });
   }
 
-  private void endOperation(String resultName) {
-    openOperationCount--;
+  private void endOperation(Operation  operation, String resultName) {
+    openOperations.remove(operation);
     simulation.countPath("workload_" + resultName.toLowerCase(Locale.ROOT), 1);
   }
 }
