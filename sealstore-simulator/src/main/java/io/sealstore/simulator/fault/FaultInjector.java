@@ -57,9 +57,9 @@ public final class FaultInjector {
           LogMessage.Anchor.class);
 
   /** Long enough for the other side of a partition to commit in a new epoch. */
-private static final long FAILOVER_MILLIS = 1000;
+  private static final long FAILOVER_MILLIS = 1000;
 
-private static final long BACKUP_INTERVAL_NANOS = MILLISECONDS.toNanos(300);
+  private static final long BACKUP_INTERVAL_NANOS = MILLISECONDS.toNanos(300);
 
   private final SimulatedCluster cluster;
   private final Simulation simulation;
@@ -139,18 +139,18 @@ private static final long BACKUP_INTERVAL_NANOS = MILLISECONDS.toNanos(300);
   }
 
   private List<String> drawSequencerSide() {
-  List<String> side = new ArrayList<>(cluster.getNetwork().getHostIds());
-  cluster.getNodes().forEach(node -> side.remove(node.getId()));
-  side.removeIf(_ -> simulation.drawBoolean(0.5));
-  side.add(simulation.drawElement(cluster.getNodes(Role.GATEWAY)).getId());
-  side.add(simulation.drawElement(cluster.getNodes(Role.READER)).getId());
-  if (cluster.getLayout().isBootstrapped()) {
-    side.add(cluster.getSequencer().getId());
+    List<String> side = new ArrayList<>(cluster.getNetwork().getHostIds());
+    cluster.getNodes().forEach(node -> side.remove(node.getId()));
+    side.removeIf(_ -> simulation.drawBoolean(0.5));
+    side.add(simulation.drawElement(cluster.getNodes(Role.GATEWAY)).getId());
+    side.add(simulation.drawElement(cluster.getNodes(Role.READER)).getId());
+    if (cluster.getLayout().isBootstrapped()) {
+      side.add(cluster.getSequencer().getId());
+    }
+    return side;
   }
-  return side;
-}
 
-private void aimFault(Transmission sent) {
+  private void aimFault(Transmission sent) {
     if (isRunning
         && AIMED_TYPES.contains(sent.message().getClass())
         && simulation.drawBoolean(aimRate / (1 + pendingRepairs.size()))) {
@@ -178,7 +178,10 @@ private void aimFault(Transmission sent) {
     if (repair == null) {
       return false;
     }
-    long durationMillis = kind == FaultKind.SEQUENCER_SPLIT ? FAILOVER_MILLIS : simulation.drawLogUniform(maxDurationMillis / 50, maxDurationMillis);
+    long durationMillis =
+        kind == FaultKind.SEQUENCER_SPLIT
+            ? FAILOVER_MILLIS
+            : simulation.drawLogUniform(maxDurationMillis / 50, maxDurationMillis);
     simulation.writeTrace(
         "fault " + kind + " near " + hostId + " durationMillis=" + durationMillis);
     simulation.countPath("fault_" + kind.name().toLowerCase(Locale.ROOT), 1);
@@ -222,7 +225,7 @@ private void aimFault(Transmission sent) {
       case ISOLATION -> networkFaults.isolateHost(host.getId());
       case SPLIT -> networkFaults.splitNetwork();
       case SEQUENCER_SPLIT -> networkFaults.splitNetwork(drawSequencerSide());
-case ONE_WAY_PARTITION -> networkFaults.cutOneWay(host.getId());
+      case ONE_WAY_PARTITION -> networkFaults.cutOneWay(host.getId());
       case PARTIAL_PARTITION -> networkFaults.cutPartially(host.getId());
       case FLAPPING -> networkFaults.startFlapping(host.getId());
       case CONGESTION -> networkFaults.congestHost(host);

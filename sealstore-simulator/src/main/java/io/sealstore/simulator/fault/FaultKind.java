@@ -9,8 +9,10 @@ public enum FaultKind {
   CLOCK_JUMP,
   ISOLATION,
   SPLIT,
-/** Leaves the sequencer with a gateway, a reader and some clients, which must read nothing stale. */
-SEQUENCER_SPLIT,
+  /**
+   * Leaves the sequencer with a gateway, a reader and some clients, which must read nothing stale.
+   */
+  SEQUENCER_SPLIT,
   ONE_WAY_PARTITION,
   PARTIAL_PARTITION,
   FLAPPING,

@@ -22,14 +22,16 @@ final class LossBudget {
 
   private long lastReplacementEpoch;
 
-LossBudget(SimulatedCluster cluster) {
+  LossBudget(SimulatedCluster cluster) {
     this.cluster = cluster;
   }
 
   boolean tryChargeReplacement(SimulatedNode node) {
     boolean isCharged = tryCharge(replacedNodes, node);
-if (isCharged) { lastReplacementEpoch = cluster.getLayout().epoch(); }
-return isCharged;
+    if (isCharged) {
+      lastReplacementEpoch = cluster.getLayout().epoch();
+    }
+    return isCharged;
   }
 
   boolean tryChargeDamage(SimulatedNode node) {
@@ -37,9 +39,9 @@ return isCharged;
   }
 
   /**
- * The next layout can still name a spare's incarnation whose disk is gone, so the epoch must have
- * changed. A layout node that has not stored the newest layout is as stale as a rolled back one.
- */
+   * The next layout can still name a spare's incarnation whose disk is gone, so the epoch must have
+   * changed. A layout node that has not stored the newest layout is as stale as a rolled back one.
+   */
   void releaseRepairedNodes() {
     long epoch = cluster.getLayout().epoch();
     if (epoch > lastReplacementEpoch

@@ -41,9 +41,11 @@ final class NetworkFaults {
     return cutBothWays(List.of(hostId), network.getHostIds());
   }
 
-  Runnable splitNetwork() { return splitNetwork(drawHosts()); }
+  Runnable splitNetwork() {
+    return splitNetwork(drawHosts());
+  }
 
-Runnable splitNetwork(List<String> side) {
+  Runnable splitNetwork(List<String> side) {
     return cutBothWays(
         side, network.getHostIds().stream().filter(id -> !side.contains(id)).toList());
   }

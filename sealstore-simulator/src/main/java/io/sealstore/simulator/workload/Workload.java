@@ -1,7 +1,5 @@
 package io.sealstore.simulator.workload;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.client.NotAppliedException;
@@ -20,8 +18,10 @@ import io.sealstore.simulator.workload.OperationRunner.OperationKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.random.RandomGenerator;
@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 /** Random operations of several clients, each of whose results is checked against the log. */
 public final class Workload {
   /** Per client, so that one that is cut off does not stop the others. */
-private static final int MAX_OPEN_OPERATIONS = 10;
+  private static final int MAX_OPEN_OPERATIONS = 10;
+
   private static final long LOOKUP_DELAY_NANOS = MILLISECONDS.toNanos(20);
 
   private final SimulatedCluster cluster;
@@ -42,10 +43,10 @@ private static final int MAX_OPEN_OPERATIONS = 10;
   private final List<SimulatedClient> clients = new ArrayList<>();
   private final List<OperationKind> weightedKinds = new ArrayList<>();
   private final Set<Operation> openOperations = new LinkedHashSet<>();
-private final long meanGapNanos;
+  private final long meanGapNanos;
   private final long maxTimeoutMillis;
   private boolean isRunning;
-  
+
   private int idempotencyKeyCount;
   private long commitCount;
 
@@ -127,7 +128,7 @@ private final long meanGapNanos;
 
     for (int count = random.nextInt(4) == 0 ? random.nextInt(2, 8) : 1; count > 0; count--) {
       SimulatedClient client = simulation.drawElement(clients);
-if (isRunning && countOpenOperations(client) < MAX_OPEN_OPERATIONS) {
+      if (isRunning && countOpenOperations(client) < MAX_OPEN_OPERATIONS) {
         OperationKind kind = simulation.drawElement(weightedKinds);
         var _ = startOperation(kind, client, drawOptions(kind));
       }
@@ -136,10 +137,12 @@ if (isRunning && countOpenOperations(client) < MAX_OPEN_OPERATIONS) {
   }
 
   private long countOpenOperations(SimulatedClient client) {
- return openOperations.stream().filter(operation -> operation.clientId.equals(client.getId())).count();
-}
+    return openOperations.stream()
+        .filter(operation -> operation.clientId.equals(client.getId()))
+        .count();
+  }
 
-private void scheduleBurst() {
+  private void scheduleBurst() {
     simulation.schedule(random.nextLong(2 * meanGapNanos), this::startBurst);
   }
 
@@ -249,7 +252,7 @@ private void scheduleBurst() {
         });
   }
 
-  private void endOperation(Operation  operation, String resultName) {
+  private void endOperation(Operation operation, String resultName) {
     openOperations.remove(operation);
     simulation.countPath("workload_" + resultName.toLowerCase(Locale.ROOT), 1);
   }

@@ -1,0 +1,75 @@
+# The simulator
+
+The models check the rules, and the process tests check a few faults on real machines. Neither runs the Java roles
+through thousands of overlapping faults. [docs/simulation.md](../docs/simulation.md) describes the result. All times
+here are from a shared machine whose load average was between 12 and 150. A seed belongs to the commit that ran it.
+
+## Decisions
+
+These were reasoned, not compared by measurement.
+
+- **Connections, not datagrams.** Failure detection acts on disconnects and failed reconnects, and a gateway recognizes
+  duplicates per connection. So packets stall in order behind a partition, a killed process sends a close, and a host
+  without power sends nothing. Loss, duplication and reordering of single messages are added on top.
+- **The true log comes from the wire.** Reading the disks would miss a release that a seal later contradicts, and
+  everything that was trimmed. The oracle takes every `Write`, `Release` and layout as a claim about an offset.
+- **Replay proposes, a model justifies.** A model that predicts every verdict must copy the eviction rules, and would
+  copy their bugs. This one evicts nothing and asks only whether the verdict is allowed. The price is that a needless
+  `SNAPSHOT_TOO_OLD` passes.
+- **Damage is charged until the end of a run.** A flipped bit can stay unnoticed for any time, so no report of a node
+  shows that it is repaired. All stripes share one budget, because nodes move between them.
+
+## What was too weak at first
+
+The first version passed 1,500 seeds at once, and 10,000 more found one bug in the product. The coverage table and the
+mutants showed why.
+
+| Weakness | Evidence | Change |
+|---|---|---|
+| A disk task was atomic unless one fault kind interrupted it | Torn files in 6 of 100 seeds | Every kill runs a random prefix of each queued task: 423 of 3,000 seeds. Found bug 3 |
+| Liveness was checked only after every fault had ended | Reasoned | Lasting faults. Found bug 2 within 63 seeds |
+| Checkpoints were rare | No restore was overtaken by a trim in 100 seeds | Smaller intervals, longer runs, faults at `Anchor`: 41 of 3,000 seeds |
+| A random split rarely leaves a deposed sequencer able to serve | The barrier mutant below survived a run of 330 s | `SEQUENCER_SPLIT`: caught by seed 173 |
+
+Eight one-line mutants tested the oracles. Each ran from seed 1 until it failed.
+
+| Mutant | Seed | Reported as |
+|---|---|---|
+| The log is not fsynced | 1 | Unexpected `DamagedEntryException` |
+| A gateway does not mark a resubmission | 1 | Exactly once |
+| A sealed replica still acknowledges | 2 | Promise 4 |
+| A restored reader serves below its manifest | 7 | Promise 3 |
+| One acknowledgement releases an offset | 8 | Promise 5 |
+| A proposer ignores the accepted layout | 12 | One layout per epoch |
+| A restarted node counts in a recovery quorum | 58 | Promise 4 |
+| The read barrier needs no confirmation | 173 | Promise 2, real time |
+
+## Bugs in the product
+
+None gave a wrong answer. Each has a scripted test that fails without its fix.
+
+1. **A replica stayed unrepaired** (seed 6276). After truncation of a log file, the status said "being repaired" for
+   good. Each damaged entry cleared the repair queue, but rewound the queueing cursor only to its own offset, so the
+   cleared batches below it were never queued again. The cursor now returns to the first missing offset.
+2. **A sequencer that could send but not receive was never replaced** (seeds 63, 224 and others, about 1% of all). Its
+   heartbeats continued, and without requests it had no outstanding offset for the stall detector. Commits stopped
+   while the status showed no problem. Layout servers now probe each named member after its heartbeat, and date its
+   silence from the first unanswered probe.
+3. **Power losses alone made the cluster refuse for good** (seed 1293). A crash while a log file was created left it
+   empty. The next start listed it in the state file, and crashed before it wrote the file's index. The start after
+   that took the file as truncated and dropped the start record. Two replicas with that history exceed f=1, although
+   no disk had lost anything. Start-up now deletes a file that is shorter than its header instead of listing it.
+
+## Mistakes in the simulator
+
+- Seed 5008: the refusal check asked for the status once, on connections that a power loss had broken. It now polls.
+- Seed 2842: a bootstrap under faults began with one stripe of two, and the replica check assumed two in every epoch.
+- Seed 102846: a wiped spare stopped counting as lost because the running layout was fully replicated. A pending
+  layout then named its old incarnation, a second disk was wiped, and the cluster rightly refused. A loss now counts
+  until a later epoch is fully replicated. In that run the one intact layout server did not report the refusal, which
+  only the restarted ones evaluate, and its status advised waiting.
+
+## Speed
+
+10,000 seeds took 1,244 CPU-seconds, compilation by the JVM included, for 76,754 simulated seconds: 0.12 s per seed. A
+profile was flat: the event queue took about 16% and the controllers' periodic planning 14%.
