@@ -2,6 +2,7 @@ package io.sealstore.cli;
 
 import java.nio.file.FileSystemException;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import org.slf4j.LoggerFactory;
@@ -18,37 +19,39 @@ import picocli.CommandLine.ScopeType;
     description = "A transactional key-value store on a replicated shared log.",
     scope = ScopeType.INHERIT,
     mixinStandardHelpOptions = true,
-    versionProvider = SealstoreCommand.class,
-    subcommands = {
-      LocalCommand.class,
-      InitCommand.class,
-      CredentialsCommand.class,
-      ServerCommand.class,
-      BootstrapCommand.class,
-      StatusCommand.class,
-      RecordCommands.Get.class,
-      RecordCommands.Put.class,
-      RecordCommands.Delete.class,
-      RecordCommands.Scan.class,
-      CheckpointCommand.class,
-      BackupCommands.Create.class,
-      BackupCommands.Verify.class,
-      BackupCommands.Load.class,
-      BulkCommands.Import.class,
-      BulkCommands.Export.class,
-      BenchCommand.class,
-      CheckCommand.class,
-      ChaosCommand.class,
-      LogCommand.class,
-      OutcomeCommand.class,
-      HotKeysCommand.class,
-      DemoCommand.class,
-    })
+    versionProvider = SealstoreCommand.class)
 public final class SealstoreCommand implements IVersionProvider {
+  private static final List<Class<?>> SUBCOMMANDS =
+      List.of(
+          LocalCommand.class,
+          InitCommand.class,
+          CredentialsCommand.class,
+          ServerCommand.class,
+          BootstrapCommand.class,
+          StatusCommand.class,
+          RecordCommands.Get.class,
+          RecordCommands.Put.class,
+          RecordCommands.Delete.class,
+          RecordCommands.Scan.class,
+          CheckpointCommand.class,
+          BackupCommands.Create.class,
+          BackupCommands.Verify.class,
+          BackupCommands.Load.class,
+          BulkCommands.Import.class,
+          BulkCommands.Export.class,
+          BenchCommand.class,
+          BenchApiCommand.class,
+          CheckCommand.class,
+          ChaosCommand.class,
+          LogCommand.class,
+          OutcomeCommand.class,
+          HotKeysCommand.class,
+          DemoCommand.class);
+
   public static void main(String[] arguments) {
     boolean isJson = Arrays.asList(arguments).contains("--json");
     System.exit(
-        new CommandLine(new SealstoreCommand())
+        createCommandLine(arguments)
             // Otherwise a key or a value that starts with @ would name a file of arguments.
             .setExpandAtFiles(false)
             .setCaseInsensitiveEnumValuesAllowed(true)
@@ -60,6 +63,19 @@ public final class SealstoreCommand implements IVersionProvider {
   @Override
   public String[] getVersion() {
     return new String[] {"sealstore " + getClass().getPackage().getImplementationVersion()};
+  }
+
+  /** Adds only the subcommand that is named, if any, because inspecting all of them is slow. */
+  private static CommandLine createCommandLine(String[] arguments) {
+    var commandLine = new CommandLine(new SealstoreCommand());
+    String name = arguments.length == 0 ? "" : arguments[0];
+    SUBCOMMANDS.stream()
+        .filter(type -> type.getAnnotation(Command.class).name().equals(name))
+        .findFirst()
+        .<List<Class<?>>>map(List::of)
+        .orElse(SUBCOMMANDS)
+        .forEach(commandLine::addSubcommand);
+    return commandLine;
   }
 
   private static int reportUsageError(ParameterException error, boolean isJson) {
