@@ -47,7 +47,9 @@ final class ChangeRead extends SingleRequest<ChangePage> {
       }
     }
     session.advanceKnownPosition(Position.getSnapshotAt(Position.getOffset(reply.position())));
-    result.complete(new ChangePage(transactions, new Position(reply.position())));
+    result.complete(
+        new ChangePage(
+            transactions, new Position(reply.position()), new Position(reply.latestPosition())));
   }
 
   private static Change toChange(ChangeRow row) {

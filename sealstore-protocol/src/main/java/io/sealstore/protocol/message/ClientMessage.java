@@ -217,9 +217,12 @@ public sealed interface ClientMessage extends Message {
     }
   }
 
-  /** Holds every selected write through {@code position}, in log order, and may be empty. */
+  /**
+   * Holds every selected write through {@code position}, in log order, and may be empty. The log
+   * has been released at least through {@code latestPosition}.
+   */
   @WireId(15)
-  record ChangeReply(long requestId, long position, List<ChangeRow> rows)
+  record ChangeReply(long requestId, long position, long latestPosition, List<ChangeRow> rows)
       implements ClientMessage {}
 
   /**
