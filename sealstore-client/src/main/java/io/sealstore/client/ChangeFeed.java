@@ -3,31 +3,20 @@ package io.sealstore.client;
 import static io.sealstore.client.BlockingCalls.awaitCall;
 
 import io.sealstore.Position;
-import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A blocking cursor over the committed transactions, for one thread at a time. It holds nothing in
- * the cluster, so it needs no closing.
- *
- * <p>Where a page ends is known only from its reply. To keep storage, gateway and subscriber busy
- * at once, a feed that is behind requests further pages at estimated positions, and then drops
- * their overlap or fills the gap before them.
+ * A blocking cursor over the committed transactions, for one thread at a time. It requests one page
+ * ahead and holds nothing in the cluster, so it needs no closing.
  */
 public final class ChangeFeed {
-  private static final int MAX_REQUESTED_PAGES = 4;
-
   private final AsyncSealstoreClient client;
   private final TransactionOptions options;
   private final Set<String> tables;
-  private final NavigableMap<Position, CompletableFuture<ChangePage>> pagesByStart =
-      new TreeMap<>();
   private Position position;
+  private @Nullable CompletableFuture<ChangePage> nextPage;
 
   ChangeFeed(
       AsyncSealstoreClient client, TransactionOptions options, Position after, Set<String> tables) {
@@ -50,55 +39,15 @@ public final class ChangeFeed {
    *     NotAppliedException.Reason#POSITION_TRIMMED} if the log no longer holds the next changes
    */
   public ChangePage readPage() {
-    BlockingCalls.checkThread();
-    while (true) {
-      requestNextPage();
-      Map.Entry<Position, CompletableFuture<ChangePage>> requested =
-          Objects.requireNonNull(pagesByStart.floorEntry(position));
-      pagesByStart.headMap(position, true).clear();
-      Position start = requested.getKey();
-      // An earlier start can be trimmed, or its page can end early, without affecting this feed.
-      ChangePage page =
-          start.equals(position)
-              ? awaitCall(requested::getValue)
-              : requested.getValue().exceptionally(error -> null).join();
-      if (page != null
-          && (start.equals(position) || page.resumePosition().compareTo(position) > 0)) {
-        return acceptPage(start, page);
-      }
-    }
-  }
-
-  private ChangePage acceptPage(Position start, ChangePage page) {
-    List<CommittedTransaction> transactions = page.transactions();
-    int index = 0;
-    while (index < transactions.size()
-        && transactions.get(index).position().compareTo(position) <= 0) {
-      index++;
-    }
+    CompletableFuture<ChangePage> prefetchedPage = nextPage;
+    nextPage = null;
+    ChangePage page = awaitCall(() -> prefetchedPage != null ? prefetchedPage : requestPage());
     position = page.resumePosition();
-    requestNextPage();
-    requestLaterPages(position.getOffset() - start.getOffset(), page.latestPosition());
-    return new ChangePage(
-        transactions.subList(index, transactions.size()), position, page.latestPosition());
+    nextPage = requestPage();
+    return page;
   }
 
-  private void requestNextPage() {
-    if (pagesByStart.floorKey(position) == null) {
-      pagesByStart.put(position, client.readChanges(options, position, tables));
-    }
-  }
-
-  /** Prefers a small overlap to a gap, which costs a whole page. */
-  private void requestLaterPages(long pageOffsetCount, Position latestPosition) {
-    long stride = Math.max(1, pageOffsetCount * 7 / 8);
-    while (pagesByStart.size() < MAX_REQUESTED_PAGES) {
-      long offset = pagesByStart.lastKey().getOffset() + stride;
-      if (offset + 2 * MAX_REQUESTED_PAGES * stride > latestPosition.getOffset()) {
-        return;
-      }
-      var start = new Position(Position.getSnapshotAt(offset));
-      pagesByStart.put(start, client.readChanges(options, start, tables));
-    }
+  private CompletableFuture<ChangePage> requestPage() {
+    return client.readChanges(options, position, tables);
   }
 }

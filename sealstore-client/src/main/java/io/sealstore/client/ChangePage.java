@@ -9,7 +9,5 @@ import java.util.List;
  * @param transactions possibly none
  * @param resumePosition the page is complete through this position. It also advances past writes to
  *     other tables, so store it rather than the position of the last transaction.
- * @param latestPosition a recent end of the log, which shows how far the subscriber is behind
  */
-public record ChangePage(
-    List<CommittedTransaction> transactions, Position resumePosition, Position latestPosition) {}
+public record ChangePage(List<CommittedTransaction> transactions, Position resumePosition) {}

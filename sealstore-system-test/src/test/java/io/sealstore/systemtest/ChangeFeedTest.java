@@ -23,7 +23,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -123,21 +122,6 @@ class ChangeFeedTest {
     }
 
     assertThat(versions).isNotEmpty().isEqualTo(expectedVersions);
-  }
-
-  /** Pages of uneven spans make the estimated starts both overlap and leave gaps. */
-  @Test
-  void catchesUpOverManyPages() {
-    Position start = client.fetchLatestPosition();
-    var random = new SplittableRandom(1);
-    List<Position> expected = new ArrayList<>();
-    for (int index = 0; index < 300; index++) {
-      expected.add(putRecord("v".repeat(random.nextInt(4) == 0 ? 400_000 : 1)));
-    }
-
-    assertThat(readThrough(client.openChangeFeed(start, Set.of()), expected.getLast()))
-        .extracting(CommittedTransaction::position)
-        .isEqualTo(expected);
   }
 
   @Test

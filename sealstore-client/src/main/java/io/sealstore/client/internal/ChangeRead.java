@@ -47,9 +47,7 @@ final class ChangeRead extends SingleRequest<ChangePage> {
       }
     }
     session.advanceKnownPosition(Position.getSnapshotAt(Position.getOffset(reply.position())));
-    result.complete(
-        new ChangePage(
-            transactions, new Position(reply.position()), new Position(reply.latestPosition())));
+    result.complete(new ChangePage(transactions, new Position(reply.position())));
   }
 
   private static Change toChange(ChangeRow row) {

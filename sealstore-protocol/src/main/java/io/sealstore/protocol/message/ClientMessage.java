@@ -217,12 +217,9 @@ public sealed interface ClientMessage extends Message {
     }
   }
 
-  /**
-   * Holds every selected write through {@code position}, in log order, and may be empty. The log
-   * has been released at least through {@code latestPosition}.
-   */
+  /** Holds every selected write through {@code position}, in log order, and may be empty. */
   @WireId(15)
-  record ChangeReply(long requestId, long position, long latestPosition, List<ChangeRow> rows)
+  record ChangeReply(long requestId, long position, List<ChangeRow> rows)
       implements ClientMessage {}
 
   /**

@@ -120,10 +120,9 @@ final class ChangeFeedService {
             requestVerdicts(
                 request, candidates, Math.min(firstOffset, reply.firstOffset()), onReply);
           } else if (reply.range().isEmpty()) {
-            onReply.accept(
-                new ChangeReply(0, request.afterPosition(), request.afterPosition(), List.of()));
+            onReply.accept(new ChangeReply(0, request.afterPosition(), List.of()));
           } else {
-            enqueueRead(new ChangePageRead(request, reply, batch, onReply), onReply);
+            enqueueRead(new ChangePageRead(request, reply.range(), batch, onReply), onReply);
           }
         });
   }
