@@ -52,7 +52,8 @@ shared. It wins on memory, 64 MiB against 120 MB, and on old snapshots, at one c
 A read visits every generation above its snapshot. With keys as the outer loop, an absent key cost 19, 202, 1,602 and
 7,116 ns at ages of 2,000, 25,000, 250,000 and 1,000,000 transactions. With generations as the outer loop it costs 9,
 60, 473 and 1,781 ns (100,000 keys per check; the two runs used different collectors). The largest transaction, 20,000
-reads at an age of a million transactions, therefore still pauses every reader for about 35 ms.
+reads at an age of a million transactions, therefore paused every reader for about 35 ms. [overload.md](overload.md)
+has the Bloom filters that shortened this.
 
 ## What the tests found
 

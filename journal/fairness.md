@@ -32,3 +32,4 @@ The real filter with modelled clients in virtual time: 4 s, one key, a mean read
 Reservations cost up to 9% of a key's throughput, because the oldest client wins instead of the fastest. With them, the
 slow client commits 36 times and each of the ten fast ones 105 or 106 times, so its turns cost the key another 18%. While
 a key is reserved, the other writers retry with no position to wait for, which loads the gateways but not the log.
+[hot-records.md](hot-records.md) has what that cost on a real cluster, and the backoff that followed.

@@ -32,6 +32,9 @@ final class RequestDispatcher {
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(20);
   private static final int MAX_BACKOFF_SHIFT = 5;
 
+  /** A second on average, which outlasts the failover from a paused gateway. */
+  private static final int MAX_WINDOW_BACKOFF_COUNT = 7;
+
   /** With one more frame this stays below the size at which the transport closes a connection. */
   private static final long MAX_QUEUED_BYTES = 32 << 20;
 
@@ -119,11 +122,7 @@ final class RequestDispatcher {
       return;
     }
     GatewayConnection connection = request.session.connection;
-    if (request.isThrottleable
-        && !connection.throttle.allowsRequest(recentNanos, environment.getRandom())) {
-      // A caller that retries from its callback must not keep the event loop from its sockets.
-      request.isThrottled = true;
-      addRequest(request, recentNanos);
+    if (request.isThrottleable && holdBackRequest(request, connection.throttle)) {
       return;
     }
     Peer peer = connection.getPeer(recentNanos);
@@ -133,10 +132,27 @@ final class RequestDispatcher {
     }
     addRequest(request, recentNanos + SLOW_REQUEST_NANOS);
     request.recipient = peer;
+    connection.throttle.addUnanswered(request.isThrottleable ? 1 : 0);
     request.connectionGeneration = connection.getGeneration();
     request.sendTick = tick;
     request.lastRefusal = null;
     peer.send(request.createMessage(request.requestId));
+  }
+
+  /** Returns whether {@code request} must not be sent now, and then delays or refuses it. */
+  private boolean holdBackRequest(Request request, Throttle throttle) {
+    if (!throttle.allowsRequest(recentNanos, environment.getRandom())
+        || (throttle.isWindowFull() && request.refusalCount >= MAX_WINDOW_BACKOFF_COUNT)) {
+      // A caller that retries from its callback must not keep the event loop from its sockets.
+      request.isThrottled = true;
+      addRequest(request, recentNanos);
+      return true;
+    }
+    if (throttle.isWindowFull()) {
+      resendAfterBackoff(request);
+      return true;
+    }
+    return false;
   }
 
   private void addRequest(Request request, long dueNanos) {
@@ -146,8 +162,15 @@ final class RequestDispatcher {
 
   /** Removes {@code request} before an answer, so a late reply to its copy matches nothing. */
   private void withdrawRequest(Request request) {
-    table.removeRequest(request);
     request.hasUnansweredCopy |= request.recipient != null;
+    removeRequest(request);
+  }
+
+  private void removeRequest(Request request) {
+    table.removeRequest(request);
+    if (request.isThrottleable && request.recipient != null) {
+      request.session.connection.throttle.addUnanswered(-1);
+    }
     request.recipient = null;
   }
 
@@ -156,8 +179,7 @@ final class RequestDispatcher {
     if (request == null || !sender.equals(request.recipient)) {
       return;
     }
-    table.removeRequest(request);
-    request.recipient = null;
+    removeRequest(request);
     if (request.isThrottleable) {
       boolean isOverloaded =
           reply instanceof Refusal refusal && refusal.reason() == Refusal.Reason.OVERLOADED;

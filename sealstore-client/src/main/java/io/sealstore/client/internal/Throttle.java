@@ -12,6 +12,10 @@ import java.util.random.RandomGenerator;
 final class Throttle {
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(50);
   private static final int MIN_SAMPLE_COUNT = 16;
+
+  /** Bounds the queue in the socket, which the gateway can neither see nor refuse. */
+  private static final int MAX_UNANSWERED_COUNT = 1024;
+
   private static final double REQUESTS_PER_ADMISSION = 1.3;
   private static final double MIN_SEND_PROBABILITY = 0.02;
 
@@ -20,24 +24,36 @@ final class Throttle {
 
   private double sendProbability = 1;
   private long intervalEndNanos;
+  private int unansweredCount;
   private int answerCount;
   private int admissionCount;
 
   boolean allowsRequest(long nowNanos, RandomGenerator random) {
-    if (nowNanos >= intervalEndNanos) {
+    if (nowNanos >= intervalEndNanos
+        && (answerCount >= MIN_SAMPLE_COUNT || unansweredCount < MIN_SAMPLE_COUNT)) {
       // With few requests there is little to save, and few answers would end the throttling.
       double adjustment =
           answerCount < MIN_SAMPLE_COUNT
               ? 2
               : REQUESTS_PER_ADMISSION * admissionCount / answerCount;
-      boolean wasIdle = nowNanos >= intervalEndNanos + 20 * INTERVAL_NANOS;
+      boolean wasIdle = unansweredCount == 0 && nowNanos >= intervalEndNanos + 20 * INTERVAL_NANOS;
       double probability = sendProbability * Math.max(adjustment, MIN_ADJUSTMENT);
       sendProbability = wasIdle ? 1 : Math.min(Math.max(probability, MIN_SEND_PROBABILITY), 1);
       intervalEndNanos = nowNanos + INTERVAL_NANOS;
       answerCount = 0;
       admissionCount = 0;
     }
-    return sendProbability == 1 || random.nextDouble() < sendProbability;
+    return sendProbability == 1 || (!isWindowFull() && random.nextDouble() < sendProbability);
+  }
+
+  /** Returns whether further requests must wait in the client. */
+  boolean isWindowFull() {
+    return unansweredCount >= MAX_UNANSWERED_COUNT;
+  }
+
+  /** Adds 1 for a request that is sent, and -1 for one that is answered or given up. */
+  void addUnanswered(int count) {
+    unansweredCount += count;
   }
 
   /** Records the gateway's answer to a request that {@link #allowsRequest} has let pass. */

@@ -3,6 +3,11 @@ package io.sealstore.client.internal;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealstore.Key;
+import io.sealstore.protocol.message.ClientMessage.ReadRequest;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -26,6 +31,25 @@ class ThrottleTest {
     countSentRequests(1000, OFFERED_PER_MILLI);
 
     assertThat(countSentRequests(100, OFFERED_PER_MILLI)).isEqualTo(100 * OFFERED_PER_MILLI);
+  }
+
+  @Test
+  void holdsBackNewTransactionsWhileGatewayIsSilent() {
+    var cluster = new ScriptedCluster();
+    for (int count = 0; count < 1100; count++) {
+      var unused = cluster.client.runTransaction(tx -> tx.get(Key.of("t", "p")));
+    }
+
+    List<ReadRequest> requests = new ArrayList<>();
+    while (cluster.hasRequests()) {
+      requests.add(cluster.receiveRequest(ReadRequest.class));
+    }
+    assertThat(requests).hasSize(1024);
+
+    cluster.sendReply(new Refusal(requests.get(0).requestId(), Refusal.Reason.INVALID_REQUEST, ""));
+    cluster.advanceTime(100);
+    cluster.receiveRequest(ReadRequest.class);
+    assertThat(cluster.hasRequests()).isFalse();
   }
 
   private int countSentRequests(int durationMillis, int admittedPerMilli) {

@@ -21,7 +21,10 @@ final class ConcurrencyLimit {
   private static final long OVERLOAD_QUEUE_NANOS = 2 * TARGET_QUEUE_NANOS;
   private static final long MAX_BASE_DELAY_NANOS = MILLISECONDS.toNanos(250);
   private static final long DETECTION_NANOS = MILLISECONDS.toNanos(150);
-  private static final long RECOVERY_NANOS = MILLISECONDS.toNanos(300);
+
+  /** Outlasts the time for which throttled clients send too little to be refused. */
+  private static final long RECOVERY_NANOS = MILLISECONDS.toNanos(1000);
+
   private static final double DRAINING_RATIO = 0.9;
   private static final double SMOOTHING_NANOS = 4 * SAMPLE_INTERVAL_NANOS;
   private static final long BASE_WINDOW_NANOS = MILLISECONDS.toNanos(500);

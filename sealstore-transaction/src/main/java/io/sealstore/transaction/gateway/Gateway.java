@@ -56,7 +56,7 @@ public final class Gateway {
     this.feed = new ChangeFeedService(context, readers, calls, barrier);
     this.batcher = new CommitBatcher(context, settings, readers, diskPressure);
     this.admission =
-        new AdmissionControl(environment, settings.maxInFlightBytes(), this::getStallNanos);
+        new AdmissionControl(environment, settings.maxInFlightBytes(), this::getLogStallNanos);
     this.conditionChecker = new ConditionChecker(router, batcher);
     environment
         .getMetrics()
@@ -184,6 +184,11 @@ public final class Gateway {
 
   private boolean isHealthy() {
     return readers.hasReaderForEveryShard() && getStallNanos() < STALL_TIMEOUT_NANOS;
+  }
+
+  /** Overloaded readers delay verdicts too, but they also fall behind with their polls. */
+  private long getLogStallNanos() {
+    return readers.hasReaderForEveryShard() ? getStallNanos() : 0;
   }
 
   private long getStallNanos() {
