@@ -9,6 +9,7 @@ import java.util.Locale;
  *
  * @param readToCommitMillis the mean time from a hot transaction's last read to its acknowledgement
  * @param minCommitsPerClient the fewest commits of any client
+ * @param commitGaps the longest gap that began in each second
  */
 public record BenchReport(
     double scale,
@@ -16,6 +17,7 @@ public record BenchReport(
     int connectionCount,
     double visitsPerSecond,
     double durationSeconds,
+    long finishedVisitsPerSecond,
     long commitsPerSecond,
     long hotCommitsPerSecond,
     long readOnlyPerSecond,
@@ -36,7 +38,11 @@ public record BenchReport(
     double serverCpuMicrosPerCommit,
     boolean auditPassed,
     List<String> violations,
+    List<CommitGap> commitGaps,
     List<Second> timeline) {
+
+  /** A time without any acknowledged commit, from {@code startMillis} into the measurement. */
+  public record CommitGap(long startMillis, long durationMillis) {}
 
   /** The transactions that ended in one second, and how long its commits and rejections took. */
   public record Second(

@@ -3,10 +3,12 @@ package io.sealstore.bench;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.sealstore.bench.BenchReport.CommitGap;
 import io.sealstore.bench.store.Store;
 import io.sealstore.bench.store.Store.Result;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 
 /** One run of a workload: load, warm up, measure, drain and audit. */
@@ -66,12 +69,14 @@ public final class Benchmark {
 
     double seconds = (endNanos - startNanos) / 1e9;
     double commitCount = Math.max(1, measured.getCount(Result.COMMITTED));
+    List<CommitGap> commitGaps = findCommitGaps(startNanos, endNanos);
     return new BenchReport(
         options.scale(),
         options.clientCount(),
         options.connectionCount(),
         options.visitsPerSecond(),
         seconds,
+        Math.round(measured.getVisitCount() / seconds),
         Math.round(measured.getCount(Result.COMMITTED) / seconds),
         Math.round(measured.getHotCommitCount() / seconds),
         Math.round(measured.getCount(LatencyClass.READ_ONLY) / seconds),
@@ -87,11 +92,12 @@ public final class Benchmark {
         complete.getPercentileMillis(99.9, LatencyClass.values()),
         measured.getMeanReadToCommitMillis(),
         minCommitCount,
-        findMaxCommitGapMillis(startNanos, endNanos),
+        commitGaps.stream().mapToLong(CommitGap::durationMillis).max().orElse(0),
         usage.logRecordCount() / commitCount,
         usage.cpuMicros() / commitCount,
         violations.getDescriptions().isEmpty(),
         violations.getDescriptions(),
+        commitGaps,
         timeline);
   }
 
@@ -162,18 +168,23 @@ public final class Benchmark {
     return takeStatistics();
   }
 
-  private long findMaxCommitGapMillis(long startNanos, long endNanos) {
+  private List<CommitGap> findCommitGaps(long startNanos, long endNanos) {
     var commitMillis = new BitSet();
     drivers.values().forEach(driver -> commitMillis.or(driver.copyCommitMillis()));
+    int startMillis = (int) NANOSECONDS.toMillis(startNanos - originNanos);
     int endMillis = (int) NANOSECONDS.toMillis(endNanos - originNanos);
     commitMillis.set(endMillis);
-    int maxGapMillis = 0;
-    int millis = (int) NANOSECONDS.toMillis(startNanos - originNanos);
+    Map<Long, CommitGap> gapsBySecond = new LinkedHashMap<>();
+    int millis = startMillis;
     while (millis < endMillis) {
       int nextMillis = commitMillis.nextSetBit(millis + 1);
-      maxGapMillis = Math.max(maxGapMillis, nextMillis - millis);
+      var gap = new CommitGap(millis - startMillis, nextMillis - millis);
+      gapsBySecond.merge(
+          gap.startMillis() / 1000,
+          gap,
+          BinaryOperator.maxBy(Comparator.comparingLong(CommitGap::durationMillis)));
       millis = nextMillis;
     }
-    return maxGapMillis;
+    return List.copyOf(gapsBySecond.values());
   }
 }

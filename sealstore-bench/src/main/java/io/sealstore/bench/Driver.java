@@ -71,6 +71,7 @@ public final class Driver {
   /** Ends a visit. In a closed loop, the visitor's next one starts at once. */
   public void finishVisit(Visitor visitor, long nowNanos) {
     openVisitCount--;
+    statistics.recordVisit();
     if (isStopping) {
       completeIfDrained();
     } else if (meanArrivalGapNanos == 0) {

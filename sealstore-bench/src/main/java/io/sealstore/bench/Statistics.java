@@ -20,6 +20,7 @@ final class Statistics {
 
   private final Map<LatencyClass, Histogram> latencies = new EnumMap<>(LatencyClass.class);
   private long conflictCount;
+  private long visitCount;
   private long hotCommitCount;
   private long readToCommitNanos;
 
@@ -42,6 +43,7 @@ final class Statistics {
     other.resultTimes.forEach((key, histogram) -> getHistogram(resultTimes, key).add(histogram));
     other.latencies.forEach((key, histogram) -> getHistogram(latencies, key).add(histogram));
     conflictCount += other.conflictCount;
+    visitCount += other.visitCount;
     hotCommitCount += other.hotCommitCount;
     readToCommitNanos += other.readToCommitNanos;
   }
@@ -52,6 +54,14 @@ final class Statistics {
 
   long getCount(LatencyClass latencyClass) {
     return getHistogram(latencies, latencyClass).getTotalCount();
+  }
+
+  void recordVisit() {
+    visitCount++;
+  }
+
+  long getVisitCount() {
+    return visitCount;
   }
 
   long getConflictCount() {

@@ -65,8 +65,11 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--threads", paramLabel = "N", description = "Client threads (CPUs / 3).")
   int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 3);
 
-  @Option(names = "--read-mode", paramLabel = "MODE", description = "optimistic or barrier.")
-  ReadMode readMode = ReadMode.OPTIMISTIC;
+  @Option(
+      names = "--read-mode",
+      paramLabel = "MODE",
+      description = "Of holds: barrier (default) or optimistic.")
+  ReadMode readMode = ReadMode.BARRIER;
 
   @Override
   public Integer call() throws InterruptedException {
