@@ -4,25 +4,38 @@ import io.sealstore.Position;
 import io.sealstore.cli.admin.ClusterAdmin;
 import io.sealstore.cli.admin.StatusReport;
 import io.sealstore.transport.security.Access;
+import java.io.IOException;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** {@code sealstore status}. */
 @Command(name = "status", description = "Show the state of the cluster and of each node.")
-final class StatusCommand implements Runnable {
+final class StatusCommand implements Callable<Integer> {
   private static final String NODE_ROW = "%-16s %-5s %-8s %-22s %s";
 
   @Mixin ConfigOption config;
   @Mixin OutputOption output;
 
+  @Mixin OperationCommands.TimeoutOption timeout;
+
+  @Option(names = "--wait", description = "First wait until all nodes are up and fully replicated.")
+  boolean shouldWait;
+
   @Override
-  public void run() {
+  public Integer call() throws IOException, InterruptedException {
     try (var admin = new ClusterAdmin(config.loadClientConfig(Access.READ_ONLY))) {
+      if (shouldWait) {
+        admin.waitUntilHealthy(timeout.getTimeout());
+      }
       StatusReport report = admin.fetchStatus();
       output.printResult(report, formatReport(report));
     }
+    return ExitCode.OK;
   }
 
   private static String formatReport(StatusReport report) {

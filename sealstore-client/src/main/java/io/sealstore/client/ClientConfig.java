@@ -33,6 +33,12 @@ public record ClientConfig(
         ClusterConfig.load(clusterFile), clusterFile, Access.READ_WRITE.toString(), false);
   }
 
+  /** Returns a copy with the present contents of the cluster file. */
+  public ClientConfig reloadCluster() {
+    return new ClientConfig(
+        ClusterConfig.load(clusterFile), clusterFile, identityName, isInsecureAllowed);
+  }
+
   /** Returns a copy that authenticates as {@code name}. */
   public ClientConfig withIdentity(String name) {
     return new ClientConfig(cluster, clusterFile, name, isInsecureAllowed);

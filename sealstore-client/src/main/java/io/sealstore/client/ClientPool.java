@@ -16,6 +16,7 @@ public final class ClientPool implements AutoCloseable {
   private final List<ClientThread> threads = new ArrayList<>();
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final int firstGatewayIndex;
+  private final ClusterFileWatcher watcher;
 
   private ClientPool(ClientConfig config, int threadCount) {
     ClusterAddresses addresses = config.toClusterAddresses();
@@ -23,6 +24,9 @@ public final class ClientPool implements AutoCloseable {
     firstGatewayIndex = ThreadLocalRandom.current().nextInt(gatewayIds.size());
     group = EventLoops.createGroup("sealstore-client", threadCount);
     group.forEach(loop -> threads.add(new ClientThread((EventLoop) loop, addresses, gatewayIds)));
+    watcher =
+        new ClusterFileWatcher(
+            config, cluster -> threads.forEach(thread -> thread.updateCluster(cluster)));
   }
 
   /** Returns a pool with {@code threadCount} daemon threads and no connections. */
@@ -51,6 +55,7 @@ public final class ClientPool implements AutoCloseable {
   @Override
   public void close() {
     BlockingCalls.checkThread();
+    watcher.close();
     threads.forEach(ClientThread::close);
     EventLoops.shutDownGroup(group).awaitUninterruptibly();
   }

@@ -1,8 +1,10 @@
 package io.sealstore.client;
 
 import io.netty.channel.EventLoop;
+import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.internal.ClientCore;
 import io.sealstore.client.internal.ClientHost;
+import io.sealstore.protocol.Role;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.transport.ClusterAddresses;
 import io.sealstore.transport.NetworkHost;
@@ -33,6 +35,13 @@ final class ClientThread implements ClientHost {
 
   ClientConnection createConnection(int gatewayIndex) {
     return new ClientConnection(core.createConnection(gatewayIndex), eventLoop);
+  }
+
+  void updateCluster(ClusterConfig cluster) {
+    host.execute(() -> {
+      host.updateAddresses(cluster.toSocketAddresses());
+      core.setGatewayIds(cluster.toTopology().getNodeIds(Role.GATEWAY));
+    });
   }
 
   void close() {

@@ -1,5 +1,7 @@
 package io.sealstore.http;
 
+import java.util.function.Supplier;
+
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.sealstore.client.ClientConfig;
@@ -30,7 +32,7 @@ public final class HttpService implements AutoCloseable {
   private final EventLoopGroup eventLoops = EventLoops.createGroup("http", 1);
   private final EventLoop eventLoop = eventLoops.next();
   private final Metrics metrics = new Metrics();
-  private final ClientConfig config;
+  private final Supplier<ClientConfig> currentConfig;
   private final ClusterAddresses addresses;
   private final NodeConfig node;
   private volatile @Nullable AdminClient admin;
@@ -38,16 +40,15 @@ public final class HttpService implements AutoCloseable {
   /**
    * Starts to listen on {@code address}.
    *
-   * @param addresses the result of {@code config.toClusterAddresses()}, with the node's credentials
+   * @param addresses the result of {@link ClientConfig#toClusterAddresses}, with the node's credentials
    */
   public HttpService(
-      ClientConfig config,
-      ClusterAddresses addresses,
+      Supplier<ClientConfig> currentConfig, ClusterAddresses addresses,
       NodeConfig node,
       Address address,
       HttpLimits limits)
       throws IOException {
-    this.config = config;
+    this.currentConfig = currentConfig;
     this.addresses = addresses;
     this.node = node;
     try {
@@ -74,9 +75,9 @@ public final class HttpService implements AutoCloseable {
     admin = adminClient;
     List<Route> routes = new ArrayList<>();
     routes.addAll(new NodeRoutes(node.id(), adminClient, metrics, eventLoop).getRoutes());
-    routes.addAll(new StatusRoutes(config, adminClient).getRoutes());
+    routes.addAll(new StatusRoutes(currentConfig, adminClient).getRoutes());
     if (node.hasRole(Role.GATEWAY)) {
-      var connection = ClientConnection.openOnEventLoop(eventLoop, config, addresses, node.id());
+      var connection = ClientConnection.openOnEventLoop(eventLoop, currentConfig.get(), addresses, node.id());
       routes.addAll(ApiRoutes.createRoutes(connection::createClient));
     }
     return routes;

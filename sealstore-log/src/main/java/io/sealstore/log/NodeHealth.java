@@ -47,7 +47,7 @@ public final class NodeHealth {
   /** Whether the process is about to exit, so that its roles should take no new work. */
   public boolean isStopping;
 
-  /** Gateway: whether an admitted request is unanswered. It is not part of a heartbeat. */
+  /** Stopping gateway: whether an admitted request is unanswered. Heartbeats omit it. */
   public boolean hasRequestsInFlight;
 
   public Health createSnapshot() {

@@ -1,5 +1,7 @@
 package io.sealstore.server;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -14,6 +16,8 @@ import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.IncompatibleDiskException;
 import io.sealstore.protocol.codec.MessageCodec;
 import io.sealstore.protocol.codec.RecordCodec;
+import io.sealstore.protocol.message.AdminMessage.AdminSuccess;
+import io.sealstore.protocol.message.AdminMessage.RestartRequest;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.server.disk.FileDisk;
 import io.sealstore.transport.ClusterAddresses;
@@ -28,6 +32,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +59,9 @@ public final class NodeServer {
   private final ProcessMetrics processMetrics = new ProcessMetrics();
   private final HttpLimits httpLimits =
       HttpLimits.ofResources(Runtime.getRuntime().maxMemory(), getDescriptorCount() / 4);
+  private final ConfigReloader reloader;
+  private final CountDownLatch stopRequest = new CountDownLatch(1);
+  private volatile Runnable gracefulStopTask = () -> {};
   private long restartCount;
 
   /**
@@ -78,10 +86,12 @@ public final class NodeServer {
     this.listenAddress =
         new InetSocketAddress(InetAddress.getByName(node.address().host()), node.address().port());
     this.roleStarter = roleStarter;
+    this.reloader = new ConfigReloader(config, nodeId);
   }
 
   /**
-   * Serves until the calling thread is interrupted.
+   * Serves until the node has stopped after {@link #requestStop} or a {@link RestartRequest}, or
+   * the calling thread is interrupted.
    *
    * @throws IOException if the port or the data directory cannot be opened
    * @throws IncompatibleDiskException if the data belongs to another node, cluster or format
@@ -97,6 +107,10 @@ public final class NodeServer {
       while (true) {
         long startNanos = System.nanoTime();
         Throwable failure = runIncarnation(eventLoops.next());
+        if (failure == null) {
+          LOG.info("Stopped");
+          return;
+        }
         if (failure instanceof IncompatibleDiskException incompatibility) {
           throw incompatibility;
         }
@@ -106,7 +120,9 @@ public final class NodeServer {
         LOG.error(
             "Incarnation failed; restarting in backoffMillis={}", backoff.toMillis(), failure);
         restartCount++;
-        Thread.sleep(backoff);
+        if (stopRequest.await(backoff.toNanos(), NANOSECONDS)) {
+          return;
+        }
         backoff = Duration.ofMillis(Math.min(2 * backoff.toMillis(), MAX_BACKOFF.toMillis()));
       }
     } finally {
@@ -114,14 +130,23 @@ public final class NodeServer {
     }
   }
 
-  /** Returns the failure that ended the incarnation, once its disk tasks have ended too. */
-  private Throwable runIncarnation(EventLoop eventLoop) throws IOException, InterruptedException {
+  /** Starts a {@link GracefulStop}, and does not wait for it. Any thread may call this. */
+  public void requestStop() {
+    stopRequest.countDown();
+    gracefulStopTask.run();
+  }
+
+  /**
+   * Returns the failure that ended the incarnation, or null after a stop, once its disk is idle.
+   */
+  private @Nullable Throwable runIncarnation(EventLoop eventLoop)
+      throws IOException, InterruptedException {
     try (var host = new NetworkHost(eventLoop, node.id(), addresses);
         var disk = new FileDisk(dataDirectory, host, host::abort)) {
       host.listen(listenAddress, getMaxConnectionCount());
-      host.execute(() -> startRoles(host.getEnvironment(), disk));
+      host.execute(() -> startRoles(host, disk));
       host.getTermination().get();
-      throw new IllegalStateException("the host of node=" + node.id() + " was closed");
+      return null;
     } catch (ExecutionException e) {
       return e.getCause() == null ? e : e.getCause();
     }
@@ -129,7 +154,7 @@ public final class NodeServer {
 
   private @Nullable HttpService startHttpService() throws IOException {
     Address address = node.httpAddress();
-    return address == null ? null : new HttpService(config, addresses, node, address, httpLimits);
+    return address == null ? null : new HttpService(reloader::getConfig, addresses, node, address, httpLimits);
   }
 
   private static long getDescriptorCount() {
@@ -151,13 +176,26 @@ public final class NodeServer {
     }
   }
 
-  private void startRoles(Environment environment, Disk disk) {
+  private void startRoles(NetworkHost host, Disk disk) {
+    Environment environment = host.getEnvironment();
     processMetrics.registerWith(environment.getMetrics());
     environment
         .getMetrics()
         .getCounter("process_failed_incarnations", "Incarnations that ended with an exception")
         .add(restartCount);
-    roleStarter.accept(NodeContext.create(environment, cluster.toTopology()), disk);
+    var context = NodeContext.create(environment, reloader.getCluster().toTopology());
+    reloader.attachTo(host, context);
+    roleStarter.accept(context, disk);
+    environment.addMessageHandler(
+        RestartRequest.class,
+        (sender, request) -> {
+          sender.send(new AdminSuccess(request.requestId()));
+          requestStop();
+        });
+    gracefulStopTask = () -> host.execute(() -> GracefulStop.startStop(context, host::close));
+    if (stopRequest.getCount() == 0) {
+      gracefulStopTask.run();
+    }
     LOG.info(
         "Started member={} roles={} address={} dataDirectory={}",
         environment.getSelf(),

@@ -1,6 +1,7 @@
 package io.sealstore.simulator;
 
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Health;
@@ -40,12 +41,13 @@ public final class SimulatedCluster implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   private final Simulation simulation;
-  private final ClusterSpec spec;
+
   private final SimulatedNetwork network;
   private final VerdictOracle verdictOracle;
   private final LogOracle logOracle;
   private final Map<String, SimulatedNode> nodes = new LinkedHashMap<>();
   private final Operator operator;
+  private ClusterSpec spec;
   private int clientCount;
 
   /** Creates a cluster whose nodes have not been started. */
@@ -90,6 +92,20 @@ public final class SimulatedCluster implements AutoCloseable {
     pollUntil(
         "every reader serves",
         () -> getNodes(Role.READER).stream().allMatch(node -> node.getHealth().isReaderServing()));
+  }
+
+  /** Reloads all nodes. Added ones are not started yet, and removed ones must have been stopped. */
+  public void reloadTopology(Topology topology) {
+    spec =
+        new ClusterSpec(
+            topology, spec.settings(), spec.networkLatencyNanos(), spec.diskLatencyNanos());
+    nodes.keySet().retainAll(topology.nodes().stream().map(Topology.Node::id).toList());
+    for (var node : topology.nodes()) {
+      nodes.computeIfAbsent(
+          node.id(),
+          id -> new SimulatedNode(simulation, spec, network.addHost(id), this::observeLayout));
+    }
+    nodes.values().forEach(node -> node.reloadSpec(spec));
   }
 
   public Simulation getSimulation() {

@@ -9,6 +9,7 @@ import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Health;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
+import io.sealstore.server.GracefulStop;
 import io.sealstore.server.NodeRoles;
 import io.sealstore.simulator.disk.InjectedDiskFault;
 import io.sealstore.simulator.disk.SimulatedDirectory;
@@ -25,7 +26,7 @@ public final class SimulatedNode {
   private static final long RESTART_DELAY_NANOS = MILLISECONDS.toNanos(50);
 
   private final Simulation simulation;
-  private final ClusterSpec spec;
+  private ClusterSpec spec;
   private final Host host;
   private final Consumer<Layout> layoutObserver;
   private SimulatedDirectory directory;
@@ -88,6 +89,31 @@ public final class SimulatedNode {
             process, directory, () -> simulation.getRandom().nextLong(diskLatencyNanos));
     disk = startedDisk;
     process.runEvent(() -> NodeRoles.start(started, startedDisk, spec.settings()));
+  }
+
+  /** Ends the process like {@code SIGTERM}, once it has handed over its work. */
+  public void stopGracefully() {
+    NodeContext running = context;
+    SimulatedProcess process = host.findProcess();
+    long stoppedGeneration = generation;
+    Runnable exit =
+        () -> {
+          if (generation == stoppedGeneration) {
+            kill();
+          }
+        };
+    if (running != null && process != null) {
+      process.runEvent(() -> GracefulStop.startStop(running, () -> simulation.schedule(0, exit)));
+    }
+  }
+
+  void reloadSpec(ClusterSpec newSpec) {
+    spec = newSpec;
+    NodeContext running = context;
+    SimulatedProcess process = host.findProcess();
+    if (running != null && process != null) {
+      process.runEvent(() -> running.topologies().setTopology(newSpec.topology()));
+    }
   }
 
   /** Ends the process like {@code SIGKILL}. Unsynced writes stay in the page cache. */

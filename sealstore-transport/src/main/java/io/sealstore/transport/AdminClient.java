@@ -1,5 +1,7 @@
 package io.sealstore.transport;
 
+import java.net.InetSocketAddress;
+
 import io.netty.channel.EventLoopGroup;
 import io.sealstore.protocol.codec.MessageCodec;
 import io.sealstore.protocol.message.AdminMessage;
@@ -60,6 +62,11 @@ public final class AdminClient implements AutoCloseable {
           timeout.toNanos(), () -> failCall(requestId, new SocketTimeoutException(detail)));
     });
     return reply.thenApply(replyType::cast);
+  }
+
+  /** See {@link NetworkHost#updateAddresses}. */
+  public void updateAddresses(Map<String, InetSocketAddress> addresses) {
+    host.updateAddresses(addresses);
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.ClusterStatus;
+import io.sealstore.protocol.message.AdminMessage;
 import io.sealstore.protocol.message.AdminMessage.BootstrapReply;
 import io.sealstore.protocol.message.AdminMessage.BootstrapRequest;
 import io.sealstore.protocol.message.AdminMessage.CheckpointReply;
@@ -15,6 +16,7 @@ import io.sealstore.protocol.message.AdminMessage.MetricsReply;
 import io.sealstore.protocol.message.AdminMessage.MetricsRequest;
 import io.sealstore.protocol.message.AdminMessage.StatusReply;
 import io.sealstore.protocol.message.AdminMessage.StatusRequest;
+import io.sealstore.protocol.message.Message;
 import io.sealstore.transport.AdminClient;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,14 +24,19 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The administrative operations on one cluster. */
 public final class ClusterAdmin implements AutoCloseable {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
 
   private final Path clusterFile;
   private final ClusterConfig config;
@@ -50,14 +57,53 @@ public final class ClusterAdmin implements AutoCloseable {
   /** Asks all nodes in parallel. A node that does not answer is reported as down. */
   public StatusReport fetchStatus() {
     var nodeReplies = config.nodes().stream().map(this::fetchNodeStatus).toList();
-    var layoutReplies =
-        config.toTopology().getNodeIds(Role.LAYOUT).stream().map(this::fetchClusterStatus).toList();
+    Optional<ClusterStatus> newestStatus = fetchNewestStatus();
     List<StatusReport.Node> nodes = nodeReplies.stream().map(CompletableFuture::join).toList();
-    return layoutReplies.stream()
-        .flatMap(reply -> reply.join().stream())
-        .max(ClusterStatus.BY_RECENCY)
+    return newestStatus
         .map(status -> StatusReport.create(status, nodes))
         .orElseGet(() -> StatusReport.createWithoutLayout(nodes));
+  }
+
+  /** Returns when the cluster has all of its configured nodes and its full redundancy. */
+  public ClusterStatus waitUntilHealthy(Duration timeout) throws IOException, InterruptedException {
+    return waitForStatus(timeout, status -> Redundancy.findDeficit(config, status));
+  }
+
+  /** Returns the first status for which {@code findPendingReason} is empty. */
+  ClusterStatus waitForStatus(
+      Duration timeout, Function<ClusterStatus, Optional<String>> findPendingReason)
+      throws IOException, InterruptedException {
+    var result = new AtomicReference<ClusterStatus>();
+    Polling.waitUntil(
+        timeout,
+        () -> {
+          Optional<ClusterStatus> status = fetchNewestStatus();
+          status.ifPresent(result::set);
+          return status.isEmpty()
+              ? Optional.of("no layout server answers")
+              : status.flatMap(findPendingReason);
+        });
+    return Objects.requireNonNull(result.get());
+  }
+
+  Optional<ClusterStatus> fetchNewestStatus() {
+    var replies =
+        config.toTopology().getNodeIds(Role.LAYOUT).stream().map(this::fetchClusterStatus).toList();
+    return replies.stream()
+        .flatMap(reply -> reply.join().stream())
+        .max(ClusterStatus.BY_RECENCY);
+  }
+
+  ClusterConfig getConfig() {
+    return config;
+  }
+
+  /** Completes with the reason of a failure, or empty after any reply but a failure. */
+  CompletableFuture<Optional<String>> sendCommand(
+      String nodeId, LongFunction<Message> requestFactory) {
+    return client
+        .sendRequest(nodeId, requestFactory, AdminMessage.class, COMMAND_TIMEOUT)
+        .handle((_, failure) -> Optional.ofNullable(failure).map(ClusterAdmin::describeFailure));
   }
 
   /** Checkpoints all shards through the first reader that succeeds, and returns the trim offset. */

@@ -73,10 +73,28 @@ public final class LocalCluster {
     getNodeProcess(nodeId).launch(JvmSizing.getJvmOptions(config, config.getNode(nodeId)));
   }
 
+  /** Starts a stopping node again after its exit, if it is one that this directory launched. */
+  public void relaunchNode(String nodeId) throws IOException, InterruptedException {
+    if (getNodeProcess(nodeId).isLocal()) {
+      waitUntilExited(nodeId);
+      launchNode(nodeId);
+    }
+  }
+
   /** Kills one node and waits until it has exited. */
   public void stopNode(String nodeId) throws IOException, InterruptedException {
+    getNodeProcess(nodeId).findProcess().ifPresent(ProcessHandle::destroyForcibly);
+    waitUntilExited(nodeId);
+  }
+
+  /** Stops one node gracefully and waits until it has exited. */
+  public void terminateNode(String nodeId) throws IOException, InterruptedException {
+    getNodeProcess(nodeId).findProcess().ifPresent(ProcessHandle::destroy);
+    waitUntilExited(nodeId);
+  }
+
+  private void waitUntilExited(String nodeId) throws IOException, InterruptedException {
     NodeProcess node = getNodeProcess(nodeId);
-    node.findProcess().ifPresent(ProcessHandle::destroyForcibly);
     Polling.waitUntil(
         STOP_TIMEOUT, () -> node.findProcess().map(process -> "pid=" + process + " still runs"));
   }
@@ -107,7 +125,7 @@ public final class LocalCluster {
    * Creates the cluster if needed, starts the nodes that are down, and returns when every node
    * answers and a transaction has committed.
    *
-   * @param topology for an existing cluster its own, with any base port if no node runs
+   * @param topology other counts than those of an existing cluster change it online
    * @param isTlsRequired whether a new cluster gets credentials; an existing one keeps its own
    * @param progress receives a line for each step
    */
@@ -118,8 +136,8 @@ public final class LocalCluster {
         var _ = lockFile.lock()) {
       ClusterConfig config = prepareConfig(topology, isTlsRequired);
       progress.accept("Starting " + config.nodes().size() + " nodes in " + directory);
-      var adminConfig = ClientConfig.load(clusterFile).withIdentity(Access.ADMIN.toString());
-      try (var admin = new ClusterAdmin(adminConfig)) {
+
+      try (var admin = openAdmin()) {
         launchNodes(config, admin);
         if (Files.exists(bootstrapMarker)) {
           progress.accept("Bootstrapping the cluster");
@@ -128,8 +146,15 @@ public final class LocalCluster {
         }
         Polling.waitUntil(START_TIMEOUT, () -> findUnavailability(admin.fetchStatus()));
       }
+      if (!LocalTopology.fromConfig(config).equals(topology)) {
+        new LocalResize(this, progress).resizeCluster(config, topology);
+      }
       commitProbeTransaction();
     }
+  }
+
+  ClusterAdmin openAdmin() {
+    return new ClusterAdmin(ClientConfig.load(clusterFile).withIdentity(Access.ADMIN.toString()));
   }
 
   /** Stops the nodes, keeps their data, and returns how many were running. */
@@ -169,7 +194,7 @@ public final class LocalCluster {
       throw new IllegalArgumentException("dir=" + directory + " holds a cluster without TLS");
     }
     LocalTopology existing = LocalTopology.fromConfig(config);
-    if (existing.equals(topology)) {
+    if (existing.canResizeTo(topology)) {
       return config;
     }
     if (existing.withBasePort(topology.basePort()).equals(topology) && findProcesses().isEmpty()) {
@@ -179,18 +204,18 @@ public final class LocalCluster {
               .withCredentialsDirectory(config.credentialsDirectory()));
     }
     throw new IllegalArgumentException(
-        "dir=%s holds a cluster with %s, not %s; only the base port of a stopped cluster can change"
+        "dir=%s holds a cluster with %s, not %s; the tolerance cannot change, stripes cannot decrease, and the base port can change only alone and while the cluster is stopped"
             .formatted(directory, existing, topology));
   }
 
-  private ClusterConfig saveConfig(ClusterConfig config) throws IOException {
+  ClusterConfig saveConfig(ClusterConfig config) throws IOException {
     Path temporaryFile = directory.resolve("cluster.toml.tmp");
     config.save(temporaryFile);
     Files.move(temporaryFile, clusterFile, ATOMIC_MOVE);
     return config;
   }
 
-  private void launchNodes(ClusterConfig config, ClusterAdmin admin)
+  void launchNodes(ClusterConfig config, ClusterAdmin admin)
       throws IOException, InterruptedException {
     Map<String, NodeProcess> launchedNodes = new HashMap<>();
     try {

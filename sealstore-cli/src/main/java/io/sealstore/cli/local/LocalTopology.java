@@ -67,6 +67,12 @@ public record LocalTopology(
         topology.getNodes(Role.GATEWAY).size());
   }
 
+  boolean canResizeTo(LocalTopology target) {
+    return target.basePort == basePort
+        && target.tolerance == tolerance
+        && target.stripeCount >= stripeCount;
+  }
+
   public LocalTopology withBasePort(int port) {
     return new LocalTopology(
         port, tolerance, stripeCount, spareCount, shardCount, readerReplicaCount, gatewayCount);

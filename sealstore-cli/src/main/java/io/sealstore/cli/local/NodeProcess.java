@@ -41,6 +41,11 @@ public final class NodeProcess {
     return logFile;
   }
 
+  /** Returns whether {@link #launch} has ever started the node. */
+  boolean isLocal() {
+    return Files.exists(pidFile);
+  }
+
   /** Returns the process in the pid file, unless it has exited or the pid has been reused. */
   public Optional<ProcessHandle> findProcess() throws IOException {
     String pid = Files.exists(pidFile) ? Files.readString(pidFile).strip() : "";

@@ -1,5 +1,7 @@
 package io.sealstore.client.config;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.sealstore.protocol.BucketRange;
@@ -17,6 +19,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -140,6 +143,12 @@ public record ClusterConfig(
   /** Returns this cluster with other nodes. */
   public ClusterConfig withNodes(List<NodeConfig> newNodes) {
     return new ClusterConfig(clusterId, tolerance, stripes, shards, credentialsDirectory, newNodes);
+  }
+
+  /** Returns a digest of what all copies of the file must agree on, which excludes paths. */
+  public String computeDigest() {
+    String text = toTopology() + nodes.stream().map(NodeConfig::address).toList().toString();
+    return UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).toString();
   }
 
   /** Returns the node with {@code nodeId}, or throws {@link IllegalArgumentException}. */

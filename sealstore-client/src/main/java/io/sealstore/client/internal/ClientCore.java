@@ -26,10 +26,10 @@ public final class ClientCore {
 
   final Environment environment;
   final ClientHost host;
-  final List<String> gatewayIds;
   final ClientCounters counters;
   final RequestDispatcher dispatcher;
   final Map<Peer, GatewayConnection> connectionsByPeer = new LinkedHashMap<>();
+  List<String> gatewayIds;
   private long recentPosition = NO_POSITION;
   private long recentPositionNanos;
 
@@ -50,7 +50,16 @@ public final class ClientCore {
    * thread may call this.
    */
   public GatewayConnection createConnection(int gatewayIndex) {
-    return new GatewayConnection(this, Math.floorMod(gatewayIndex, gatewayIds.size()));
+    return new GatewayConnection(this, gatewayIndex);
+  }
+
+  /** Replaces the gateways. The connections then spread over them, as after a failover. */
+  public void setGatewayIds(List<String> newGatewayIds) {
+    gatewayIds = List.copyOf(newGatewayIds);
+  }
+
+  String getGatewayId(int gatewayIndex) {
+    return gatewayIds.get(Math.floorMod(gatewayIndex, gatewayIds.size()));
   }
 
   /** Runs {@code task} on the environment's thread, or fails {@code result} if that has ended. */
@@ -79,13 +88,13 @@ public final class ClientCore {
   private void handlePong(Peer sender, Pong pong) {
     GatewayConnection connection = connectionsByPeer.get(sender);
     if (connection != null) {
-      connection.handlePong(pong);
+      connection.handlePong(sender, pong);
     }
   }
 
   private void handleDisconnect(Peer peer) {
-    GatewayConnection connection = connectionsByPeer.get(peer);
-    if (connection != null) {
+    GatewayConnection connection = connectionsByPeer.remove(peer);
+    if (connection != null && connection.isCurrent(peer)) {
       connection.handleDisconnect(host.describeDisconnect(peer));
     }
   }

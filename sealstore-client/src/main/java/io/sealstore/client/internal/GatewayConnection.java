@@ -1,6 +1,7 @@
 package io.sealstore.client.internal;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.protocol.message.ClientMessage.Ping;
@@ -30,10 +31,24 @@ public final class GatewayConnection {
   private static final int MAX_BACKOFF_SHIFT = 5;
   private static final long NO_PING = 0;
 
+  /** How often a connection that has left its home gateway tests whether it can return. */
+  private static final long RETURN_INTERVAL_NANOS = SECONDS.toNanos(5);
+
+  private static final int MAX_RETURN_SHIFT = 6;
+
+  /** How long a peer stays open for its replies: the pong, or those sent before a return. */
+  private static final long RETIRED_PEER_NANOS = SECONDS.toNanos(3);
+
   final ClientCore core;
+  private final int homeIndex;
   final Throttle throttle = new Throttle();
   private int gatewayIndex;
   private @Nullable Peer peer;
+  private String gatewayId = "";
+  private @Nullable Peer homePeer;
+  private long returnNanos;
+  private long lastReturnNanos;
+  private int returnCount;
   private @Nullable String lastFailure;
   private int generation;
   private int failureCount;
@@ -51,6 +66,7 @@ public final class GatewayConnection {
   GatewayConnection(ClientCore core, int gatewayIndex) {
     this.core = core;
     this.gatewayIndex = gatewayIndex;
+    this.homeIndex = gatewayIndex;
   }
 
   /** Returns a client with its own id and read-your-writes position. Any thread may call this. */
@@ -61,11 +77,20 @@ public final class GatewayConnection {
   /** Returns the current gateway, or null during the backoff after a failure. */
   @Nullable Peer getPeer(long nowNanos) {
     if (peer == null && nowNanos >= reconnectNanos) {
-      peer = core.host.createPeer(core.gatewayIds.get(gatewayIndex));
+      gatewayId = core.getGatewayId(gatewayIndex);
+      peer = core.host.createPeer(gatewayId);
       core.connectionsByPeer.put(peer, this);
       connectTick = core.dispatcher.getTick();
+      scheduleReturn(nowNanos);
+    } else if (peer != null && nowNanos >= returnNanos) {
+      scheduleReturn(nowNanos);
+      pingHomeGateway();
     }
     return peer;
+  }
+
+  boolean isCurrent(Peer candidate) {
+    return candidate.equals(peer);
   }
 
   /** Returns a number that changes whenever the requests in flight are lost. */
@@ -112,8 +137,13 @@ public final class GatewayConnection {
     }
   }
 
-  void handlePong(Pong pong) {
-    if (pong.requestId() == pingId) {
+  void handlePong(Peer sender, Pong pong) {
+    if (sender.equals(homePeer)) {
+      homePeer = null;
+      if (pong.isHealthy() && peer != null) {
+        returnHome(peer, sender);
+      }
+    } else if (pong.requestId() == pingId) {
       recordReply(core.dispatcher.getTick(), false);
       if (!pong.isHealthy()) {
         leaveUnhealthyGateway();
@@ -133,6 +163,7 @@ public final class GatewayConnection {
     core.counters.failovers.increment();
     core.connectionsByPeer.remove(peer);
     peer = null;
+    homePeer = null;
     lastFailure = cause;
     pingId = NO_PING;
     wasHandshakeSlow = false;
@@ -140,10 +171,53 @@ public final class GatewayConnection {
     RandomGenerator random = core.environment.getRandom();
     int gatewayCount = core.gatewayIds.size();
     if (gatewayCount > 1) {
-      gatewayIndex = (gatewayIndex + random.nextInt(1, gatewayCount)) % gatewayCount;
+      gatewayIndex = core.gatewayIds.indexOf(gatewayId) + random.nextInt(1, gatewayCount);
     }
     long maxBackoffNanos = MIN_BACKOFF_NANOS << Math.min(failureCount++, MAX_BACKOFF_SHIFT);
     reconnectNanos = core.environment.getNanoTime() + random.nextLong(maxBackoffNanos);
+  }
+
+  /** The interval doubles with each recent return, because the home gateway may keep failing. */
+  private void scheduleReturn(long nowNanos) {
+    if (nowNanos - lastReturnNanos > RETURN_INTERVAL_NANOS << (MAX_RETURN_SHIFT + 1)) {
+      returnCount = 0;
+    }
+    long intervalNanos = RETURN_INTERVAL_NANOS << Math.min(returnCount, MAX_RETURN_SHIFT);
+    returnNanos =
+        nowNanos + core.environment.getRandom().nextLong(intervalNanos, 2 * intervalNanos);
+  }
+
+  /** Without returns, a rolling restart would leave the last gateway without connections. */
+  private void pingHomeGateway() {
+    String homeId = core.getGatewayId(homeIndex);
+    if (!homeId.equals(gatewayId)) {
+      Peer candidate = core.host.createPeer(homeId);
+      homePeer = candidate;
+      core.connectionsByPeer.put(candidate, this);
+      candidate.send(new Ping(core.environment.createRequestId()));
+      retirePeer(candidate);
+    }
+  }
+
+  /** The generation stays, because the requests in flight are still answered on the old peer. */
+  private void returnHome(Peer oldPeer, Peer newPeer) {
+    core.counters.gatewayReturns.increment();
+    retirePeer(oldPeer);
+    peer = newPeer;
+    gatewayId = core.getGatewayId(homeIndex);
+    pingId = NO_PING;
+    returnCount++;
+    lastReturnNanos = core.environment.getNanoTime();
+  }
+
+  private void retirePeer(Peer retiredPeer) {
+    core.environment.schedule(
+        RETIRED_PEER_NANOS,
+        () -> {
+          if (!isCurrent(retiredPeer) && core.connectionsByPeer.remove(retiredPeer) != null) {
+            retiredPeer.disconnect();
+          }
+        });
   }
 
   private void closePeer(String cause) {

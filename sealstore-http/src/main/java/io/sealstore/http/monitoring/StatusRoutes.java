@@ -1,5 +1,7 @@
 package io.sealstore.http.monitoring;
 
+import java.util.function.Supplier;
+
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sealstore.client.ClientConfig;
@@ -51,13 +53,11 @@ public final class StatusRoutes {
       List<NodeMetrics> metrics,
       List<Double> latencyBoundsSeconds) {}
 
-  private final ClusterConfig cluster;
+  
   private final AdminClient admin;
-  private final ClientConfig config;
+  private final Supplier<ClientConfig> currentConfig;
 
-  public StatusRoutes(ClientConfig config, AdminClient admin) {
-    this.config = config;
-    this.cluster = config.cluster();
+  public StatusRoutes(Supplier<ClientConfig> currentConfig, AdminClient admin) { this.currentConfig = currentConfig;
     this.admin = admin;
   }
 
@@ -72,11 +72,13 @@ public final class StatusRoutes {
 
   private CompletableFuture<Overview> fetchOverview() {
     long timeMillis = NANOSECONDS.toMillis(System.nanoTime());
-    Map<String, List<Role>> roles = new LinkedHashMap<>();
+    ClusterConfig cluster = currentConfig.get().cluster();
+admin.updateAddresses(cluster.toSocketAddresses());
+Map<String, List<Role>> roles = new LinkedHashMap<>();
     cluster.nodes().forEach(node -> roles.put(node.id(), node.roles()));
     var metrics =
-        askNodes(findNodes(Role.READER, Role.GATEWAY), MetricsRequest::new, MetricsReply.class);
-    return askNodes(findNodes(Role.LAYOUT), StatusRequest::new, StatusReply.class)
+        askNodes(findNodes(cluster, Role.READER, Role.GATEWAY), MetricsRequest::new, MetricsReply.class);
+    return askNodes(findNodes(cluster, Role.LAYOUT), StatusRequest::new, StatusReply.class)
         .thenCombine(
             metrics,
             (statusReplies, metricsReplies) ->
@@ -96,7 +98,7 @@ public final class StatusRoutes {
   private CompletableFuture<List<LogInspector.HotKey>> fetchHotKeys() {
     return CompletableFuture.supplyAsync(
         () -> {
-          try (var inspector = new LogInspector(config)) {
+          try (var inspector = new LogInspector(currentConfig.get())) {
             return inspector.fetchHotKeys(HOT_KEY_COUNT);
           } catch (IOException e) {
             throw new CompletionException(e);
@@ -105,7 +107,7 @@ public final class StatusRoutes {
         Thread::startVirtualThread);
   }
 
-  private List<String> findNodes(Role... roles) {
+  private static List<String> findNodes(ClusterConfig cluster, Role... roles) {
     return cluster.nodes().stream()
         .filter(node -> Arrays.stream(roles).anyMatch(node::hasRole))
         .map(NodeConfig::id)

@@ -3,6 +3,7 @@ package io.sealstore.log.layout;
 import static java.util.stream.Collectors.joining;
 
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.ClusterStatus.NodeStatus;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Health;
 import io.sealstore.protocol.log.Layout;
@@ -29,6 +30,9 @@ final class Planner {
 
   /** A reason to end the epoch, and the members that are available for the next one. */
   record Plan(Urgency urgency, String reason, Membership membership) {}
+
+  /** How long a member that stopped gracefully keeps its membership. */
+  private static final long RESTART_TIMEOUT_MILLIS = 15_000;
 
   private final ClusterView cluster;
   private final NodeMonitor monitor;
@@ -63,6 +67,9 @@ final class Planner {
           .map(membership -> new Plan(Urgency.OUTAGE, outage.get(), membership));
     }
     Membership current = Membership.of(cluster.getLayout());
+    if (!selector.isDrainPending() && current.getMembers().stream().anyMatch(this::isRestarting)) {
+      return Optional.empty();
+    }
     return placeMembers(Urgency.REPAIR)
         .filter(next -> !next.equals(current))
         .map(next ->
@@ -177,6 +184,12 @@ final class Planner {
                 nodeId -> !monitor.getHealth(nodeId).isDiskFull() && !detector.hasFailed(nodeId))
             .count()
         >= cluster.getLayout().getQuorumSize();
+  }
+
+  /** Replacing a member that is about to return would copy its whole stripe to a spare. */
+  private boolean isRestarting(Member member) {
+    NodeStatus status = monitor.getNodeStatus(member.nodeId());
+    return status.health().isStopping() && status.silenceMillis() < RESTART_TIMEOUT_MILLIS;
   }
 
   private String describeChange(Membership current, Membership next) {

@@ -76,6 +76,22 @@ public sealed interface AdminMessage extends Message {
   @WireId(175)
   record DrainReply(long requestId, boolean isDrained, long epoch) implements AdminMessage {}
 
+  /** The request has been carried out, or has been found valid if it was a dry run. */
+  @WireId(176)
+  record AdminSuccess(long requestId) implements AdminMessage {}
+
+  /**
+   * Asks a node to read its cluster file again. It refuses a file with another {@code
+   * configDigest}, so it never adopts an outdated or partly written copy.
+   */
+  @WireId(177)
+  record ReloadRequest(long requestId, String configDigest, boolean isDryRun)
+      implements AdminMessage {}
+
+  /** Asks a node to stop gracefully and exit, so that its supervisor starts it again. */
+  @WireId(178)
+  record RestartRequest(long requestId) implements AdminMessage {}
+
   /** Asks any one reader to have every shard checkpointed now and the log trimmed. */
   @WireId(200)
   record CheckpointRequest(long requestId) implements AdminMessage {}

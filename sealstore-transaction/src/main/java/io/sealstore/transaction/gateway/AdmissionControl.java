@@ -36,6 +36,7 @@ final class AdmissionControl {
   private long inFlightBytes;
   private int inFlightCount;
   private int activeSessionCount;
+  private boolean isStopping;
   private long lastSampleNanos;
 
   /** {@code stallNanos} returns how long the log has left requests without any answer. */
@@ -72,6 +73,15 @@ final class AdmissionControl {
     return new Refusal(requestId, Refusal.Reason.OVERLOADED, "the gateway is overloaded");
   }
 
+  /** Refuses all further requests, so that their clients turn to another gateway. */
+  void stopAdmitting() {
+    isStopping = true;
+  }
+
+  boolean hasRequestsInFlight() {
+    return inFlightCount > 0;
+  }
+
   ClientSession getSession(Peer client) {
     return sessions.computeIfAbsent(client, ClientSession::new);
   }
@@ -88,6 +98,11 @@ final class AdmissionControl {
       Priority priority,
       boolean isContinuation,
       long requestBytes) {
+    if (isStopping) {
+      session.client.send(
+          new Refusal(requestId, Refusal.Reason.UNAVAILABLE, "the gateway is stopping"));
+      return null;
+    }
     if (exceedsCountLimit(session, priority, isContinuation)) {
       concurrency.recordRefusal();
       shedCount.increment();

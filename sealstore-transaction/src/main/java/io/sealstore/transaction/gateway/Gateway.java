@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.Key;
 import io.sealstore.log.NodeContext;
+import io.sealstore.log.NodeHealth;
 import io.sealstore.log.client.DiskPressureTracker;
 import io.sealstore.log.client.ReadBarrier;
 import io.sealstore.protocol.message.ClientMessage.ChangeRequest;
@@ -32,6 +33,7 @@ public final class Gateway {
   /** Longer than a failover, so that a stall of the whole cluster does not move every client. */
   private static final long STALL_TIMEOUT_NANOS = MILLISECONDS.toNanos(750);
 
+  private final NodeHealth health;
   private final AdmissionControl admission;
   private final DiskPressureTracker diskPressure;
   private final Counter diskFullRefusalCount;
@@ -44,6 +46,7 @@ public final class Gateway {
 
   public Gateway(NodeContext context, GatewaySettings settings) {
     Environment environment = context.environment();
+    this.health = context.health();
     this.diskPressure = new DiskPressureTracker(environment);
     this.diskFullRefusalCount =
         environment
@@ -71,6 +74,14 @@ public final class Gateway {
     environment.addMessageHandler(ValidateRequest.class, this::handleValidateRequest);
     environment.addMessageHandler(CommitRequest.class, this::handleCommitRequest);
     environment.addMessageHandler(Ping.class, this::handlePing);
+    environment.addFlushHandler(this::checkStop);
+  }
+
+  private void checkStop() {
+    if (health.isStopping) {
+      admission.stopAdmitting();
+      health.hasRequestsInFlight = admission.hasRequestsInFlight();
+    }
   }
 
   private void handleReadRequest(Peer client, ReadRequest request) {
@@ -183,7 +194,7 @@ public final class Gateway {
   }
 
   private boolean isHealthy() {
-    return readers.hasReaderForEveryShard() && getStallNanos() < STALL_TIMEOUT_NANOS;
+    return !health.isStopping && health.sequencerSilenceNanos < STALL_TIMEOUT_NANOS && readers.hasReaderForEveryShard() && getStallNanos() < STALL_TIMEOUT_NANOS;
   }
 
   /** Overloaded readers delay verdicts too, but they also fall behind with their polls. */

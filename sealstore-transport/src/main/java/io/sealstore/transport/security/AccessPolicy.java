@@ -29,6 +29,8 @@ public final class AccessPolicy {
           entry(AdminMessage.BootstrapRequest.class, ADMIN),
           entry(AdminMessage.CheckpointRequest.class, ADMIN),
           entry(AdminMessage.DrainRequest.class, ADMIN),
+          entry(AdminMessage.ReloadRequest.class, ADMIN),
+          entry(AdminMessage.RestartRequest.class, ADMIN),
           entry(AdminMessage.DigestRequest.class, ADMIN),
           entry(AdminMessage.OutcomeRequest.class, ADMIN),
           entry(AdminMessage.ReplayRequest.class, ADMIN),

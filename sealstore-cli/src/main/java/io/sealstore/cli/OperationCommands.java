@@ -1,0 +1,114 @@
+package io.sealstore.cli;
+
+import io.sealstore.cli.admin.ClusterAdmin;
+import io.sealstore.cli.admin.Drain;
+import io.sealstore.cli.admin.Reload;
+import io.sealstore.cli.admin.RollingRestart;
+import io.sealstore.cli.local.LocalCluster;
+import io.sealstore.client.ClientConfig;
+import io.sealstore.client.config.NodeConfig;
+import io.sealstore.transport.security.Access;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that change a running cluster. */
+final class OperationCommands {
+  private OperationCommands() {}
+
+  /** The {@code --timeout} option. */
+  static final class TimeoutOption {
+    @Option(
+        names = "--timeout",
+        paramLabel = "SECONDS",
+        description = "How long each wait for the cluster may take (default: ${DEFAULT-VALUE}).")
+    int timeoutSeconds = 600;
+
+    Duration getTimeout() {
+      return Duration.ofSeconds(timeoutSeconds);
+    }
+  }
+
+  @Command(name = "reload", description = "Make the running nodes adopt a changed cluster file.")
+  static final class ReloadCommand implements Callable<Integer> {
+    @Mixin ConfigOption config;
+    @Mixin OutputOption output;
+
+    @Override
+    public Integer call() throws IOException {
+      try (var admin = new ClusterAdmin(config.loadClientConfig(Access.ADMIN))) {
+        Reload.Result result = new Reload(admin).reloadNodes();
+        var lines = new StringJoiner("\n").add("Reloaded.");
+        if (!result.unreachableNodes().isEmpty()) {
+          lines.add(
+              "Start these nodes, or reload again if they run: "
+                  + String.join(" ", result.unreachableNodes()));
+        }
+        if (!result.nodesToRestart().isEmpty()) {
+          lines.add(
+              "Restart these readers for their new shard: "
+                  + String.join(" ", result.nodesToRestart()));
+        }
+        output.printResult(result, lines.toString());
+      }
+      return ExitCode.OK;
+    }
+  }
+
+  @Command(name = "drain", description = "Move the duties and data of nodes to the others.")
+  static final class DrainCommand implements Callable<Integer> {
+    @Mixin ConfigOption config;
+    @Mixin TimeoutOption timeout;
+    @Mixin OutputOption output;
+
+    @Parameters(arity = "1..*", paramLabel = "NODE", description = "Ids of the nodes.")
+    List<String> nodeIds = List.of();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      try (var admin = new ClusterAdmin(config.loadClientConfig(Access.ADMIN))) {
+        new Drain(admin, timeout.getTimeout(), System.err::println).drainNodes(nodeIds);
+      }
+      output.printResult(
+          Map.of("drainedNodes", nodeIds),
+          "Drained. Stop the nodes, delete them from the cluster file, and reload.");
+      return ExitCode.OK;
+    }
+  }
+
+  @Command(name = "restart", description = "Restart nodes one at a time, with no interruption.")
+  static final class RestartCommand implements Callable<Integer> {
+    @Mixin ConfigOption config;
+    @Mixin TimeoutOption timeout;
+    @Mixin OutputOption output;
+
+    @Parameters(paramLabel = "NODE", description = "Ids of the nodes (default: all).")
+    List<String> nodeIds = List.of();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      ClientConfig clientConfig = config.loadClientConfig(Access.ADMIN);
+      List<String> selectedIds =
+          nodeIds.isEmpty()
+              ? clientConfig.cluster().nodes().stream().map(NodeConfig::id).toList()
+              : nodeIds;
+      var localCluster = new LocalCluster(config.clusterFile.toAbsolutePath().resolveSibling("."));
+      try (var admin = new ClusterAdmin(clientConfig)) {
+        new RollingRestart(
+                admin, localCluster::relaunchNode, timeout.getTimeout(), System.err::println)
+            .restartNodes(selectedIds);
+      }
+      output.printResult(
+          Map.of("restartedNodes", selectedIds), "Restarted " + selectedIds.size() + " nodes.");
+      return ExitCode.OK;
+    }
+  }
+}

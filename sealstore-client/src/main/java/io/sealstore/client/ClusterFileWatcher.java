@@ -1,0 +1,59 @@
+package io.sealstore.client;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.sealstore.client.config.ClusterConfig;
+import java.io.UncheckedIOException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Follows changes of the cluster file, so that a running client finds added gateways. */
+final class ClusterFileWatcher implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterFileWatcher.class);
+  private static final long INTERVAL_MILLIS = 1000;
+
+  private final ScheduledExecutorService executor =
+      Executors.newSingleThreadScheduledExecutor(
+          new DefaultThreadFactory("sealstore-config", /* daemon= */ true));
+  private final ClientConfig config;
+  private final Consumer<ClusterConfig> listener;
+  private long modifiedMillis;
+
+  ClusterFileWatcher(ClientConfig config, Consumer<ClusterConfig> listener) {
+    this.config = config;
+    this.listener = listener;
+    this.modifiedMillis = config.clusterFile().toFile().lastModified();
+    var unused =
+        executor.scheduleWithFixedDelay(
+            this::checkFile, INTERVAL_MILLIS, INTERVAL_MILLIS, MILLISECONDS);
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+  }
+
+  private void checkFile() {
+    long newMillis = config.clusterFile().toFile().lastModified();
+    if (newMillis == modifiedMillis) {
+      return;
+    }
+    modifiedMillis = newMillis;
+    try {
+      ClientConfig newConfig = config.reloadCluster();
+      ClusterConfig cluster = newConfig.cluster();
+      if (!cluster.clusterId().equals(config.cluster().clusterId())
+          || cluster.usesTls() != config.cluster().usesTls()) {
+        throw new IllegalArgumentException("cluster_id and the use of TLS cannot change");
+      }
+      var unused = newConfig.toClusterAddresses(); // Refuses new addresses that would need TLS.
+      listener.accept(cluster);
+    } catch (IllegalArgumentException | UncheckedIOException e) {
+      LOG.warn("Ignoring the change of file={}: {}", config.clusterFile(), e.getMessage());
+    }
+  }
+}

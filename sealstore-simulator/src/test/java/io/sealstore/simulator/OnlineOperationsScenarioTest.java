@@ -1,0 +1,184 @@
+package io.sealstore.simulator;
+
+import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.Key;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.message.AdminMessage.DrainReply;
+import io.sealstore.protocol.message.AdminMessage.DrainRequest;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.simulator.workload.Workload;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OnlineOperationsScenarioTest {
+  private static final Duration MAX_COMMIT_DURATION = Duration.ofMillis(300);
+  private static final int RECORD_COUNT = 50;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void restartsEveryNodeWithoutInterruptionOrUseOfSpares(long seed) {
+    try (var cluster = SimulatedCluster.startCluster(seed, ClusterSpec.of(1, 1, 1, 1))) {
+      var client = new ScenarioClient(cluster);
+      List<SimulatedNode> replicas = cluster.getReplicas(0);
+
+      for (SimulatedNode node : cluster.getNodes()) {
+        node.stopGracefully();
+        commitUntil(cluster, client, () -> node.findMember() == null);
+        assertThat(cluster.getSequencer()).isNotEqualTo(node);
+        cluster.runFor(Duration.ofSeconds(2));
+        node.start();
+        commitUntil(cluster, client, () -> isHealthy(cluster));
+        assertThat(cluster.getReplicas(0)).isEqualTo(replicas);
+      }
+    }
+  }
+
+  @Test
+  void returnsConnectionToRestartedGateway() {
+    try (var cluster = SimulatedCluster.startCluster(3, ClusterSpec.of(1, 1, 1, 0))) {
+      var client = new ScenarioClient(cluster);
+      List<String> gatewayIds = new ArrayList<>();
+      cluster
+          .getNetwork()
+          .observeDeliveries(sent -> {
+            if (sent.message() instanceof CommitRequest) {
+              gatewayIds.add(sent.receiverId());
+            }
+          });
+      client.commitRecord(0, 10);
+      SimulatedNode home = cluster.getNode(gatewayIds.getLast());
+
+      home.stopGracefully();
+      commitUntil(cluster, client, () -> home.findMember() == null);
+      assertThat(gatewayIds.getLast()).isNotEqualTo(home.getId());
+      home.start();
+
+      commitUntil(cluster, client, () -> gatewayIds.getLast().equals(home.getId()));
+    }
+  }
+
+  @Test
+  void replacesEveryLayoutServerAndReplicaThenAddsStripe() {
+    try (var cluster = SimulatedCluster.startCluster(4, ClusterSpec.of(1, 1, 1, 0))) {
+      var workload = Workload.startWorkload(cluster);
+      var client = new ScenarioClient(cluster);
+      List<String> oldIds =
+          List.of("layout-0", "layout-1", "layout-2", "storage-0", "storage-1", "storage-2");
+      Topology larger = ClusterSpec.of(1, 1, 1, 3).topology();
+      reloadAndStart(cluster, larger);
+
+      for (String nodeId : oldIds) {
+        commitUntil(cluster, client, () -> isHealthy(cluster) && requestDrain(cluster, nodeId));
+      }
+      commitUntil(cluster, client, () -> isHealthy(cluster));
+      oldIds.forEach(nodeId -> cluster.getNode(nodeId).kill());
+      List<Topology.Node> nodes = new ArrayList<>(larger.nodes());
+      nodes.removeIf(node -> oldIds.contains(node.id()));
+      for (String nodeId : List.of("added-0", "added-1", "added-2")) {
+        nodes.add(new Topology.Node(nodeId, List.of(Role.STORAGE), nodeId, 0));
+      }
+      reloadAndStart(cluster, new Topology(larger.clusterId(), 1, 2, 1, nodes));
+      commitUntil(cluster, client, () -> cluster.getLayout().stripes().size() == 2);
+
+      // A failover seals an epoch whose stripe count the older replicas did not start with.
+      cluster.runFor(Duration.ofSeconds(1));
+      cluster.getSequencer().stopGracefully();
+      cluster.runFor(Duration.ofSeconds(1));
+      cluster.getNodes().forEach(SimulatedNode::start);
+      workload.finishWorkload();
+      new ConvergenceCheck(cluster).waitUntilConverged();
+    }
+  }
+
+  @Test
+  void changesShardCountDuringTableScan() {
+    try (var cluster = SimulatedCluster.startCluster(5, ClusterSpec.of(1, 1, 2, 0))) {
+      var client = new ScenarioClient(cluster);
+      for (int index = 0; index < RECORD_COUNT; index++) {
+        client.commitRecord(index, 1000);
+      }
+      List<Key> scannedKeys = new ArrayList<>();
+      var secondPage = new CompletableFuture<Boolean>();
+      var scan =
+          client
+              .getApi()
+              .scanTable(
+                  TransactionOptions.DEFAULT,
+                  ScenarioClient.TABLE,
+                  page -> {
+                    page.forEach(record -> scannedKeys.add(record.key()));
+                    return secondPage;
+                  });
+      cluster.waitUntil(() -> !scannedKeys.isEmpty(), RECOVERY_TIMEOUT);
+
+      // Readers 0 to 3 move from shards 0, 1, 0, 1 of two to shards 0, 1, 2, 0 of three.
+      reloadAndStart(cluster, ClusterSpec.of(1, 1, 3, 0).topology());
+      for (SimulatedNode reader : cluster.getNodes(Role.READER).subList(0, 4)) {
+        cluster.waitUntil(() -> isHealthy(cluster), RECOVERY_TIMEOUT);
+        reader.stopGracefully();
+        cluster.waitUntil(() -> reader.findMember() == null, RECOVERY_TIMEOUT);
+        reader.start();
+        for (int index = 0; index < RECORD_COUNT; index++) {
+          Key key = Key.of(ScenarioClient.TABLE, "record-" + index);
+          var read = client.getApi().runReadOnly(view -> view.get(key));
+          cluster.waitUntil(read::isDone, MAX_COMMIT_DURATION);
+          assertThat(read.join().value()).isPresent();
+        }
+      }
+      secondPage.complete(true);
+      cluster.waitForResult(scan);
+
+      assertThat(scannedKeys).doesNotHaveDuplicates().hasSize(RECORD_COUNT);
+      assertThat(cluster.getNode("reader-2").getHealth().readerBuckets())
+          .isEqualTo(BucketRange.ofShard(2, 3));
+    }
+  }
+
+  private static void reloadAndStart(SimulatedCluster cluster, Topology topology) {
+    cluster.reloadTopology(topology);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofMillis(300));
+  }
+
+  private static boolean requestDrain(SimulatedCluster cluster, String nodeId) {
+    return cluster.getNodes(Role.LAYOUT).stream()
+        .map(server ->
+            cluster
+                .getOperator()
+                .fetchReply(
+                    server.getId(), id -> new DrainRequest(id, nodeId, false), DrainReply.class))
+        .toList()
+        .stream()
+        .allMatch(reply -> reply.filter(DrainReply::isDrained).isPresent());
+  }
+
+  private static boolean isHealthy(SimulatedCluster cluster) {
+    return cluster.isFullyReplicated()
+        && cluster.getNodes(Role.READER).stream()
+            .allMatch(node -> node.getHealth().isReaderServing());
+  }
+
+  /** Lasts for at least one poll of the gateways and one heartbeat. */
+  private static void commitUntil(
+      SimulatedCluster cluster, ScenarioClient client, BooleanSupplier condition) {
+    long minEndNanos = cluster.getSimulation().getNanoTime() + MILLISECONDS.toNanos(200);
+    cluster.pollUntil(
+        "the operation ends",
+        () -> {
+          assertThat(client.commitRecord(0, 10)).isLessThan(MAX_COMMIT_DURATION);
+          return cluster.getSimulation().getNanoTime() >= minEndNanos && condition.getAsBoolean();
+        });
+  }
+}

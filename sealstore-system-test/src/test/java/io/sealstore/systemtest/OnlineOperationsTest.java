@@ -1,0 +1,149 @@
+package io.sealstore.systemtest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.Key;
+import io.sealstore.checker.HistoryChecker;
+import io.sealstore.checker.workload.Workload;
+import io.sealstore.cli.local.LocalCluster;
+import io.sealstore.cli.local.LocalTopology;
+import io.sealstore.client.ClientConfig;
+import io.sealstore.client.SealstoreClient;
+import io.sealstore.client.config.Address;
+import io.sealstore.client.config.ClusterConfig;
+import io.sealstore.client.config.NodeConfig;
+import io.sealstore.protocol.Role;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** Runs the procedures of docs/operations.md on real processes while clients commit. */
+class OnlineOperationsTest {
+  private static final Key COUNTER = Key.of("operations", "counter");
+
+  @TempDir Path directory;
+
+  private final List<NodeConfig> nodes = new ArrayList<>();
+  private final AtomicBoolean isFinished = new AtomicBoolean();
+
+  @Test
+  void changesClusterWithoutFailedTransaction() throws Exception {
+    try (var cluster = new ProcessCluster(directory, LocalTopology.createDefault(1))) {
+      var supervisor = new LocalCluster(directory);
+      addNodes(cluster, 3, /* shard= */ 0);
+      saveConfig(cluster, /* stripeAndShardCount= */ 1);
+      launchNodes(supervisor, nodes);
+      cluster.runSubcommand("bootstrap").assertSuccess();
+      cluster.runSubcommand("status", "--wait").assertSuccess();
+
+      var settings = new Workload.Settings(/* clientCount= */ 4, /* rate= */ 50, /* seed= */ 1);
+      try (var workload = new Workload(ClientConfig.load(cluster.getClusterFile()), settings);
+          var client = cluster.connectClient();
+          var executor = Executors.newSingleThreadExecutor()) {
+        Future<Long> commitCount = executor.submit(() -> commitUntilFinished(client));
+        try {
+          addStripeAndShard(cluster, supervisor);
+          removeNode(cluster, supervisor, "node-1");
+        } finally {
+          isFinished.set(true);
+        }
+        assertThat(commitCount.get())
+            .isPositive()
+            .isEqualTo(client.runReadOnly(view -> view.getCounter(COUNTER)).value());
+        workload.finishHistory();
+        assertThat(HistoryChecker.checkHistory(workload.getHistory()).violations()).isEmpty();
+      }
+      cluster.runSubcommand("status", "--wait").assertSuccess();
+    }
+  }
+
+  @Test
+  void resizesLocalCluster() throws Exception {
+    try (var cluster = ProcessCluster.startCluster(directory, /* tolerance= */ 0)) {
+      for (int gatewayCount : new int[] {2, 1}) {
+        CommandResult.runCommand("local", "start", "--dir", directory, "--gateways", gatewayCount)
+            .assertSuccess();
+
+        assertThat(cluster.fetchStatus().get("nodes")).hasSize(3 + gatewayCount);
+        assertThat(cluster.findProcess("gateway-2").isPresent()).isEqualTo(gatewayCount == 2);
+      }
+      cluster.runSubcommand("restart", "gateway-1").assertFailure("no other node has role=GATEWAY");
+      cluster.runSubcommand("drain", "storage-1").assertFailure("add a replacement first");
+    }
+  }
+
+  private void addStripeAndShard(ProcessCluster cluster, LocalCluster supervisor) throws Exception {
+    addNodes(cluster, 4, /* shard= */ 1);
+    saveConfig(cluster, /* stripeAndShardCount= */ 2);
+    JsonNode reload = cluster.runSubcommand("reload", "--json").parseJson();
+    assertThat(reload.get("nodesToRestart")).hasSize(3);
+    launchNodes(supervisor, nodes.subList(3, 7));
+
+    long oldPid = cluster.findProcess("node-1").orElseThrow().pid();
+    cluster.runSubcommand("restart", "node-1", "node-2", "node-3").assertSuccess();
+    assertThat(cluster.findProcess("node-1").orElseThrow().pid()).isNotEqualTo(oldPid);
+  }
+
+  private void removeNode(ProcessCluster cluster, LocalCluster supervisor, String nodeId)
+      throws Exception {
+    String withNode = Files.readString(cluster.getClusterFile());
+    nodes.removeIf(node -> node.id().equals(nodeId));
+    saveConfig(cluster, /* stripeAndShardCount= */ 2);
+    String withoutNode = Files.readString(cluster.getClusterFile());
+    try {
+      cluster.runSubcommand("reload").assertFailure("still needs node=" + nodeId);
+    } finally {
+      Files.writeString(cluster.getClusterFile(), withNode);
+    }
+
+    cluster.runSubcommand("drain", nodeId).assertSuccess();
+    supervisor.terminateNode(nodeId);
+    assertThat(supervisor.getNodeProcess(nodeId).getLogFile()).content().endsWith("Stopped\n");
+    Files.writeString(cluster.getClusterFile(), withoutNode);
+    JsonNode reload = cluster.runSubcommand("reload", "--json").parseJson();
+    assertThat(reload.get("nodesToRestart")).isEmpty();
+  }
+
+  /** Any failed transaction ends the loop with its exception. */
+  private long commitUntilFinished(SealstoreClient client) {
+    long commitCount = 0;
+    for (; !isFinished.get(); commitCount++) {
+      client.runTransaction(transaction -> {
+        var _ = transaction.get(Key.of("operations", UUID.randomUUID().toString()));
+        transaction.addToCounter(COUNTER, 1, /* minimum= */ 0);
+        return true;
+      });
+    }
+    return commitCount;
+  }
+
+  /** Each node has all roles, which keeps the number of processes small. */
+  private void addNodes(ProcessCluster cluster, int count, int shard) {
+    for (int index = 0; index < count; index++) {
+      String id = "node-" + (nodes.size() + 1);
+      var address = new Address("127.0.0.1", cluster.getBasePort() + nodes.size());
+      nodes.add(
+          new NodeConfig(id, address, List.of(Role.values()), "data/" + id, null, shard, null));
+    }
+  }
+
+  private void saveConfig(ProcessCluster cluster, int stripeAndShardCount) {
+    new ClusterConfig("operations", 1, stripeAndShardCount, stripeAndShardCount, null, nodes)
+        .save(cluster.getClusterFile());
+  }
+
+  private static void launchNodes(LocalCluster supervisor, List<NodeConfig> addedNodes)
+      throws Exception {
+    for (NodeConfig node : addedNodes) {
+      supervisor.launchNode(node.id());
+    }
+  }
+}
