@@ -33,8 +33,11 @@ public final class NodeRoles {
                     environment.getSelf(),
                     environment.getMetrics().collectSamples(),
                     environment.getMetrics().collectHistograms())));
-    environment.getMetrics().setReadinessGauge("process", "The process is not stopping", () -> !context.health().isStopping);
-var node = context.topology().getNode(environment.getSelf().nodeId());
+    environment
+        .getMetrics()
+        .setReadinessGauge(
+            "process", "The process is not stopping", () -> !context.health().isStopping);
+    var node = context.topology().getNode(environment.getSelf().nodeId());
     // Flush handlers run in reverse, so the order of Role lets a gateway flush before the log does.
     for (Role role : Role.values()) {
       if (node.hasRole(role)) {

@@ -89,9 +89,7 @@ public final class ClusterAdmin implements AutoCloseable {
   Optional<ClusterStatus> fetchNewestStatus() {
     var replies =
         config.toTopology().getNodeIds(Role.LAYOUT).stream().map(this::fetchClusterStatus).toList();
-    return replies.stream()
-        .flatMap(reply -> reply.join().stream())
-        .max(ClusterStatus.BY_RECENCY);
+    return replies.stream().flatMap(reply -> reply.join().stream()).max(ClusterStatus.BY_RECENCY);
   }
 
   ClusterConfig getConfig() {

@@ -194,7 +194,10 @@ public final class Gateway {
   }
 
   private boolean isHealthy() {
-    return !health.isStopping && health.sequencerSilenceNanos < STALL_TIMEOUT_NANOS && readers.hasReaderForEveryShard() && getStallNanos() < STALL_TIMEOUT_NANOS;
+    return !health.isStopping
+        && health.sequencerSilenceNanos < STALL_TIMEOUT_NANOS
+        && readers.hasReaderForEveryShard()
+        && getStallNanos() < STALL_TIMEOUT_NANOS;
   }
 
   /** Overloaded readers delay verdicts too, but they also fall behind with their polls. */
