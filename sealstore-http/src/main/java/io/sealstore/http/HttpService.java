@@ -1,7 +1,5 @@
 package io.sealstore.http;
 
-import java.util.function.Supplier;
-
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.sealstore.client.ClientConfig;
@@ -22,6 +20,7 @@ import io.sealstore.transport.EventLoops;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,10 +39,12 @@ public final class HttpService implements AutoCloseable {
   /**
    * Starts to listen on {@code address}.
    *
-   * @param addresses the result of {@link ClientConfig#toClusterAddresses}, with the node's credentials
+   * @param addresses the result of {@link ClientConfig#toClusterAddresses}, with the node's
+   *     credentials
    */
   public HttpService(
-      Supplier<ClientConfig> currentConfig, ClusterAddresses addresses,
+      Supplier<ClientConfig> currentConfig,
+      ClusterAddresses addresses,
       NodeConfig node,
       Address address,
       HttpLimits limits)
@@ -77,7 +78,8 @@ public final class HttpService implements AutoCloseable {
     routes.addAll(new NodeRoutes(node.id(), adminClient, metrics, eventLoop).getRoutes());
     routes.addAll(new StatusRoutes(currentConfig, adminClient).getRoutes());
     if (node.hasRole(Role.GATEWAY)) {
-      var connection = ClientConnection.openOnEventLoop(eventLoop, currentConfig.get(), addresses, node.id());
+      var connection =
+          ClientConnection.openOnEventLoop(eventLoop, currentConfig.get(), addresses, node.id());
       routes.addAll(ApiRoutes.createRoutes(connection::createClient));
     }
     return routes;

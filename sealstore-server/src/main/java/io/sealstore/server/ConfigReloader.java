@@ -34,10 +34,10 @@ final class ConfigReloader {
   }
 
   ClientConfig getConfig() {
-return config;
-}
+    return config;
+  }
 
-ClusterConfig getCluster() {
+  ClusterConfig getCluster() {
     return config.cluster();
   }
 

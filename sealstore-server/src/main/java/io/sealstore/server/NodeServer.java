@@ -154,7 +154,9 @@ public final class NodeServer {
 
   private @Nullable HttpService startHttpService() throws IOException {
     Address address = node.httpAddress();
-    return address == null ? null : new HttpService(reloader::getConfig, addresses, node, address, httpLimits);
+    return address == null
+        ? null
+        : new HttpService(reloader::getConfig, addresses, node, address, httpLimits);
   }
 
   private static long getDescriptorCount() {

@@ -1,7 +1,5 @@
 package io.sealstore.transport;
 
-import java.net.InetSocketAddress;
-
 import io.netty.channel.EventLoopGroup;
 import io.sealstore.protocol.codec.MessageCodec;
 import io.sealstore.protocol.message.AdminMessage;
@@ -11,6 +9,7 @@ import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.HashMap;

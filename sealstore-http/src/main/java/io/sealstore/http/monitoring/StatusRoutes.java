@@ -1,7 +1,5 @@
 package io.sealstore.http.monitoring;
 
-import java.util.function.Supplier;
-
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sealstore.client.ClientConfig;
@@ -30,6 +28,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The status page, and the documents that it polls. */
@@ -53,11 +52,11 @@ public final class StatusRoutes {
       List<NodeMetrics> metrics,
       List<Double> latencyBoundsSeconds) {}
 
-  
   private final AdminClient admin;
   private final Supplier<ClientConfig> currentConfig;
 
-  public StatusRoutes(Supplier<ClientConfig> currentConfig, AdminClient admin) { this.currentConfig = currentConfig;
+  public StatusRoutes(Supplier<ClientConfig> currentConfig, AdminClient admin) {
+    this.currentConfig = currentConfig;
     this.admin = admin;
   }
 
@@ -73,11 +72,12 @@ public final class StatusRoutes {
   private CompletableFuture<Overview> fetchOverview() {
     long timeMillis = NANOSECONDS.toMillis(System.nanoTime());
     ClusterConfig cluster = currentConfig.get().cluster();
-admin.updateAddresses(cluster.toSocketAddresses());
-Map<String, List<Role>> roles = new LinkedHashMap<>();
+    admin.updateAddresses(cluster.toSocketAddresses());
+    Map<String, List<Role>> roles = new LinkedHashMap<>();
     cluster.nodes().forEach(node -> roles.put(node.id(), node.roles()));
     var metrics =
-        askNodes(findNodes(cluster, Role.READER, Role.GATEWAY), MetricsRequest::new, MetricsReply.class);
+        askNodes(
+            findNodes(cluster, Role.READER, Role.GATEWAY), MetricsRequest::new, MetricsReply.class);
     return askNodes(findNodes(cluster, Role.LAYOUT), StatusRequest::new, StatusReply.class)
         .thenCombine(
             metrics,
