@@ -28,6 +28,7 @@
     <module>sealstore-cli</module>
     <module>sealstore-peers</module>
     <module>sealstore-ycsb</module>
+    <module>examples/booking-service</module>
     <module>sealstore-system-test</module>
   </modules>
 

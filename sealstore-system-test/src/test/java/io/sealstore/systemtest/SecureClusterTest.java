@@ -52,6 +52,32 @@ class SecureClusterTest {
   }
 
   @Test
+  void authenticatesHttpClients() throws Exception {
+    runCredentials("issue", "dashboard", "--access=read-only").assertSuccess();
+    String url = "https://" + cluster.getNode("gateway-1").httpAddress();
+    Path credentials = directory.resolve("credentials");
+    String certificate = "--cert " + credentials.resolve("dashboard.pem");
+    String key = "{\"table\": \"seat\", \"partitionKey\": \"A2\"}";
+    String post = certificate + " -H 'Content-Type: application/json' " + url;
+    Path example = DocumentationTest.ROOT_DIRECTORY.resolve("examples/http-client/transfer.py");
+
+    assertThat(runCurl(url + "/health").exitCode()).isNotZero();
+    assertThat(runCurl(url.replace("https", "http") + "/health").exitCode()).isNotZero();
+    assertThat(runCurl(certificate + " " + url + "/health").assertSuccess())
+        .contains("incarnation");
+    assertThat(runCurl(post + "/v1/read -d '{\"keys\": [" + key + "]}'").assertSuccess())
+        .contains("records");
+    assertThat(runCurl(post + "/v1/commit -d '{\"deletes\": [" + key + "]}'").assertSuccess())
+        .contains("permission_denied", "identity=dashboard");
+    assertThat(runCurl(post + "/v1/outcome -d {}").assertSuccess()).contains("permission_denied");
+    assertThat(
+            CommandResult.runProcess(
+                    new ProcessBuilder("python3", example.toString(), url, credentials.toString()))
+                .assertSuccess())
+        .contains("80 120");
+  }
+
+  @Test
   void replacesAuthorityWithoutFailedTransaction() throws Exception {
     var isStopping = new AtomicBoolean();
     long initialEpoch = cluster.fetchStatus().get("epoch").asLong();
@@ -95,6 +121,12 @@ class SecureClusterTest {
                   ? Optional.empty()
                   : Optional.of(nodeId + " has not reloaded"));
     }
+  }
+
+  private static CommandResult runCurl(String arguments) throws Exception {
+    String command = "curl -sS --cacert credentials/ca.crt " + arguments;
+    return CommandResult.runProcess(
+        new ProcessBuilder("sh", "-c", command).directory(directory.toFile()));
   }
 
   private static void writeRecord(SealstoreClient client) {

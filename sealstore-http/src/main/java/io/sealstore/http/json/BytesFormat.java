@@ -2,9 +2,6 @@ package io.sealstore.http.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.ByteBuffer;
-import java.nio.CharBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
 import java.util.Base64;
 import tools.jackson.core.JsonGenerator;
@@ -56,20 +53,13 @@ final class BytesFormat {
     if (!input.hasToken(JsonToken.VALUE_STRING)) {
       throw new IllegalArgumentException("expected a string or {\"base64\": string}");
     }
-    try {
-      // String.getBytes would store '?' for an unpaired surrogate.
-      ByteBuffer bytes =
-          UTF_8
-              .newEncoder()
-              .encode(
-                  CharBuffer.wrap(
-                      input.getStringCharacters(),
-                      input.getStringOffset(),
-                      input.getStringLength()));
-      return Arrays.copyOf(bytes.array(), bytes.limit());
-    } catch (CharacterCodingException e) {
-      throw new IllegalArgumentException("the string has an unpaired surrogate", e);
+    String text = input.getString();
+    byte[] bytes = text.getBytes(UTF_8);
+    // String.getBytes replaces an unpaired surrogate by '?'.
+    if (!new String(bytes, UTF_8).equals(text)) {
+      throw new IllegalArgumentException("the string has an unpaired surrogate");
     }
+    return bytes;
   }
 
   /** Control characters would take six bytes each in a string. */

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.sealstore.Limits;
 import java.nio.ByteBuffer;
+import java.util.List;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
@@ -14,6 +15,7 @@ import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.cfg.CoercionAction;
 import tools.jackson.databind.cfg.CoercionInputShape;
 import tools.jackson.databind.exc.InvalidNullException;
+import tools.jackson.databind.exc.MismatchedInputException;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
@@ -78,7 +80,6 @@ public final class Json {
                     .setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
                     .setCoercion(CoercionInputShape.Float, CoercionAction.Fail)
                     .setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
-        .enable(tools.jackson.databind.cfg.EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
         .changeDefaultNullHandling(_ -> JsonSetter.Value.forContentNulls(Nulls.FAIL))
         .changeDefaultPropertyInclusion(
             inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))
@@ -102,8 +103,28 @@ public final class Json {
     if (error instanceof InvalidNullException) {
       return "null is not allowed";
     }
-    return error.getCause() instanceof IllegalArgumentException cause
-        ? String.valueOf(cause.getMessage())
-        : error.getOriginalMessage();
+    if (error.getCause() instanceof IllegalArgumentException cause) {
+      return String.valueOf(cause.getMessage());
+    }
+    // Jackson's messages for these cases name Java classes.
+    String message = error.getOriginalMessage();
+    if (message.startsWith("Missing required")) {
+      return "the field is required";
+    }
+    if (message.startsWith("Cannot")
+        && error instanceof MismatchedInputException mismatch
+        && mismatch.getTargetType() != null) {
+      return "expected " + describeType(mismatch.getTargetType());
+    }
+    return message;
+  }
+
+  private static String describeType(Class<?> type) {
+    return switch (type.getSimpleName()) {
+      case "String" -> "a string";
+      case "Integer" -> "an integer";
+      case "Boolean" -> "true or false";
+      default -> List.class.isAssignableFrom(type) ? "an array" : "an object";
+    };
   }
 }

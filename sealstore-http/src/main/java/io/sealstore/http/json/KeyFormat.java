@@ -5,12 +5,11 @@ import static java.util.Objects.requireNonNullElse;
 import io.sealstore.Key;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
-import tools.jackson.core.JsonParser;
-import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.SerializationContext;
-import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.deser.std.StdConvertingDeserializer;
 import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.util.StdConverter;
 
 /** Represents a key as an object with a table, a partition key and, unless empty, a sort key. */
 final class KeyFormat {
@@ -25,20 +24,28 @@ final class KeyFormat {
         new ValueSerializer<>() {
           @Override
           public void serialize(Key key, JsonGenerator output, SerializationContext context) {
-            byte[] sortKey = key.getSortKeySize() == 0 ? null : key.getSortKeyBytes();
-            context.writeValue(
-                output, new Fields(key.getTable(), key.getPartitionKeyBytes(), sortKey));
+            writeKey(key, output);
           }
         });
+    // Unlike DeserializationContext.readValue, this resolves the deserializer of Fields only once.
     module.addDeserializer(
         Key.class,
-        new ValueDeserializer<>() {
-          @Override
-          public Key deserialize(JsonParser input, DeserializationContext context) {
-            Fields fields = context.readValue(input, Fields.class);
-            byte[] sortKey = requireNonNullElse(fields.sortKey(), new byte[0]);
-            return Key.of(fields.table(), fields.partitionKey(), sortKey);
-          }
-        });
+        new StdConvertingDeserializer<>(
+            new StdConverter<Fields, Key>() {
+              @Override
+              public Key convert(Fields fields) {
+                byte[] sortKey = requireNonNullElse(fields.sortKey(), new byte[0]);
+                return Key.of(fields.table(), fields.partitionKey(), sortKey);
+              }
+            }));
+  }
+
+  private static void writeKey(Key key, JsonGenerator output) {
+    output.writeStartObject().writeStringProperty("table", key.getTable());
+    BytesFormat.writeBytes(key.getPartitionKeyBytes(), output.writeName("partitionKey"));
+    if (key.getSortKeySize() > 0) {
+      BytesFormat.writeBytes(key.getSortKeyBytes(), output.writeName("sortKey"));
+    }
+    output.writeEndObject();
   }
 }

@@ -1,0 +1,148 @@
+package io.sealstore.systemtest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Executes the examples in the manual. */
+@ExtendWith(SharedCluster.class)
+class DocumentationTest {
+  static final Path ROOT_DIRECTORY =
+      Path.of(System.getProperty("sealstore.launcher")).getParent().getParent();
+
+  /** A fragment can use these names. Those that it declares itself hide them. */
+  private static final String JAVA_TEMPLATE =
+      """
+      import io.sealstore.*;
+      import io.sealstore.client.*;
+      import java.nio.file.*;
+      import java.time.*;
+      import java.util.*;
+
+      class Examples {
+        static final byte[] FREE = {0}, HELD = {1}, SOLD = {2}, hold = {3};
+        static final String holdId = "hold-1";
+        static final Key seat = Key.of("seat", "event-42/section-A", "row-01/seat-17");
+        static final Key stock = Key.of("stock", "event-42");
+        static final ClientConfig config = ClientConfig.load(Path.of("cluster.toml"));
+        static final SealstoreClient client = SealstoreClient.connect(config);
+        static Transaction tx;
+        static VersionedRecord record;
+
+        static void runExample(Runnable example) {
+          client.runTransaction(setup -> {
+            setup.put(seat, FREE);
+            setup.addToCounter(stock, 100, 0);
+            return true;
+          });
+          record = client.runReadOnly(setup -> setup.getRecord(seat)).value().orElseThrow();
+          tx = client.beginTransaction();
+          example.run();
+          tx.commit();
+          System.out.println("seat=" + client.runReadOnly(check -> check.get(seat)).value().orElseThrow()[0]);
+        }
+
+        public static void main(String[] arguments) {
+          %s
+        }
+      }
+      """;
+
+  private final ProcessCluster cluster;
+
+  DocumentationTest(ProcessCluster cluster) {
+    this.cluster = cluster;
+  }
+
+  /** A comment line is expected output, in which "…" is any text and positions can differ. */
+  @ParameterizedTest
+  @ValueSource(strings = {"http-api.md", "monitoring.md"})
+  void runsShellExamples(String page) throws Exception {
+    var script = new StringBuilder("set -eu\n");
+    List<String> expectedPatterns = new ArrayList<>();
+    for (String line : String.join("", readCodeBlocks(page, "sh")).lines().toList()) {
+      if (line.startsWith("# ")) {
+        expectedPatterns.add(
+            Pattern.quote(line.substring(2))
+                .replace("…", "\\E.*\\Q")
+                .replaceAll("\"\\d{4,}\"", Matcher.quoteReplacement("\\E\"[1-9]\\d*\"\\Q")));
+      }
+      script.append(line.startsWith("# ") ? "echo" : line).append('\n');
+    }
+    var command = new ProcessBuilder("bash", "-c", script.toString());
+    command.environment().put("URL", HttpEndpoint.ofNode(cluster, "gateway-1").url());
+
+    String output = CommandResult.runProcess(command).assertSuccess();
+
+    assertThat(output.lines().filter(line -> !line.isEmpty()).toList())
+        .isNotEmpty()
+        .zipSatisfy(expectedPatterns, (line, pattern) -> assertThat(line).matches(pattern));
+  }
+
+  @Test
+  void runsJavaExamples(@TempDir Path directory) throws Exception {
+    String calls =
+        readCodeBlocks("client.md", "java").stream()
+            .map(block -> "runExample(() -> {\n" + block + "});\n")
+            .collect(Collectors.joining());
+    Files.writeString(directory.resolve("Examples.java"), JAVA_TEMPLATE.formatted(calls));
+    Files.copy(cluster.getClusterFile(), directory.resolve("cluster.toml"));
+
+    String output = runJava(directory, "--source", "17", "Examples.java");
+
+    assertThat(output).startsWith("true at ").contains("seat=1", "seat=2");
+  }
+
+  @Test
+  void namesOnlyExistingMetrics() throws Exception {
+    var metrics = new StringBuilder();
+    for (String nodeId : List.of("layout-1", "storage-1", "reader-1", "gateway-1")) {
+      metrics.append(HttpEndpoint.ofNode(cluster, nodeId).getPath("/metrics").body());
+    }
+
+    assertThat(findMatches("monitoring.md", "`(sealstore_\\w+)`"))
+        .allSatisfy(
+            name -> assertThat(metrics.indexOf("# HELP " + name + " ")).as(name).isNotNegative());
+  }
+
+  /** Runs a JVM with the libraries of the launcher, and returns its output. */
+  static String runJava(Path directory, String... arguments) throws Exception {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(List.of(arguments));
+    var builder = new ProcessBuilder(command).directory(directory.toFile());
+    builder
+        .environment()
+        .put(
+            "CLASSPATH",
+            ROOT_DIRECTORY.resolve("examples/booking-service/target/classes")
+                + File.pathSeparator
+                + ROOT_DIRECTORY.resolve("sealstore-cli/target/lib/*"));
+    return CommandResult.runProcess(builder).assertSuccess();
+  }
+
+  private static List<String> readCodeBlocks(String page, String language) throws IOException {
+    return findMatches(page, "(?s)```" + language + "\n(.*?)```");
+  }
+
+  private static List<String> findMatches(String page, String regex) throws IOException {
+    String text = Files.readString(ROOT_DIRECTORY.resolve("docs").resolve(page));
+    List<String> matches =
+        Pattern.compile(regex).matcher(text).results().map(match -> match.group(1)).toList();
+    assertThat(matches).as("matches of regex=%s in page=%s", regex, page).isNotEmpty();
+    return matches;
+  }
+}

@@ -1,0 +1,142 @@
+package io.sealstore.systemtest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.cli.admin.Polling;
+import io.sealstore.cli.local.LocalTopology;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** The HTTP interface of a cluster with small heaps, a paused node or a trimmed log. */
+@Timeout(180)
+class HttpFaultTest {
+  private static final Map<String, String> COUNTER = Map.of("table", "t", "partitionKey", "sold");
+
+  @TempDir static Path directory;
+  private static ProcessCluster cluster;
+  private static HttpEndpoint gateway;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster = new ProcessCluster(directory, LocalTopology.createDefault(0));
+    ProcessBuilder command = CommandResult.createCommand(cluster.getStartArguments());
+    command.environment().put("SEALSTORE_JAVA_OPTIONS", "-Xms128m -Xmx128m");
+    CommandResult.runProcess(command).assertSuccess();
+    gateway = HttpEndpoint.ofNode(cluster, "gateway-1");
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void refusesOversizedInputWithSmallHeap() throws Exception {
+    JsonNode health = gateway.getPath("/health").parseJson(200);
+    String manyKeys = "{\"table\":\"t\",\"partitionKey\":\"\"},".repeat(100_000);
+    List<String> bodies =
+        List.of(
+            " ".repeat(20 << 20),
+            "[".repeat(3 << 20),
+            "{\"deletes\":[" + manyKeys + "null]}",
+            "{\"idempotencyKey\":\"" + "k".repeat(3 << 20) + "\"}");
+    List<Callable<HttpEndpoint.Reply>> requests = new ArrayList<>();
+    for (int index = 0; index < 32; index++) {
+      String body = bodies.get(index % bodies.size());
+      requests.add(() -> gateway.postJson("/v1/commit", body));
+    }
+
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<HttpEndpoint.Reply> reply : executor.invokeAll(requests)) {
+        assertThat(reply.get().status()).isIn(400, 413, 503);
+      }
+    }
+
+    gateway.postJson("/v1/commit", bodies.get(0)).assertError(413, "body_too_large", "not_applied");
+    gateway
+        .postJson("/v1/commit", bodies.get(2))
+        .assertError(400, "invalid_request", "not_applied");
+    assertThat(gateway.getPath("/health").parseJson(200)).isEqualTo(health);
+    assertThat(gateway.getPath("/metrics").body())
+        .contains("\nsealstore_http_buffered_bytes 0.0\n");
+  }
+
+  @Test
+  void resolvesUnknownOutcomeAfterStoragePause() throws Exception {
+    long initialValue = readCounter();
+    var additions = List.of(Map.of("key", COUNTER, "delta", 1));
+    var options = Map.of("timeoutMillis", 300);
+    JsonNode error;
+    sendSignal("storage-1", "STOP");
+    try {
+      error =
+          gateway
+              .postJson("/v1/commit", Map.of("additions", additions, "options", options))
+              .assertError(504, "outcome_unknown", "unknown");
+      gateway
+          .postJson("/v1/read", Map.of("counters", List.of(COUNTER), "options", options))
+          .assertError(503, "unavailable", "not_applied");
+      assertThat(waitForReadiness(503).get("unmetConditions").propertyNames())
+          .containsExactly("gateway_ready");
+      gateway.getPath("/health").parseJson(200);
+    } finally {
+      sendSignal("storage-1", "CONT");
+    }
+    waitForReadiness(200);
+
+    JsonNode outcome =
+        gateway
+            .postJson("/v1/outcome", Map.of("transactionId", error.get("transactionId")))
+            .parseJson(200);
+
+    assertThat(readCounter() - initialValue)
+        .isEqualTo(outcome.get("committed").asBoolean() ? 1 : 0);
+  }
+
+  @Test
+  void refusesTrimmedFeedPosition() throws Exception {
+    gateway.postJson("/v1/commit", Map.of("deletes", List.of(COUNTER))).parseJson(200);
+
+    cluster.runSubcommand("checkpoint").assertSuccess();
+
+    gateway.getPath("/v1/changes?after=0").assertError(410, "position_trimmed", "not_applied");
+  }
+
+  private static long readCounter() throws Exception {
+    JsonNode reply =
+        gateway.postJson("/v1/read", Map.of("counters", List.of(COUNTER))).parseJson(200);
+    return Long.parseLong(reply.at("/counters/0/value").stringValue());
+  }
+
+  private static JsonNode waitForReadiness(int expectedStatus) throws Exception {
+    var lastReply = new AtomicReference<HttpEndpoint.Reply>();
+    Polling.waitUntil(
+        ProcessCluster.TIMEOUT,
+        () -> {
+          lastReply.set(gateway.getPath("/ready"));
+          return Optional.of(lastReply.get())
+              .filter(reply -> reply.status() != expectedStatus)
+              .map(Object::toString);
+        });
+    return lastReply.get().parseJson(expectedStatus);
+  }
+
+  private static void sendSignal(String nodeId, String signal) throws Exception {
+    long pid = cluster.findProcess(nodeId).orElseThrow().pid();
+    CommandResult.runProcess(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid))
+        .assertSuccess();
+  }
+}
