@@ -1,0 +1,80 @@
+# Overload
+
+All figures are from a local cluster on 18 CPUs that other work oversubscribed two to five times.
+
+## The problem
+
+Admission bounded only the bytes in flight. With both gateways pinned to one CPU and a burst of about three times
+their capacity, commits fell from 53,000/s to 11,000/s, their p99 reached 3.3 s, and a refusal took up to 5.6 s (one run).
+
+## Design
+
+- **A count in flight, from Little's law.** The limit is the completion rate times (1.5 base delays + 25 ms). The minimum
+  delay that CoDel uses would hide one slow shard behind the fast ones, while a count grows wherever requests wait.
+- **No limit until a queue stands**, so that a failover and its backlog cause no refusal. Up to 512 requests are never a
+  queue, which exempts a bulk load.
+- **A throttle in the client**, because a CPU-bound gateway pays for each refusal.
+- **A window of 1,024 unanswered first reads per connection**, because the gateway cannot refuse what is in its sockets.
+
+## What failed
+
+1. The base delay was a mean of 25 ms samples. In the unit test's model with a 150 ms network, completions came in bunches,
+   the estimate was too low, and the limit stayed at its minimum. It is now computed over 500 ms.
+2. Two samples without an answer from the log counted as a failover and suspended detection. On a real cluster commits
+   fell to zero and did not recover. The inferred cause: a CPU-bound gateway takes one sample per loop iteration, and a
+   barrier takes three. A stall is now four samples long.
+3. With slow readers, throughput fell to a tenth for seven seconds. Verdicts wait behind reads, which again looked like a
+   failover. A stall now counts only while the readers answer their polls.
+4. With slow gateways it still collapsed, with unknown outcomes, which suggests that clients left gateways that missed
+   their pings and resent everything. The throttle saw no refusals, only silence. This led to the window.
+5. Overload returned in mid-burst. The limit ended after 300 ms without a refusal, which a throttled client can cause. It
+   now ends after 1 s. A saturated load generator may have contributed; the two were not separated.
+
+## Results
+
+Pinning gave no stable capacity on this machine. Instead a local edit made each gateway sleep 40 us per received message,
+a refused one too. Capacity is a closed loop just before the run. The burst is 20,000 visits/s for 10 s, three to eight
+times that capacity. Each row is one run.
+
+| Variant | Capacity, commits/s | In the burst | Commit p99 | Refusal p99 | After the burst |
+|---|---|---|---|---|---|
+| bytes only | 6,400 | 0 from its fourth second | | 5-10 s | no commit in 4 s; 22,589 unknown outcomes |
+| bytes only, busiest machine | 2,600 | 0 from its fourth second | | 1-9 s | no commit in 4 s; 21,986 unknown outcomes |
+| and the limit, busiest machine | 3,400 | about 2,100 | 0.9-5.1 s | 0.4-3.6 s | recovered in 1 s |
+| and throttle and window, busiest machine | 2,500 | about 2,700 | 1.1-5.1 s | 1.1-5.1 s | recovered in 2 s |
+| and throttle and window | 6,900 | about 5,500 | 0.4-0.7 s | 0.4-0.7 s | cold p99 21-26 ms after 1 s |
+| and throttle and window | 5,100 | about 5,200 | 0.4-0.7 s | 0.3-0.7 s | cold p99 67-76 ms after 1 s |
+
+The collapse is gone, but 90% of capacity is not established: the best measurement of capacity gives 80%. The throttle
+sends 1.3 requests per admission, and here a refusal costs as much as any other message. Throttle and window were not
+measured apart. Both work per connection, so they do nothing for clients that each have their own and send little.
+
+Killing the first layout node, which starts as the sequencer, at 10,000 visits/s caused no refusal (one run).
+
+## One abusive client
+
+`onsale` at 3,000 visits/s beside one client that abuses one gateway; one run each, before the fixes 2 to 5.
+
+| Abuse | Commits/s | Cold p50 | Cold p99 | Others' rejections |
+|---|---|---|---|---|
+| none | 3,670 | 14 ms | 79 ms | 0 |
+| 400,000 reads/s of high priority | 3,420 | 129 ms | 3,523 ms | 0 |
+| 10,000 reads of 1 MiB, with replies left unread | 3,445 | 19 ms | 118 ms | 0 |
+| 8 MB transactions without a pause | 2,453 | 155 ms | 635 ms | 0 |
+
+Nobody starves, but a flood and huge transactions cost the others latency; the 3.5 s are unexplained. Of the large reads,
+11 were answered and the rest refused: a connection starts only as many reads as its recent reply sizes allow.
+
+## Long transactions
+
+Thread CPU time of the classes alone, three alternating runs each.
+
+| | Before | After |
+|---|---|---|
+| Check 20,000 reads against 80 generations | 82-88 ms | 21-23 ms |
+| Insert one write | 34-51 ns | 54-59 ns |
+| Scan page over a million deleted records | 7.6-9.0 ms | 0.15-0.55 ms |
+
+A full generation now has a Bloom filter of 128 KiB. It has no false negatives, so no verdict changes. Building it on first
+use would spare the inserts, but a rare large transaction would then pay for all generations at once. A scan page ends
+after 8,192 skipped records and names the sort key at which to continue.
