@@ -43,8 +43,8 @@ its origin as its age.
 
 | Target | Measured | |
 |---|---|---|
-| Cold p99 at most 1.25 times its value without hot traffic | 33-251 ms without, 171-1,507 ms in `onsale`, 90-148 ms in `contended` | The machine's noise exceeds the effect. |
-| `inventory` at 100,000 commits/s | 50,000-76,000 at 24-26 us of server CPU each, with 2,048 clients; 7,800 on a cold cluster | Every audit passed. |
-| `browse` read-only p99 of 10 ms | 13-182 ms at 8,000-12,000 read-only transactions/s | Every snapshot check passed. |
+| Cold p99 at most 1.25 times its value without hot traffic | 33-251 ms without, 22-1,507 ms in `onsale`, 21-148 ms in `contended` | The machine's noise exceeds the effect. |
+| `inventory` at 100,000 commits/s | 50,000-76,000 at 24-26 us of server CPU each, with 2,048 clients; 7,800 on a cold cluster; 117,000 in the quietest run, which sold out halfway | Every audit passed. A sold-out purchase still takes a log record. |
+| `browse` read-only p99 of 10 ms | 13-182 ms at 7,000-12,000 read-only transactions/s | Every snapshot check passed. |
 
 These need a quiet machine. Paid bookings stay from run to run, so compare runs on fresh clusters.
