@@ -11,7 +11,7 @@
 #ifndef FIRST_NEXT_SERVER
 #define FIRST_NEXT_SERVER 0  /* every new layout names the nodes from this one upwards as layout servers */
 #endif
-#define NEXT_SERVERS (SET_OF(NODE_COUNT) - SET_OF(FIRST_NEXT_SERVER))
+#define NEXT_SERVERS (SET_OF(SERVER_COUNT) - SET_OF(FIRST_NEXT_SERVER))
 
 byte restart_count, disk_fault_count;
 
@@ -22,16 +22,16 @@ proctype run_layout_server(byte self) {
     STEP(handle_NewLayout(self, INSTANCE_COUNT))
     ANY(ATTEMPT_COUNT, handle_Prepare, self)
     ANY(ATTEMPT_COUNT, handle_Accept, self)
-    ANY(NODE_COUNT, handle_LayoutReport, self)
+    ANY(SERVER_COUNT, handle_LayoutReport, self)
     od
 }
 
 proctype run_attempt(byte self) {
     do
     ANY(INSTANCE_COUNT, send_Prepare, self)
-    ANY(NODE_COUNT, handle_Promise, self)
+    ANY(SERVER_COUNT, handle_Promise, self)
     STEP(send_Accept(self, NEXT_SERVERS))
-    ANY(NODE_COUNT, handle_Accepted, self)
+    ANY(SERVER_COUNT, handle_Accepted, self)
     STEP(send_NewLayout(self))
     od
 }
@@ -43,7 +43,7 @@ proctype inject_restarts() provided (restart_count < RESTART_LIMIT) {
 #ifdef WITH_POWER_LOSS
         STEP(restart_server(0); restart_server(1); restart_server(2))
 #else
-        ANY(NODE_COUNT, restart_server)
+        ANY(SERVER_COUNT, restart_server)
 #endif
         fi;
         restart_count++
@@ -55,10 +55,10 @@ proctype inject_disk_faults() provided (disk_fault_count < DISK_FAULT_LIMIT) {
     do
     :: atomic {
         if
-        ANY(NODE_COUNT, restart_with_empty_disk)
+        ANY(SERVER_COUNT, restart_with_empty_disk)
 #ifdef WITH_OLD_DISKS
-        ANY_PAIR(NODE_COUNT, INSTANCE_COUNT, restart_with_old_layout)
-        ANY_PAIR(NODE_COUNT, ATTEMPT_COUNT, restart_with_old_vote)
+        ANY_PAIR(SERVER_COUNT, INSTANCE_COUNT, restart_with_old_layout)
+        ANY_PAIR(SERVER_COUNT, ATTEMPT_COUNT, restart_with_old_vote)
 #endif
         fi;
         disk_fault_count++
@@ -71,7 +71,7 @@ init {
     byte index;
     atomic {
         d_step { bootstrap_cluster(); skip };
-        RUN_EACH(NODE_COUNT, run_layout_server);
+        RUN_EACH(SERVER_COUNT, run_layout_server);
         RUN_EACH(ATTEMPT_COUNT, run_attempt);
         run inject_restarts();
         run inject_disk_faults()

@@ -8,8 +8,8 @@
 #ifndef INSTANCE_COUNT
 #define INSTANCE_COUNT 1
 #endif
-#ifndef NODE_COUNT
-#define NODE_COUNT 3         /* nodes beyond the first three start as spares */
+#ifndef SERVER_COUNT
+#define SERVER_COUNT 3         /* nodes beyond the first three start as spares */
 #endif
 #ifndef ATTEMPT_COUNT
 #define ATTEMPT_COUNT 2      /* one attempt is one ballot of one controller, in any instance */
@@ -18,7 +18,7 @@
 typedef Layout {
     byte origin = NONE;                    /* the attempt that made it; stands for the rest of its content */
     byte servers;
-    byte named_incarnation[NODE_COUNT] = NONE
+    byte named_incarnation[SERVER_COUNT] = NONE
 }
 
 typedef Disk {
@@ -49,7 +49,7 @@ typedef Attempt {
     byte proposed_origin
 }
 
-LayoutServer layout_servers[NODE_COUNT];
+LayoutServer layout_servers[SERVER_COUNT];
 Attempt attempts[ATTEMPT_COUNT];
 Layout proposals[ATTEMPT_COUNT];           /* by origin */
 Layout layouts[INSTANCE_COUNT + 1];        /* decided */
@@ -190,7 +190,7 @@ inline send_Accept(attempt, next_servers) {
     :: attempts[attempt].highest_accepted_ballot == 0 ->
         attempts[attempt].proposed_origin = attempt;
         proposals[attempt].servers = next_servers;
-        for (each_node : 0 .. NODE_COUNT - 1) {
+        for (each_node : 0 .. SERVER_COUNT - 1) {
             proposals[attempt].named_incarnation[each_node] =
                 (CONTAINS(next_servers, each_node) -> layout_servers[each_node].incarnation : NONE)
         }
@@ -214,7 +214,7 @@ inline send_NewLayout(attempt) {
         current_epoch++;
         layouts[current_epoch].origin = attempts[attempt].proposed_origin;
         layouts[current_epoch].servers = PROPOSAL_OF(attempt).servers;
-        for (each_node : 0 .. NODE_COUNT - 1) {
+        for (each_node : 0 .. SERVER_COUNT - 1) {
             layouts[current_epoch].named_incarnation[each_node] = PROPOSAL_OF(attempt).named_incarnation[each_node]
         }
     :: else
@@ -272,7 +272,7 @@ inline restart_with_old_vote(node, attempt) {
 inline complete_repair() {
     has_unrepaired_disk_fault ->
     is_repaired = true;
-    for (each_node : 0 .. NODE_COUNT - 1) {
+    for (each_node : 0 .. SERVER_COUNT - 1) {
         is_repaired = is_repaired && (!CONTAINS(layouts[current_epoch].servers, each_node) || HAS_REJOINED(each_node))
     }
     has_unrepaired_disk_fault = !is_repaired

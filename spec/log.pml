@@ -78,7 +78,7 @@ proctype run_storage_node(byte self) {
     ANY_PAIR(EPOCH_COUNT, OFFSET_COUNT, deliver_stale_copy, self)
 #endif
 #ifdef WITH_REPAIR
-    ANY_PAIR(NODE_COUNT, OFFSET_COUNT, repair_entry, self)
+    ANY_PAIR(SERVER_COUNT, OFFSET_COUNT, repair_entry, self)
 #endif
 #ifdef WITH_TRIM
     ANY(OFFSET_COUNT, handle_Trim, self)
@@ -103,14 +103,14 @@ inline propose_without_node(controller, node) {
 proctype run_controller(byte self) {
     do
     STEP(SUSPECTS_FAILURE && MAY_RECONFIGURE(self) -> start_reconfiguration(self))
-    ANY(NODE_COUNT, handle_Sealed, self)
+    ANY(SERVER_COUNT, handle_Sealed, self)
     STEP(finish_sealing(self))
-    ANY_PAIR(NODE_COUNT, OFFSET_COUNT, handle_Copied, self)
-#if NODE_COUNT <= 3 * STRIPE_COUNT
+    ANY_PAIR(SERVER_COUNT, OFFSET_COUNT, handle_Copied, self)
+#if SERVER_COUNT <= 3 * STRIPE_COUNT
     STEP(propose_layout(self, ALL_NODES))
 #endif
-#if NODE_COUNT > 3 * STRIPE_COUNT || defined(WITH_DEGRADED_GROUPS)
-    ANY(NODE_COUNT, propose_without_node, self)
+#if SERVER_COUNT > 3 * STRIPE_COUNT || defined(WITH_DEGRADED_GROUPS)
+    ANY(SERVER_COUNT, propose_without_node, self)
 #endif
     od
 }
@@ -118,9 +118,9 @@ proctype run_controller(byte self) {
 #ifdef WITH_READER
 proctype run_reader() {
     do
-    ANY_PAIR(NODE_COUNT, EPOCH_COUNT, handle_PushEntry)
+    ANY_PAIR(SERVER_COUNT, EPOCH_COUNT, handle_PushEntry)
     ANY(EPOCH_COUNT, handle_Release)
-    ANY_PAIR(NODE_COUNT, EPOCH_COUNT, handle_ReadEntries)
+    ANY_PAIR(SERVER_COUNT, EPOCH_COUNT, handle_ReadEntries)
     STEP(skip_sealed_no_op())
     STEP(restore_checkpoint())
     od
@@ -132,7 +132,7 @@ proctype run_barrier() {
     do
     ANY(EPOCH_COUNT, start_barrier)
     ANY(EPOCH_COUNT, handle_WatermarkRequest)
-    ANY_PAIR(NODE_COUNT, EPOCH_COUNT, handle_ConfirmRequest)
+    ANY_PAIR(SERVER_COUNT, EPOCH_COUNT, handle_ConfirmRequest)
     STEP(complete_barrier())
     od
 }
@@ -148,7 +148,7 @@ init {
     atomic {
         d_step { bootstrap_cluster() };
         RUN_EACH(EPOCH_COUNT, run_sequencer);
-        RUN_EACH(NODE_COUNT, run_storage_node);
+        RUN_EACH(SERVER_COUNT, run_storage_node);
         RUN_EACH(CONTROLLER_COUNT, run_controller);
 #ifdef WITH_GATEWAY_FAULTS
         RUN_EACH(BATCH_COUNT, run_batch);

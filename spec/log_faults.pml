@@ -137,7 +137,7 @@ hidden byte is_repaired;
 inline complete_repair(stripe) {
     disk_fault_epoch[stripe] < current_epoch ->
     is_repaired = true;
-    for (each_node : 0 .. NODE_COUNT - 1) {
+    for (each_node : 0 .. SERVER_COUNT - 1) {
         if
         :: CONTAINS(GROUP(current_epoch, stripe), each_node) ->
             is_repaired = is_repaired && IS_NAMED(each_node, current_epoch);

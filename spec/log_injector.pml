@@ -11,7 +11,7 @@ bool has_controller_crashed;
 
 inline inject_restart() {
     if
-    ANY(NODE_COUNT, restart_node)
+    ANY(SERVER_COUNT, restart_node)
 #ifdef WITH_SEQUENCER_RESTARTS
     ANY(EPOCH_COUNT, restart_sequencer)
 #endif
@@ -23,7 +23,7 @@ inline inject_restart() {
 inline inject_disk_fault(index) {
     if
 #ifdef WITH_EMPTY_DISKS
-    ANY(NODE_COUNT, restart_with_empty_disk)
+    ANY(SERVER_COUNT, restart_with_empty_disk)
 #endif
 #ifdef WITH_OLD_DISKS
     :: restart_with_old_disk(0, index)
@@ -36,10 +36,10 @@ inline inject_disk_fault(index) {
     ANY_PAIR(EPOCH_COUNT, OFFSET_COUNT, fail_checksum, 2)
 #endif
 #ifdef WITH_PERMANENT_CRASHES
-    ANY(NODE_COUNT, crash_node_permanently)
+    ANY(SERVER_COUNT, crash_node_permanently)
 #endif
 #ifdef WITH_REPLACED_PROCESS
-    ANY(NODE_COUNT, replace_running_node)
+    ANY(SERVER_COUNT, replace_running_node)
 #endif
     :: false
     fi;

@@ -8,7 +8,7 @@ typedef Controller {
     byte replied;                          /* sets of nodes */
     byte replied_as_named;
     byte without_start_record;
-    byte replied_incarnation[NODE_COUNT];
+    byte replied_incarnation[SERVER_COUNT];
     byte reported_trim_offset;
     bool has_reported_marker[OFFSET_COUNT];
     byte holders[OFFSET_COUNT];            /* the nodes that reported the entry or replied Copied */
@@ -115,7 +115,7 @@ inline reset_controller(controller) {
     controllers[controller].without_start_record = 0;
     controllers[controller].reported_trim_offset = 0;
     controllers[controller].pending_copies = 0;
-    for (each_node : 0 .. NODE_COUNT - 1) {
+    for (each_node : 0 .. SERVER_COUNT - 1) {
         controllers[controller].replied_incarnation[each_node] = 0
     }
     for (each_offset : 0 .. OFFSET_COUNT - 1) {
@@ -147,7 +147,7 @@ inline start_next_epoch(controller, next_members) {
     current_epoch++;
     layouts[current_epoch].members = next_members;
     layouts[current_epoch].first_offset = segment_end;
-    for (each_node : 0 .. NODE_COUNT - 1) {
+    for (each_node : 0 .. SERVER_COUNT - 1) {
         layouts[current_epoch].named_incarnation[each_node] =
             (CONTAINS(next_members, each_node) -> controllers[controller].replied_incarnation[each_node] : NONE)
     }

@@ -11,8 +11,8 @@
 #ifndef STRIPE_COUNT
 #define STRIPE_COUNT 1       /* 1 or 2 */
 #endif
-#ifndef NODE_COUNT
-#define NODE_COUNT 3
+#ifndef SERVER_COUNT
+#define SERVER_COUNT 3
 #endif
 #ifndef BATCH_COUNT
 #define BATCH_COUNT 1
@@ -25,7 +25,7 @@
 #define POSITION_COUNT (EPOCH_COUNT * OFFSET_COUNT)
 #define AT(epoch, offset) ((epoch) * OFFSET_COUNT + (offset))
 #define STRIPE_OF(node_or_offset) ((node_or_offset) % STRIPE_COUNT)
-#define ALL_NODES (SET_OF(NODE_COUNT) - 1)
+#define ALL_NODES (SET_OF(SERVER_COUNT) - 1)
 #define EVEN_NODES (SET_OF(0) | SET_OF(2) | SET_OF(4) | SET_OF(6))
 #define NODES_OF(stripe) (STRIPE_COUNT == 1 -> ALL_NODES : ALL_NODES & (EVEN_NODES << (stripe)))
 #define FOR_ALL_STRIPES(PREDICATE, argument) (PREDICATE(argument, 0) && PREDICATE(argument, STRIPE_COUNT - 1))
@@ -68,7 +68,7 @@ typedef StorageNode {
 
 typedef Layout {
     byte members;
-    byte named_incarnation[NODE_COUNT] = NONE;
+    byte named_incarnation[SERVER_COUNT] = NONE;
     byte first_offset                      /* also the end of the previous epoch's segment */
 }
 
@@ -78,7 +78,7 @@ bool are_writes_lost;                      /* the gateway has crashed for good, 
 Grant grants[POSITION_COUNT];
 byte candidate_entry[POSITION_COUNT] = NONE;  /* the batch in the Write for each position */
 Sequencer sequencers[EPOCH_COUNT];         /* none learns of a seal, so each outlives its epoch */
-StorageNode nodes[NODE_COUNT];
+StorageNode nodes[SERVER_COUNT];
 
 /* Layout Paxos is a write-once register for each epoch here; layout.pml checks that abstraction. */
 Layout layouts[EPOCH_COUNT];
@@ -112,7 +112,7 @@ inline check_durability() {
 #ifndef WITH_EXCESS_DISK_FAULTS
     for (checked_offset : checkpoint_offset .. OFFSET_COUNT - 1) {
         copy_count = 0;
-        for (checked_node : 0 .. NODE_COUNT - 1) {
+        for (checked_node : 0 .. SERVER_COUNT - 1) {
             copy_count = copy_count + (IS_RUNNING(checked_node) && HOLDS_DECIDED_ENTRY(checked_node, checked_offset))
         }
         CHECK(promise1_durability, !IS_DECIDED_ENTRY(checked_offset) || copy_count > 0)
@@ -136,7 +136,7 @@ inline record_decision(epoch, offset, outcome) {
 }
 
 inline bootstrap_cluster() {
-    for (each_node : 0 .. NODE_COUNT - 1) {
+    for (each_node : 0 .. SERVER_COUNT - 1) {
         if
         :: each_node < 3 * STRIPE_COUNT ->
             ADD(layouts[0].members, each_node);

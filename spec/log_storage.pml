@@ -71,10 +71,13 @@ inline handle_CopyEntry(node, epoch, offset) {
 #define IS_IN_SEGMENT(epoch, offset) (layouts[epoch].first_offset <= offset && \
     (epoch == current_epoch || (epoch < current_epoch && offset < layouts[(epoch + 1) % EPOCH_COUNT].first_offset)))
 
-/* A current member reads a kept entry that it lacks from `source`, a current or former member (ReadEntries). */
+/*
+ * A current member reads a kept or released entry that it lacks from `source`, a current or former member
+ * (ReadEntries). Like a copy, it is never acknowledged.
+ */
 inline repair_entry(node, source, offset) {
-    IS_NAMED(node, current_epoch) && STORES(node, offset) && IS_IN_SEALED_SEGMENT(offset) &&
-    !is_sealed_no_op[offset] && !HOLDS_DECIDED_ENTRY(node, offset) &&
+    IS_NAMED(node, current_epoch) && STORES(node, offset) && sealed_trim_offset <= offset &&
+    IS_DECIDED_ENTRY(offset) && !HOLDS_DECIDED_ENTRY(node, offset) &&
     IS_RUNNING(source) && HOLDS_DECIDED_ENTRY(source, offset) ->
     HOLDS_DECIDED_ENTRY(node, offset) = true
 }

@@ -17,10 +17,14 @@
 #ifndef CLIENT_GENERATION_SIZE
 #define CLIENT_GENERATION_SIZE 1
 #endif
+#ifndef SLOT_COUNT
 #define SLOT_COUNT 2 /* (clientId, slot) pairs */
+#endif
+#ifndef COUNTER_INITIAL_VALUE
+#define COUNTER_INITIAL_VALUE 1
+#endif
 #define COUNTER_KEY KEY_COUNT
 #define COUNTER_MINIMUM 0
-#define COUNTER_INITIAL_VALUE 1
 #define NEWEST 0
 #define OLDEST 1
 
@@ -80,7 +84,7 @@ hidden byte resultVerdict;
 hidden byte resultPosition;   /* the position at which resultVerdict was decided */
 hidden byte resultApplied;    /* this copy of the record committed: its payload takes effect */
 hidden byte conflictPosition; /* 0: no conflict */
-hidden byte keyIndex, generationIndex, copyIndex, rowSequence, modifiedKeys;
+hidden byte writeIndex, keyIndex, generationIndex, copyIndex, rowSequence, modifiedKeys;
 
 hidden Record emptyRecord;
 hidden Tables emptyTables;
@@ -154,9 +158,13 @@ inline evict_write_generation(conflictTable) {
   copy_write_generation(conflictTable.generations[NEWEST], emptyTables.conflicts.generations[NEWEST])
 }
 
-/* A generation can fill up between two writes of one record. */
+/*
+ * A generation has one row for each distinct hash, and can fill up between two writes of one record.
+ * The counter is written first.
+ */
 inline insert_writes(conflictTable, keys, position) {
-  for (keyIndex : 0 .. COUNTER_KEY) {
+  for (writeIndex : 0 .. COUNTER_KEY) {
+    keyIndex = (writeIndex == 0 -> COUNTER_KEY : writeIndex - 1);
     if
     :: CONTAINS(keys, keyIndex) ->
       if
@@ -164,12 +172,13 @@ inline insert_writes(conflictTable, keys, position) {
         evict_write_generation(conflictTable)
       :: else
       fi;
+      conflictTable.generations[NEWEST].rowCount = conflictTable.generations[NEWEST].rowCount +
+        (conflictTable.generations[NEWEST].positionByHash[HASH(keyIndex)] == 0);
       conflictTable.generations[NEWEST].positionByHash[HASH(keyIndex)] = position;
       if
       :: keyIndex != COUNTER_KEY -> conflictTable.generations[NEWEST].positionBySortKey[keyIndex] = position
       :: else
       fi;
-      conflictTable.generations[NEWEST].rowCount++;
       conflictTable.generations[NEWEST].highestPosition = position
     :: else
     fi
@@ -262,10 +271,11 @@ inline insert_client_row(clientTable, record, position) {
     copy_client_generation(clientTable.generations[NEWEST], emptyTables.clients.generations[NEWEST])
   :: else
   fi;
+  clientTable.generations[NEWEST].rowCount =
+    clientTable.generations[NEWEST].rowCount + (clientTable.generations[NEWEST].sequenceBySlot[record.slot] == 0);
   clientTable.generations[NEWEST].sequenceBySlot[record.slot] = record.sequence;
   clientTable.generations[NEWEST].verdictBySlot[record.slot] = resultVerdict;
   clientTable.generations[NEWEST].positionBySlot[record.slot] = position;
-  clientTable.generations[NEWEST].rowCount++;
   clientTable.generations[NEWEST].highestPosition = position
 }
 

@@ -1,0 +1,231 @@
+package io.sealstore.simulator.conformance;
+
+import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.message.LayoutMessage.Accepted;
+import io.sealstore.protocol.message.LayoutMessage.Copied;
+import io.sealstore.protocol.message.LayoutMessage.LayoutReport;
+import io.sealstore.protocol.message.LayoutMessage.Promise;
+import io.sealstore.protocol.message.LayoutMessage.Sealed;
+import io.sealstore.protocol.message.LogMessage.Acknowledge;
+import io.sealstore.protocol.message.LogMessage.Release;
+import io.sealstore.protocol.message.LogMessage.Write;
+import io.sealstore.protocol.message.LogMessage.WriteMarkers;
+import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.message.ReaderMessage.Verdicts;
+import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.Verdict;
+import io.sealstore.simulator.SimulatedCluster;
+import io.sealstore.simulator.SimulatedNode;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Checks traces of the roles against the Promela actions. The drivers stay in target/traces. */
+class ConformanceTest {
+  private static final int SEED_COUNT = Integer.getInteger("conformance.seedCount", 9);
+  private static final Trace RECOVERY = Scenario.recordTrace(1, 1, 0, ConformanceTest::runRecovery);
+  private static final Trace LAYOUT_FAULTS =
+      Scenario.recordTrace(2, 1, 1, ConformanceTest::runLayoutFaults);
+
+  @Test
+  void acceptsHolesCopiesRestartsAndEmptyDisk() {
+    assertThat(checkTrace("recovery", RECOVERY))
+        .contains(
+            "send_WriteMarkers",
+            "handle_WriteMarkers",
+            "handle_Copied",
+            "restart_sequencer",
+            "restart_node",
+            "restart_with_empty_disk",
+            "layouts[2].first_offset");
+  }
+
+  @Test
+  void acceptsTwoStripes() {
+    assertThat(checkTrace("stripes", Scenario.recordTrace(3, 2, 0, ConformanceTest::runRecovery)))
+        .contains("handle_Write(5", "handle_Copied", "layouts[2].first_offset");
+  }
+
+  @Test
+  void acceptsAdoptedProposalAndRestartedLayoutServers() {
+    assertThat(checkTrace("layout", LAYOUT_FAULTS))
+        .contains("restart_server", "restart_with_empty_disk", "handle_LayoutReport")
+        .containsPattern("accepted_ballot == [1-9]");
+  }
+
+  @Test
+  void acceptsResubmissionsAndEviction() {
+    String steps =
+        checkTrace("replay", Scenario.recordTrace(4, 1, 0, scenario -> scenario.submitBatches(100)));
+
+    for (Verdict verdict : Verdict.values()) {
+      assertThat(steps).contains("resultVerdict == " + verdict);
+    }
+  }
+
+  @Test
+  void acceptsRandomFaults() {
+    LongStream.rangeClosed(1, SEED_COUNT)
+        .parallel()
+        .forEach(seed -> checkTrace("seed-" + seed, Scenario.recordRandomTrace(seed)));
+  }
+
+  @Test
+  void rejectsReleaseWithOneAcknowledgement() {
+    Trace trace =
+        RECOVERY.withoutEvents(event ->
+            event.message() instanceof Acknowledge && !event.getNodeId().equals("storage-0"));
+
+    assertRejected(LogTranslator.translateTrace(trace), "send_Release");
+  }
+
+  @Test
+  void rejectsHoleThatIsReleasedAsEntry() {
+    Trace trace =
+        RECOVERY.withReplacedMessages(
+            Release.class,
+            old ->
+                new Release(
+                    old.epoch(), old.fromOffset(), old.toOffset(), new long[0], old.trimOffset()));
+
+    assertRejected(LogTranslator.translateTrace(trace), "!= NO_OP");
+  }
+
+  @Test
+  void rejectsAcknowledgementOfRestartedNode() {
+    Trace trace =
+        RECOVERY.withReplacedEvents(event ->
+            event.isSend() && event.message() instanceof Acknowledge
+                ? new Event(true, new Member(event.getNodeId(), 1), 0, 0, event.message())
+                : event);
+
+    assertRejected(LogTranslator.translateTrace(trace), "IS_SERVING");
+  }
+
+  @Test
+  void rejectsSealReplyWithoutAcknowledgedEntries() {
+    Trace trace =
+        RECOVERY.withReplacedMessages(
+            Sealed.class,
+            old ->
+                new Sealed(
+                    old.requestId(),
+                    old.replica(),
+                    old.startIncarnations(),
+                    old.highestEpoch(),
+                    old.trimOffset(),
+                    old.releasedOffset(),
+                    new long[0],
+                    old.markerOffsets()));
+
+    assertRejected(LogTranslator.translateTrace(trace), "reported_entries");
+  }
+
+  @Test
+  void rejectsLayoutWithoutCopies() {
+    assertRejected(
+        LogTranslator.translateTrace(removeMessages(RECOVERY, Copied.class)), "propose_layout");
+  }
+
+  @Test
+  void rejectsPaxosStepsWithoutQuorum() {
+    Map.of(
+            Promise.class, "send_Accept",
+            Accepted.class, "send_NewLayout",
+            LayoutReport.class, "handle_Pr")
+        .forEach((type, step) ->
+            assertRejected(
+                LayoutTranslator.translateTrace(removeMessages(LAYOUT_FAULTS, type)), step));
+  }
+
+  @Test
+  void rejectsWrongVerdict() {
+    Function<Outcome, Outcome> commit = old -> new Outcome(Verdict.COMMITTED, old.position(), 0);
+    Trace trace =
+        RECOVERY.withReplacedMessages(
+            Verdicts.class,
+            old ->
+                new Verdicts(old.batchId(), old.offset(), old.outcomes().stream().map(commit).toList()));
+
+    assertRejected(ReplayTranslator.translateTrace(trace), "resultVerdict == COMMITTED");
+  }
+
+  private static void runRecovery(Scenario scenario) {
+    SimulatedCluster cluster = scenario.cluster;
+    scenario.submitBatches(3);
+    var lostWrites = cluster.holdMessages(Write.class);
+    scenario.submitBatches(1);
+    lostWrites.dropMessages();
+    cluster.runFor(Duration.ofMillis(300));
+
+    // One replica of each stripe stores the next entries, and no replica stores their markers.
+    List<String> holderIds =
+        cluster.getLayout().stripes().stream().map(group -> group.getNodeIds().getFirst()).toList();
+    List<SimulatedNode> stoppedNodes = new ArrayList<>(List.of(cluster.getSequencer()));
+    cluster.getLayout().stripes().forEach(group -> stoppedNodes.add(cluster.getNode(group.getNodeIds().getLast())));
+    var rule =
+        cluster
+            .getNetwork()
+            .holdMessages(sent ->
+                sent.message() instanceof WriteMarkers
+                    || (sent.message() instanceof Write && !holderIds.contains(sent.receiverId())));
+    scenario.submitBatches(2);
+    stoppedNodes.forEach(SimulatedNode::losePower);
+    scenario.waitForNextEpoch();
+    rule.releaseMessages();
+    scenario.healCluster();
+
+    scenario.submitBatches(2);
+    scenario.emptyDisk(cluster.getReplicas(0).getFirst());
+    scenario.submitBatches(2);
+  }
+
+  private static void runLayoutFaults(Scenario scenario) {
+    SimulatedCluster cluster = scenario.cluster;
+    var replies = cluster.holdMessages(Accepted.class);
+    cluster.getSequencer().kill();
+    cluster.waitUntil(() -> replies.getHeldMessages().size() >= 2, RECOVERY_TIMEOUT);
+    replies.dropMessages();
+    cluster.getNodes(Role.LAYOUT).forEach(SimulatedNode::losePower);
+    scenario.healCluster();
+    scenario.submitBatches(2);
+    scenario.emptyDisk(cluster.getNode(cluster.getLayout().layoutServers().getNodeIds().getFirst()));
+  }
+
+  /** Returns the steps that the three models accepted. */
+  private static String checkTrace(String name, Trace trace) {
+    var steps = new StringBuilder();
+    Map.of(
+            "log", LogTranslator.translateTrace(trace),
+            "layout", LayoutTranslator.translateTrace(trace),
+            "replay", ReplayTranslator.translateTrace(trace))
+        .forEach((model, driver) -> {
+          Optional<String> rejected = driver.findRejectedStep(getFile(name + "-" + model));
+          assertThat(rejected).isEmpty();
+          steps.append(driver.getSteps());
+        });
+    return steps.toString();
+  }
+
+  private static void assertRejected(Driver driver, String expectedStep) {
+    assertThat(driver.findRejectedStep(getFile("corrupted"))).get().asString().contains(expectedStep);
+  }
+
+  private static Trace removeMessages(Trace trace, Class<? extends Message> type) {
+    return trace.withoutEvents(event -> type.isInstance(event.message()));
+  }
+
+  private static Path getFile(String name) {
+    return Path.of(System.getProperty("conformance.directory", "target/traces"), name, "driver.pml");
+  }
+}
