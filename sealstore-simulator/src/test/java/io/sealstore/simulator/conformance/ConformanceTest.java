@@ -66,7 +66,8 @@ class ConformanceTest {
   @Test
   void acceptsResubmissionsAndEviction() {
     String steps =
-        checkTrace("replay", Scenario.recordTrace(4, 1, 0, scenario -> scenario.submitBatches(100)));
+        checkTrace(
+            "replay", Scenario.recordTrace(4, 1, 0, scenario -> scenario.submitBatches(100)));
 
     for (Verdict verdict : Verdict.values()) {
       assertThat(steps).contains("resultVerdict == " + verdict);
@@ -155,7 +156,8 @@ class ConformanceTest {
         RECOVERY.withReplacedMessages(
             Verdicts.class,
             old ->
-                new Verdicts(old.batchId(), old.offset(), old.outcomes().stream().map(commit).toList()));
+                new Verdicts(
+                    old.batchId(), old.offset(), old.outcomes().stream().map(commit).toList()));
 
     assertRejected(ReplayTranslator.translateTrace(trace), "resultVerdict == COMMITTED");
   }
@@ -172,7 +174,10 @@ class ConformanceTest {
     List<String> holderIds =
         cluster.getLayout().stripes().stream().map(group -> group.getNodeIds().getFirst()).toList();
     List<SimulatedNode> stoppedNodes = new ArrayList<>(List.of(cluster.getSequencer()));
-    cluster.getLayout().stripes().forEach(group -> stoppedNodes.add(cluster.getNode(group.getNodeIds().getLast())));
+    cluster
+        .getLayout()
+        .stripes()
+        .forEach(group -> stoppedNodes.add(cluster.getNode(group.getNodeIds().getLast())));
     var rule =
         cluster
             .getNetwork()
@@ -199,7 +204,8 @@ class ConformanceTest {
     cluster.getNodes(Role.LAYOUT).forEach(SimulatedNode::losePower);
     scenario.healCluster();
     scenario.submitBatches(2);
-    scenario.emptyDisk(cluster.getNode(cluster.getLayout().layoutServers().getNodeIds().getFirst()));
+    scenario.emptyDisk(
+        cluster.getNode(cluster.getLayout().layoutServers().getNodeIds().getFirst()));
   }
 
   /** Returns the steps that the three models accepted. */
@@ -218,7 +224,10 @@ class ConformanceTest {
   }
 
   private static void assertRejected(Driver driver, String expectedStep) {
-    assertThat(driver.findRejectedStep(getFile("corrupted"))).get().asString().contains(expectedStep);
+    assertThat(driver.findRejectedStep(getFile("corrupted")))
+        .get()
+        .asString()
+        .contains(expectedStep);
   }
 
   private static Trace removeMessages(Trace trace, Class<? extends Message> type) {
@@ -226,6 +235,7 @@ class ConformanceTest {
   }
 
   private static Path getFile(String name) {
-    return Path.of(System.getProperty("conformance.directory", "target/traces"), name, "driver.pml");
+    return Path.of(
+        System.getProperty("conformance.directory", "target/traces"), name, "driver.pml");
   }
 }

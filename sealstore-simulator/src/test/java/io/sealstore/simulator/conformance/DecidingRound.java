@@ -32,7 +32,8 @@ record DecidingRound(
 
   static DecidingRound findRound(Trace trace, Layout sealedLayout, Layout nextLayout) {
     Occurrence<Accept> proposal =
-        trace.findSends(Accept.class, sent -> Trace.isSameLayout(sent.layout(), nextLayout))
+        trace
+            .findSends(Accept.class, sent -> Trace.isSameLayout(sent.layout(), nextLayout))
             .getFirst();
     Member controller = proposal.event().actor();
     long requestId =
@@ -66,7 +67,8 @@ record DecidingRound(
           layout.stripes().stream()
               .allMatch(stripe -> Trace.isRecoveryQuorum(stripe, repliers.values()));
       Member replica = reply.message().replica();
-      if (reply.index() < proposalIndex && repliers.putIfAbsent(replica.nodeId(), replica) == null) {
+      if (reply.index() < proposalIndex
+          && repliers.putIfAbsent(replica.nodeId(), replica) == null) {
         (isLate ? lateIds : mergedIds).add(reply.event().transmissionId());
       }
     }

@@ -43,7 +43,8 @@ final class Driver {
             .formatted(name, String.join(", ", parameters.subList(0, arguments.length))));
     body.append(
         "  TRACE_CALL(%d, %s, %s)\n"
-            .formatted(steps.size(), name, joinValues(Arrays.copyOf(arguments, parameters.size()))));
+            .formatted(
+                steps.size(), name, joinValues(Arrays.copyOf(arguments, parameters.size()))));
     steps.add(name + "(" + joinValues(arguments) + ")");
   }
 
@@ -83,7 +84,8 @@ final class Driver {
 
   private String formatSource() {
     return "%s#include \"%s\"\n%s\ninit {\n%s  TRACE_END\n}\n"
-        .formatted(header, SPEC_DIRECTORY.resolve("trace.pml"), String.join("", actionDeclarations), body);
+        .formatted(
+            header, SPEC_DIRECTORY.resolve("trace.pml"), String.join("", actionDeclarations), body);
   }
 
   private static String joinValues(long[] values) {

@@ -142,7 +142,8 @@ final class LayoutTranslator {
   private void translateReport(Event report, Event query) {
     int node = enterNode(query, ((LayoutQuery) query.message()).epoch());
     int peer = enterNode(report, /* epoch= */ 0);
-    // The model's query can finish earlier, because it sees the reports in the order of their sends.
+    // The model's query can finish earlier, because it sees the reports in the order of their
+    // sends.
     driver.addStatements(
         "if :: layout_servers[%1$d].has_finished_query :: else -> handle_LayoutReport(%1$d, %2$d) fi"
             .formatted(node, peer));

@@ -188,7 +188,8 @@ final class LogTranslator {
     }
     for (long offset = layout.startOffset(); offset < next.startOffset(); offset++) {
       driver.addExpectation(
-          "is_sealed_no_op[%d] == %b".formatted(offset - 1, next.findSegment(offset).isNoOp(offset)));
+          "is_sealed_no_op[%d] == %b"
+              .formatted(offset - 1, next.findSegment(offset).isNoOp(offset)));
     }
     layout = next;
     copiedOffsets.clear();

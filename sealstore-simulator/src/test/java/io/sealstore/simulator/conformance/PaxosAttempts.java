@@ -88,7 +88,8 @@ final class PaxosAttempts {
     // A crash can leave an accepted layout on the disk without an Accepted.
     if (index >= 0 && !promise.acceptedBallot().equals(Ballot.NONE)) {
       var bound = new Occurrence<>(index, sent.event(), promise);
-      linkVote(findRequest(bound, matchAccept(promise.epoch(), promise.acceptedBallot())), sent.event());
+      linkVote(
+          findRequest(bound, matchAccept(promise.epoch(), promise.acceptedBallot())), sent.event());
     }
   }
 
@@ -169,13 +170,16 @@ final class PaxosAttempts {
     Group servers = trace.getLayout(request.epoch()).layoutServers();
     Map<String, Occurrence<LayoutReport>> reports = new HashMap<>();
     for (Occurrence<LayoutReport> report :
-        trace.findDeliveries(LayoutReport.class, reply -> reply.requestId() == request.requestId())) {
+        trace.findDeliveries(
+            LayoutReport.class, reply -> reply.requestId() == request.requestId())) {
       reports.put(report.message().server().nodeId(), report);
       if (Trace.isRecoveryQuorum(
           servers, reports.values().stream().map(reply -> reply.message().server()).toList())) {
         break;
       }
     }
-    reports.values().forEach(report -> queriesByReportId.put(report.event().transmissionId(), query));
+    reports
+        .values()
+        .forEach(report -> queriesByReportId.put(report.event().transmissionId(), query));
   }
 }

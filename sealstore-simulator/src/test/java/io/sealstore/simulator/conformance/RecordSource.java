@@ -66,7 +66,9 @@ final class RecordSource {
     var range =
         new SortKeyRange(KEYS.get(from).getSortKeyBytes(), KEYS.get(from + 2).getSortKeyBytes());
     return new ReadSet(
-        drawKeys(Stream.concat(KEYS.stream(), Stream.of(COUNTER))).mapToLong(Key::getHash).toArray(),
+        drawKeys(Stream.concat(KEYS.stream(), Stream.of(COUNTER)))
+            .mapToLong(Key::getHash)
+            .toArray(),
         random.nextInt(4) == 0
             ? List.of(new RangeRead(KEYS.getFirst().getPartitionHash(), range))
             : List.of());

@@ -111,7 +111,8 @@ final class ReplayTranslator {
         "current.readKeys = " + createKeySet(key -> containsHash(reads, key)),
         "current.scanKeys = " + createKeySet(key -> isScanned(record, key)),
         "current.writeKeys = " + createKeySet(key -> containsHash(writes, key)),
-        "current.delta = " + record.getCounterUpdates().stream().mapToLong(CounterUpdate::delta).sum());
+        "current.delta = "
+            + record.getCounterUpdates().stream().mapToLong(CounterUpdate::delta).sum());
   }
 
   private long translatePosition(long position) {

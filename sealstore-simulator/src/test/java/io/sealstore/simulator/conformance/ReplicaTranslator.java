@@ -130,7 +130,9 @@ final class ReplicaTranslator {
   private void repairEntry(StoredRecord record) {
     int source =
         IntStream.range(0, nodes.getCount())
-            .filter(node -> storedRecords.contains(new StoredRecord(node, record.epoch(), record.offset(), false)))
+            .filter(node ->
+                storedRecords.contains(
+                    new StoredRecord(node, record.epoch(), record.offset(), false)))
             .findFirst()
             .orElse(record.node());
     storedRecords.add(record);

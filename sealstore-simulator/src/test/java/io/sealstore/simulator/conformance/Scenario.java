@@ -33,7 +33,12 @@ import java.util.function.Consumer;
 final class Scenario {
   private static final List<Class<? extends Message>> HELD_TYPES =
       List.of(
-          Write.class, WriteMarkers.class, Acknowledge.class, Sealed.class, Accept.class, Accepted.class);
+          Write.class,
+          WriteMarkers.class,
+          Acknowledge.class,
+          Sealed.class,
+          Accept.class,
+          Accepted.class);
   private static final int RANDOM_FAULT_COUNT = 5;
 
   final SimulatedCluster cluster;
@@ -119,9 +124,7 @@ final class Scenario {
       if (index == emptyDiskIndex) {
         emptyDisk(node);
       } else {
-        simulation
-            .<Runnable>drawElement(List.of(node::kill, node::losePower, node::pause))
-            .run();
+        simulation.<Runnable>drawElement(List.of(node::kill, node::losePower, node::pause)).run();
       }
       cluster.runFor(Duration.ofMillis(simulation.drawLogUniform(1, 800)));
       simulation.<Runnable>drawElement(List.of(rule::releaseMessages, rule::dropMessages)).run();

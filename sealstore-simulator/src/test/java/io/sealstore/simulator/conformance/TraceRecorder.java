@@ -2,7 +2,6 @@ package io.sealstore.simulator.conformance;
 
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
-import io.sealstore.protocol.message.LayoutMessage.Heartbeat;
 import io.sealstore.simulator.SimulatedCluster;
 import io.sealstore.simulator.SimulatedNode;
 import io.sealstore.simulator.disk.SimulatedDirectory;
@@ -43,7 +42,7 @@ final class TraceRecorder {
 
   private void recordEvent(boolean isSend, String hostId, Transmission transmission) {
     List<SimulatedDirectory> disks = disksByNodeId.get(hostId);
-    if (disks == null || transmission.message() instanceof Heartbeat) {
+    if (disks == null) {
       return;
     }
     SimulatedNode node = cluster.getNode(hostId);

@@ -37,7 +37,8 @@ record Mutant(int rule, String name, Path file, String check, String search, Str
     long matchCount = pattern.matcher(source).results().count();
     if (matchCount != 1) {
       throw new IllegalStateException(
-          "mutant=%s has matchCount=%d in file=%s; update mutants.txt".formatted(name, matchCount, file));
+          "mutant=%s has matchCount=%d in file=%s; update mutants.txt"
+              .formatted(name, matchCount, file));
     }
     return pattern.matcher(source).replaceFirst(Matcher.quoteReplacement(replacement));
   }

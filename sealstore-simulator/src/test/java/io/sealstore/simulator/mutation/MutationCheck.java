@@ -26,7 +26,8 @@ final class MutationCheck {
   private static final int SEED_COUNT = 200;
 
   /** A failed seed or test. Any other failure of the JVM catches no mutant. */
-  private static final Pattern FAILURE = Pattern.compile("(?m)^FAILED (.{1,100})|^  JUnit Jupiter:(.+)");
+  private static final Pattern FAILURE =
+      Pattern.compile("(?m)^FAILED (.{1,100})|^  JUnit Jupiter:(.+)");
 
   private MutationCheck() {}
 
@@ -35,9 +36,14 @@ final class MutationCheck {
       throws IOException, InterruptedException, ExecutionException {
     Pattern selector = Pattern.compile(arguments[1]);
     List<Mutant> mutants =
-        Mutant.loadMutants().stream().filter(mutant -> selector.matcher(mutant.name()).find()).toList();
+        Mutant.loadMutants().stream()
+            .filter(mutant -> selector.matcher(mutant.name()).find())
+            .toList();
     List<Callable<Boolean>> jobs = new ArrayList<>();
-    mutants.stream().map(Mutant::check).distinct().forEach(check -> jobs.add(() -> checkOriginal(check)));
+    mutants.stream()
+        .map(Mutant::check)
+        .distinct()
+        .forEach(check -> jobs.add(() -> checkOriginal(check)));
     mutants.forEach(mutant -> jobs.add(() -> checkMutant(mutant)));
     int failureCount = 0;
     try (ExecutorService executor = Executors.newFixedThreadPool(Integer.parseInt(arguments[0]))) {
@@ -62,7 +68,9 @@ final class MutationCheck {
       compileMutant(mutant, directory);
       Optional<String> failure = runCheck(mutant.check(), directory);
       printResult(
-          failure.isPresent() ? "caught" : "SURVIVED", mutant.name(), failure.orElse(mutant.check()));
+          failure.isPresent() ? "caught" : "SURVIVED",
+          mutant.name(),
+          failure.orElse(mutant.check()));
       return failure.isPresent();
     } catch (IOException | IllegalStateException e) {
       printResult("BROKEN", mutant.name(), e.getMessage());
@@ -73,7 +81,9 @@ final class MutationCheck {
   private static void compileMutant(Mutant mutant, Path directory) throws IOException {
     Path source = Files.createDirectories(directory).resolve(mutant.file().getFileName());
     Files.writeString(source, mutant.applyPatch());
-    String[] arguments = {"-proc:none", "-cp", CLASS_PATH, "-d", directory.toString(), source.toString()};
+    String[] arguments = {
+      "-proc:none", "-cp", CLASS_PATH, "-d", directory.toString(), source.toString()
+    };
     if (ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments) != 0) {
       throw new IllegalStateException("file=" + source + " does not compile");
     }
@@ -85,15 +95,32 @@ final class MutationCheck {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of("-Xmx2g", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
-    command.addAll(List.of("-Dlogback.configurationFile=../config/logback-test.xml", "-Dlog.level=OFF"));
-    command.addAll(List.of("-Dconformance.directory=" + directory, "-cp", directory + File.pathSeparator + CLASS_PATH));
+    command.addAll(
+        List.of("-Dlogback.configurationFile=../config/logback-test.xml", "-Dlog.level=OFF"));
+    command.addAll(
+        List.of(
+            "-Dconformance.directory=" + directory,
+            "-cp",
+            directory + File.pathSeparator + CLASS_PATH));
     command.addAll(
         check.equals(Mutant.SEEDS)
-            ? List.of(SimulateCommand.class.getName(), "--count=" + SEED_COUNT, "--threads=1", "--max-failures=1")
-            : List.of(ConsoleLauncher.class.getName(), "execute", "--fail-if-no-tests", "--select-class=io.sealstore." + check));
+            ? List.of(
+                SimulateCommand.class.getName(),
+                "--count=" + SEED_COUNT,
+                "--threads=1",
+                "--max-failures=1")
+            : List.of(
+                ConsoleLauncher.class.getName(),
+                "execute",
+                "--fail-if-no-tests",
+                "--select-class=io.sealstore." + check));
     Path log = Files.createDirectories(directory).resolve("check.log");
     int status =
-        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start().waitFor();
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start()
+            .waitFor();
     if (status == 0) {
       return Optional.empty();
     }
