@@ -56,7 +56,7 @@ class DocumentationTest {
         }
 
         public static void main(String[] arguments) {
-          %s
+          CALLS
         }
       }
       """;
@@ -98,7 +98,7 @@ class DocumentationTest {
         readCodeBlocks("client.md", "java").stream()
             .map(block -> "runExample(() -> {\n" + block + "});\n")
             .collect(Collectors.joining());
-    Files.writeString(directory.resolve("Examples.java"), JAVA_TEMPLATE.formatted(calls));
+    Files.writeString(directory.resolve("Examples.java"), JAVA_TEMPLATE.replace("CALLS", calls));
     Files.copy(cluster.getClusterFile(), directory.resolve("cluster.toml"));
 
     String output = runJava(directory, "--source", "17", "Examples.java");

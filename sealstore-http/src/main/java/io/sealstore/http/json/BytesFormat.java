@@ -2,6 +2,9 @@ package io.sealstore.http.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
 import java.util.Base64;
 import tools.jackson.core.JsonGenerator;
@@ -15,6 +18,8 @@ import tools.jackson.databind.module.SimpleModule;
 
 /** Represents bytes as a string if they are UTF-8 text, and as {@code {"base64": …}} otherwise. */
 final class BytesFormat {
+  private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
+
   private record Binary(@Required String base64) {}
 
   private BytesFormat() {}
@@ -39,7 +44,9 @@ final class BytesFormat {
   }
 
   static void writeBytes(byte[] bytes, JsonGenerator output) {
-    if (isText(bytes)) {
+    if (isPlainAscii(bytes)) {
+      output.writeRawUTF8String(bytes, 0, bytes.length);
+    } else if (isText(bytes)) {
       output.writeUTF8String(bytes, 0, bytes.length);
     } else {
       output.writeStartObject().writeBinaryProperty("base64", bytes).writeEndObject();
@@ -53,13 +60,39 @@ final class BytesFormat {
     if (!input.hasToken(JsonToken.VALUE_STRING)) {
       throw new IllegalArgumentException("expected a string or {\"base64\": string}");
     }
-    String text = input.getString();
-    byte[] bytes = text.getBytes(UTF_8);
-    // String.getBytes replaces an unpaired surrogate by '?'.
-    if (!new String(bytes, UTF_8).equals(text)) {
-      throw new IllegalArgumentException("the string has an unpaired surrogate");
+    try {
+      // String.getBytes would store '?' for an unpaired surrogate.
+      ByteBuffer bytes =
+          UTF_8
+              .newEncoder()
+              .encode(
+                  CharBuffer.wrap(
+                      input.getStringCharacters(),
+                      input.getStringOffset(),
+                      input.getStringLength()));
+      return Arrays.copyOf(bytes.array(), bytes.limit());
+    } catch (CharacterCodingException e) {
+      throw new IllegalArgumentException("the string has an unpaired surrogate", e);
     }
-    return bytes;
+  }
+
+  /**
+   * Returns whether {@code bytes} is at least one word of ASCII that needs no escapes. In each
+   * word, a subtraction sets a sign bit if a byte is below a space or was zeroed by the XOR.
+   */
+  private static boolean isPlainAscii(byte[] bytes) {
+    if (bytes.length < Long.BYTES) {
+      return false;
+    }
+    ByteBuffer words = ByteBuffer.wrap(bytes);
+    long signBits = 0;
+    for (int index = 0; index < bytes.length; index += Long.BYTES) {
+      long word = words.getLong(Math.min(index, bytes.length - Long.BYTES));
+      signBits |= word | (word - EACH_BYTE * ' ');
+      signBits |=
+          ((word ^ (EACH_BYTE * '"')) - EACH_BYTE) | ((word ^ (EACH_BYTE * '\\')) - EACH_BYTE);
+    }
+    return (signBits & (EACH_BYTE << 7)) == 0;
   }
 
   /** Control characters would take six bytes each in a string. */

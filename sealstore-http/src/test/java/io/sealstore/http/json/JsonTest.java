@@ -31,6 +31,19 @@ class JsonTest {
     assertThat(parsed.key()).isEqualTo(key);
   }
 
+  @Test
+  void preservesEachByteAtEachIndex() {
+    for (int value = Byte.MIN_VALUE; value <= Byte.MAX_VALUE; value++) {
+      for (int index = 0; index < 11; index++) {
+        byte[] bytes = "plain ASCII".getBytes(UTF_8);
+        bytes[index] = (byte) value;
+
+        assertThat(Json.parseBody(ByteBuffer.wrap(Json.encodeValue(bytes)), byte[].class))
+            .isEqualTo(bytes);
+      }
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     "c3a9, '\"é\"'",
