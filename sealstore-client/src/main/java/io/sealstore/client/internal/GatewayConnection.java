@@ -22,6 +22,12 @@ public final class GatewayConnection {
   private static final int HANDSHAKE_TIMEOUT_TICKS = 300;
 
   /**
+   * Applies after leaving an unhealthy gateway. That gateway is alive and recovers with the
+   * cluster, while the next one may be on the machine whose failure caused the outage.
+   */
+  private static final int SHORT_HANDSHAKE_TIMEOUT_TICKS = PING_DELAY_TICKS + PING_TIMEOUT_TICKS;
+
+  /**
    * These limits double with each stall in a row, so a slow link or cluster is not abandoned
    * forever.
    */
@@ -53,6 +59,8 @@ public final class GatewayConnection {
   private int generation;
   private int failureCount;
   private int stallCount;
+  private int handshakeTimeoutCount;
+  private boolean hasLeftUnhealthyGateway;
   private long reconnectNanos;
 
   /** Until its first reply, such a gateway is probably busy with the handshakes of others. */
@@ -110,6 +118,7 @@ public final class GatewayConnection {
     if (isServed && failureCount > 0) {
       failureCount = 0;
       stallCount = 0;
+      handshakeTimeoutCount = 0;
       lastFailure = null;
     }
   }
@@ -119,8 +128,9 @@ public final class GatewayConnection {
     int shift = Math.min(stallCount, MAX_STALL_SHIFT);
     if (peer != null && core.host.isAuthenticating(peer)) {
       wasHandshakeSlow = true;
-      if (tick - connectTick > HANDSHAKE_TIMEOUT_TICKS << shift) {
+      if (tick - connectTick > getHandshakeTimeoutTicks()) {
         stallCount++;
+        handshakeTimeoutCount++;
         closePeer("gateway " + peer + " did not complete the TLS handshake");
       }
     } else if (pingId != NO_PING) {
@@ -156,6 +166,7 @@ public final class GatewayConnection {
     if (core.gatewayIds.size() > 1) {
       stallCount++;
       closePeer("gateway " + peer + " cannot serve requests");
+      hasLeftUnhealthyGateway = true;
     }
   }
 
@@ -167,6 +178,7 @@ public final class GatewayConnection {
     lastFailure = cause;
     pingId = NO_PING;
     wasHandshakeSlow = false;
+    hasLeftUnhealthyGateway = false;
     generation++;
     RandomGenerator random = core.environment.getRandom();
     int gatewayCount = core.gatewayIds.size();
@@ -175,6 +187,12 @@ public final class GatewayConnection {
     }
     long maxBackoffNanos = MIN_BACKOFF_NANOS << Math.min(failureCount++, MAX_BACKOFF_SHIFT);
     reconnectNanos = core.environment.getNanoTime() + random.nextLong(maxBackoffNanos);
+  }
+
+  /** Doubles only with handshake timeouts, because other stalls say nothing about handshakes. */
+  private int getHandshakeTimeoutTicks() {
+    int ticks = hasLeftUnhealthyGateway ? SHORT_HANDSHAKE_TIMEOUT_TICKS : HANDSHAKE_TIMEOUT_TICKS;
+    return ticks << Math.min(handshakeTimeoutCount, MAX_STALL_SHIFT);
   }
 
   /** The interval doubles with each recent return, because the home gateway may keep failing. */

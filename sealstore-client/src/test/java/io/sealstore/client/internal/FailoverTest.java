@@ -72,6 +72,21 @@ class FailoverTest {
   }
 
   @Test
+  void returnsToUnhealthyGatewayWithinOneSecondIfNextHandshakeStalls() {
+    var result = startRead("a");
+    cluster.receiveRequest(ReadRequest.class);
+    cluster.sendReply(new Pong(cluster.receiveRequest(Ping.class).requestId(), false));
+    cluster.isHandshakePending = true;
+    cluster.receiveRequest(ReadRequest.class);
+    assertThat(cluster.getLastGatewayId()).isEqualTo("g1");
+    cluster.answerRead(SNAPSHOT, createValue("v"));
+
+    assertThat(result).isCompleted();
+    assertThat(cluster.getLastGatewayId()).isEqualTo("g0");
+    assertThat(cluster.getNanoTime()).isLessThan(SECONDS.toNanos(1));
+  }
+
+  @Test
   void leavesUnhealthyGateway() {
     var result = startRead("a");
     cluster.receiveRequest(ReadRequest.class);
