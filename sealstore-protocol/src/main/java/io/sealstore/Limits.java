@@ -20,6 +20,9 @@ public final class Limits {
   /** Maximum number of keys and ranges that one transaction reads, and of keys that it writes. */
   public static final int MAX_TRANSACTION_KEYS = 20_000;
 
+  /** Maximum number of counters in a cluster whose value is not 0. */
+  public static final int MAX_COUNTER_COUNT = 1 << 18;
+
   /** Maximum size of one message on the wire. */
   public static final int MAX_FRAME_BYTES = 24 << 20;
 

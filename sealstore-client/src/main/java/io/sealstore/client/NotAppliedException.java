@@ -14,7 +14,7 @@ public final class NotAppliedException extends SealstoreException {
     CONFLICT,
     /** A record did not have the version that a conditional transaction expected. */
     CONDITION_FAILED,
-    /** A counter would have passed its minimum or overflowed. */
+    /** A counter would have passed its minimum, overflowed, or exceeded the number of counters. */
     OUT_OF_BOUNDS,
     /** The last attempt stayed open for so long that the cluster discarded its snapshot. */
     SNAPSHOT_TOO_OLD,

@@ -3,6 +3,7 @@ package io.sealstore.client.internal;
 import static io.sealstore.client.internal.ClientCore.NO_POSITION;
 
 import io.sealstore.Key;
+import io.sealstore.Limits;
 import io.sealstore.Position;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
@@ -85,14 +86,10 @@ final class Commit extends Request {
     for (CounterUpdate update : writes.getCounterUpdates()) {
       Key key = update.key();
       if (key.getHash() == outcome.causeHash()) {
-        return new NotAppliedException(
-            Reason.OUT_OF_BOUNDS,
-            Key.of(key.getTable().substring(1), key.getPartitionKeyBytes(), key.getSortKeyBytes()),
-            "adding delta="
-                + update.delta()
-                + " would pass minimum="
-                + update.minimum()
-                + " or overflow");
+        String detail =
+            "adding delta=%d would pass minimum=%d, overflow, or exceed maxCounterCount=%d"
+                .formatted(update.delta(), update.minimum(), Limits.MAX_COUNTER_COUNT);
+        return new NotAppliedException(Reason.OUT_OF_BOUNDS, key.toCounterName(), detail);
       }
     }
     return new NotAppliedException(Reason.OUT_OF_BOUNDS, null, "a counter would pass its bound");

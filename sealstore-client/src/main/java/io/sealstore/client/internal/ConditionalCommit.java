@@ -102,6 +102,11 @@ final class ConditionalCommit implements Commit.Listener {
       sizeBytes += entry.getKey().getEncoded().length;
     }
     Limits.checkLimit("conditionKeyBytes", sizeBytes, Limits.MAX_TRANSACTION_BYTES);
+    // Each condition becomes a read of the record.
+    Limits.checkLimit(
+        "transactionBytes",
+        writes.getSizeBytes() + (long) conditions.size() * Long.BYTES,
+        Limits.MAX_TRANSACTION_BYTES);
     // The iteration order of a map can differ between runs.
     conditions.sort(Comparator.comparing(Condition::key));
   }

@@ -45,7 +45,9 @@ public final class IdempotencyRecords {
       AsyncSealstoreClient client, long wallClockMillis) {
     long cutoffMillis = wallClockMillis - TransactionOptions.IDEMPOTENCY_KEY_RETENTION.toMillis();
     CompletableFuture<Long> deletedCount = completedFuture(0L);
-    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+    for (int index = 0; index < PARTITION_COUNT; index++) {
+      // A failure ends the sweep, so with a fixed start the last partitions could grow forever.
+      int partition = Math.floorMod(wallClockMillis + index, PARTITION_COUNT);
       ScanQuery query =
           ScanQuery.ofPartition(createKey(partition, new byte[0])).withLimit(PAGE_SIZE);
       deletedCount =

@@ -28,9 +28,10 @@ final class ReadTracker {
     ranges.add(new ScannedRange(partition, range));
   }
 
-  /** Returns whether {@link #createReadSet} would succeed. */
+  /** Returns whether {@link #createReadSet} would succeed and its result fits a request. */
   boolean isWithinLimit() {
-    return countReads() <= Limits.MAX_TRANSACTION_KEYS;
+    return countReads() <= Limits.MAX_TRANSACTION_KEYS
+        && (ranges == null || createReadSet().getSizeBytes() <= Limits.MAX_TRANSACTION_BYTES);
   }
 
   /** Throws {@link IllegalArgumentException} if there are too many reads. */

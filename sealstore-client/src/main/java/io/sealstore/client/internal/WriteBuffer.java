@@ -66,6 +66,10 @@ final class WriteBuffer implements WriteOperations {
     return writeCount == 0;
   }
 
+  synchronized long getSizeBytes() {
+    return sizeBytes;
+  }
+
   /** Returns the internal list, which no longer changes after {@link #trySeal}. */
   List<Mutation> getMutations() {
     return mutations;

@@ -13,11 +13,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.sealstore.Key;
+import io.sealstore.Limits;
 import io.sealstore.Position;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.client.TransactionResult;
+import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.transaction.Condition;
@@ -27,6 +29,7 @@ import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -227,6 +230,35 @@ class CommitTest {
     assertThat(request.transaction().counterUpdates())
         .containsExactly(new CounterUpdate(KEY.toCounterKey(), -2, 3));
     assertThat(getFailure(result, NotAppliedException.class).getKey()).contains(KEY);
+  }
+
+  @Test
+  void namesSystemCounterOutOfBounds() {
+    Key counter = Key.ofSystemTable("restore", new byte[0], new byte[0]);
+    var result =
+        cluster.client.commitConditionally(
+            DEFAULT, Map.of(), writes -> writes.addToCounter(counter, -1, -1));
+    cluster.answerRead(SNAPSHOT);
+    cluster.answerCommit(Verdict.OUT_OF_BOUNDS, counter.toCounterKey().getHash(), true);
+
+    assertThat(getFailure(result, NotAppliedException.class).getKey()).contains(counter);
+  }
+
+  @Test
+  void rejectsConditionsThatMakeTransactionTooLargeOnCallersThread() {
+    Consumer<WriteOperations> writer =
+        writes -> {
+          for (int index = 0; index < 8; index++) {
+            Key key = Key.of("t", "p" + index);
+            writes.put(key, new byte[Limits.MAX_TRANSACTION_BYTES / 8 - key.getEncoded().length]);
+          }
+        };
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(
+            () -> cluster.client.commitConditionally(DEFAULT, Map.of(KEY, 7L), writer).isDone())
+        .withMessageContaining("transactionBytes=8388616");
+    assertThat(cluster.hasRequests()).isFalse();
   }
 
   private CompletableFuture<TransactionResult<Boolean>> startBlindWrite() {

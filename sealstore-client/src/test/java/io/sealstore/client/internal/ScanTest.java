@@ -115,6 +115,17 @@ class ScanTest {
     assertThat(getValue(result)).isEqualTo(1);
   }
 
+  @Test
+  void startsSweepsAtDifferentPartitionsSoThatFailuresStarveNone() {
+    var cluster = new ScriptedCluster();
+    var unusedFirst = IdempotencyRecords.deleteExpiredRecords(cluster.client, WALL_CLOCK_MILLIS);
+    var unusedSecond =
+        IdempotencyRecords.deleteExpiredRecords(cluster.client, WALL_CLOCK_MILLIS + 3_600_001);
+
+    assertThat(cluster.receiveRequest(ScanRequest.class).partition())
+        .isNotEqualTo(cluster.receiveRequest(ScanRequest.class).partition());
+  }
+
   private static void checkRandomScan(int seed) {
     var random = new Random(seed);
     var cluster = new ScriptedCluster();

@@ -10,15 +10,19 @@ import static io.sealstore.client.internal.ScriptedCluster.getValue;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
+import io.sealstore.Limits;
 import io.sealstore.Position;
 import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.ReadMode;
+import io.sealstore.client.ScanQuery;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.ClientMessage.ScanReply;
+import io.sealstore.protocol.message.ClientMessage.ScanRequest;
 import io.sealstore.protocol.message.ClientMessage.ValidateReply;
 import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.transaction.Mutation;
@@ -28,8 +32,10 @@ import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Retries and rule 10. */
@@ -212,6 +218,26 @@ class TransactionRunnerTest {
     assertThat(getValue(result).isDuplicate()).isTrue();
     assertThat(getValue(result).position()).isEqualTo(new Position(POSITION));
     assertThat(cluster.hasRequests()).isFalse();
+  }
+
+  @Test
+  void retriesAfterBarrierIfReadsAreTooLargeToValidate() {
+    byte[] bound = new byte[Limits.MAX_SORT_KEY_BYTES];
+    ScanQuery query =
+        ScanQuery.ofPartition("t", "p").withRange(bound, Arrays.copyOf(bound, bound.length + 1));
+    int scanCount = Limits.MAX_FRAME_BYTES / (2 * bound.length);
+    var unused =
+        cluster.client.runTransaction(tx ->
+            CompletableFuture.allOf(
+                Stream.generate(() -> tx.scan(query))
+                    .limit(scanCount)
+                    .toArray(CompletableFuture<?>[]::new)));
+    for (int count = 0; count < scanCount; count++) {
+      long requestId = cluster.receiveRequest(ScanRequest.class).requestId();
+      cluster.sendReply(new ScanReply(requestId, SNAPSHOT, List.of(), false, new byte[0]));
+    }
+
+    assertThat(cluster.receiveRequest(ScanRequest.class).selector().mode()).isEqualTo(Mode.FRESH);
   }
 
   private static CompletableFuture<Boolean> holdSeat(AsyncTransaction tx) {

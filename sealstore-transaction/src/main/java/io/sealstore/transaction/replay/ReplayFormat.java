@@ -1,5 +1,7 @@
 package io.sealstore.transaction.replay;
 
+import io.sealstore.Limits;
+
 /**
  * The sizes that verdicts depend on. They are part of the log format (rule 8): a cluster always
  * uses {@link #DEFAULT}, and only tests use smaller ones.
@@ -20,7 +22,7 @@ public record ReplayFormat(
     int maxCounterCount) {
   /** The current indexes fit a 1 MiB cache, and the conflict table holds five million writes. */
   public static final ReplayFormat DEFAULT =
-      new ReplayFormat(80, 1 << 16, 2_000_000, 1 << 15, 1 << 16, 1 << 18);
+      new ReplayFormat(80, 1 << 16, 2_000_000, 1 << 15, 1 << 16, Limits.MAX_COUNTER_COUNT);
 
   public ReplayFormat {
     checkMinimum("generationCount", generationCount, 2);
