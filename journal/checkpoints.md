@@ -35,6 +35,21 @@ starts again with a whole interval ahead of it.
 **Pace.** One chunk of 256 KiB per millisecond at most, 16 unreleased. A checkpoint earns credit from the growth of the
 log, so that it ends within half an interval, and writes 16 MiB/s when the log is idle.
 
+## A checkpoint of a damaged state
+
+A review found that the digest comparison did not protect checkpoints, and two tests confirmed it. A reader that lacked
+a record completed a checkpoint within the second between two comparisons. Worse, a flipped bit in a record that is
+never overwritten changes no digest, because digests are computed from the writes. In both cases the trim then removed
+the only correct copy, and every reader that restored took over the damage.
+
+- **Restore each checkpoint on another replica before the trim.** The strongest check, but it needs memory for a second
+  state. Not built.
+- **A checksum per record.** The record header has no free bit, so it costs 8 bytes per record. Not built.
+- **Chosen:** the cursor starts with the store's digest, subtracts the hash of each record that it copies, and adds the
+  change of each write to a key that it has not passed. The result must be 0, although the copy is fuzzy. A comparison
+  with the other readers then starts at once, and the manifest waits for it: a round trip, or a second if no replica of
+  the shard answers. A silent reader has no vote, since one dead replica would otherwise stop the trim and fill the disks.
+
 ## Measurements
 
 `RestoreBenchmark`: 2M records, a checkpoint of 307 MB, one thread, log in memory and in virtual time, on a shared, busy
@@ -53,4 +68,5 @@ taking the tables from a checkpoint other than the one with the lowest start (6)
 
 - A disk that fills before a checkpoint is due stops the log from growing, so none becomes due. `sealstore checkpoint`
   resolves that.
-- A reader whose memory is corrupted can write a checkpoint before the digest comparison notices.
+- A bit that flips in the replay tables is noticed only once it changes a verdict. A writer that reaches no other reader
+  checks its records but not its verdicts.

@@ -37,6 +37,7 @@ final class CheckpointScheduler {
   private final CheckpointCatalog catalog;
   private final LogTailer tailer;
   private final DiskPressureTracker diskPressure;
+  private final StateAuditor auditor;
   private final ConfirmingAppender appender;
   private final int replicaIndex;
   private final OnDemandTimer stepTimer;
@@ -45,7 +46,7 @@ final class CheckpointScheduler {
   private final Metrics.Counter abandonCounter;
   private final Metrics.Counter writtenBytesCounter;
   private @Nullable CheckpointWriter writer;
-  private @Nullable CheckpointedState writerState;
+
   private long writerStartNanos;
   private long requestOffset;
   private long intervalBytes;
@@ -60,13 +61,15 @@ final class CheckpointScheduler {
       BucketRange buckets,
       CheckpointCatalog catalog,
       LogTailer tailer,
-      DiskPressureTracker diskPressure) {
+      DiskPressureTracker diskPressure,
+      StateAuditor auditor) {
     this.environment = context.environment();
     this.settings = settings;
     this.buckets = buckets;
     this.catalog = catalog;
     this.tailer = tailer;
     this.diskPressure = diskPressure;
+    this.auditor = auditor;
     this.appender = new ConfirmingAppender(context);
     this.replicaIndex = findReplicaIndex(context.topology(), environment.getSelf().nodeId());
     this.stepTimer = new OnDemandTimer(environment, this::runStep);
@@ -128,7 +131,6 @@ final class CheckpointScheduler {
       abandonCounter.add(catalog.getReplayOffset(buckets) == writer.getStartOffset() + 1 ? 0 : 1);
       appender.cancelAppends();
       writer = null;
-      writerState = null;
     }
   }
 
@@ -144,8 +146,9 @@ final class CheckpointScheduler {
 
   private void startWriting(CheckpointedState state) {
     writer =
-        new CheckpointWriter(appender, settings.chunkBytes(), buckets, getAppliedOffset(), state);
-    writerState = state;
+        new CheckpointWriter(
+            appender, auditor, settings.chunkBytes(), buckets, getAppliedOffset(), state);
+
     writerStartNanos = environment.getNanoTime();
     startCounter.increment();
     takeoverCounter.add(replicaIndex > 0 ? 1 : 0);
@@ -153,24 +156,26 @@ final class CheckpointScheduler {
   }
 
   private void runStep() {
-    if (writer == null || writerState == null) {
+    CheckpointWriter current = writer;
+    if (current == null) {
       return;
     }
-    long writtenBytes = writer.getWrittenBytes();
-    if (isRequested || writtenBytes <= computeAllowedBytes(writer, writerState)) {
-      writer.runStep();
-      writtenBytesCounter.add(writer.getWrittenBytes() - writtenBytes);
+    long writtenBytes = current.getWrittenBytes();
+    if (isRequested || writtenBytes <= computeAllowedBytes(current)) {
+      current.runStep();
+      writtenBytesCounter.add(current.getWrittenBytes() - writtenBytes);
     }
     stepTimer.arm(STEP_INTERVAL_NANOS);
   }
 
   /** Finishes within half an interval, but never writes faster than the log grows. */
-  private double computeAllowedBytes(CheckpointWriter current, CheckpointedState state) {
-    long growthBytes = state.replayer().getLogBytes() - current.getStartLogBytes();
+  private double computeAllowedBytes(CheckpointWriter current) {
     double bytesPerLogByte = Math.min(1, 2.0 * current.getEstimatedBytes() / intervalBytes);
     double elapsedSeconds =
         (double) (environment.getNanoTime() - writerStartNanos) / SECONDS.toNanos(1);
-    return Math.max(growthBytes * bytesPerLogByte, elapsedSeconds * settings.minBytesPerSecond());
+    return Math.max(
+        current.getLogGrowthBytes() * bytesPerLogByte,
+        elapsedSeconds * settings.minBytesPerSecond());
   }
 
   private long getAppliedOffset() {

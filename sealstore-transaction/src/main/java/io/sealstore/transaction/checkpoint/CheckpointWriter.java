@@ -5,19 +5,23 @@ import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkHeader;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkList;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ManifestHeader;
 import io.sealstore.transaction.replay.ReplaySnapshot;
+import io.sealstore.transaction.replay.Replayer;
 import java.nio.ByteBuffer;
 import org.agrona.collections.LongArrayList;
 
 /**
  * Writes one checkpoint, a chunk per step: the replay tables exactly as of the start, each record
- * as it is when the cursor reaches it, and the manifest once every chunk is released (rule 11).
+ * as it is when the cursor reaches it, and the manifest once every chunk is released and the state
+ * has passed its audit (rule 11).
  */
 final class CheckpointWriter {
   private static final int MAX_PENDING_CHUNKS = 16;
 
   private final ConfirmingAppender appender;
+  private final StateAuditor auditor;
   private final int chunkBytes;
   private final ChunkHeader header;
+  private final Replayer replayer;
   private final long startLogBytes;
   private final long estimatedBytes;
   private final ReplaySnapshot tables;
@@ -26,21 +30,26 @@ final class CheckpointWriter {
   private final LongArrayList chunkOffsets = new LongArrayList();
   private int tableChunkCount;
   private long writtenBytes;
+  private boolean isAuditStarted;
+  private boolean isConfirmed;
   private boolean isManifestAppended;
 
   /** {@code state} must have applied the log exactly through {@code startOffset}. */
   CheckpointWriter(
       ConfirmingAppender appender,
+      StateAuditor auditor,
       int chunkBytes,
       BucketRange buckets,
       long startOffset,
       CheckpointedState state) {
     this.appender = appender;
+    this.auditor = auditor;
     this.chunkBytes = chunkBytes;
     this.header = new ChunkHeader(buckets, startOffset);
-    this.startLogBytes = state.replayer().getLogBytes();
-    this.tables = state.replayer().takeSnapshot();
-    this.records = new RecordChunks(state.store().openCursor(buckets), chunkBytes);
+    this.replayer = state.replayer();
+    this.startLogBytes = replayer.getLogBytes();
+    this.tables = replayer.takeSnapshot();
+    this.records = new RecordChunks(state.store().openVerifyingCursor(), chunkBytes);
     this.estimatedBytes = tables.getRowBytes() + state.store().getDataBytes();
   }
 
@@ -48,8 +57,9 @@ final class CheckpointWriter {
     return header.startOffset();
   }
 
-  long getStartLogBytes() {
-    return startLogBytes;
+  /** Returns the size of the batches that have been applied since the start. */
+  long getLogGrowthBytes() {
+    return replayer.getLogBytes() - startLogBytes;
   }
 
   long getEstimatedBytes() {
@@ -60,7 +70,7 @@ final class CheckpointWriter {
     return writtenBytes;
   }
 
-  /** Appends at most one entry. */
+  /** Appends at most one entry. The audit may reload the reader, which stops this writer. */
   void runStep() {
     if (appender.getPendingCount() >= MAX_PENDING_CHUNKS) {
       return;
@@ -73,9 +83,21 @@ final class CheckpointWriter {
       if (fragments.hasRemaining()) {
         appendChunk(CheckpointEntries.encodeRecordChunk(header, fragments));
       }
-    } else if (appender.getPendingCount() == 0 && !isManifestAppended) {
+    } else if (!isAuditStarted) {
+      startAudit();
+    } else if (isConfirmed && appender.getPendingCount() == 0 && !isManifestAppended) {
       isManifestAppended = true;
       appendManifest();
+    }
+  }
+
+  /** Digests are cumulative, so those after the last copy cover the whole checkpoint. */
+  private void startAudit() {
+    isAuditStarted = true;
+    if (records.matchesDigest()) {
+      auditor.requestAudit(() -> isConfirmed = true);
+    } else {
+      auditor.reportCorruptRecords();
     }
   }
 

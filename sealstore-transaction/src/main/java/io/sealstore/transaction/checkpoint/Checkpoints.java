@@ -56,6 +56,7 @@ public final class Checkpoints {
       ReleaseTracker releases,
       EntryFetcher fetcher,
       LogTailer tailer,
+      StateAuditor auditor,
       Listener listener) {
     this.buckets = buckets;
     this.tailer = tailer;
@@ -65,7 +66,7 @@ public final class Checkpoints {
     this.pipeline = new EntryPipeline(context, fetcher, this::finishRestore, this::abortRestore);
     var diskPressure = new DiskPressureTracker(context.environment());
     this.scheduler =
-        new CheckpointScheduler(context, settings, buckets, catalog, tailer, diskPressure);
+        new CheckpointScheduler(context, settings, buckets, catalog, tailer, diskPressure, auditor);
     this.trimmer = new LogTrimmer(context, settings, catalog, releases, diskPressure);
     this.requests = new CheckpointRequests(context);
     Metrics metrics = context.environment().getMetrics();

@@ -3,8 +3,8 @@ package io.sealstore.transaction.checkpoint;
 import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.log.FragmentCursor;
 import io.sealstore.transaction.format.Bytes;
-import io.sealstore.transaction.store.RecordCursor;
 import io.sealstore.transaction.store.RecordStore;
+import io.sealstore.transaction.store.VerifyingCursor;
 import java.nio.ByteBuffer;
 
 /**
@@ -24,14 +24,14 @@ final class RecordChunks {
   /** Bounds the time of a step among tiny or deleted records. */
   private static final int BYTES_PER_VISIT = 96;
 
-  private final RecordCursor cursor;
+  private final VerifyingCursor cursor;
   private final int chunkBytes;
   private ByteBuffer fragments = Entries.wrap(new byte[0]);
   private int fragmentBucket;
   private int fragmentOffset;
   private boolean hasMoreRecords = true;
 
-  RecordChunks(RecordCursor cursor, int chunkBytes) {
+  RecordChunks(VerifyingCursor cursor, int chunkBytes) {
     this.cursor = cursor;
     this.chunkBytes = chunkBytes;
   }
@@ -53,6 +53,11 @@ final class RecordChunks {
 
   boolean hasMoreRecords() {
     return hasMoreRecords;
+  }
+
+  /** After the last record, returns whether the copies have the store's digest. */
+  boolean matchesDigest() {
+    return cursor.matchesDigest();
   }
 
   /** Returns the fragments of the next chunk, possibly none, in a buffer that is reused. */

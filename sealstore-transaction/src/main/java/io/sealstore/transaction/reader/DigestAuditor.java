@@ -12,6 +12,7 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.transaction.StateDigests;
+import io.sealstore.transaction.checkpoint.StateAuditor;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -29,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * a few readers of other shards. A reader whose digest is not the most frequent one reloads, and in
  * a tie so do those that disagree with it.
  */
-final class DigestAuditor {
+final class DigestAuditor implements StateAuditor {
   private static final Logger LOG = LoggerFactory.getLogger(DigestAuditor.class);
   private static final long ROUND_NANOS = SECONDS.toNanos(1);
   private static final int OTHER_SHARD_PEER_COUNT = 2;
@@ -45,6 +46,7 @@ final class DigestAuditor {
   private @Nullable StateDigests ownDigests;
   private List<String> peerIds;
   private long requestId;
+  private @Nullable Runnable onConfirmed;
 
   DigestAuditor(NodeContext context, Supplier<ShardState> currentState, Runnable reloadTask) {
     this.environment = context.environment();
@@ -60,12 +62,26 @@ final class DigestAuditor {
         metrics.getCounter(
             "reader_digest_mismatches", "Digests that differed from another reader's");
     this.divergenceCounter =
-        metrics.getCounter(
-            "reader_divergences", "Reloads because no majority confirmed the digests");
+        metrics.getCounter("reader_divergences", "Reloads because the state failed a digest check");
     environment.addMessageHandler(DigestReply.class, this::handleReply);
     environment.addMessageHandler(
         DisputeDigests.class, (_, dispute) -> discardState(dispute.digests()));
-    environment.scheduleRepeatedly(ROUND_NANOS, this::startRound);
+    scheduleNextRound();
+  }
+
+  /** A reader that does not answer has no vote, or else its failure would stop the trim. */
+  @Override
+  public void requestAudit(Runnable onConfirmed) {
+    startRound();
+    this.onConfirmed = onConfirmed;
+    if (peerIds.isEmpty()) {
+      finishRound();
+    }
+  }
+
+  @Override
+  public void reportCorruptRecords() {
+    reloadState("The records in memory do not have the digest of their writes");
   }
 
   /** Takes the readers of other shards that follow this one, which spreads the requests evenly. */
@@ -83,11 +99,24 @@ final class DigestAuditor {
     return peerIds;
   }
 
+  /** Gives the current round its full time, also if an audit has started it. */
+  private void scheduleNextRound() {
+    long roundId = requestId;
+    environment.schedule(
+        ROUND_NANOS,
+        () -> {
+          if (roundId == requestId) {
+            startRound();
+          }
+        });
+  }
+
   private void startRound() {
     finishRound();
     ShardState state = currentState.get();
     ownDigests = state.findDigests(state.getAppliedOffset());
     requestId = environment.createRequestId();
+    scheduleNextRound();
     if (ownDigests != null && ownDigests.offset() > 0) {
       for (String peerId : peerIds) {
         environment.getPeer(peerId).send(new DigestRequest(requestId, ownDigests.offset()));
@@ -98,6 +127,9 @@ final class DigestAuditor {
   private void handleReply(Peer sender, DigestReply reply) {
     if (ownDigests != null && reply.requestId() == requestId) {
       replies.put(sender, reply.digests());
+      if (reply.digests().equals(ownDigests)) {
+        confirmAudit();
+      }
       if (replies.size() == peerIds.size()) {
         finishRound();
       }
@@ -105,28 +137,41 @@ final class DigestAuditor {
   }
 
   private void finishRound() {
-    StateDigests own = ownDigests;
-    if (own != null && isConfirmed(own, StateDigests::verdictDigest)) {
-      // Other verdicts imply other records, so such a reader has no vote on the records.
-      replies
-          .values()
-          .removeIf(other ->
-              !other.buckets().equals(own.buckets())
-                  || other.verdictDigest() != own.verdictDigest());
-      if (!isConfirmed(own, StateDigests::recordDigest)) {
-        discardState(own);
+    if (ownDigests != null) {
+      if (isConfirmed(ownDigests)) {
+        confirmAudit();
+      } else {
+        discardState(ownDigests);
       }
-    } else if (own != null) {
-      discardState(own);
     }
     ownDigests = null;
+    onConfirmed = null;
     replies.clear();
+  }
+
+  private void confirmAudit() {
+    if (onConfirmed != null) {
+      onConfirmed.run();
+      onConfirmed = null;
+    }
+  }
+
+  private boolean isConfirmed(StateDigests own) {
+    if (!hasMostVotes(own, StateDigests::verdictDigest)) {
+      return false;
+    }
+    // Other verdicts imply other records, so such a reader has no vote on the records.
+    replies
+        .values()
+        .removeIf(other ->
+            !other.buckets().equals(own.buckets()) || other.verdictDigest() != own.verdictDigest());
+    return hasMostVotes(own, StateDigests::recordDigest);
   }
 
   /**
    * Returns whether the own digest is the only most frequent one. In a tie, disputes the others.
    */
-  private boolean isConfirmed(StateDigests own, ToLongFunction<StateDigests> getDigest) {
+  private boolean hasMostVotes(StateDigests own, ToLongFunction<StateDigests> getDigest) {
     long ownDigest = getDigest.applyAsLong(own);
     List<Long> votes = replies.values().stream().map(getDigest::applyAsLong).toList();
     int ownVoteCount = 1 + Collections.frequency(votes, ownDigest);
@@ -151,9 +196,13 @@ final class DigestAuditor {
   /** Reloads unless the state that had {@code digests} has been replaced meanwhile. */
   private void discardState(StateDigests digests) {
     if (digests.equals(currentState.get().findDigests(digests.offset()))) {
-      LOG.error("No majority of the readers confirms {}; reloading from the log", digests);
-      divergenceCounter.increment();
-      reloadTask.run();
+      reloadState("No majority of the readers confirms " + digests);
     }
+  }
+
+  private void reloadState(String reason) {
+    LOG.error("{}; reloading from the log", reason);
+    divergenceCounter.increment();
+    reloadTask.run();
   }
 }

@@ -59,7 +59,7 @@ public final class Reader {
     this.reads = new ReadService(environment, settings, shard, executor);
     this.inspections = new InspectionService(environment, () -> state);
     this.verdicts = new VerdictPublisher(environment);
-    new DigestAuditor(context, () -> state, () -> reloadState(Layout.FIRST_OFFSET));
+    var auditor = new DigestAuditor(context, () -> state, () -> reloadState(Layout.FIRST_OFFSET));
     // Added before the tailer's flush handler so that it runs after it, on the newest snapshot.
     environment.addFlushHandler(this::answerRequests);
     this.releases = new ReleaseTracker(context, /* isContinuous= */ true);
@@ -71,7 +71,14 @@ public final class Reader {
     this.tailer = new LogTailer(context, releases, fetcher, tags, listener);
     this.checkpoints =
         new Checkpoints(
-            context, settings.checkpoints(), shard.buckets(), releases, fetcher, tailer, listener);
+            context,
+            settings.checkpoints(),
+            shard.buckets(),
+            releases,
+            fetcher,
+            tailer,
+            auditor,
+            listener);
     environment.addMessageHandler(PollReader.class, (gateway, _) -> gateway.send(createProgress()));
     environment.scheduleRepeatedly(RETENTION_INTERVAL_NANOS, this::discardOldSnapshots);
     environment.addShutdownHandler(() -> state.close());

@@ -88,6 +88,17 @@ public final class RecordCursor {
     return ByteBuffer.allocate(Long.BYTES).putLong(BucketRange.getFirstHash(bucket)).array();
   }
 
+  /** Returns whether the cursor has passed {@code key}, which need not have a record. */
+  boolean hasVisited(KeySlice key) {
+    int order = isFinished ? -1 : Long.compareUnsigned(key.partitionHash, nextHash);
+    if (order != 0 || lastKey == null) {
+      return order < 0;
+    }
+    return Arrays.compareUnsigned(
+            key.bytes, key.offset, key.offset + key.size, lastKey.bytes, 0, lastKey.size)
+        <= 0;
+  }
+
   private void readResumeToken(byte[] token, BucketRange buckets) {
     if (token.length < Long.BYTES) {
       throw new IllegalArgumentException("resumeTokenBytes=" + token.length + " is below 8");

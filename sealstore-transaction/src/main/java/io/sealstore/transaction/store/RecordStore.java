@@ -155,6 +155,13 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     return new RecordCursor(this, buckets, LATEST_SNAPSHOT, null, KeySlice.NO_BYTES);
   }
 
+  /** As {@link #openCursor} for all buckets. Only the most recent result can match the digest. */
+  public VerifyingCursor openVerifyingCursor() {
+    var cursor = new VerifyingCursor(openCursor(BucketRange.ALL), getDigest());
+    totals.setCursor(cursor);
+    return cursor;
+  }
+
   /**
    * Returns a cursor over the records of the table of the key {@code table} at {@code snapshot}.
    *

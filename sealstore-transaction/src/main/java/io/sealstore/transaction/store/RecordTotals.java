@@ -2,6 +2,7 @@ package io.sealstore.transaction.store;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The count, size and digest of the live records. A digest is the sum of the hashes of each
@@ -11,6 +12,7 @@ final class RecordTotals {
   private static final Hasher64 HASHER = Hashing.xxh3_64();
 
   private byte[] valueBuffer = KeySlice.NO_BYTES;
+  private @Nullable VerifyingCursor cursor;
   private long digest;
   private long recordCount;
   private long dataBytes;
@@ -35,6 +37,11 @@ final class RecordTotals {
     updateTotals(-1, key, Records.getVersion(record), valueBuffer, 0, valueSize);
   }
 
+  /** Passes each later change of the digest to {@code cursor}, instead of an earlier one. */
+  void setCursor(VerifyingCursor cursor) {
+    this.cursor = cursor;
+  }
+
   long getDigest() {
     return digest;
   }
@@ -49,7 +56,11 @@ final class RecordTotals {
 
   private void updateTotals(
       long sign, KeySlice key, long version, byte[] source, int valueOffset, int valueSize) {
-    digest += sign * hashRecord(key, version, source, valueOffset, valueSize);
+    long digestDelta = sign * hashRecord(key, version, source, valueOffset, valueSize);
+    digest += digestDelta;
+    if (cursor != null) {
+      cursor.recordWrite(key, digestDelta);
+    }
     recordCount += sign;
     dataBytes += sign * (key.size + valueSize);
   }

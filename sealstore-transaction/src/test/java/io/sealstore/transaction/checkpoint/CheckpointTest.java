@@ -4,10 +4,18 @@ import static io.sealstore.transaction.checkpoint.ReaderCluster.getReaderId;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealstore.Key;
+import io.sealstore.Position;
+import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.TransactionId;
+import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.transaction.reader.ReaderSettings;
 import io.sealstore.transaction.replay.RandomRecords;
 import io.sealstore.transaction.replay.ReplayFormat;
+import io.sealstore.transaction.store.StoreFaults;
 import io.sealstore.transaction.store.StoreSettings;
+import java.util.List;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
@@ -22,6 +30,7 @@ class CheckpointTest {
   private static final int MAX_BATCH_COUNT = 20_000;
   private static final String FIRST_REPLICA = getReaderId(0, 0);
   private static final String SECOND_REPLICA = getReaderId(0, 1);
+  private static final Key COLD_KEY = Key.of("archive", "never overwritten");
   private static final ReaderSettings SETTINGS =
       new ReaderSettings(
           new ReplayFormat(4, 20, 600, 10, 100, 4),
@@ -147,6 +156,26 @@ class CheckpointTest {
     cluster.assertReadersEqualReference();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void completesNoCheckpointOfValueThatChangedInMemory(int replicaCount) {
+    cluster.startReaders(1, replicaCount);
+    appendColdRecord();
+    StoreFaults.flipValueBit(cluster.getStore(FIRST_REPLICA), COLD_KEY);
+
+    assertCheckpointIsCorrectAfterReload();
+  }
+
+  @Test
+  void completesNoCheckpointOfStateThatDiffersFromOtherReplica() {
+    cluster.startReaders(1, 2);
+    appendColdRecord();
+    byte[] key = COLD_KEY.getEncoded();
+    cluster.getStore(FIRST_REPLICA).delete(key, 0, key.length, Position.pack(1, 1));
+
+    assertCheckpointIsCorrectAfterReload();
+  }
+
   @Test
   void checkpointsEmptyStore() {
     cluster.startReaders(1, 1);
@@ -181,6 +210,24 @@ class CheckpointTest {
       cluster.assertReadersEqualReference();
     }
     assertThat(cluster.log.getTrimOffset()).isGreaterThan(1);
+  }
+
+  private void appendColdRecord() {
+    var id = new TransactionId(-1, 0, 1);
+    List<Mutation> writes = List.of(Mutation.ofPut(COLD_KEY, new byte[8]));
+    cluster.appendBatch(List.of(new TransactionRecord(id, 0, 0, ReadSet.EMPTY, writes, List.of())));
+    cluster.assertReadersEqualReference();
+  }
+
+  private void assertCheckpointIsCorrectAfterReload() {
+    cluster.requestCheckpoint(FIRST_REPLICA);
+    long reloadCount = getMetric(FIRST_REPLICA, "reader_divergences_total");
+
+    cluster.startReaders(1, 1);
+
+    cluster.assertReadersEqualReference();
+    assertThat(getMetric(FIRST_REPLICA, "restore_starts_total")).isEqualTo(1);
+    assertThat(reloadCount).isEqualTo(1);
   }
 
   /** Appends until everything that is in the log now has been trimmed. */

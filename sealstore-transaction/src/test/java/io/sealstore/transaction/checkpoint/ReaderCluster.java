@@ -20,11 +20,13 @@ import io.sealstore.transaction.TestNetwork;
 import io.sealstore.transaction.format.BatchEntry;
 import io.sealstore.transaction.format.MutationSink;
 import io.sealstore.transaction.reader.Reader;
+import io.sealstore.transaction.reader.ReaderInternals;
 import io.sealstore.transaction.reader.ReaderSettings;
 import io.sealstore.transaction.replay.Replayer;
 import io.sealstore.transaction.store.RecordStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -36,6 +38,7 @@ final class ReaderCluster implements AutoCloseable {
   private final ReaderSettings settings;
   private final Environment operator = network.startNode("operator");
   private final List<AdminMessage> replies = new ArrayList<>();
+  private final Map<String, Reader> readersById = new TreeMap<>();
   private final Replayer referenceReplayer;
   private final RecordStore referenceStore;
   private final NavigableMap<Long, Long> referenceDigestsByOffset = new TreeMap<>();
@@ -63,8 +66,12 @@ final class ReaderCluster implements AutoCloseable {
 
   void startReader(String nodeId) {
     var context = NodeContext.create(network.startNode(nodeId), topology);
-    new Reader(context, settings);
+    readersById.put(nodeId, new Reader(context, settings));
     context.layouts().adoptLayout(log.getLayout());
+  }
+
+  RecordStore getStore(String readerId) {
+    return ReaderInternals.getStore(readersById.get(readerId));
   }
 
   void appendBatch(List<TransactionRecord> batch) {

@@ -103,6 +103,21 @@ class RecordStoreModelTest {
   }
 
   @RepeatedTest(SEED_COUNT)
+  void verifyingCursorMatchesDigestDespiteWrites() {
+    store = new RecordStore(StoreSettings.ofTinySizes(1024));
+    writeRandomly(1500);
+    VerifyingCursor cursor = store.openVerifyingCursor();
+    assertThat(cursor.matchesDigest()).isFalse();
+
+    while (cursor.visitRecords(1 + random.nextInt(20), (_, _, _, _, _) -> random.nextInt(10) > 0)) {
+      writeRandomly(random.nextInt(30));
+    }
+    writeRandomly(30);
+
+    assertThat(cursor.matchesDigest()).isTrue();
+  }
+
+  @RepeatedTest(SEED_COUNT)
   void tableCursorResumesOnAnotherReplicaAtItsSnapshot() {
     store = new RecordStore(StoreSettings.ofTinySizes(16 << 20));
     writeRandomly(1500);
