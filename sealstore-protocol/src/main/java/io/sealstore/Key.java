@@ -105,6 +105,15 @@ public final class Key implements Comparable<Key> {
     return HEADER_BYTES + bytes[keyOffset] + partitionKeyBytes;
   }
 
+  /** Internal. Returns a weak hash of the table of the encoded key at {@code keyOffset}. */
+  public static int hashTable(byte[] bytes, int keyOffset) {
+    int tableHash = 0;
+    for (int index = 0; index < bytes[keyOffset]; index++) {
+      tableHash = 31 * tableHash + bytes[keyOffset + HEADER_BYTES + index];
+    }
+    return tableHash;
+  }
+
   /** Internal. Returns whether the encoded key at the start of {@code bytes} has this table. */
   public boolean hasSameTable(byte[] bytes) {
     return Arrays.equals(

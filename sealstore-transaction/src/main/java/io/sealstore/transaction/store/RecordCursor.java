@@ -69,7 +69,9 @@ public final class RecordCursor {
     store.prepareRead(snapshot);
     remainingVisitCount = maxVisitCount;
     while (!isFinished && remainingVisitCount > 0) {
-      visitBatch(visitor);
+      if (!skipBucketsWithoutTable()) {
+        visitBatch(visitor);
+      }
     }
     return !isFinished;
   }
@@ -114,6 +116,20 @@ public final class RecordCursor {
       throw new IllegalArgumentException(
           "resumeToken has bucket=" + bucket + " outside " + buckets);
     }
+  }
+
+  /** Returns whether the position has moved. */
+  private boolean skipBucketsWithoutTable() {
+    int bucket = BucketRange.getBucket(nextHash);
+    int nextBucket =
+        table == null ? bucket : store.getIndex().getTableBuckets().findNextBucket(table, bucket);
+    if (nextBucket == bucket) {
+      return false;
+    }
+    isFinished = nextBucket > BucketRange.getBucket(lastHash);
+    nextHash = BucketRange.getFirstHash(nextBucket);
+    lastKey = null;
+    return true;
   }
 
   private void visitBatch(RecordVisitor visitor) {

@@ -23,6 +23,7 @@ final class RecordIndex {
   private final HashIndex partitionIndex;
   private final HashIndex keyIndex;
   private final OrderedIndex orderedIndex;
+  private final TableBuckets tableBuckets = new TableBuckets();
   private final KeySlice purgedKey = new KeySlice();
   private final LongList addresses = new LongList();
 
@@ -51,6 +52,10 @@ final class RecordIndex {
 
   HashIndex getPartitionIndex() {
     return partitionIndex;
+  }
+
+  TableBuckets getTableBuckets() {
+    return tableBuckets;
   }
 
   /** Loads the slots and then the records of {@code locators} into the CPU cache. */
@@ -103,6 +108,7 @@ final class RecordIndex {
   }
 
   void insertRecord(KeySlice key, long record) {
+    tableBuckets.addKey(key);
     selectIndex(getLocator(key)).insertBlock(key.indexHash, record);
     if (key.hasSortKey()) {
       long slot = findHeaderSlot(key);

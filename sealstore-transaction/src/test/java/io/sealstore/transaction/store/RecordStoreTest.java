@@ -49,6 +49,26 @@ class RecordStoreTest {
     assertThat(store.get(key, 3).version()).isEqualTo(3);
   }
 
+  @Test
+  void scansSmallTableWithoutVisitingOtherPartitions() {
+    for (int number = 0; number < 10_000; number++) {
+      applyWrite(store, Key.of("large", "p" + number), new byte[1], 1);
+    }
+    applyWrite(store, KEY, new byte[1], 1);
+
+    List<Key> keys = new ArrayList<>();
+    boolean hasMore =
+        store
+            .openTableCursor(BucketRange.ALL, KEY, 1, new byte[0])
+            .visitRecords(
+                200,
+                (_, bytes, keySize, _, _) ->
+                    keys.add(Key.wrapEncoded(Arrays.copyOf(bytes, keySize))));
+
+    assertThat(hasMore).isFalse();
+    assertThat(keys).containsExactly(KEY);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void endsScanPageAfterManyDeletedRecords(boolean isReverse) {

@@ -1,0 +1,31 @@
+package io.sealstore.transaction.store;
+
+import io.sealstore.Key;
+import io.sealstore.protocol.BucketRange;
+import java.util.BitSet;
+
+/**
+ * The buckets in which each table may have records, so that the scan of a small table skips the
+ * others. Tables share a fixed number of bit sets and no bit is cleared, so it can only include too
+ * many buckets.
+ */
+final class TableBuckets {
+  private static final int SET_COUNT = 256;
+
+  private final BitSet bits = new BitSet(SET_COUNT * BucketRange.BUCKET_COUNT);
+
+  void addKey(KeySlice key) {
+    bits.set(getFirstBit(key.bytes, key.offset) + BucketRange.getBucket(key.partitionHash));
+  }
+
+  /** Returns the lowest bucket of {@code table} from {@code bucket} on, or the bucket count. */
+  int findNextBucket(Key table, int bucket) {
+    int firstBit = getFirstBit(table.getEncoded(), 0);
+    int bit = bits.nextSetBit(firstBit + bucket);
+    return bit < 0 ? BucketRange.BUCKET_COUNT : Math.min(bit - firstBit, BucketRange.BUCKET_COUNT);
+  }
+
+  private static int getFirstBit(byte[] bytes, int keyOffset) {
+    return Math.floorMod(Key.hashTable(bytes, keyOffset), SET_COUNT) * BucketRange.BUCKET_COUNT;
+  }
+}
