@@ -28,6 +28,7 @@ class YcsbTest {
     cluster = ProcessCluster.startCluster(directory, 0);
     var properties = new Properties();
     properties.setProperty("sealstore.config", cluster.getClusterFile().toString());
+    properties.setProperty("fieldcount", "1");
     binding = new SealstoreBinding();
     binding.setProperties(properties);
     binding.init();
@@ -83,7 +84,6 @@ class YcsbTest {
     assertThat(StringByteIterator.getStringMap(result)).isEqualTo(Map.of("a", "1", "b", "4"));
     binding.delete("fields", "user1");
     assertThat(binding.read("fields", "user1", null, result)).isEqualTo(Status.NOT_FOUND);
-    assertThat(binding.update("fields", "user1", Map.of())).isEqualTo(Status.NOT_FOUND);
   }
 
   @SuppressWarnings("JdkObsolete") // YCSB's interface requires a Vector.

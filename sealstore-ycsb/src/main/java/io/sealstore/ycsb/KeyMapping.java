@@ -4,26 +4,37 @@ import io.sealstore.Key;
 import java.util.Optional;
 
 /**
- * Maps YCSB's one ordered key space to partitions by range. A key is "user" and a decimal number.
- * Its first {@link #DIGIT_COUNT} digits, padded with zeros, are the partition key, and the whole
- * key is the sort key. Visiting the partitions in numeric order therefore visits all keys in order.
+ * Maps each field of a YCSB row to one record, in partitions by range. A YCSB key is "user" and a
+ * decimal number. Its first two digits, padded with zeros, are the partition key. The sort key is
+ * the whole key, a slash, which sorts below every digit, and the field name. Visiting the
+ * partitions in numeric order therefore visits the rows in key order.
  */
 final class KeyMapping {
   private static final String KEY_PREFIX = "user";
-  private static final int DIGIT_COUNT = 2;
+  private static final char SEPARATOR = '/';
   private static final int LAST_PARTITION = 99;
 
   private KeyMapping() {}
 
-  static Key mapKey(String table, String ycsbKey) {
-    int endIndex = KEY_PREFIX.length() + DIGIT_COUNT;
-    String padded = ycsbKey + "0".repeat(DIGIT_COUNT);
-    if (!ycsbKey.startsWith(KEY_PREFIX)
-        || !padded.substring(KEY_PREFIX.length(), endIndex).chars().allMatch(Character::isDigit)) {
+  /** With an empty {@code field}, the sort key is a prefix of those of all fields of the row. */
+  static Key mapKey(String table, String rowKey, String field) {
+    if (!rowKey.startsWith(KEY_PREFIX)
+        || !rowKey.chars().skip(KEY_PREFIX.length()).allMatch(Character::isDigit)) {
       throw new IllegalArgumentException(
-          "key=" + ycsbKey + " is not " + KEY_PREFIX + " followed by digits");
+          "key=" + rowKey + " is not " + KEY_PREFIX + " followed by digits");
     }
-    return Key.of(table, padded.substring(KEY_PREFIX.length(), endIndex), ycsbKey);
+    String partitionKey = (rowKey + "00").substring(KEY_PREFIX.length(), KEY_PREFIX.length() + 2);
+    return Key.of(table, partitionKey, rowKey + SEPARATOR + field);
+  }
+
+  static String getRowKey(Key key) {
+    String sortKey = key.getSortKey();
+    return sortKey.substring(0, sortKey.indexOf(SEPARATOR));
+  }
+
+  static String getField(Key key) {
+    String sortKey = key.getSortKey();
+    return sortKey.substring(sortKey.indexOf(SEPARATOR) + 1);
   }
 
   /** Returns the first key of the partition that follows the one of {@code key}, if any. */

@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.sealstore.Key;
 import io.sealstore.client.AsyncReadTransaction;
 import io.sealstore.client.AsyncSealstoreClient;
-import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.ClientConnection;
 import io.sealstore.client.ClientPool;
@@ -15,6 +14,7 @@ import io.sealstore.client.VersionedRecord;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,7 +24,6 @@ import java.util.Vector;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +32,7 @@ import site.ycsb.ByteIterator;
 import site.ycsb.DB;
 import site.ycsb.DBException;
 import site.ycsb.Status;
+import site.ycsb.workloads.CoreWorkload;
 
 /**
  * Runs each YCSB operation as one strictly serializable transaction. The property {@code
@@ -59,69 +59,77 @@ public final class SealstoreBinding extends DB {
   @Override
   public Status read(
       String table, String key, @Nullable Set<String> fields, Map<String, ByteIterator> result) {
-    Key mappedKey = KeyMapping.mapKey(table, key);
+    ScanQuery query = createRowQuery(table, key);
     return awaitStatus(
-        getClient().runReadOnly(transaction -> transaction.get(mappedKey)),
+        getClient().runReadOnly(transaction -> transaction.scan(query)),
         outcome -> {
-          outcome.value().ifPresent(value -> selectFields(value, fields, result));
-          return outcome.value().isPresent() ? Status.OK : Status.NOT_FOUND;
+          outcome.value().records().forEach(record -> selectField(record, fields, result));
+          return outcome.value().records().isEmpty() ? Status.NOT_FOUND : Status.OK;
         });
   }
 
+  /** Every row must have the number of fields in YCSB's property {@code fieldcount}. */
   @Override
   @SuppressWarnings("NonApiType") // YCSB defines the signature.
   public Status scan(
       String table,
       String startKey,
-      int recordCount,
+      int rowCount,
       @Nullable Set<String> fields,
       Vector<HashMap<String, ByteIterator>> result) {
-    Key mappedKey = KeyMapping.mapKey(table, startKey);
+    Key firstKey = KeyMapping.mapKey(table, startKey, "");
+    int limit =
+        rowCount
+            * Integer.parseInt(
+                getProperties()
+                    .getProperty(
+                        CoreWorkload.FIELD_COUNT_PROPERTY,
+                        CoreWorkload.FIELD_COUNT_PROPERTY_DEFAULT));
     return awaitStatus(
-        getClient().runReadOnly(transaction -> scanPartitions(transaction, mappedKey, recordCount)),
+        getClient().runReadOnly(transaction -> scanPartitions(transaction, firstKey, limit)),
         outcome -> {
+          Map<String, HashMap<String, ByteIterator>> rows = new LinkedHashMap<>();
           for (VersionedRecord record : outcome.value()) {
-            var row = new HashMap<String, ByteIterator>();
-            selectFields(record.value(), fields, row);
-            result.add(row);
+            String rowKey = KeyMapping.getRowKey(record.key());
+            selectField(record, fields, rows.computeIfAbsent(rowKey, _ -> new HashMap<>()));
           }
+          result.addAll(rows.values());
           return Status.OK;
         });
   }
 
-  /** Reads the record, because an update replaces only some of its fields. */
+  /** Writes the fields without reading the row, so updates never conflict. */
   @Override
   public Status update(String table, String key, Map<String, ByteIterator> values) {
-    Key mappedKey = KeyMapping.mapKey(table, key);
-    Map<String, byte[]> changes = copyFields(values);
+    // An iterator can be consumed only once, but a transaction may run several times.
+    Map<Key, byte[]> records = new HashMap<>();
+    values.forEach(
+        (field, value) -> records.put(KeyMapping.mapKey(table, key, field), value.toArray()));
     return awaitStatus(
         getClient()
-            .runTransaction(transaction ->
-                transaction
-                    .get(mappedKey)
-                    .thenApply(value -> {
-                      if (value.isEmpty()) {
-                        return Status.NOT_FOUND;
-                      }
-                      Map<String, byte[]> fields = FieldCodec.decodeFields(value.get());
-                      fields.putAll(changes);
-                      transaction.put(mappedKey, FieldCodec.encodeFields(fields));
-                      return Status.OK;
-                    })),
-        outcome -> outcome.value());
+            .runTransaction(transaction -> {
+              records.forEach(transaction::put);
+              return completedFuture(true);
+            }),
+        _ -> Status.OK);
   }
 
   @Override
   public Status insert(String table, String key, Map<String, ByteIterator> values) {
-    Key mappedKey = KeyMapping.mapKey(table, key);
-    byte[] value = FieldCodec.encodeFields(copyFields(values));
-    return commitWrite(transaction -> transaction.put(mappedKey, value));
+    return update(table, key, values);
   }
 
   @Override
   public Status delete(String table, String key) {
-    Key mappedKey = KeyMapping.mapKey(table, key);
-    return commitWrite(transaction -> transaction.delete(mappedKey));
+    ScanQuery query = createRowQuery(table, key);
+    return awaitStatus(
+        getClient()
+            .runTransaction(transaction ->
+                transaction
+                    .scan(query)
+                    .thenAccept(page ->
+                        page.records().forEach(record -> transaction.delete(record.key())))),
+        _ -> Status.OK);
   }
 
   private static synchronized AsyncSealstoreClient createClient(Properties properties) {
@@ -157,14 +165,9 @@ public final class SealstoreBinding extends DB {
         });
   }
 
-  private Status commitWrite(Consumer<AsyncTransaction> writer) {
-    return awaitStatus(
-        getClient()
-            .runTransaction(transaction -> {
-              writer.accept(transaction);
-              return completedFuture(Status.OK);
-            }),
-        outcome -> outcome.value());
+  private static ScanQuery createRowQuery(String table, String rowKey) {
+    Key prefix = KeyMapping.mapKey(table, rowKey, "");
+    return ScanQuery.ofPartition(prefix).withPrefix(prefix.getSortKeyBytes());
   }
 
   private static <T> Status awaitStatus(CompletableFuture<T> call, Function<T, Status> handler) {
@@ -176,21 +179,12 @@ public final class SealstoreBinding extends DB {
     }
   }
 
-  /** An iterator can be consumed only once, but a transaction may run several times. */
-  private static Map<String, byte[]> copyFields(Map<String, ByteIterator> values) {
-    Map<String, byte[]> fields = new HashMap<>();
-    values.forEach((name, content) -> fields.put(name, content.toArray()));
-    return fields;
-  }
-
   /** YCSB selects all fields with {@code null}. */
-  private static void selectFields(
-      byte[] value, @Nullable Set<String> names, Map<String, ByteIterator> result) {
-    FieldCodec.decodeFields(value)
-        .forEach((name, content) -> {
-          if (names == null || names.contains(name)) {
-            result.put(name, new ByteArrayByteIterator(content));
-          }
-        });
+  private static void selectField(
+      VersionedRecord record, @Nullable Set<String> fields, Map<String, ByteIterator> row) {
+    String field = KeyMapping.getField(record.key());
+    if (fields == null || fields.contains(field)) {
+      row.put(field, new ByteArrayByteIterator(record.value()));
+    }
   }
 }
