@@ -12,6 +12,7 @@ import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.message.AdminMessage.DrainReply;
 import io.sealstore.protocol.message.AdminMessage.DrainRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.LogMessage.Release;
 import io.sealstore.simulator.workload.Workload;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -143,6 +144,24 @@ class OnlineOperationsScenarioTest {
       assertThat(scannedKeys).doesNotHaveDuplicates().hasSize(RECORD_COUNT);
       assertThat(cluster.getNode("reader-2").getHealth().readerBuckets())
           .isEqualTo(BucketRange.ofShard(2, 3));
+    }
+  }
+
+  @Test
+  void restartedReaderDoesNotServeBeforeItKnowsEndOfLog() {
+    try (var cluster = SimulatedCluster.startCluster(6, ClusterSpec.of(1, 1, 1, 0))) {
+      new ScenarioClient(cluster).commitRecord(0, 10);
+      SimulatedNode reader = cluster.getNode("reader-0");
+      reader.kill();
+      var heldReleases = cluster.holdMessages(Release.class);
+      reader.start();
+
+      cluster.runFor(Duration.ofMillis(300));
+      assertThat(reader.getHealth().isReaderServing()).isFalse();
+
+      heldReleases.releaseMessages();
+      cluster.waitUntil(() -> reader.getHealth().isReaderServing(), RECOVERY_TIMEOUT);
+      assertThat(reader.getHealth().appliedOffset()).isPositive();
     }
   }
 

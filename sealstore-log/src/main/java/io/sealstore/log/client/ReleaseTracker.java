@@ -31,6 +31,7 @@ public final class ReleaseTracker {
   private long trimOffset = Layout.FIRST_OFFSET;
   private long polledEndOffset;
   private int skippedPollCount;
+  private boolean hasReceivedRelease;
 
   /** Polls the sequencer. If {@code isContinuous}, it also receives every release at once. */
   public ReleaseTracker(NodeContext context, boolean isContinuous) {
@@ -45,6 +46,11 @@ public final class ReleaseTracker {
   /** Returns the layout that the other methods refer to. */
   public Layout getLayout() {
     return layout;
+  }
+
+  /** Until a sequencer has answered, the end offset can be a whole epoch behind the log. */
+  public boolean hasReceivedRelease() {
+    return hasReceivedRelease;
   }
 
   /** Returns the lowest offset that is not known to be final. */
@@ -105,6 +111,7 @@ public final class ReleaseTracker {
     if (release.epoch() != layout.epoch() || release.fromOffset() > endOffset) {
       return; // The next poll closes the gap.
     }
+    hasReceivedRelease = true;
     for (long offset : release.noOpOffsets()) {
       noOpOffsets.add(offset);
     }

@@ -114,7 +114,7 @@ public final class Reader {
   private void answerRequests() {
     long appliedOffset = state.getAppliedOffset();
     isServing =
-        releases.getLayout().isBootstrapped()
+        releases.hasReceivedRelease()
             && state.isReadable()
             && appliedOffset + 1 >= releases.getTrimOffset()
             && lagMonitor.updateLag(appliedOffset + 1, releases.getEndOffset());
