@@ -16,6 +16,9 @@ final class JvmSizing {
   /** A reader's replay tables alone can reach 1 GiB during a checkpoint. */
   private static final long MIN_HEAP_LIMIT_MEBIBYTES = 2048;
 
+  /** As in {@code bin/sealstore}. */
+  private static final long YOUNG_GENERATION_MEBIBYTES = 128;
+
   private JvmSizing() {}
 
   /** Returns the JVM options of {@code node}, separated by spaces. */
@@ -33,7 +36,7 @@ final class JvmSizing {
     long targetMebibytes = shareMebibytes * getHeapShares(node);
     return String.join(
         " ",
-        "-Xms" + targetMebibytes / 2 + "m",
+        "-Xms" + (YOUNG_GENERATION_MEBIBYTES + targetMebibytes / 2) + "m",
         "-Xmx" + Math.max(MIN_HEAP_LIMIT_MEBIBYTES, 2 * targetMebibytes) + "m",
         "-XX:ConcGCThreads=" + gcThreadCount,
         "-XX:ParallelGCThreads=" + gcThreadCount,

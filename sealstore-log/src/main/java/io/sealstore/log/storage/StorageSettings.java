@@ -26,7 +26,7 @@ public record StorageSettings(
       new StorageSettings(
           FileSettings.DEFAULT,
           /* maxBacklogBytes= */ 64 << 20,
-          /* cacheBytes= */ 32 << 20,
+          /* cacheBytes= */ 4 << 20,
           /* maxReplyBytes= */ 1 << 20,
           /* maxReadBytes= */ 8 << 20,
           /* maxPeerQueueBytes= */ 16 << 20,

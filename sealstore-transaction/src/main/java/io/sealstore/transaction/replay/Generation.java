@@ -7,7 +7,13 @@ abstract class Generation {
   /** The highest position of any row, or 0. */
   long highestPosition;
 
+  /** Whether a snapshot may still export these rows. */
+  boolean isShared;
+
   abstract boolean isFull();
+
+  /** Removes all rows. */
+  abstract void clearRows();
 
   /** Returns a generation that exports the current rows, whatever is inserted later. */
   abstract Generation takeSnapshot();

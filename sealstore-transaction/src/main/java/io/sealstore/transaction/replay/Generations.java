@@ -49,10 +49,7 @@ final class Generations<G extends Generation> {
   }
 
   G addGeneration() {
-    if (newestFirst.size() == maxGenerationCount) {
-      evictedPosition = newestFirst.removeLast().highestPosition;
-    }
-    G generation = factory.get();
+    G generation = newestFirst.size() == maxGenerationCount ? evictOldest() : factory.get();
     newestFirst.addFirst(generation);
     newest = generation;
     return generation;
@@ -62,8 +59,21 @@ final class Generations<G extends Generation> {
   List<Generation> takeSnapshot() {
     List<Generation> oldestFirst = new ArrayList<>();
     for (G generation : newestFirst.reversed()) {
+      generation.isShared = true;
       oldestFirst.add(generation.isFull() ? generation : generation.takeSnapshot());
     }
     return oldestFirst;
+  }
+
+  /** Returns an empty generation. Reusing the evicted one spares the collector from copying it. */
+  private G evictOldest() {
+    G oldest = newestFirst.removeLast();
+    evictedPosition = oldest.highestPosition;
+    if (oldest.isShared) {
+      return factory.get();
+    }
+    oldest.clearRows();
+    oldest.highestPosition = 0;
+    return oldest;
   }
 }

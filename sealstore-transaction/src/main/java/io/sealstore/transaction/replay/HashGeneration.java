@@ -88,6 +88,13 @@ final class HashGeneration extends Generation {
   }
 
   @Override
+  void clearRows() {
+    Arrays.fill(slots, EMPTY_SLOT);
+    rowCount = 0;
+    filter = null;
+  }
+
+  @Override
   HashGeneration takeSnapshot() {
     // An export needs no index.
     var copy = new HashGeneration(rowWidth, Arrays.copyOf(cells, rowCount * rowWidth), new int[0]);

@@ -4,6 +4,7 @@ import io.sealstore.Limits;
 import io.sealstore.protocol.transaction.RangeRead;
 import io.sealstore.transaction.format.Bytes;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * Written sort keys in log order, chained by partition hash from the newest to the oldest. Several
@@ -75,6 +76,12 @@ final class SortKeyGeneration extends Generation {
   @Override
   boolean isFull() {
     return getExportBytes() >= maxBytes;
+  }
+
+  @Override
+  void clearRows() {
+    Arrays.fill(chainHeads, NO_NODE);
+    endOffset = FIRST_NODE;
   }
 
   @Override
