@@ -80,13 +80,11 @@ final class TinySettings {
   }
 
   private ReaderSettings createReaderSettings() {
-    int generationCount = pickValue(2, 6);
     var format =
         new ReplayFormat(
-            generationCount,
+            /* generationCount= */ pickValue(2, 6),
             /* writesPerGeneration= */ pickValue(4, 100),
             /* sortKeyBytesPerGeneration= */ pickValue(100, 2000),
-            /* clientGenerationCount= */ generationCount,
             /* clientsPerGeneration= */ pickValue(4, 100),
             /* maxRangeSteps= */ pickValue(4, 1000),
             /* maxCounterCount= */ 1 << 10);

@@ -28,7 +28,7 @@ final class ClientTable {
   ClientTable(ReplayFormat format) {
     this.rows =
         new Generations<>(
-            format.clientGenerationCount(),
+            format.generationCount(),
             () -> new HashGeneration(ROW_WIDTH, format.clientsPerGeneration()));
   }
 
@@ -45,10 +45,6 @@ final class ClientTable {
       for (int index = 0; index < section.getRecordCount(); index++) {
         RecordView record = section.getRecord(index);
         sum += newest.loadHomeSlot(getKey(record.getClientId(), record.getSlot()));
-      }
-      for (int index = 0; index < section.getRecordCount(); index++) {
-        RecordView record = section.getRecord(index);
-        sum += newest.loadHomeRow(getKey(record.getClientId(), record.getSlot()));
       }
       prefetchSum = sum;
     }

@@ -82,11 +82,6 @@ final class HashGeneration extends Generation {
     return slots[getHomeSlotIndex(key)];
   }
 
-  /** Loads the row of the slot at which the search for {@code key} starts, or else any row. */
-  long loadHomeRow(long key) {
-    return cells[Math.max(0, getRow(loadHomeSlot(key)))];
-  }
-
   @Override
   boolean isFull() {
     return rowCount * rowWidth == cells.length;

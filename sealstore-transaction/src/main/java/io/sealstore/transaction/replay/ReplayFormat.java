@@ -6,12 +6,10 @@ import io.sealstore.Limits;
  * The sizes that verdicts depend on. They are part of the log format (rule 8): a cluster always
  * uses {@link #DEFAULT}, and only tests use smaller ones.
  *
- * @param generationCount the generations of key hashes and of sort keys, including the current one
+ * @param generationCount the generations that each table keeps, including the current one
  * @param writesPerGeneration the distinct key hashes in a generation of the conflict table
  * @param sortKeyBytesPerGeneration the size at which a generation of sort keys is full
- * @param clientGenerationCount the generations of the client table
- * @param clientsPerGeneration the distinct slots in a generation of the client table. While fewer
- *     are in use, they overwrite their own rows and evict nothing, whatever their commit rate.
+ * @param clientsPerGeneration the distinct slots in a generation of the client table
  * @param maxRangeSteps the recent sort keys that the range reads of one record may visit
  * @param maxCounterCount the counters whose value is not 0
  */
@@ -19,22 +17,17 @@ public record ReplayFormat(
     int generationCount,
     int writesPerGeneration,
     int sortKeyBytesPerGeneration,
-    int clientGenerationCount,
     int clientsPerGeneration,
     int maxRangeSteps,
     int maxCounterCount) {
-  /**
-   * The conflict table holds five million writes, and a client generation two slots of 60,000
-   * clients.
-   */
+  /** The current indexes fit a 1 MiB cache, and the conflict table holds five million writes. */
   public static final ReplayFormat DEFAULT =
-      new ReplayFormat(80, 1 << 16, 2_000_000, 20, 1 << 17, 1 << 16, Limits.MAX_COUNTER_COUNT);
+      new ReplayFormat(80, 1 << 16, 2_000_000, 1 << 15, 1 << 16, Limits.MAX_COUNTER_COUNT);
 
   public ReplayFormat {
     checkMinimum("generationCount", generationCount, 2);
     checkMinimum("writesPerGeneration", writesPerGeneration, 1);
     checkMinimum("sortKeyBytesPerGeneration", sortKeyBytesPerGeneration, 1);
-    checkMinimum("clientGenerationCount", clientGenerationCount, 2);
     checkMinimum("clientsPerGeneration", clientsPerGeneration, 1);
   }
 

@@ -33,7 +33,7 @@ class CheckpointTest {
   private static final Key COLD_KEY = Key.of("archive", "never overwritten");
   private static final ReaderSettings SETTINGS =
       new ReaderSettings(
-          new ReplayFormat(4, 20, 600, 4, 10, 100, 4),
+          new ReplayFormat(4, 20, 600, 10, 100, 4),
           StoreSettings.ofTinySizes(1 << 16),
           new CheckpointSettings(
               MIN_LOG_BYTES, 200, 10_000, MILLISECONDS.toNanos(300), MILLISECONDS.toNanos(100)),

@@ -38,7 +38,7 @@ import java.util.stream.LongStream;
 final class ReaderCluster implements Scheduler, AutoCloseable {
   static final ReaderSettings SETTINGS =
       new ReaderSettings(
-          new ReplayFormat(4, 1000, 10_000, 4, 1000, 100, 100),
+          new ReplayFormat(4, 1000, 10_000, 1000, 100, 100),
           StoreSettings.ofTinySizes(/* maxUndoBytes= */ 4096),
           CheckpointSettings.DEFAULT,
           /* maxReplyBytes= */ 1000,

@@ -28,7 +28,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ConflictFilterTest {
-  private static final ReplayFormat FORMAT = new ReplayFormat(40, 8, 1000, 40, 16, 100, 8);
+  private static final ReplayFormat FORMAT = new ReplayFormat(40, 8, 1000, 16, 100, 8);
   private static final Key SEAT = Key.of("seat", "section", "5");
   private static final Key OTHER_SEAT = Key.of("seat", "section", "6");
   private static final Key STOCK = Key.of("stock", "event").toCounterKey();

@@ -35,7 +35,7 @@ class FairnessTest {
   private final Environment environment = network.startNode("sequencer");
   private final ConflictFilter filter =
       new ConflictFilter(
-          environment, new ReplayFormat(2, 64, 1000, 2, 1, 1, 1), new HotKeys(environment));
+          environment, new ReplayFormat(2, 64, 1000, 1, 1, 1), new HotKeys(environment));
 
   /** The time at which each offset is released, starting with offset 0. */
   private final List<Long> releaseNanos = new ArrayList<>(List.of(0L));

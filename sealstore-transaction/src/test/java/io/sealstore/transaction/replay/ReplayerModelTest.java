@@ -23,9 +23,9 @@ class ReplayerModelTest {
   private static final int ENTRY_COUNT = 400;
   private static final int MAX_COUNTER_COUNT = 4;
   private static final ReplayFormat NO_EVICTION =
-      new ReplayFormat(10_000, 5, 200, 10_000, 3, Integer.MAX_VALUE, MAX_COUNTER_COUNT);
+      new ReplayFormat(10_000, 5, 200, 3, Integer.MAX_VALUE, MAX_COUNTER_COUNT);
   private static final ReplayFormat FREQUENT_EVICTION =
-      new ReplayFormat(3, 7, 200, 3, 5, Integer.MAX_VALUE, MAX_COUNTER_COUNT);
+      new ReplayFormat(3, 7, 200, 5, Integer.MAX_VALUE, MAX_COUNTER_COUNT);
 
   static LongStream listSeeds() {
     return LongStream.range(0, 25);

@@ -12,22 +12,18 @@ import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.MalformedDataException;
-import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.ReadSet;
-import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.format.BatchEntry;
-import io.sealstore.transaction.format.MutationSink;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ReplayerTest {
-  private static final ReplayFormat FORMAT = new ReplayFormat(2, 4, 1000, 2, 16, 2, 8);
+  private static final ReplayFormat FORMAT = new ReplayFormat(2, 4, 1000, 16, 2, 8);
   private static final Key SEAT = createSeat("5");
   private static final Key STOCK = Key.of("stock", "event").toCounterKey();
 
@@ -165,25 +161,6 @@ class ReplayerTest {
     assertThatThrownBy(() -> other.importPart(shard.replayer.takeSnapshot().exportNextPart(100)))
         .isInstanceOf(MalformedDataException.class)
         .hasMessageContaining("generationCount=2");
-  }
-
-  @Test
-  void keepsOutcomeWhileTheSameClientsMakeMillionsOfAttempts() {
-    var replayer = new Replayer(ReplayFormat.DEFAULT, BucketRange.NONE, new Metrics());
-    TransactionRecord first = createUpdate(-1, 0, SEAT);
-    MutationSink sink = (_, _, _, _, _, _) -> {};
-    replayer.applyBatch(++offset, BatchEntry.encode(1, 1, List.of(first)), sink);
-    for (long sequence = 0; sequence < 3_000_000; ) {
-      List<TransactionRecord> batch = new ArrayList<>();
-      for (; batch.size() < Position.MAX_RECORDS_PER_ENTRY; sequence++) {
-        var id = new TransactionId(sequence / 2 % 60_000, (int) (sequence % 2), sequence);
-        batch.add(TransactionRecord.ofCancellation(id, Position.getSnapshotAt(offset)));
-      }
-      replayer.applyBatch(++offset, BatchEntry.encode(1, 1, batch), sink);
-    }
-
-    assertThat(replayer.findOutcome(first.id()))
-        .isEqualTo(new Outcome(Verdict.COMMITTED, Position.pack(1, 0), 0));
   }
 
   private static List<TransactionRecord> createMixedBatch() {
