@@ -14,11 +14,15 @@ import io.sealstore.protocol.message.ReaderMessage;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 
-/** The requests in flight to readers. A request moves when a healthier replica exists. */
+/**
+ * The requests in flight to readers. A request moves when a healthier replica exists, or when its
+ * reader has discarded the snapshot.
+ */
 final class ReaderCalls {
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(3);
 
@@ -28,6 +32,7 @@ final class ReaderCalls {
     final BucketRange buckets;
     final Consumer<ClientMessage> onReply;
     RemoteReader reader;
+    List<RemoteReader> readersWithoutSnapshot = List.of();
     int checkCount;
 
     Call(
@@ -96,9 +101,27 @@ final class ReaderCalls {
 
   private void handleRefusal(Peer sender, Refusal refusal) {
     Call call = calls.get(refusal.requestId());
-    if (call != null && call.reader.peer.equals(sender)) {
-      finishCall(call.requestId, refusal);
+    if (call == null || !call.reader.peer.equals(sender)) {
+      return;
     }
+    // A table scan renews its snapshot only on the replica that served its last page.
+    if (refusal.reason() == Refusal.Reason.SNAPSHOT_TOO_OLD) {
+      call.readersWithoutSnapshot = new ArrayList<>(call.readersWithoutSnapshot);
+      call.readersWithoutSnapshot.add(call.reader);
+      RemoteReader other = readers.findReader(call.buckets, call.readersWithoutSnapshot);
+      if (other != null) {
+        moveCall(call, other);
+        return;
+      }
+    }
+    finishCall(call.requestId, refusal);
+  }
+
+  private void moveCall(Call call, RemoteReader reader) {
+    moveCount.increment();
+    call.reader.callCount--;
+    call.reader = reader;
+    sendCall(call);
   }
 
   private void finishCall(long requestId, ClientMessage reply) {
@@ -114,15 +137,11 @@ final class ReaderCalls {
       return;
     }
     for (Call call : List.copyOf(calls.values())) {
-      RemoteReader best = readers.findReader(call.buckets);
+      RemoteReader best = readers.findReader(call.buckets, call.readersWithoutSnapshot);
       if (best == null || ++call.checkCount > TIMEOUT_NANOS / ReaderPool.POLL_INTERVAL_NANOS) {
         finishCall(call.requestId, createUnavailableRefusal(call.buckets));
       } else if (best.isHealthierThan(call.reader) || !call.reader.buckets.contains(call.buckets)) {
-        moveCount.increment();
-        call.reader.callCount--;
-        call.reader = best;
-        best.callCount++;
-        best.peer.send(call.message);
+        moveCall(call, best);
       }
     }
   }

@@ -85,11 +85,14 @@ final class ReaderPool {
     return chosenReaders[shard];
   }
 
-  /** Returns the best reader that holds all of {@code buckets}. */
-  @Nullable RemoteReader findReader(BucketRange buckets) {
+  /** Returns the best reader that holds all of {@code buckets} and is not excluded. */
+  @Nullable RemoteReader findReader(BucketRange buckets, List<RemoteReader> excludedReaders) {
     RemoteReader best = null;
     for (RemoteReader reader : readers) {
-      if (reader.isServing && reader.buckets.contains(buckets) && isPreferable(reader, best)) {
+      if (reader.isServing
+          && reader.buckets.contains(buckets)
+          && !excludedReaders.contains(reader)
+          && isPreferable(reader, best)) {
         best = reader;
       }
     }

@@ -67,6 +67,8 @@ class GatewayTest {
   private final Replayer replayer =
       new Replayer(ReplayFormat.DEFAULT, BucketRange.ofShard(0, 1), new Metrics());
 
+  private List<String> idsWithoutSnapshot = List.of();
+
   @BeforeEach
   void startGateway() {
     List<Topology.Node> nodes = new ArrayList<>();
@@ -118,6 +120,23 @@ class GatewayTest {
 
     assertThat(((Refusal) client.messages.remove()).reason()).isEqualTo(Refusal.Reason.UNAVAILABLE);
     assertThat(client.messages).isEmpty();
+    assertThat(network.getMetric("gateway", "gateway_in_flight_bytes")).isZero();
+  }
+
+  @Test
+  void asksOtherReplicaBeforeReportingDiscardedSnapshot() {
+    List<Key> keys = IntStream.range(0, 20).mapToObj(index -> Key.of("t", "p" + index)).toList();
+    for (String readerId : READER_IDS) {
+      idsWithoutSnapshot = List.of(readerId);
+      sendRequests(createRead(1, keys));
+      assertThat(client.messages.remove()).isInstanceOf(ReadReply.class);
+    }
+
+    idsWithoutSnapshot = List.of("0a", "0b");
+    sendRequests(createRead(2, keys));
+
+    assertThat(((Refusal) client.messages.remove()).reason())
+        .isEqualTo(Refusal.Reason.SNAPSHOT_TOO_OLD);
     assertThat(network.getMetric("gateway", "gateway_in_flight_bytes")).isZero();
   }
 
@@ -203,6 +222,11 @@ class GatewayTest {
         ShardRead.class,
         (sender, read) -> {
           shardReads.add(read.request());
+          if (idsWithoutSnapshot.contains(reader.getSelf().nodeId())) {
+            sender.send(
+                new Refusal(read.request().requestId(), Refusal.Reason.SNAPSHOT_TOO_OLD, ""));
+            return;
+          }
           List<VersionedValue> values =
               read.request().keys().stream()
                   .map(key -> new VersionedValue(VERSION, key.getEncoded()))
