@@ -22,6 +22,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -72,6 +73,26 @@ class PlainSocketTest {
     takeNext(server.disconnects);
     assertThat(server.writes).isEmpty();
     assertThat(server.getMetric("transport_protocol_errors_total")).isEqualTo(1);
+    fixture.assertServerEchoes(address);
+  }
+
+  @Test
+  void keepsServingAfterRandomlyDamagedStreams() throws Exception {
+    var random = new SplittableRandom(/* seed= */ 1);
+    for (int index = 0; index < 300; index++) {
+      ByteBuf input = createPreamble();
+      input.writeBytes(createFrame(createWrite(1, 5))).writeBytes(createFrame(new Filled(1, 2)));
+      for (int count = random.nextInt(1, 4); count > 0; count--) {
+        input.setByte(random.nextInt(input.writerIndex()), random.nextInt());
+      }
+
+      sendBytes(input).close();
+
+      takeNext(server.disconnects);
+    }
+
+    assertThat(server.getMetric("transport_protocol_errors_total")).isPositive();
+    assertThat(server.getMetric("transport_inbound_connections")).isZero();
     fixture.assertServerEchoes(address);
   }
 

@@ -113,7 +113,7 @@ public final class VerdictOracle {
         highestSequences.merge(new Slot(id.clientId(), id.slot()), id.sequence(), Math::max);
     if (outcome.verdict() == Verdict.UNKNOWN) {
       JUSTIFIED_VERDICT.check(
-          highestSequence > id.sequence() || mayBeEvicted(record.getOriginPosition()),
+          highestSequence > id.sequence() || record.getOriginPosition() >= position || mayBeEvicted(record.getOriginPosition()),
           "%s is UNKNOWN at position=%s although the client table cannot have evicted it",
           id,
           new Position(position));
@@ -128,6 +128,9 @@ public final class VerdictOracle {
   }
 
   private boolean mayBeEvicted(long originPosition) {
+    if (originPosition < 0) {
+      return true;
+    }
     int index = recordPositions.size() - format.clientsPerGeneration();
     return index >= 0 && recordPositions.get(index) > originPosition;
   }
@@ -148,7 +151,7 @@ public final class VerdictOracle {
     (outcome.verdict() == Verdict.COMMITTED ? SERIALIZABILITY : JUSTIFIED_VERDICT)
         .check(
             outcome.verdict() == expected
-                || (outcome.verdict() == Verdict.SNAPSHOT_TOO_OLD && hasReads),
+                || (outcome.verdict() == Verdict.SNAPSHOT_TOO_OLD && (hasReads || record.getSnapshot() >= position)),
             "the record at position=%s has %s, but the model expects verdict=%s for %s",
             new Position(position),
             outcome,

@@ -7,6 +7,7 @@ import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.LayoutMessage.Accepted;
 import io.sealstore.protocol.message.LayoutMessage.Copied;
+import io.sealstore.protocol.message.LayoutMessage.LayoutQuery;
 import io.sealstore.protocol.message.LayoutMessage.LayoutReport;
 import io.sealstore.protocol.message.LayoutMessage.Promise;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
@@ -202,6 +203,11 @@ class ConformanceTest {
     cluster.waitUntil(() -> replies.getHeldMessages().size() >= 2, RECOVERY_TIMEOUT);
     replies.dropMessages();
     cluster.getNodes(Role.LAYOUT).forEach(SimulatedNode::losePower);
+    // Until their queries are answered, the restarted servers must not vote.
+    var queries = cluster.holdMessages(LayoutQuery.class);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(2));
+    queries.dropMessages();
     scenario.healCluster();
     scenario.submitBatches(2);
     scenario.emptyDisk(

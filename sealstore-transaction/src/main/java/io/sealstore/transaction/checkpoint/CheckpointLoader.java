@@ -3,10 +3,12 @@ package io.sealstore.transaction.checkpoint;
 import static io.sealstore.transaction.checkpoint.CheckpointEntries.METADATA_TAGS;
 
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.log.TagRange;
 import io.sealstore.transaction.checkpoint.CheckpointCatalog.Checkpoint;
 import io.sealstore.transaction.checkpoint.CheckpointCatalog.Source;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkList;
+import java.nio.BufferUnderflowException;
 import java.util.function.Consumer;
 
 /**
@@ -52,7 +54,7 @@ final class CheckpointLoader {
   }
 
   private void readManifest(Checkpoint checkpoint, Consumer<ChunkList> consumer) {
-    entries.addRead(
+    addRead(
         checkpoint.epoch(),
         checkpoint.offset(),
         METADATA_TAGS,
@@ -69,7 +71,7 @@ final class CheckpointLoader {
       TagRange tags,
       Consumer<byte[]> consumer) {
     var header = checkpoint.getChunkHeader();
-    entries.addRead(
+    addRead(
         chunks.epochs()[index],
         chunks.offsets()[index],
         tags,
@@ -79,9 +81,27 @@ final class CheckpointLoader {
         });
   }
 
+  /** The buffers, tables and store check every size and index, but do not know the entry. */
+  private void addRead(long epoch, long offset, TagRange tags, Consumer<byte[]> consumer) {
+    entries.addRead(
+        epoch,
+        offset,
+        tags,
+        entry -> {
+          try {
+            consumer.accept(entry);
+          } catch (IndexOutOfBoundsException
+              | IllegalArgumentException
+              | BufferUnderflowException e) {
+            throw new MalformedDataException(
+                "invalid checkpoint entry at epoch=%d offset=%d: %s".formatted(epoch, offset, e), e);
+          }
+        });
+  }
+
   private static void checkHeader(Record expected, Record actual) {
     if (!expected.equals(actual)) {
-      throw new IllegalStateException("header=" + actual + " differs from expected=" + expected);
+      throw new MalformedDataException("header=" + actual + " differs from expected=" + expected);
     }
   }
 }

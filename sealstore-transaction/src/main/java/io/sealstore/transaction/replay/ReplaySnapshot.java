@@ -146,7 +146,7 @@ public final class ReplaySnapshot {
   private static void importCounters(ByteBuffer part, CounterTable counterTable) {
     while (part.hasRemaining()) {
       long value = part.getLong();
-      counterTable.setValue(Key.wrapEncoded(readBytes(part, part.getShort())), value);
+      counterTable.setValue(Key.wrapEncoded(readBytes(part, part.getChar())), value);
     }
   }
 

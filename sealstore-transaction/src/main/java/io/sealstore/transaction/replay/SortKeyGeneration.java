@@ -106,12 +106,18 @@ final class SortKeyGeneration extends Generation {
 
   @Override
   void importRows(ByteBuffer input) {
-    int node = endOffset;
-    int sizeBytes = input.remaining();
-    input.get(nodes, node, sizeBytes);
-    endOffset += sizeBytes;
-    for (; node < endOffset; node += SORT_KEY_OFFSET + getSortKeySize(node)) {
-      chainHeads[getChain(Bytes.getLong(nodes, node + PARTITION_HASH_OFFSET))] = node;
+    // The chains are built again, so that no link or size of the input is trusted.
+    byte[] sortKey = new byte[Limits.MAX_SORT_KEY_BYTES];
+    while (input.hasRemaining()) {
+      int node = input.position();
+      int size = input.getInt(node + SIZE_OFFSET);
+      input.position(node + SORT_KEY_OFFSET).get(sortKey, 0, size);
+      appendSortKey(
+          input.getLong(node + POSITION_OFFSET),
+          input.getLong(node + PARTITION_HASH_OFFSET),
+          sortKey,
+          0,
+          size);
     }
   }
 

@@ -1,0 +1,132 @@
+package io.sealstore.simulator.fuzz;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import io.sealstore.Key;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.codec.MalformedDataException;
+import io.sealstore.protocol.codec.MessageCodec;
+import io.sealstore.protocol.log.Entries;
+import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.ChangeRequest;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.ReadRequest;
+import io.sealstore.protocol.message.ClientMessage.ScanRequest;
+import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
+import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
+import io.sealstore.protocol.message.Message;
+import io.sealstore.simulator.ConvergenceCheck;
+import io.sealstore.simulator.SimulatedCluster;
+import io.sealstore.simulator.SimulatedNode;
+import io.sealstore.simulator.runtime.Simulation;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Sends requests that are well formed but make no sense to a cluster with all of its oracles. */
+class ClientRequestFuzzTest {
+  private static final int REQUEST_COUNT = 3000;
+  private static final int REQUEST_ID_OFFSET = 1;
+  private static final int CLIENT_ID_OFFSET = 11;
+  private static final List<Class<? extends ClientMessage>> REQUEST_TYPES =
+      List.of(
+          CommitRequest.class,
+          ReadRequest.class,
+          ScanRequest.class,
+          TableScanRequest.class,
+          ValidateRequest.class,
+          ChangeRequest.class);
+
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, Integer.getInteger("fuzz.seedCount", 3));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void answersEveryRequestAndKeepsServing(long seed) {
+    var cluster = SimulatedCluster.startCluster(seed, Samples.SPEC);
+    try (cluster) {
+      List<Member> members = listMembers(cluster);
+      Collection<Message> unanswered = sendRequests(cluster, new Mutator(seed));
+      cluster.runFor(Duration.ofSeconds(30));
+
+      assertThat(unanswered).isEmpty();
+      cluster.waitForResult(
+          cluster
+              .connectClient()
+              .getApi()
+              .runTransaction(transaction -> {
+                transaction.put(Key.of("seats", "A1"), new byte[1]);
+                return completedFuture(true);
+              }));
+      new ConvergenceCheck(cluster).waitUntilConverged();
+      assertThat(listMembers(cluster)).isEqualTo(members);
+      assertThat(cluster.getLayout().epoch()).isEqualTo(1);
+    }
+    // The requests must get past the gateway, or the test would show little.
+    assertThat(cluster.getSimulation().getPathCounts())
+        .extractingByKeys(
+            "replay_commits_total",
+            "replay_unknown_total",
+            "reader_rows_total",
+            "reader_refusals_invalid_request_total")
+        .allMatch(count -> count > 0);
+  }
+
+  /** Returns a view of the requests that have no reply yet. */
+  private static Collection<Message> sendRequests(SimulatedCluster cluster, Mutator mutator) {
+    Simulation simulation = cluster.getSimulation();
+    Map<Long, Message> unanswered = new HashMap<>();
+    cluster
+        .getNetwork()
+        .observeDeliveries(sent -> {
+          if (sent.receiverId().equals("operator") && sent.message() instanceof ClientMessage reply) {
+            unanswered.remove(reply.requestId());
+          }
+        });
+    List<List<Message>> samplesByType =
+        REQUEST_TYPES.stream().map(Samples.INSTANCE.messagesByType::get).toList();
+    for (int index = 0; index < REQUEST_COUNT; index++) {
+      Message sample = simulation.drawElement(simulation.drawElement(samplesByType));
+      cluster
+          .getOperator()
+          .sendRequest(
+              simulation.drawElement(cluster.getNodes(Role.GATEWAY)).getId(),
+              id -> unanswered.computeIfAbsent(id, _ -> mutateRequest(mutator, sample, id)));
+      cluster.runFor(Duration.ofMillis(2));
+    }
+    return unanswered.values();
+  }
+
+  /** The oracles identify requests and transactions by their ids, so those stay unique. */
+  private static Message mutateRequest(Mutator mutator, Message sample, long requestId) {
+    byte[] original = Samples.encodeMessage(sample);
+    while (true) {
+      byte[] input = mutator.mutateInput(original);
+      if (input.length == original.length && input[0] == original[0]) {
+        ByteBuffer fields = Entries.wrap(input).putLong(REQUEST_ID_OFFSET, requestId);
+        if (sample instanceof CommitRequest) {
+          fields.putLong(CLIENT_ID_OFFSET, requestId);
+        }
+        try {
+          return MessageCodec.readMessage(Unpooled.wrappedBuffer(input));
+        } catch (MalformedDataException _) {
+          // The transport would close the connection, so the next mutation is tried.
+        }
+      }
+    }
+  }
+
+  private static List<Member> listMembers(SimulatedCluster cluster) {
+    return cluster.getNodes().stream().map(SimulatedNode::findMember).toList();
+  }
+}

@@ -1,0 +1,54 @@
+package io.sealstore.simulator.fuzz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import io.sealstore.protocol.codec.MalformedDataException;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** A decoder with its valid inputs. Any input must be accepted or rejected as malformed. */
+@SuppressWarnings("ImmutableEnumChecker") // The fields are references to static methods.
+enum FuzzTarget {
+  MESSAGE(EntryDecoders::listMessages, EntryDecoders::decodeMessage),
+  BATCH(EntryDecoders::listBatches, EntryDecoders::replayBatch),
+  FILTER_INPUT(EntryDecoders::listFilterInputs, EntryDecoders::filterInput),
+  CHECKPOINT(CheckpointDecoders::listInputs, CheckpointDecoders::restoreCheckpoint),
+  DATA_DIRECTORY(DiskDecoders::listInputs, DiskDecoders::openDamagedDirectory);
+
+  private static final long MAX_ALLOCATED_BYTES = 64 << 20;
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+  private final Supplier<List<byte[]>> seedFactory;
+  private final Consumer<byte[]> decoder;
+
+  FuzzTarget(Supplier<List<byte[]>> seedFactory, Consumer<byte[]> decoder) {
+    this.seedFactory = seedFactory;
+    this.decoder = decoder;
+  }
+
+  /** Returns valid inputs. Decoding them once also loads the classes, which allocates. */
+  List<byte[]> createSeeds() {
+    List<byte[]> seeds = seedFactory.get();
+    seeds.forEach(decoder);
+    return seeds;
+  }
+
+  /** Returns whether {@code input} was accepted, and throws if it violates a property. */
+  boolean checkInput(byte[] input) {
+    long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+    try {
+      decoder.accept(input);
+      return true;
+    } catch (MalformedDataException e) {
+      assertThat(e.getMessage()).isNotBlank();
+      return false;
+    } finally {
+      assertThat(THREADS.getCurrentThreadAllocatedBytes() - startBytes)
+          .as("allocatedBytes")
+          .isLessThan(MAX_ALLOCATED_BYTES);
+    }
+  }
+}
