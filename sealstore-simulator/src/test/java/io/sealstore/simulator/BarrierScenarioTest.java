@@ -41,7 +41,8 @@ class BarrierScenarioTest {
         .observeSends(sent -> {
           switch (sent.message()) {
             case ReadReply reply -> snapshotsByRequestId.put(reply.requestId(), reply.snapshot());
-            case ValidateReply reply -> snapshotsByRequestId.put(reply.requestId(), reply.snapshot());
+            case ValidateReply reply ->
+                snapshotsByRequestId.put(reply.requestId(), reply.snapshot());
             default -> {}
           }
         });
@@ -111,7 +112,8 @@ class BarrierScenarioTest {
   private MessageRule holdMessages(Class<? extends Message> type, String receiverId) {
     return cluster
         .getNetwork()
-        .holdMessages(sent -> type.isInstance(sent.message()) && sent.receiverId().equals(receiverId));
+        .holdMessages(
+            sent -> type.isInstance(sent.message()) && sent.receiverId().equals(receiverId));
   }
 
   private long commitRecord() {
@@ -129,7 +131,8 @@ class BarrierScenarioTest {
     var selector = new SnapshotSelector(SnapshotSelector.Mode.FRESH, 0, 0);
     return cluster
         .getOperator()
-        .sendRequest(STALE_GATEWAY_ID, id -> new ReadRequest(id, Priority.NORMAL, selector, List.of()));
+        .sendRequest(
+            STALE_GATEWAY_ID, id -> new ReadRequest(id, Priority.NORMAL, selector, List.of()));
   }
 
   private long waitForSnapshotOffset(long requestId) {

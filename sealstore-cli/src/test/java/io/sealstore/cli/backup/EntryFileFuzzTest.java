@@ -36,7 +36,8 @@ class EntryFileFuzzTest {
     for (int index = 0; index < 10 * original.length; index++) {
       byte[] input = original.clone();
       input[index % input.length] ^= (byte) random.nextInt(1, 256);
-      Files.write(file, index % 7 == 0 ? Arrays.copyOf(input, random.nextInt(input.length)) : input);
+      Files.write(
+          file, index % 7 == 0 ? Arrays.copyOf(input, random.nextInt(input.length)) : input);
       List<byte[]> entries = new ArrayList<>();
 
       assertThatIOException()
@@ -46,7 +47,8 @@ class EntryFileFuzzTest {
     }
   }
 
-  private static void readEntries(Path file, long sizeBytes, List<byte[]> entries) throws IOException {
+  private static void readEntries(Path file, long sizeBytes, List<byte[]> entries)
+      throws IOException {
     try (var reader = new EntryFileReader(file, BACKUP_ID, sizeBytes)) {
       for (Frame frame = reader.readNextFrame(); frame != null; frame = reader.readNextFrame()) {
         entries.add(reader.readEntry(frame));

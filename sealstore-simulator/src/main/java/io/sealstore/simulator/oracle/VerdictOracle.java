@@ -113,7 +113,9 @@ public final class VerdictOracle {
         highestSequences.merge(new Slot(id.clientId(), id.slot()), id.sequence(), Math::max);
     if (outcome.verdict() == Verdict.UNKNOWN) {
       JUSTIFIED_VERDICT.check(
-          highestSequence > id.sequence() || record.getOriginPosition() >= position || mayBeEvicted(record.getOriginPosition()),
+          highestSequence > id.sequence()
+              || record.getOriginPosition() >= position
+              || mayBeEvicted(record.getOriginPosition()),
           "%s is UNKNOWN at position=%s although the client table cannot have evicted it",
           id,
           new Position(position));
@@ -151,7 +153,8 @@ public final class VerdictOracle {
     (outcome.verdict() == Verdict.COMMITTED ? SERIALIZABILITY : JUSTIFIED_VERDICT)
         .check(
             outcome.verdict() == expected
-                || (outcome.verdict() == Verdict.SNAPSHOT_TOO_OLD && (hasReads || record.getSnapshot() >= position)),
+                || (outcome.verdict() == Verdict.SNAPSHOT_TOO_OLD
+                    && (hasReads || record.getSnapshot() >= position)),
             "the record at position=%s has %s, but the model expects verdict=%s for %s",
             new Position(position),
             outcome,

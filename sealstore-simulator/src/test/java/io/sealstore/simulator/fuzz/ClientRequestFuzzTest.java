@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import io.sealstore.Key;
+import io.sealstore.Position;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.codec.MessageCodec;
@@ -18,6 +19,7 @@ import io.sealstore.protocol.message.ClientMessage.ScanRequest;
 import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
 import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.simulator.ConvergenceCheck;
 import io.sealstore.simulator.SimulatedCluster;
 import io.sealstore.simulator.SimulatedNode;
@@ -79,7 +81,7 @@ class ClientRequestFuzzTest {
             "replay_unknown_total",
             "reader_rows_total",
             "reader_refusals_invalid_request_total")
-        .allMatch(count -> count > 0);
+        .allMatch(count -> count > 10);
   }
 
   /** Returns a view of the requests that have no reply yet. */
@@ -89,14 +91,15 @@ class ClientRequestFuzzTest {
     cluster
         .getNetwork()
         .observeDeliveries(sent -> {
-          if (sent.receiverId().equals("operator") && sent.message() instanceof ClientMessage reply) {
+          if (sent.receiverId().equals("operator")
+              && sent.message() instanceof ClientMessage reply) {
             unanswered.remove(reply.requestId());
           }
         });
     List<List<Message>> samplesByType =
         REQUEST_TYPES.stream().map(Samples.INSTANCE.messagesByType::get).toList();
     for (int index = 0; index < REQUEST_COUNT; index++) {
-      Message sample = simulation.drawElement(simulation.drawElement(samplesByType));
+      Message sample = renewSnapshot(cluster, simulation.drawElement(simulation.drawElement(samplesByType)));
       cluster
           .getOperator()
           .sendRequest(
@@ -105,6 +108,19 @@ class ClientRequestFuzzTest {
       cluster.runFor(Duration.ofMillis(2));
     }
     return unanswered.values();
+  }
+
+  /** With the snapshots of another cluster, hardly any record would commit. */
+  private static Message renewSnapshot(SimulatedCluster cluster, Message sample) {
+    if (!(sample instanceof CommitRequest request)) {
+      return sample;
+    }
+    long snapshot = Position.getSnapshotAt(cluster.getLogOracle().getEndOffset() - 1);
+    TransactionRecord old = request.transaction();
+    var record =
+        new TransactionRecord(old.id(), snapshot, snapshot, old.reads(), old.mutations(), old.counterUpdates());
+    return new CommitRequest(
+        request.requestId(), request.priority(), request.isResubmission(), record, request.conditions(), request.contention());
   }
 
   /** The oracles identify requests and transactions by their ids, so those stay unique. */

@@ -10,14 +10,19 @@ import org.junit.jupiter.params.provider.CsvSource;
 class DecoderFuzzTest {
   @ParameterizedTest
   @CsvSource({
-    "MESSAGE, 20000", "BATCH, 10000", "FILTER_INPUT, 10000", "CHECKPOINT, 3000", "DATA_DIRECTORY, 300"
+    "MESSAGE, 20000",
+    "BATCH, 10000",
+    "FILTER_INPUT, 10000",
+    "CHECKPOINT, 3000",
+    "DATA_DIRECTORY, 300"
   })
   void acceptsOrRejectsMutatedInput(FuzzTarget target, int inputCount) {
     List<byte[]> seeds = target.createSeeds();
     var mutator = new Mutator(/* seed= */ 1);
     int acceptedCount = 0;
     for (int index = 0; index < inputCount; index++) {
-      acceptedCount += target.checkInput(mutator.mutateInput(seeds.get(index % seeds.size()))) ? 1 : 0;
+      acceptedCount +=
+          target.checkInput(mutator.mutateInput(seeds.get(index % seeds.size()))) ? 1 : 0;
     }
 
     // Otherwise the mutations would test nothing behind the first check.

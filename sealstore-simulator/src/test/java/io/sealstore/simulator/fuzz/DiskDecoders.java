@@ -72,7 +72,8 @@ final class DiskDecoders {
               }
             });
     var context = NodeContext.create(process.getEnvironment(), Samples.SPEC.topology());
-    NodeRoles.start(context, new SimulatedDisk(process, directory, () -> 1), Samples.SPEC.settings());
+    NodeRoles.start(
+        context, new SimulatedDisk(process, directory, () -> 1), Samples.SPEC.settings());
     simulation.runUntil(() -> false, STEP_NANOS);
 
     assertThat(isStorage ? context.health().isStorageReady : context.health().storedEpoch >= 0)
@@ -85,7 +86,9 @@ final class DiskDecoders {
   private static void checkEntries(Simulation simulation, SimulatedProcess process, String nodeId) {
     List<Decision> decisions = Samples.INSTANCE.decisions.reversed().subList(0, READ_COUNT);
     List<StoredEntries> replies = new ArrayList<>();
-    process.getEnvironment().addMessageHandler(StoredEntries.class, (_, reply) -> replies.add(reply));
+    process
+        .getEnvironment()
+        .addMessageHandler(StoredEntries.class, (_, reply) -> replies.add(reply));
     for (int index = 0; index < READ_COUNT; index++) {
       Decision decision = decisions.get(index);
       long[] offsets = {decision.offset()};

@@ -93,7 +93,11 @@ final class EntryDecoders {
     var simulation = new Simulation(/* seed= */ 1);
     var process =
         new SimulatedNetwork(simulation, 1).addHost("host").startProcess(simulation::reportFailure);
-    var filter = new ConflictFilter(process.getEnvironment(), SETTINGS.replayFormat(), new HotKeys(process.getEnvironment()));
+    var filter =
+        new ConflictFilter(
+            process.getEnvironment(),
+            SETTINGS.replayFormat(),
+            new HotKeys(process.getEnvironment()));
     filter.filterRequest(LATE_OFFSET, input);
     filter.filterRequest(LATE_OFFSET + 1, input);
   }

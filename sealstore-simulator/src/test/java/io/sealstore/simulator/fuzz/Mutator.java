@@ -6,8 +6,20 @@ import java.util.SplittableRandom;
 /** Seeded changes of an input, which favor the boundary values of little-endian fields. */
 final class Mutator {
   private static final long[] BOUNDARY_VALUES = {
-    0, 1, -1, -2, -4096, 4095, 4096, Short.MAX_VALUE, Integer.MAX_VALUE, Integer.MIN_VALUE, 1L << 52,
-    Long.MAX_VALUE, Long.MIN_VALUE, Long.MIN_VALUE + 4095
+    0,
+    1,
+    -1,
+    -2,
+    -4096,
+    4095,
+    4096,
+    Short.MAX_VALUE,
+    Integer.MAX_VALUE,
+    Integer.MIN_VALUE,
+    1L << 52,
+    Long.MAX_VALUE,
+    Long.MIN_VALUE,
+    Long.MIN_VALUE + 4095
   };
 
   private final SplittableRandom random;

@@ -94,7 +94,8 @@ final class CheckpointLoader {
               | IllegalArgumentException
               | BufferUnderflowException e) {
             throw new MalformedDataException(
-                "invalid checkpoint entry at epoch=%d offset=%d: %s".formatted(epoch, offset, e), e);
+                "invalid checkpoint entry at epoch=%d offset=%d: %s".formatted(epoch, offset, e),
+                e);
           }
         });
   }
