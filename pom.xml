@@ -25,6 +25,7 @@
     <module>sealstore-bench</module>
     <module>sealstore-checker</module>
     <module>sealstore-simulator</module>
+    <module>sealstore-tools</module>
     <module>sealstore-cli</module>
     <module>sealstore-peers</module>
     <module>sealstore-ycsb</module>
@@ -114,6 +115,11 @@
       <dependency>
         <groupId>io.sealstore</groupId>
         <artifactId>sealstore-simulator</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.sealstore</groupId>
+        <artifactId>sealstore-tools</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -18,19 +18,11 @@
   <dependencies>
     <dependency>
       <groupId>io.sealstore</groupId>
-      <artifactId>sealstore-server</artifactId>
+      <artifactId>sealstore-tools</artifactId>
     </dependency>
     <dependency>
       <groupId>io.sealstore</groupId>
       <artifactId>sealstore-bench</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.sealstore</groupId>
-      <artifactId>sealstore-checker</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-pkitesting</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

@@ -2,12 +2,12 @@ package io.sealstore.cli;
 
 import io.sealstore.Limits;
 import io.sealstore.Position;
-import io.sealstore.cli.backup.Backup;
-import io.sealstore.cli.backup.BackupDirectory;
-import io.sealstore.cli.backup.BackupManifest;
-import io.sealstore.cli.backup.BackupReplay;
-import io.sealstore.cli.backup.Restore;
-import io.sealstore.cli.bulk.Progress;
+import io.sealstore.tools.backup.Backup;
+import io.sealstore.tools.backup.BackupDirectory;
+import io.sealstore.tools.backup.BackupManifest;
+import io.sealstore.tools.backup.BackupReplay;
+import io.sealstore.tools.backup.Restore;
+import io.sealstore.tools.bulk.Progress;
 import io.sealstore.transport.security.Access;
 import java.io.IOException;
 import java.nio.file.Path;

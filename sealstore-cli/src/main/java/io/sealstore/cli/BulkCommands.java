@@ -1,9 +1,9 @@
 package io.sealstore.cli;
 
 import io.sealstore.Key;
-import io.sealstore.cli.bulk.Progress;
-import io.sealstore.cli.bulk.TableExport;
-import io.sealstore.cli.bulk.TableImport;
+import io.sealstore.tools.bulk.Progress;
+import io.sealstore.tools.bulk.TableExport;
+import io.sealstore.tools.bulk.TableImport;
 import io.sealstore.transport.security.Access;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,10 +1,10 @@
 package io.sealstore.cli;
 
-import io.sealstore.cli.chaos.ChaosResult;
-import io.sealstore.cli.chaos.ChaosRun;
-import io.sealstore.cli.chaos.FaultKind;
-import io.sealstore.cli.local.LocalCluster;
-import io.sealstore.cli.local.LocalTopology;
+import io.sealstore.tools.chaos.ChaosResult;
+import io.sealstore.tools.chaos.ChaosRun;
+import io.sealstore.tools.chaos.FaultKind;
+import io.sealstore.tools.local.LocalCluster;
+import io.sealstore.tools.local.LocalTopology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

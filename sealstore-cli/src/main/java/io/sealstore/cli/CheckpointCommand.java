@@ -1,7 +1,7 @@
 package io.sealstore.cli;
 
 import io.sealstore.Position;
-import io.sealstore.cli.admin.ClusterAdmin;
+import io.sealstore.tools.admin.ClusterAdmin;
 import io.sealstore.transport.security.Access;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,7 +1,7 @@
 package io.sealstore.cli;
 
-import io.sealstore.cli.security.CredentialIssuer;
 import io.sealstore.client.config.ClusterConfig;
+import io.sealstore.tools.security.CredentialIssuer;
 import io.sealstore.transport.security.Access;
 import java.io.IOException;
 import java.nio.file.Path;

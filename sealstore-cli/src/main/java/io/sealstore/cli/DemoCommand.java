@@ -1,8 +1,8 @@
 package io.sealstore.cli;
 
-import io.sealstore.cli.local.LocalCluster;
-import io.sealstore.cli.local.LocalTopology;
 import io.sealstore.client.ClientConfig;
+import io.sealstore.tools.local.LocalCluster;
+import io.sealstore.tools.local.LocalTopology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

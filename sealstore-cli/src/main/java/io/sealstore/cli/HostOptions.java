@@ -1,10 +1,10 @@
 package io.sealstore.cli;
 
-import io.sealstore.cli.local.LocalTopology;
 import io.sealstore.client.config.Address;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.protocol.Role;
+import io.sealstore.tools.local.LocalTopology;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
 package io.sealstore.cli;
 
-import io.sealstore.cli.security.CredentialIssuer;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
+import io.sealstore.tools.security.CredentialIssuer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.sealstore.cli;
 
-import io.sealstore.cli.local.LocalCluster;
-import io.sealstore.cli.local.LocalTopology;
+import io.sealstore.tools.local.LocalCluster;
+import io.sealstore.tools.local.LocalTopology;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;

@@ -1,12 +1,12 @@
 package io.sealstore.cli;
 
-import io.sealstore.cli.admin.ClusterAdmin;
-import io.sealstore.cli.admin.Drain;
-import io.sealstore.cli.admin.Reload;
-import io.sealstore.cli.admin.RollingRestart;
-import io.sealstore.cli.local.LocalCluster;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.config.NodeConfig;
+import io.sealstore.tools.admin.ClusterAdmin;
+import io.sealstore.tools.admin.Drain;
+import io.sealstore.tools.admin.Reload;
+import io.sealstore.tools.admin.RollingRestart;
+import io.sealstore.tools.local.LocalCluster;
 import io.sealstore.transport.security.Access;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,8 +1,8 @@
 package io.sealstore.cli;
 
 import io.sealstore.Position;
-import io.sealstore.cli.admin.ClusterAdmin;
-import io.sealstore.cli.admin.StatusReport;
+import io.sealstore.tools.admin.ClusterAdmin;
+import io.sealstore.tools.admin.StatusReport;
 import io.sealstore.transport.security.Access;
 import java.io.IOException;
 import java.util.Objects;

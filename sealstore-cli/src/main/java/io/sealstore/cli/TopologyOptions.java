@@ -2,7 +2,7 @@ package io.sealstore.cli;
 
 import static java.util.Objects.requireNonNullElse;
 
-import io.sealstore.cli.local.LocalTopology;
+import io.sealstore.tools.local.LocalTopology;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

@@ -47,7 +47,8 @@ class ArchitectureTest {
     "ycsb,        protocol client",
     "checker,     protocol transport client",
     "simulator,   protocol transport client log transaction server checker",
-    "cli,         protocol transport client log transaction server checker bench",
+    "tools,       protocol transport client log transaction server checker",
+    "cli,         protocol transport client server checker bench tools",
   })
   void restrictsModuleDependencies(String module, String allowedModules) {
     noClasses()

@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
 import io.sealstore.Position;
-import io.sealstore.cli.admin.Polling;
 import io.sealstore.client.Change;
 import io.sealstore.client.CommittedTransaction;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.TransactionOptions;
+import io.sealstore.tools.admin.Polling;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;

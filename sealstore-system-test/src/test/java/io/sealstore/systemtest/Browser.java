@@ -1,6 +1,6 @@
 package io.sealstore.systemtest;
 
-import io.sealstore.cli.admin.Polling;
+import io.sealstore.tools.admin.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,10 +1,10 @@
 package io.sealstore.systemtest;
 
 import io.sealstore.Key;
-import io.sealstore.cli.local.LocalCluster;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.ClientPool;
 import io.sealstore.client.TransactionOptions;
+import io.sealstore.tools.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

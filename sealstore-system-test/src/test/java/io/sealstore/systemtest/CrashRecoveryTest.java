@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
-import io.sealstore.cli.admin.Polling;
 import io.sealstore.client.SealstoreClient;
+import io.sealstore.tools.admin.Polling;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;

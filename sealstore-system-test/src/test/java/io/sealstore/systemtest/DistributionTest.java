@@ -3,9 +3,9 @@ package io.sealstore.systemtest;
 import static io.sealstore.systemtest.CommandResult.runProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sealstore.cli.local.LocalTopology;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
+import io.sealstore.tools.local.LocalTopology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,8 +2,8 @@ package io.sealstore.systemtest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sealstore.cli.admin.Polling;
-import io.sealstore.cli.local.LocalTopology;
+import io.sealstore.tools.admin.Polling;
+import io.sealstore.tools.local.LocalTopology;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
-import io.sealstore.cli.admin.Polling;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.Transaction;
+import io.sealstore.tools.admin.Polling;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;

@@ -4,8 +4,8 @@ import static io.sealstore.systemtest.CommandResult.createCommand;
 import static io.sealstore.systemtest.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sealstore.cli.admin.Polling;
-import io.sealstore.cli.local.LocalTopology;
+import io.sealstore.tools.admin.Polling;
+import io.sealstore.tools.local.LocalTopology;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

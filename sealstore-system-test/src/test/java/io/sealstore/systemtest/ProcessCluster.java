@@ -2,13 +2,13 @@ package io.sealstore.systemtest;
 
 import static io.sealstore.systemtest.CommandResult.runCommand;
 
-import io.sealstore.cli.admin.Polling;
-import io.sealstore.cli.local.LocalCluster;
-import io.sealstore.cli.local.LocalTopology;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
+import io.sealstore.tools.admin.Polling;
+import io.sealstore.tools.local.LocalCluster;
+import io.sealstore.tools.local.LocalTopology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.sealstore.Key;
 import io.sealstore.Position;
-import io.sealstore.cli.admin.Polling;
 import io.sealstore.client.Change;
 import io.sealstore.client.CommittedTransaction;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.TransactionOptions;
+import io.sealstore.tools.admin.Polling;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

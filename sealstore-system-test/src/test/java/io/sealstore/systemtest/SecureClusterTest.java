@@ -4,9 +4,9 @@ import static io.sealstore.systemtest.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
-import io.sealstore.cli.admin.Polling;
-import io.sealstore.cli.local.LocalTopology;
 import io.sealstore.client.SealstoreClient;
+import io.sealstore.tools.admin.Polling;
+import io.sealstore.tools.local.LocalTopology;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;

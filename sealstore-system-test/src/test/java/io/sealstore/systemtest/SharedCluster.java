@@ -1,6 +1,6 @@
 package io.sealstore.systemtest;
 
-import io.sealstore.cli.local.LocalCluster;
+import io.sealstore.tools.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,5 +1,0 @@
-/** Online backup of the log, and restore to a commit position. */
-@NullMarked
-package io.sealstore.cli.backup;
-
-import org.jspecify.annotations.NullMarked;

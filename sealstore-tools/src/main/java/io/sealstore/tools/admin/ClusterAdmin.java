@@ -1,0 +1,197 @@
+package io.sealstore.tools.admin;
+
+import io.sealstore.client.ClientConfig;
+import io.sealstore.client.config.ClusterConfig;
+import io.sealstore.client.config.NodeConfig;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.ClusterStatus;
+import io.sealstore.protocol.message.AdminMessage;
+import io.sealstore.protocol.message.AdminMessage.BootstrapReply;
+import io.sealstore.protocol.message.AdminMessage.BootstrapRequest;
+import io.sealstore.protocol.message.AdminMessage.CheckpointReply;
+import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
+import io.sealstore.protocol.message.AdminMessage.DigestReply;
+import io.sealstore.protocol.message.AdminMessage.DigestRequest;
+import io.sealstore.protocol.message.AdminMessage.MetricsReply;
+import io.sealstore.protocol.message.AdminMessage.MetricsRequest;
+import io.sealstore.protocol.message.AdminMessage.StatusReply;
+import io.sealstore.protocol.message.AdminMessage.StatusRequest;
+import io.sealstore.protocol.message.Message;
+import io.sealstore.transport.AdminClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The administrative operations on one cluster. */
+public final class ClusterAdmin implements AutoCloseable {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Path clusterFile;
+  private final ClusterConfig config;
+  private final AdminClient client;
+
+  public ClusterAdmin(ClientConfig clientConfig) {
+    this.clusterFile = clientConfig.clusterFile();
+    this.config = clientConfig.cluster();
+    this.client = new AdminClient(clientConfig.toClusterAddresses());
+  }
+
+  /** Creates the first epoch unless one exists, waiting for the nodes that this needs. */
+  public void bootstrapCluster(Duration timeout) throws IOException, InterruptedException {
+    String nodeId = config.toTopology().getNodeIds(Role.LAYOUT).getFirst();
+    Polling.waitUntil(timeout, () -> requestBootstrap(nodeId));
+  }
+
+  /** Asks all nodes in parallel. A node that does not answer is reported as down. */
+  public StatusReport fetchStatus() {
+    var nodeReplies = config.nodes().stream().map(this::fetchNodeStatus).toList();
+    Optional<ClusterStatus> newestStatus = fetchNewestStatus();
+    List<StatusReport.Node> nodes = nodeReplies.stream().map(CompletableFuture::join).toList();
+    return newestStatus
+        .map(status -> StatusReport.create(status, nodes))
+        .orElseGet(() -> StatusReport.createWithoutLayout(nodes));
+  }
+
+  /** Returns when the cluster has all of its configured nodes and its full redundancy. */
+  public ClusterStatus waitUntilHealthy(Duration timeout) throws IOException, InterruptedException {
+    return waitForStatus(timeout, status -> Redundancy.findDeficit(config, status));
+  }
+
+  /** Returns the first status for which {@code findPendingReason} is empty. */
+  ClusterStatus waitForStatus(
+      Duration timeout, Function<ClusterStatus, Optional<String>> findPendingReason)
+      throws IOException, InterruptedException {
+    var result = new AtomicReference<ClusterStatus>();
+    Polling.waitUntil(
+        timeout,
+        () -> {
+          Optional<ClusterStatus> status = fetchNewestStatus();
+          status.ifPresent(result::set);
+          return status.isEmpty()
+              ? Optional.of("no layout server answers")
+              : status.flatMap(findPendingReason);
+        });
+    return Objects.requireNonNull(result.get());
+  }
+
+  Optional<ClusterStatus> fetchNewestStatus() {
+    var replies =
+        config.toTopology().getNodeIds(Role.LAYOUT).stream().map(this::fetchClusterStatus).toList();
+    return replies.stream().flatMap(reply -> reply.join().stream()).max(ClusterStatus.BY_RECENCY);
+  }
+
+  ClusterConfig getConfig() {
+    return config;
+  }
+
+  /** Completes with the reason of a failure, or empty after any reply but a failure. */
+  CompletableFuture<Optional<String>> sendCommand(
+      String nodeId, LongFunction<Message> requestFactory) {
+    return client
+        .sendRequest(nodeId, requestFactory, AdminMessage.class, COMMAND_TIMEOUT)
+        .handle((_, failure) -> Optional.ofNullable(failure).map(ClusterAdmin::describeFailure));
+  }
+
+  /** Checkpoints all shards through the first reader that succeeds, and returns the trim offset. */
+  public long runCheckpoint(Duration timeout) throws IOException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    List<String> failures = new ArrayList<>();
+    for (String nodeId : config.toTopology().getNodeIds(Role.READER)) {
+      Duration remaining = Duration.ofNanos(Math.max(0, deadlineNanos - System.nanoTime()));
+      try {
+        // A paused reader accepts a connection, and would otherwise use up the whole timeout.
+        var _ = fetchMetrics(nodeId).join();
+        return client
+            .sendRequest(nodeId, CheckpointRequest::new, CheckpointReply.class, remaining)
+            .join()
+            .trimOffset();
+      } catch (CompletionException e) {
+        failures.add(describeFailure(e));
+      }
+    }
+    throw new IOException("no reader completed the checkpoint: " + String.join("; ", failures));
+  }
+
+  public CompletableFuture<DigestReply> fetchDigests(String readerId, long offset) {
+    return client.sendRequest(
+        readerId, id -> new DigestRequest(id, offset), DigestReply.class, REQUEST_TIMEOUT);
+  }
+
+  public CompletableFuture<MetricsReply> fetchMetrics(String nodeId) {
+    return client.sendRequest(nodeId, MetricsRequest::new, MetricsReply.class, REQUEST_TIMEOUT);
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private Optional<String> requestBootstrap(String nodeId) throws IOException {
+    BootstrapReply reply;
+    try {
+      reply =
+          client
+              .sendRequest(nodeId, BootstrapRequest::new, BootstrapReply.class, REQUEST_TIMEOUT)
+              .join();
+    } catch (CompletionException e) {
+      return Optional.of(describeFailure(e));
+    }
+    return switch (reply.state()) {
+      case BOOTSTRAPPED -> Optional.empty();
+      case PENDING -> Optional.of(reply.detail());
+      case REFUSED -> throw new IOException("bootstrap refused: " + reply.detail());
+    };
+  }
+
+  private CompletableFuture<Optional<ClusterStatus>> fetchClusterStatus(String nodeId) {
+    return client
+        .sendRequest(nodeId, StatusRequest::new, StatusReply.class, REQUEST_TIMEOUT)
+        .thenApply(reply -> Optional.of(reply.status()))
+        .exceptionally(_ -> Optional.empty());
+  }
+
+  private CompletableFuture<StatusReport.Node> fetchNodeStatus(NodeConfig node) {
+    return fetchMetrics(node.id())
+        .thenApply(reply -> createNodeStatus(node, getProcessId(reply), null))
+        .exceptionally(failure -> createNodeStatus(node, null, describeFailure(failure)));
+  }
+
+  private StatusReport.Node createNodeStatus(
+      NodeConfig node, @Nullable Long processId, @Nullable String error) {
+    return new StatusReport.Node(
+        node.id(),
+        node.roles().stream().map(role -> role.name().toLowerCase(Locale.ROOT)).toList(),
+        error == null,
+        processId,
+        node.address().toString(),
+        node.resolveDataDirectory(clusterFile).toString(),
+        node.httpAddress() == null
+            ? null
+            : (config.usesTls() ? "https://" : "http://") + node.httpAddress(),
+        error);
+  }
+
+  private static long getProcessId(MetricsReply reply) {
+    return reply.samples().stream()
+        .filter(sample -> sample.name().equals("process_id"))
+        .findFirst()
+        .orElseThrow()
+        .value();
+  }
+
+  private static String describeFailure(Throwable failure) {
+    return String.valueOf((failure.getCause() == null ? failure : failure.getCause()).getMessage());
+  }
+}

@@ -1,0 +1,82 @@
+package io.sealstore.tools.admin;
+
+import io.sealstore.client.config.ClusterConfig;
+import io.sealstore.client.config.NodeConfig;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.ClusterStatus;
+import io.sealstore.protocol.log.ClusterStatus.NodeStatus;
+import io.sealstore.protocol.log.Health;
+import io.sealstore.protocol.log.Layout;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/** The conditions under which an operation may take a node away. */
+final class Redundancy {
+  private Redundancy() {}
+
+  /** Returns why the cluster is not yet what {@code config} describes, if it is not. */
+  static Optional<String> findDeficit(ClusterConfig config, ClusterStatus status) {
+    for (NodeConfig node : config.nodes()) {
+      Optional<NodeStatus> nodeStatus = findNode(status, node.id());
+      if (nodeStatus.isEmpty()) {
+        return Optional.of(
+            "node=" + node.id() + " is unknown to the cluster; run 'sealstore reload'");
+      }
+      Health health = nodeStatus.get().health();
+      if (!nodeStatus.get().isUp() || health.isStopping()) {
+        return Optional.of("node=" + node.id() + " is down");
+      }
+      if (node.hasRole(Role.READER) && !health.isReaderServing()) {
+        return Optional.of("reader=" + node.id() + " is catching up");
+      }
+    }
+    return findProblem(status);
+  }
+
+  static Optional<String> findProblem(ClusterStatus status) {
+    return status.problems().stream()
+        .findFirst()
+        .map(problem -> problem.cause() + " " + problem.remedy());
+  }
+
+  /** Returns what a fully redundant cluster would still lose while {@code nodeId} is stopped. */
+  static Optional<String> findStopObstacle(
+      ClusterConfig config, ClusterStatus status, String nodeId) {
+    NodeConfig node = config.getNode(nodeId);
+    for (Role role : List.of(Role.SEQUENCER, Role.GATEWAY)) {
+      if (config.toTopology().getNodeIds(role).equals(List.of(nodeId))) {
+        return Optional.of("no other node has role=" + role);
+      }
+    }
+    if (config.tolerance() == 0 && node.hasRole(Role.STORAGE)) {
+      return Optional.of("its data has no other replica with tolerance=0");
+    }
+    return areBucketsServed(status, otherId -> !otherId.equals(nodeId))
+        ? Optional.empty()
+        : Optional.of("no other reader holds all of its buckets");
+  }
+
+  /** Returns whether the serving readers that pass {@code isCounted} hold every bucket. */
+  static boolean areBucketsServed(ClusterStatus status, Predicate<String> isCounted) {
+    return BucketRange.ALL.isCoveredBy(
+        status.nodes().stream()
+            .filter(node -> node.isUp() && node.health().isReaderServing())
+            .filter(node -> isCounted.test(node.member().nodeId()))
+            .map(node -> node.health().readerBuckets())
+            .toList());
+  }
+
+  static boolean isMember(Layout layout, String nodeId) {
+    return layout.sequencer().nodeId().equals(nodeId)
+        || layout.layoutServers().hasNode(nodeId)
+        || layout.stripes().stream().anyMatch(stripe -> stripe.hasNode(nodeId));
+  }
+
+  static Optional<NodeStatus> findNode(ClusterStatus status, String nodeId) {
+    return status.nodes().stream()
+        .filter(node -> node.member().nodeId().equals(nodeId))
+        .findFirst();
+  }
+}

@@ -1,0 +1,88 @@
+package io.sealstore.tools.admin;
+
+import io.sealstore.client.config.ClusterConfig;
+import io.sealstore.protocol.log.ClusterStatus;
+import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.message.AdminMessage.RestartRequest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Restarts nodes one at a time, each only while the cluster has its full redundancy. */
+public final class RollingRestart {
+  /** Whatever starts a node again after it has exited. */
+  @FunctionalInterface
+  public interface Supervisor {
+    /** Is called when {@code nodeId} has begun to stop. */
+    void handleStop(String nodeId) throws IOException, InterruptedException;
+  }
+
+  private final ClusterAdmin admin;
+  private final ClusterConfig config;
+  private final Supervisor supervisor;
+  private final Duration timeout;
+  private final Consumer<String> progress;
+
+  /** {@code timeout} limits each wait. */
+  public RollingRestart(
+      ClusterAdmin admin, Supervisor supervisor, Duration timeout, Consumer<String> progress) {
+    this.admin = admin;
+    this.config = admin.getConfig();
+    this.supervisor = supervisor;
+    this.timeout = timeout;
+    this.progress = progress;
+  }
+
+  public void restartNodes(List<String> nodeIds) throws IOException, InterruptedException {
+    List<String> remainingIds = new ArrayList<>();
+    nodeIds.stream().distinct().forEach(nodeId -> remainingIds.add(config.getNode(nodeId).id()));
+    ClusterStatus status = admin.waitUntilHealthy(timeout);
+    while (!remainingIds.isEmpty()) {
+      String nodeId = selectNode(remainingIds, status);
+      progress.accept("Restarting " + nodeId);
+      status = restartNode(Redundancy.findNode(status, nodeId).orElseThrow().member());
+      remainingIds.remove(nodeId);
+    }
+  }
+
+  /**
+   * The sequencer comes last, so that it moves once. While the shard count changes, a reader may
+   * have to wait until others have taken over its buckets.
+   */
+  private String selectNode(List<String> nodeIds, ClusterStatus status) throws IOException {
+    Function<String, Optional<String>> findObstacle =
+        nodeId -> Redundancy.findStopObstacle(config, status, nodeId);
+    return nodeIds.stream()
+        .filter(nodeId -> findObstacle.apply(nodeId).isEmpty())
+        .min(Comparator.comparing(status.layout().sequencer().nodeId()::equals))
+        .orElseThrow(() ->
+            new IOException(
+                "nodes=%s were not restarted, because that would interrupt the service: for node=%s, %s"
+                    .formatted(
+                        nodeIds,
+                        nodeIds.getFirst(),
+                        findObstacle.apply(nodeIds.getFirst()).orElseThrow())));
+  }
+
+  private ClusterStatus restartNode(Member member) throws IOException, InterruptedException {
+    String nodeId = member.nodeId();
+    Optional<String> failure = admin.sendCommand(nodeId, RestartRequest::new).join();
+    if (failure.isPresent()) {
+      throw new IOException(failure.get());
+    }
+    supervisor.handleStop(nodeId);
+    return admin.waitForStatus(
+        timeout,
+        status ->
+            Redundancy.findNode(status, nodeId)
+                    .filter(node -> node.member().equals(member))
+                    .isPresent()
+                ? Optional.of("node=" + nodeId + " has not been started again by its supervisor")
+                : Redundancy.findDeficit(config, status));
+  }
+}

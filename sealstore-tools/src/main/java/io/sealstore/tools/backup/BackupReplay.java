@@ -1,0 +1,185 @@
+package io.sealstore.tools.backup;
+
+import io.sealstore.Position;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.log.Entries;
+import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.tools.backup.BackupManifest.LogSegment;
+import io.sealstore.tools.backup.EntryFileReader.Frame;
+import io.sealstore.tools.bulk.Progress;
+import io.sealstore.transaction.checkpoint.CheckpointSet;
+import io.sealstore.transaction.checkpoint.EntrySource;
+import io.sealstore.transaction.format.MutationSink;
+import io.sealstore.transaction.reader.RestoreFence;
+import io.sealstore.transaction.replay.ReplayFormat;
+import io.sealstore.transaction.replay.Replayer;
+import io.sealstore.transaction.store.RecordStore;
+import io.sealstore.transaction.store.StoreSettings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Rebuilds the state at a position from a backup, as a reader would from the log. Each pass holds
+ * one range of buckets in memory. At the end of every segment that it replays, the state must have
+ * the digests that the source cluster's readers reported.
+ */
+public final class BackupReplay {
+  /** Nothing reads old versions, so the undo log only needs room for the largest value. */
+  private static final StoreSettings STORE_SETTINGS =
+      new StoreSettings(
+          StoreSettings.DEFAULT.pageBytes(),
+          StoreSettings.DEFAULT.hashTableBits(),
+          StoreSettings.DEFAULT.treeNodeBytes(),
+          /* maxUndoBytes= */ 16 << 20);
+
+  /** {@code passCount} is the number of bucket ranges, or 0 for the source's number of shards. */
+  public record Settings(int passCount) {
+    public Settings {
+      if (passCount < 0 || passCount > BucketRange.BUCKET_COUNT) {
+        throw new IllegalArgumentException(
+            "passes=" + passCount + " is not in [1, " + BucketRange.BUCKET_COUNT + "]");
+      }
+    }
+  }
+
+  /** Receives the records of one pass. */
+  @FunctionalInterface
+  interface PassHandler {
+    void handlePass(RecordStore store, BucketRange buckets)
+        throws IOException, InterruptedException;
+  }
+
+  private final BackupDirectory directory;
+  private final BackupManifest manifest;
+  private final CheckpointSet checkpoints;
+  private final int passCount;
+  private final Progress progress;
+  private int passIndex;
+  private long passBytes;
+
+  public BackupReplay(
+      BackupDirectory directory, BackupManifest manifest, Settings settings, Progress progress) {
+    this.directory = directory;
+    this.manifest = manifest;
+    this.checkpoints = new CheckpointSet(manifest.checkpoints());
+    this.passCount = settings.passCount() == 0 ? manifest.shardCount() : settings.passCount();
+    this.progress = progress;
+  }
+
+  /** Replays the whole backup and returns the number of records at its last position. */
+  public long verifyBackup() throws IOException, InterruptedException {
+    return replayThrough(manifest.getLastPosition(), (_, _) -> {});
+  }
+
+  /**
+   * Passes the state that includes the commits through {@code position}, and counts its records.
+   */
+  long replayThrough(long position, PassHandler handler) throws IOException, InterruptedException {
+    long[] recordDigests = new long[manifest.segments().size()];
+    long recordCount = 0;
+    for (passIndex = 0; passIndex < passCount; passIndex++) {
+      passBytes = 0;
+      BucketRange buckets = BucketRange.ofShard(passIndex, passCount);
+      var replayer = new Replayer(ReplayFormat.DEFAULT, buckets, new Metrics());
+      try (var store = new RecordStore(STORE_SETTINGS)) {
+        loadCheckpoints(buckets, replayer, store);
+        for (int index = 0; index < recordDigests.length; index++) {
+          replaySegment(index, position, checkpoints.getReplayOffset(buckets), replayer, store);
+          ClusterDigests expected = manifest.segments().get(index).end();
+          if (position < Position.getSnapshotAt(expected.offset())) {
+            break;
+          }
+          recordDigests[index] += store.getDigest();
+          checkDigest("verdictDigest", replayer.getDigest(), expected.verdictDigest());
+          if (passIndex == passCount - 1) {
+            checkDigest("recordDigest", recordDigests[index], expected.recordDigest());
+          }
+        }
+        if (RestoreFence.isSet(replayer)) {
+          throw new IOException("position=" + position + " is within an incomplete restore");
+        }
+        recordCount += store.getRecordCount();
+        handler.handlePass(store, buckets);
+      }
+    }
+    return recordCount;
+  }
+
+  private void loadCheckpoints(BucketRange buckets, Replayer replayer, RecordStore store)
+      throws IOException {
+    Path path = directory.getCheckpointFile();
+    try (var file = new EntryFileReader(path, manifest.backupId(), manifest.checkpointBytes())) {
+      Map<Long, Frame> framesByOffset = new HashMap<>();
+      for (Frame frame = file.readNextFrame(); frame != null; frame = file.readNextFrame()) {
+        framesByOffset.put(frame.offset(), frame);
+      }
+      EntrySource source =
+          (_, offset, tags, consumer) -> {
+            try {
+              Frame frame = framesByOffset.get(offset);
+              if (frame == null) {
+                throw new IOException("file=" + path + " is damaged: it lacks offset=" + offset);
+              }
+              consumer.accept(Entries.selectFragments(readEntry(file, frame), tags));
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          };
+      checkpoints.loadBuckets(buckets, source, replayer, store);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  private void replaySegment(
+      int index, long lastPosition, long firstOffset, Replayer replayer, RecordStore store)
+      throws IOException {
+    MutationSink sink =
+        (position, bytes, keyOffset, keySize, valueOffset, valueSize) -> {
+          if (position <= lastPosition) {
+            store.applyMutation(position, bytes, keyOffset, keySize, valueOffset, valueSize);
+          }
+        };
+    LogSegment segment = manifest.segments().get(index);
+    try (var file =
+        new EntryFileReader(
+            directory.getLogFile(index), manifest.backupId(), segment.sizeBytes())) {
+      for (Frame frame = file.readNextFrame(); frame != null; frame = file.readNextFrame()) {
+        // The offset decides nothing before the checksum has confirmed it.
+        byte[] entry = readEntry(file, frame);
+        if (frame.offset() > Position.getOffset(lastPosition)) {
+          return;
+        }
+        if (frame.offset() >= firstOffset) {
+          replayer.applyBatch(frame.offset(), entry, sink);
+          store.flushWrites();
+        }
+      }
+    }
+  }
+
+  private byte[] readEntry(EntryFileReader file, Frame frame) throws IOException {
+    passBytes += frame.entrySize();
+    if (progress.isDue()) {
+      progress.printLine(
+          "Replaying the backup, pass %d of %d: %,d of at most %,d MB"
+              .formatted(
+                  passIndex + 1,
+                  passCount,
+                  passBytes / 1_000_000,
+                  manifest.getSizeBytes() / 1_000_000));
+    }
+    return file.readEntry(frame);
+  }
+
+  private void checkDigest(String name, long actual, long expected) throws IOException {
+    if (actual != expected) {
+      throw new IOException(
+          "directory=%s replays to %s=%x, but the source cluster had %x"
+              .formatted(directory, name, actual, expected));
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package io.sealstore.tools.backup;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.sealstore.protocol.log.Entries;
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.zip.CRC32C;
+
+/**
+ * Writes log entries to a file of a backup.
+ *
+ * <pre>
+ * frame = i64 offset, u32 entrySize, u32 crc32c of backupId, offset and entry, entry
+ * </pre>
+ */
+final class EntryFileWriter implements Closeable {
+  static final int PREFIX_BYTES = Long.BYTES + 2 * Integer.BYTES;
+  private static final int BUFFER_BYTES = 1 << 20;
+
+  /** A large backlog of dirty pages would delay the fsync of a node that shares the disk. */
+  private static final long SYNC_INTERVAL_BYTES = 32 << 20;
+
+  private final long backupId;
+  private final FileChannel channel;
+  private final OutputStream output;
+  private CompletableFuture<Long> lastSync = CompletableFuture.completedFuture(0L);
+  private long nextSyncBytes = SYNC_INTERVAL_BYTES;
+  private long sizeBytes;
+
+  EntryFileWriter(Path file, long backupId) throws IOException {
+    this.backupId = backupId;
+    this.channel = FileChannel.open(file, CREATE, WRITE, TRUNCATE_EXISTING);
+    this.output = new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES);
+  }
+
+  static int computeChecksum(long backupId, long offset, byte[] entry) {
+    var checksum = new CRC32C();
+    checksum.update(
+        Entries.wrap(new byte[2 * Long.BYTES]).putLong(backupId).putLong(offset).flip());
+    checksum.update(entry);
+    return (int) checksum.getValue();
+  }
+
+  void writeEntry(long offset, byte[] entry) throws IOException {
+    ByteBuffer prefix = Entries.wrap(new byte[PREFIX_BYTES]);
+    prefix.putLong(offset).putInt(entry.length).putInt(computeChecksum(backupId, offset, entry));
+    output.write(prefix.array());
+    output.write(entry);
+    sizeBytes += PREFIX_BYTES + entry.length;
+    if (sizeBytes >= nextSyncBytes) {
+      startSync();
+    }
+  }
+
+  /** Makes the file durable and returns its size. */
+  long finishFile() throws IOException {
+    output.flush();
+    startSync();
+    return lastSync.join();
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+
+  /** Waits for the previous sync, and so reports its failure. */
+  private void startSync() {
+    lastSync.join();
+    long writtenBytes = sizeBytes;
+    nextSyncBytes = sizeBytes + SYNC_INTERVAL_BYTES;
+    lastSync =
+        CompletableFuture.supplyAsync(
+            () -> {
+              try {
+                channel.force(/* metaData= */ false);
+                return writtenBytes;
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            },
+            Thread::startVirtualThread);
+  }
+}

@@ -1,0 +1,22 @@
+package io.sealstore.tools.bulk;
+
+import io.sealstore.Key;
+import io.sealstore.Limits;
+import java.nio.ByteBuffer;
+
+/** A record as readers store it: a counter has a counter key and a big-endian value. */
+@SuppressWarnings("ArrayRecordComponent")
+public record BulkRecord(Key key, byte[] value) {
+  public BulkRecord {
+    Limits.checkLimit("valueBytes", value.length, Limits.MAX_VALUE_BYTES);
+  }
+
+  public static BulkRecord ofCounter(Key name, long value) {
+    return new BulkRecord(
+        name.toCounterKey(), ByteBuffer.allocate(Long.BYTES).putLong(value).array());
+  }
+
+  long getCounterValue() {
+    return ByteBuffer.wrap(value).getLong();
+  }
+}

@@ -1,0 +1,168 @@
+package io.sealstore.tools.bulk;
+
+import io.sealstore.Key;
+import io.sealstore.Position;
+import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.AsyncTransaction;
+import io.sealstore.client.ClientConfig;
+import io.sealstore.client.ClientPool;
+import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.NotAppliedException.Reason;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.WriteOperations;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/**
+ * Writes records in large transactions, several at a time. A key always uses the same lane, and a
+ * lane has one transaction in flight, so the last write of a key wins.
+ */
+public final class BulkWriter implements AutoCloseable {
+  private static final int LANE_COUNT = 16;
+  private static final int THREAD_COUNT = 2;
+  private static final int MAX_BATCH_BYTES = 256 << 10;
+  private static final int RECORD_OVERHEAD_BYTES = 64;
+  private static final int MAX_ATTEMPT_COUNT = 20;
+  private static final Duration BACKOFF = Duration.ofMillis(100);
+  private static final TransactionOptions OPTIONS =
+      TransactionOptions.DEFAULT.withTimeout(Duration.ofMinutes(1));
+
+  private static final class Lane {
+    final AsyncSealstoreClient client;
+    List<BulkRecord> records = new ArrayList<>();
+    int sizeBytes;
+    CompletableFuture<?> lastCommit = CompletableFuture.completedFuture(true);
+
+    Lane(AsyncSealstoreClient client) {
+      this.client = client;
+    }
+  }
+
+  private final ClientPool pool;
+  private final boolean isEmptyCluster;
+  private final BiConsumer<List<BulkRecord>, Position> commitListener;
+  private final List<Lane> lanes = new ArrayList<>();
+
+  /**
+   * Creates a writer for one thread.
+   *
+   * @param isEmptyCluster whether every counter is known to be 0, so that none has to be read
+   * @param commitListener receives each committed batch, on any thread
+   */
+  public BulkWriter(
+      ClientConfig config,
+      boolean isEmptyCluster,
+      BiConsumer<List<BulkRecord>, Position> commitListener) {
+    this.pool = ClientPool.open(config, THREAD_COUNT);
+    this.isEmptyCluster = isEmptyCluster;
+    this.commitListener = commitListener;
+    for (int index = 0; index < LANE_COUNT; index++) {
+      lanes.add(new Lane(pool.createConnection().createClient()));
+    }
+  }
+
+  /** Blocks while the record's lane is full, and throws the failure of an earlier commit. */
+  public void addRecord(BulkRecord record) {
+    Lane lane = lanes.get(Math.floorMod(record.key().getHash(), LANE_COUNT));
+    lane.records.add(record);
+    lane.sizeBytes +=
+        RECORD_OVERHEAD_BYTES + record.key().getEncoded().length + record.value().length;
+    if (lane.sizeBytes >= MAX_BATCH_BYTES) {
+      startCommit(lane);
+    }
+  }
+
+  /** Returns when all added records are committed. */
+  public void finishWrites() {
+    lanes.stream().filter(lane -> !lane.records.isEmpty()).forEach(this::startCommit);
+    lanes.forEach(lane -> lane.lastCommit.join());
+  }
+
+  @Override
+  public void close() {
+    pool.close();
+  }
+
+  private void startCommit(Lane lane) {
+    lane.lastCommit.join();
+    List<BulkRecord> records = lane.records;
+    lane.records = new ArrayList<>();
+    lane.sizeBytes = 0;
+    lane.lastCommit =
+        CompletableFuture.runAsync(
+            () -> commitListener.accept(records, commitWithRetries(lane.client, records)),
+            Thread::startVirtualThread);
+  }
+
+  /** The client's retry budget suits interactive traffic; a bulk write should wait instead. */
+  private Position commitWithRetries(AsyncSealstoreClient client, List<BulkRecord> records) {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return commitRecords(client, records);
+      } catch (CompletionException e) {
+        if (attempt == MAX_ATTEMPT_COUNT
+            || !(e.getCause() instanceof NotAppliedException failure)
+            || failure.getReason() != Reason.OVERLOADED) {
+          throw e;
+        }
+        LockSupport.parkNanos(attempt * BACKOFF.toNanos());
+      }
+    }
+  }
+
+  private Position commitRecords(AsyncSealstoreClient client, List<BulkRecord> records) {
+    Map<Key, Long> counters = new LinkedHashMap<>();
+    for (BulkRecord record : records) {
+      if (record.key().isCounter()) {
+        counters.put(record.key().toCounterName(), record.getCounterValue());
+      }
+    }
+    if (counters.isEmpty() || isEmptyCluster) {
+      Consumer<WriteOperations> writer =
+          writes -> {
+            putRecords(writes, records);
+            counters.forEach((name, value) -> writes.addToCounter(name, value, Long.MIN_VALUE));
+          };
+      return client.commitConditionally(OPTIONS, Map.of(), writer).join().position();
+    }
+    return client
+        .runTransaction(
+            OPTIONS,
+            transaction -> {
+              putRecords(transaction, records);
+              return setCounters(transaction, counters);
+            })
+        .join()
+        .position();
+  }
+
+  private static void putRecords(WriteOperations writes, List<BulkRecord> records) {
+    for (BulkRecord record : records) {
+      if (!record.key().isCounter()) {
+        writes.put(record.key(), record.value());
+      }
+    }
+  }
+
+  private static CompletableFuture<Boolean> setCounters(
+      AsyncTransaction transaction, Map<Key, Long> counters) {
+    List<CompletableFuture<?>> updates = new ArrayList<>();
+    counters.forEach((name, value) ->
+        updates.add(
+            transaction
+                .getCounter(name)
+                .thenAccept(current ->
+                    transaction.addToCounter(
+                        name, Math.subtractExact(value, current), Long.MIN_VALUE))));
+    return CompletableFuture.allOf(updates.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> true);
+  }
+}

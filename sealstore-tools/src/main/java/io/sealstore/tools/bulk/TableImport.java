@@ -1,0 +1,35 @@
+package io.sealstore.tools.bulk;
+
+import io.sealstore.client.ClientConfig;
+import java.io.InputStream;
+
+/** Writes the records of a JSON Lines stream. An import is not atomic, but can be repeated. */
+public final class TableImport {
+  private static final int PROGRESS_RECORD_COUNT = 1024;
+
+  private TableImport() {}
+
+  /** Returns the number of records. At an invalid one, it commits those before it and throws. */
+  public static long importRecords(ClientConfig config, InputStream input, Progress progress) {
+    long recordCount = 0;
+    try (var reader = new JsonLinesReader(input);
+        var writer = new BulkWriter(config, /* isEmptyCluster= */ false, (_, _) -> {})) {
+      try {
+        for (BulkRecord record = reader.readRecord();
+            record != null;
+            record = reader.readRecord()) {
+          writer.addRecord(record);
+          if (++recordCount % PROGRESS_RECORD_COUNT == 0 && progress.isDue()) {
+            progress.printLine("Importing: %,d records".formatted(recordCount));
+          }
+        }
+      } catch (IllegalArgumentException e) {
+        writer.finishWrites();
+        throw new IllegalArgumentException(
+            e.getMessage() + "; imported only the recordCount=" + recordCount + " before it", e);
+      }
+      writer.finishWrites();
+    }
+    return recordCount;
+  }
+}

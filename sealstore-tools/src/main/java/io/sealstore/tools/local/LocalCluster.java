@@ -1,0 +1,275 @@
+package io.sealstore.tools.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.sealstore.Key;
+import io.sealstore.client.ClientConfig;
+import io.sealstore.client.SealstoreClient;
+import io.sealstore.client.config.ClusterConfig;
+import io.sealstore.client.config.NodeConfig;
+import io.sealstore.tools.admin.ClusterAdmin;
+import io.sealstore.tools.admin.Polling;
+import io.sealstore.tools.admin.StatusReport;
+import io.sealstore.tools.security.CredentialIssuer;
+import io.sealstore.transport.security.Access;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * A cluster with one process per node, whose files are all in one directory. The directory is the
+ * only state, so any later process can continue an interrupted start or stop the nodes.
+ */
+public final class LocalCluster {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
+
+  private final Path directory;
+  private final Path clusterFile;
+
+  /**
+   * Exists until the first bootstrap ends, so that lost disks never become a new, empty cluster.
+   */
+  private final Path bootstrapMarker;
+
+  public LocalCluster(Path directory) throws IOException {
+    // Processes are recognized by their command line, so every spelling must give the same path.
+    this.directory = directory.toFile().getCanonicalFile().toPath();
+    this.clusterFile = this.directory.resolve("cluster.toml");
+    this.bootstrapMarker = this.directory.resolve("bootstrap.pending");
+  }
+
+  public Path getClusterFile() {
+    return clusterFile;
+  }
+
+  public NodeProcess getNodeProcess(String nodeId) {
+    Path overrideFile = getOverrideFile(nodeId);
+    return new NodeProcess(Files.exists(overrideFile) ? overrideFile : clusterFile, nodeId);
+  }
+
+  /** Returns the file that, if it exists, {@code nodeId} loads instead of the cluster file. */
+  public Path getOverrideFile(String nodeId) {
+    return directory.resolve("cluster-" + nodeId + ".toml");
+  }
+
+  /** Starts the process of a stopped node, and does not wait for it. */
+  public void launchNode(String nodeId) throws IOException, InterruptedException {
+    ClusterConfig config = ClusterConfig.load(clusterFile);
+    getNodeProcess(nodeId).launch(JvmSizing.getJvmOptions(config, config.getNode(nodeId)));
+  }
+
+  /** Starts a stopping node again after its exit, if it is one that this directory launched. */
+  public void relaunchNode(String nodeId) throws IOException, InterruptedException {
+    if (getNodeProcess(nodeId).isLocal()) {
+      waitUntilExited(nodeId);
+      launchNode(nodeId);
+    }
+  }
+
+  /** Kills one node and waits until it has exited. */
+  public void stopNode(String nodeId) throws IOException, InterruptedException {
+    getNodeProcess(nodeId).findProcess().ifPresent(ProcessHandle::destroyForcibly);
+    waitUntilExited(nodeId);
+  }
+
+  /** Stops one node gracefully and waits until it has exited. */
+  public void terminateNode(String nodeId) throws IOException, InterruptedException {
+    getNodeProcess(nodeId).findProcess().ifPresent(ProcessHandle::destroy);
+    waitUntilExited(nodeId);
+  }
+
+  private void waitUntilExited(String nodeId) throws IOException, InterruptedException {
+    NodeProcess node = getNodeProcess(nodeId);
+    Polling.waitUntil(
+        STOP_TIMEOUT, () -> node.findProcess().map(process -> "pid=" + process + " still runs"));
+  }
+
+  /** Deletes {@code path} with everything below it. */
+  public static void deleteRecursively(Path path) throws IOException {
+    try (Stream<Path> paths = Files.walk(path)) {
+      for (Path child : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(child);
+      }
+    }
+  }
+
+  /** Returns the shape of the cluster in the directory, if there is one. */
+  public Optional<LocalTopology> readTopology() {
+    return Files.exists(clusterFile)
+        ? Optional.of(LocalTopology.fromConfig(ClusterConfig.load(clusterFile)))
+        : Optional.empty();
+  }
+
+  /** Calls {@link #startNodes(LocalTopology, boolean, Consumer)} without requiring TLS. */
+  public void startNodes(LocalTopology topology, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    startNodes(topology, /* isTlsRequired= */ false, progress);
+  }
+
+  /**
+   * Creates the cluster if needed, starts the nodes that are down, and returns when every node
+   * answers and a transaction has committed.
+   *
+   * @param topology other counts than those of an existing cluster change it online
+   * @param isTlsRequired whether a new cluster gets credentials; an existing one keeps its own
+   * @param progress receives a line for each step
+   */
+  public void startNodes(LocalTopology topology, boolean isTlsRequired, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    Files.createDirectories(directory);
+    try (var lockFile = FileChannel.open(directory.resolve("start.lock"), CREATE, WRITE);
+        var _ = lockFile.lock()) {
+      ClusterConfig config = prepareConfig(topology, isTlsRequired);
+      progress.accept("Starting " + config.nodes().size() + " nodes in " + directory);
+
+      try (var admin = openAdmin()) {
+        launchNodes(config, admin);
+        if (Files.exists(bootstrapMarker)) {
+          progress.accept("Bootstrapping the cluster");
+          admin.bootstrapCluster(START_TIMEOUT);
+          Files.delete(bootstrapMarker);
+        }
+        Polling.waitUntil(START_TIMEOUT, () -> findUnavailability(admin.fetchStatus()));
+      }
+      if (!LocalTopology.fromConfig(config).equals(topology)) {
+        new LocalResize(this, progress).resizeCluster(config, topology);
+      }
+      commitProbeTransaction();
+    }
+  }
+
+  ClusterAdmin openAdmin() {
+    return new ClusterAdmin(ClientConfig.load(clusterFile).withIdentity(Access.ADMIN.toString()));
+  }
+
+  /** Stops the nodes, keeps their data, and returns how many were running. */
+  public int stopNodes() throws IOException, InterruptedException {
+    List<ProcessHandle> processes = findProcesses();
+    // Nodes need no orderly shutdown, and SIGKILL also ends one that is paused.
+    processes.forEach(ProcessHandle::destroyForcibly);
+    Polling.waitUntil(
+        STOP_TIMEOUT,
+        () ->
+            findProcesses().stream().findFirst().map(process -> "pid=" + process + " still runs"));
+    return processes.size();
+  }
+
+  private List<ProcessHandle> findProcesses() throws IOException {
+    List<ProcessHandle> processes = new ArrayList<>();
+    for (NodeConfig node : ClusterConfig.load(clusterFile).nodes()) {
+      getNodeProcess(node.id()).findProcess().ifPresent(processes::add);
+    }
+    return processes;
+  }
+
+  /** Creates or updates the cluster file, and starts nothing. */
+  public ClusterConfig prepareConfig(LocalTopology topology, boolean isTlsRequired)
+      throws IOException {
+    if (!Files.exists(clusterFile)) {
+      ClusterConfig config = topology.createConfig(UUID.randomUUID().toString());
+      if (isTlsRequired) {
+        config = config.withCredentialsDirectory(CredentialIssuer.DEFAULT_DIRECTORY);
+        new CredentialIssuer(clusterFile, config).issueMissingCredentials();
+      }
+      Files.write(bootstrapMarker, new byte[0]);
+      return saveConfig(config);
+    }
+    ClusterConfig config = ClusterConfig.load(clusterFile);
+    if (isTlsRequired && !config.usesTls()) {
+      throw new IllegalArgumentException("dir=" + directory + " holds a cluster without TLS");
+    }
+    LocalTopology existing = LocalTopology.fromConfig(config);
+    if (existing.canResizeTo(topology)) {
+      return config;
+    }
+    if (existing.withBasePort(topology.basePort()).equals(topology) && findProcesses().isEmpty()) {
+      return saveConfig(
+          topology
+              .createConfig(config.clusterId())
+              .withCredentialsDirectory(config.credentialsDirectory()));
+    }
+    throw new IllegalArgumentException(
+        "dir=%s holds a cluster with %s, not %s; the tolerance cannot change, stripes cannot decrease, and the base port can change only alone and while the cluster is stopped"
+            .formatted(directory, existing, topology));
+  }
+
+  ClusterConfig saveConfig(ClusterConfig config) throws IOException {
+    Path temporaryFile = directory.resolve("cluster.toml.tmp");
+    config.save(temporaryFile);
+    Files.move(temporaryFile, clusterFile, ATOMIC_MOVE);
+    return config;
+  }
+
+  void launchNodes(ClusterConfig config, ClusterAdmin admin)
+      throws IOException, InterruptedException {
+    Map<String, NodeProcess> launchedNodes = new HashMap<>();
+    try {
+      Polling.waitUntil(START_TIMEOUT, () -> launchMissingNodes(config, admin, launchedNodes));
+    } catch (IOException e) {
+      if (Files.exists(bootstrapMarker)) {
+        stopNodes();
+      }
+      throw e;
+    }
+  }
+
+  /** Runs repeatedly, because a node that was killed a moment ago may still appear to run. */
+  private Optional<String> launchMissingNodes(
+      ClusterConfig config, ClusterAdmin admin, Map<String, NodeProcess> launchedNodes)
+      throws IOException, InterruptedException {
+    Optional<String> pendingReason = Optional.empty();
+    for (StatusReport.Node node : admin.fetchStatus().nodes()) {
+      if (node.up()) {
+        continue;
+      }
+      pendingReason = Optional.of(String.valueOf(node.error()));
+      NodeProcess process = getNodeProcess(node.id());
+      if (process.hasExited()) {
+        NodeProcess failedProcess = launchedNodes.put(node.id(), process);
+        if (failedProcess != null) {
+          throw failedProcess.createStartFailure();
+        }
+        process.launch(JvmSizing.getJvmOptions(config, config.getNode(node.id())));
+      }
+    }
+    return pendingReason;
+  }
+
+  private static Optional<String> findUnavailability(StatusReport status) {
+    if (status.available()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        status.problems().stream()
+            .map(problem -> problem.cause() + " " + problem.remedy())
+            .findFirst()
+            .orElse("the cluster is not available"));
+  }
+
+  /** Deleting an absent record takes the whole commit path and leaves nothing behind. */
+  private void commitProbeTransaction() {
+    Key key = Key.ofSystemTable("probe", UUID.randomUUID().toString().getBytes(UTF_8), new byte[0]);
+    try (var client = SealstoreClient.connect(ClientConfig.load(clusterFile))) {
+      client.runTransaction(transaction -> {
+        var _ = transaction.get(key);
+        transaction.delete(key);
+        return true;
+      });
+    }
+  }
+}

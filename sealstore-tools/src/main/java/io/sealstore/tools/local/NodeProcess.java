@@ -1,0 +1,103 @@
+package io.sealstore.tools.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The detached process of one local node, with its pid file and its log. */
+public final class NodeProcess {
+  private static final String JVM_OPTIONS_VARIABLE = "SEALSTORE_JAVA_OPTIONS";
+  private static final int LOG_TAIL_BYTES = 2000;
+  private static final long EXEC_DELAY_MILLIS = 50;
+
+  /**
+   * Starts a command in its own process group, out of reach of the terminal's signals. The shell
+   * writes the pid file, so it exists even if this JVM is killed meanwhile.
+   */
+  private static final String DETACH_SCRIPT = "set -m; trap '' HUP; \"$@\" & echo $! >\"$0\"";
+
+  private final String nodeId;
+  private final Path pidFile;
+  private final Path logFile;
+  private final List<String> arguments;
+  private long logStartBytes;
+
+  NodeProcess(Path clusterFile, String nodeId) {
+    this.nodeId = nodeId;
+    this.pidFile = clusterFile.resolveSibling("pids").resolve(nodeId + ".pid");
+    this.logFile = clusterFile.resolveSibling("logs").resolve(nodeId + ".log");
+    this.arguments = List.of("server", "--config", clusterFile.toString(), "--node", nodeId);
+  }
+
+  public Path getLogFile() {
+    return logFile;
+  }
+
+  /** Returns whether {@link #launch} has ever started the node. */
+  boolean isLocal() {
+    return Files.exists(pidFile);
+  }
+
+  /** Returns the process in the pid file, unless it has exited or the pid has been reused. */
+  public Optional<ProcessHandle> findProcess() throws IOException {
+    String pid = Files.exists(pidFile) ? Files.readString(pidFile).strip() : "";
+    if (!pid.matches("\\d{1,18}")) {
+      return Optional.empty();
+    }
+    String expectedSuffix = " " + String.join(" ", arguments);
+    return ProcessHandle.of(Long.parseLong(pid))
+        .filter(process -> process.info().commandLine().orElse("").endsWith(expectedSuffix));
+  }
+
+  /** Checks twice, because a process has no command line while it replaces its executable. */
+  boolean hasExited() throws IOException, InterruptedException {
+    if (findProcess().isEmpty() && Files.exists(pidFile)) {
+      Thread.sleep(EXEC_DELAY_MILLIS);
+    }
+    return findProcess().isEmpty();
+  }
+
+  /** Starts the node through {@code bin/sealstore}. The user's JVM options take precedence. */
+  void launch(String jvmOptions) throws IOException, InterruptedException {
+    String launcher = System.getProperty("sealstore.launcher");
+    if (launcher == null) {
+      throw new IllegalStateException("property sealstore.launcher is not set: use bin/sealstore");
+    }
+    Files.createDirectories(pidFile.getParent());
+    Files.createDirectories(logFile.getParent());
+    logStartBytes = logFile.toFile().length();
+    var command =
+        new ArrayList<>(List.of("bash", "-c", DETACH_SCRIPT, pidFile.toString(), launcher));
+    command.addAll(arguments);
+    var builder =
+        new ProcessBuilder(command)
+            .redirectInput(new File("/dev/null"))
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(logFile.toFile()));
+    builder.environment().merge(JVM_OPTIONS_VARIABLE, jvmOptions, (user, own) -> own + " " + user);
+    if (builder.start().waitFor() != 0) {
+      throw createStartFailure();
+    }
+  }
+
+  /** Returns an exception with the end of what the node has logged since {@link #launch}. */
+  IOException createStartFailure() throws IOException {
+    try (var log = new RandomAccessFile(logFile.toFile(), "r")) {
+      int tailBytes = Math.clamp(log.length() - logStartBytes, 0, LOG_TAIL_BYTES);
+      byte[] tail = new byte[tailBytes];
+      log.seek(log.length() - tailBytes);
+      log.readFully(tail);
+      return new IOException(
+          "node=%s failed to start; log=%s ends with:\n%s"
+              .formatted(nodeId, logFile, new String(tail, UTF_8).strip()));
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package io.sealstore.tools.security;
+
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.CertificateBuilder.KeyUsage;
+import io.netty.pkitesting.X509Bundle;
+import io.netty.util.NetUtil;
+import io.sealstore.transport.security.Access;
+import io.sealstore.transport.security.Identity;
+import io.sealstore.transport.security.PemFile;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.OptionalInt;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+
+/** A key that signs certificates. All keys are ECDSA P-256. */
+final class CertificateAuthority {
+  private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(10 * 365);
+  private static final Duration IDENTITY_VALIDITY = Duration.ofDays(2 * 365);
+
+  /** A machine whose clock is behind by less than this accepts a new certificate. */
+  private static final Duration MAX_CLOCK_SKEW = Duration.ofDays(1);
+
+  private final X509Bundle bundle;
+
+  private CertificateAuthority(X509Bundle bundle) {
+    this.bundle = bundle;
+  }
+
+  /** The subject is unique, because certificates refer to their issuer by it. */
+  static CertificateAuthority createAuthority() {
+    return new CertificateAuthority(
+        buildBundle(
+            createBuilder(AUTHORITY_VALIDITY)
+                    .subject("CN=Sealstore CA " + UUID.randomUUID())
+                    .setIsCertificateAuthority(true)
+                    .setPathLengthConstraint(OptionalInt.of(0))
+                    .setKeyUsage(/* critical= */ true, KeyUsage.keyCertSign)
+                ::buildSelfSigned));
+  }
+
+  static CertificateAuthority parseAuthority(PemFile file) throws GeneralSecurityException {
+    X509Certificate certificate = file.parseCertificates().getFirst();
+    var keyPair = new KeyPair(certificate.getPublicKey(), file.parsePrivateKey());
+    return new CertificateAuthority(X509Bundle.fromRootCertificateAuthority(certificate, keyPair));
+  }
+
+  X509Certificate getCertificate() {
+    return bundle.getCertificate();
+  }
+
+  String formatCertificate() {
+    return bundle.getCertificatePEM();
+  }
+
+  String formatCertificateAndKey() {
+    return formatBundle(bundle);
+  }
+
+  /**
+   * Returns a new key and its certificate in PEM format.
+   *
+   * @param hosts the names under which HTTP clients reach a node
+   */
+  String issueCertificateAndKey(Identity identity, Collection<String> hosts) {
+    CertificateBuilder builder =
+        createBuilder(IDENTITY_VALIDITY)
+            .subject(identity.toSubject())
+            .setKeyUsage(/* critical= */ true, KeyUsage.digitalSignature)
+            .addExtendedKeyUsageClientAuth();
+    if (identity.access() == Access.NODE) {
+      builder.addExtendedKeyUsageServerAuth();
+    }
+    for (String host : hosts) {
+      if (NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host)) {
+        builder.addSanIpAddress(host);
+      } else {
+        builder.addSanDnsName(host);
+      }
+    }
+    return formatBundle(buildBundle(() -> builder.buildIssuedBy(bundle)));
+  }
+
+  private static CertificateBuilder createBuilder(Duration validity) {
+    Instant now = Instant.now();
+    return new CertificateBuilder()
+        .ecp256()
+        .notBefore(now.minus(MAX_CLOCK_SKEW))
+        .notAfter(now.plus(validity));
+  }
+
+  private static String formatBundle(X509Bundle bundle) {
+    return bundle.getCertificatePEM() + bundle.getPrivateKeyPEM();
+  }
+
+  private static X509Bundle buildBundle(Callable<X509Bundle> builder) {
+    try {
+      return builder.call();
+    } catch (Exception e) {
+      throw new IllegalStateException("cannot create a certificate: " + e.getMessage(), e);
+    }
+  }
+}
