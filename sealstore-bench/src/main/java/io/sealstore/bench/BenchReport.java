@@ -8,6 +8,7 @@ import java.util.Locale;
  * The result of a run. A transaction that was never answered has a latency of one hour.
  *
  * @param readToCommitMillis the mean time from a hot transaction's last read to its acknowledgement
+ * @param connectMillis the time until all clients, connecting at once, had read a record
  * @param minCommitsPerClient the fewest commits of any client
  * @param commitGaps the longest gap that began in each second
  */
@@ -32,6 +33,7 @@ public record BenchReport(
     double readOnlyP99Millis,
     double p999Millis,
     double readToCommitMillis,
+    long connectMillis,
     long minCommitsPerClient,
     long maxCommitGapMillis,
     double logRecordsPerCommit,
@@ -89,7 +91,7 @@ public record BenchReport(
         latency        cold p50 %.1f ms, cold p99 %.1f ms, hot p99 %.1f ms, p99.9 %.1f ms
         hot            %,d commits/s, %.2f ms from read to commit
         read-only      %,d/s, p99 %.1f ms
-        progress       longest gap %,d ms, at least %,d commits per client
+        progress       connected in %,d ms, longest gap %,d ms, at least %,d commits per client
         per commit     %.3f log records, %.1f us of server CPU
         audit          %s\
         """,
@@ -112,6 +114,7 @@ public record BenchReport(
         readToCommitMillis,
         readOnlyPerSecond,
         readOnlyP99Millis,
+        connectMillis,
         maxCommitGapMillis,
         minCommitsPerClient,
         logRecordsPerCommit,

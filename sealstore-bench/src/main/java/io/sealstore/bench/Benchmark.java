@@ -3,12 +3,12 @@ package io.sealstore.bench;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.sealstore.bench.BenchReport.CommitGap;
+import io.sealstore.Key;
+import io.sealstore.bench.store.BlockingOperations;
 import io.sealstore.bench.store.Store;
-import io.sealstore.bench.store.Store.Result;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,16 +17,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeoutException;
-import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 
-/** One run of a workload: load, warm up, measure, drain and audit. */
+/** One generator's part in a run: load, connect, warm up, measure, drain and audit. */
 public final class Benchmark {
   private static final long DRAIN_TIMEOUT_SECONDS = 120;
 
   private final Store store;
   private final Workload workload;
   private final BenchOptions options;
+  private final Generator generator;
   private final Consumer<String> progress;
   private final Violations violations = new Violations();
   private final long originNanos = System.nanoTime();
@@ -34,106 +34,146 @@ public final class Benchmark {
 
   public Benchmark(
       Store store, Workload workload, BenchOptions options, Consumer<String> progress) {
+    this(store, workload, options, Generator.ONLY, progress);
+  }
+
+  /** The counts and the rate in {@code options} are the totals of all generators. */
+  public Benchmark(
+      Store store,
+      Workload workload,
+      BenchOptions options,
+      Generator generator,
+      Consumer<String> progress) {
+    if (generator.count() > options.connectionCount()) {
+      throw new IllegalArgumentException(
+          "generators=" + generator.count() + " is above connections=" + options.connectionCount());
+    }
+    if (generator.count() > 1 && !(workload instanceof Workload.Divisible)) {
+      throw new IllegalArgumentException(
+          "generators=" + generator.count() + " needs the workload onsale or browse");
+    }
     this.store = store;
     this.workload = workload;
     this.options = options;
+    this.generator = generator;
     this.progress = progress;
   }
 
+  /** Returns the report of the whole run, which is the same on every generator. */
   public BenchReport runBenchmark() throws InterruptedException {
-    workload.prepareData(store, progress);
-    createVisitors();
-    store.measureUsage();
+    var rendezvous = new Rendezvous(store, generator);
+    prepareData(rendezvous);
+    measureUsage();
+    rendezvous.waitForPhase("prepared");
+    long connectMillis = connectClients();
+    rendezvous.waitForPhase("connected");
+
+    long warmUpStartNanos = System.nanoTime();
     double visitsPerClientSecond = options.visitsPerSecond() / options.clientCount();
     drivers.values().forEach(driver -> driver.startVisits(visitsPerClientSecond));
-    observeSeconds(
-        "warm-up", options.warmUp().toSeconds(), BenchOptions.Burst.NONE, new Statistics());
+    observeSeconds("warm-up", warmUpStartNanos, options.warmUp(), BenchOptions.Burst.NONE);
 
-    store.measureUsage();
+    long startNanos = warmUpStartNanos + SECONDS.toNanos(options.warmUp().toSeconds());
     takeMinCommitCount();
-    takeStatistics();
-    long startNanos = System.nanoTime();
+    measureUsage();
     progress.accept("measurement started");
-    var measured = new Statistics();
-    List<BenchReport.Second> timeline =
-        observeSeconds("run", options.duration().toSeconds(), options.burst(), measured);
+    List<byte[]> seconds = observeSeconds("run", startNanos, options.duration(), options.burst());
     long endNanos = System.nanoTime();
     long minCommitCount = takeMinCommitCount();
-    Store.Usage usage = store.measureUsage();
+    Store.Usage usage = measureUsage();
+    seconds.add(drainVisits().encode());
+    rendezvous.waitForPhase("drained");
 
-    // The transactions that were still open count towards latency and failures, but not rates.
-    Statistics complete = drainVisits();
-    complete.addStatistics(measured);
-    progress.accept("auditing");
-    workload.auditData(store, violations);
-
-    double seconds = (endNanos - startNanos) / 1e9;
-    double commitCount = Math.max(1, measured.getCount(Result.COMMITTED));
-    List<CommitGap> commitGaps = findCommitGaps(startNanos, endNanos);
-    return new BenchReport(
-        options.scale(),
-        options.clientCount(),
-        options.connectionCount(),
-        options.visitsPerSecond(),
-        seconds,
-        Math.round(measured.getVisitCount() / seconds),
-        Math.round(measured.getCount(Result.COMMITTED) / seconds),
-        Math.round(measured.getHotCommitCount() / seconds),
-        Math.round(measured.getCount(LatencyClass.READ_ONLY) / seconds),
-        Math.round(measured.getCount(Result.DECLINED) / seconds),
-        Math.round(measured.getConflictCount() / seconds),
-        Math.round(measured.getCount(Result.REJECTED) / seconds),
-        complete.getCount(Result.TIMED_OUT),
-        complete.getCount(Result.UNKNOWN),
-        complete.getPercentileMillis(50, LatencyClass.COLD),
-        complete.getPercentileMillis(99, LatencyClass.COLD),
-        complete.getPercentileMillis(99, LatencyClass.HOT),
-        complete.getPercentileMillis(99, LatencyClass.READ_ONLY),
-        complete.getPercentileMillis(99.9, LatencyClass.values()),
-        measured.getMeanReadToCommitMillis(),
-        minCommitCount,
-        commitGaps.stream().mapToLong(CommitGap::durationMillis).max().orElse(0),
-        usage.logRecordCount() / commitCount,
-        usage.cpuMicros() / commitCount,
-        violations.getDescriptions().isEmpty(),
-        violations.getDescriptions(),
-        commitGaps,
-        timeline);
+    auditData();
+    var measurement =
+        new Measurement(
+            NANOSECONDS.toMillis(endNanos - startNanos),
+            connectMillis,
+            minCommitCount,
+            usage,
+            collectCommitMillis(startNanos, endNanos),
+            seconds,
+            violations.getDescriptions());
+    List<byte[]> results = rendezvous.exchangeResults(measurement.encode());
+    return ReportMerger.mergeMeasurements(
+        options, results.stream().map(Measurement::decode).toList());
   }
 
-  private void createVisitors() {
-    var random = new SplittableRandom(options.seed());
+  /** The leader prepares before it admits the others, which then find nothing to load. */
+  private void prepareData(Rendezvous rendezvous) throws InterruptedException {
+    if (generator.isLeader()) {
+      workload.prepareData(store, progress);
+    }
+    if (generator.count() > 1) {
+      progress.accept("waiting for the other generators");
+      rendezvous.joinRun(
+          "%s, generators=%d, %s"
+              .formatted(workload.getClass().getSimpleName(), generator.count(), options));
+    }
+    if (!generator.isLeader()) {
+      workload.prepareData(store, progress);
+    }
+  }
+
+  /** Connects all clients at once, and returns the milliseconds until each has read a record. */
+  private long connectClients() {
+    long startNanos = System.nanoTime();
+    var random = new SplittableRandom(options.seed() + ((long) generator.index() << Integer.SIZE));
+    int connectionCount = generator.getShare(options.connectionCount());
     List<Store.Connection> connections = new ArrayList<>();
-    for (int index = 0; index < options.clientCount(); index++) {
-      if (index < options.connectionCount()) {
+    List<CompletableFuture<?>> firstReads = new ArrayList<>();
+    for (int index = 0; index < generator.getShare(options.clientCount()); index++) {
+      if (index < connectionCount) {
         connections.add(store.createConnection());
       }
-      Store.Connection connection = connections.get(index % options.connectionCount());
+      Store.Connection connection = connections.get(index % connectionCount);
       Driver driver =
           drivers.computeIfAbsent(
               connection.getEventLoop(),
               eventLoop ->
                   new Driver(
                       eventLoop, random.split(), violations, originNanos, options.hotShare()));
-      driver.addClient(workload, connection.createClient());
+      Store.Client client = connection.createClient();
+      driver.addClient(workload, client);
+      List<Key> keys = List.of(Key.of("bench", "client-" + index));
+      firstReads.add(
+          new BlockingOperations(connection, client).startTransaction(keys, (_, _) -> {}));
     }
+    firstReads.forEach(CompletableFuture::join);
+    long connectMillis = NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+    progress.accept("connected in " + connectMillis + " ms");
+    return connectMillis;
   }
 
-  private List<BenchReport.Second> observeSeconds(
-      String phase, long secondCount, BenchOptions.Burst burst, Statistics total)
+  /** Returns the encoded statistics of each second. */
+  private List<byte[]> observeSeconds(
+      String phase, long startNanos, Duration duration, BenchOptions.Burst burst)
       throws InterruptedException {
-    List<BenchReport.Second> timeline = new ArrayList<>();
-    long startNanos = System.nanoTime();
-    for (int second = 1; second <= secondCount; second++) {
+    List<byte[]> seconds = new ArrayList<>();
+    for (int second = 1; second <= duration.toSeconds(); second++) {
       double rateFactor = burst.getFactor(second - 1);
       drivers.values().forEach(driver -> driver.setRateFactor(rateFactor));
       NANOSECONDS.sleep(startNanos + SECONDS.toNanos(second) - System.nanoTime());
       Statistics statistics = takeStatistics();
-      total.addStatistics(statistics);
-      timeline.add(BenchReport.Second.summarize(statistics));
-      progress.accept("%-7s %4d s %s".formatted(phase, second, timeline.getLast().formatText()));
+      seconds.add(statistics.encode());
+      progress.accept(
+          "%-7s %4d s %s"
+              .formatted(phase, second, BenchReport.Second.summarize(statistics).formatText()));
     }
-    return timeline;
+    return seconds;
+  }
+
+  private Store.Usage measureUsage() {
+    return generator.isLeader() ? store.measureUsage() : new Store.Usage(0, 0);
+  }
+
+  private void auditData() {
+    progress.accept("auditing");
+    if (!generator.isLeader() && workload instanceof Workload.Divisible divisible) {
+      divisible.auditAcknowledgements(store, violations);
+    } else {
+      workload.auditData(store, violations);
+    }
   }
 
   private Statistics takeStatistics() {
@@ -168,23 +208,11 @@ public final class Benchmark {
     return takeStatistics();
   }
 
-  private List<CommitGap> findCommitGaps(long startNanos, long endNanos) {
+  private BitSet collectCommitMillis(long startNanos, long endNanos) {
     var commitMillis = new BitSet();
     drivers.values().forEach(driver -> commitMillis.or(driver.copyCommitMillis()));
-    int startMillis = (int) NANOSECONDS.toMillis(startNanos - originNanos);
-    int endMillis = (int) NANOSECONDS.toMillis(endNanos - originNanos);
-    commitMillis.set(endMillis);
-    Map<Long, CommitGap> gapsBySecond = new LinkedHashMap<>();
-    int millis = startMillis;
-    while (millis < endMillis) {
-      int nextMillis = commitMillis.nextSetBit(millis + 1);
-      var gap = new CommitGap(millis - startMillis, nextMillis - millis);
-      gapsBySecond.merge(
-          gap.startMillis() / 1000,
-          gap,
-          BinaryOperator.maxBy(Comparator.comparingLong(CommitGap::durationMillis)));
-      millis = nextMillis;
-    }
-    return List.copyOf(gapsBySecond.values());
+    return commitMillis.get(
+        (int) NANOSECONDS.toMillis(startNanos - originNanos),
+        (int) NANOSECONDS.toMillis(endNanos - originNanos));
   }
 }

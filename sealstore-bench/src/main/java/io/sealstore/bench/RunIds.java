@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
 /** Creates ids that no other run on the store uses: a run number, a driver index and a sequence. */
 public final class RunIds {
   private static final Key RUN_COUNT_KEY = Key.of("bench", "onsale-run-count");
-  private static final int RUN_SHIFT = 46;
+  static final int RUN_SHIFT = 46;
   private static final int DRIVER_SHIFT = 36;
 
   private final int runNumber;

@@ -4,8 +4,12 @@ import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sealstore.bench.store.Store.Result;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 
 /** The results and latencies of the transactions that ended in one interval. */
@@ -23,6 +27,29 @@ final class Statistics {
   private long visitCount;
   private long hotCommitCount;
   private long readToCommitNanos;
+
+  static Statistics decode(byte[] bytes) {
+    var buffer = ByteBuffer.wrap(bytes);
+    var statistics = new Statistics();
+    statistics.conflictCount = buffer.getLong();
+    statistics.visitCount = buffer.getLong();
+    statistics.hotCommitCount = buffer.getLong();
+    statistics.readToCommitNanos = buffer.getLong();
+    for (Histogram histogram : statistics.listHistograms()) {
+      histogram.add(Histogram.decodeFromByteBuffer(buffer, INFINITE_MICROS));
+    }
+    return statistics;
+  }
+
+  byte[] encode() {
+    List<Histogram> histograms = listHistograms();
+    int histogramBytes = histograms.stream().mapToInt(Histogram::getNeededByteBufferCapacity).sum();
+    var buffer = ByteBuffer.allocate(4 * Long.BYTES + histogramBytes);
+    buffer.putLong(conflictCount).putLong(visitCount);
+    buffer.putLong(hotCommitCount).putLong(readToCommitNanos);
+    histograms.forEach(histogram -> histogram.encodeIntoByteBuffer(buffer));
+    return Arrays.copyOf(buffer.array(), buffer.position());
+  }
 
   void recordResult(Result result, int conflicts, long elapsedNanos) {
     recordTime(getHistogram(resultTimes, result), elapsedNanos);
@@ -88,6 +115,13 @@ final class Statistics {
       merged.add(getHistogram(latencies, latencyClass));
     }
     return merged.getValueAtPercentile(percentile) / 1000.0;
+  }
+
+  private List<Histogram> listHistograms() {
+    return Stream.concat(
+            Stream.of(Result.values()).map(result -> getHistogram(resultTimes, result)),
+            Stream.of(LatencyClass.values()).map(key -> getHistogram(latencies, key)))
+        .toList();
   }
 
   private static void recordTime(Histogram histogram, long nanos) {

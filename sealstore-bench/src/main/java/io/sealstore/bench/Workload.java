@@ -11,6 +11,14 @@ public interface Workload {
     void startVisit(long arrivalNanos);
   }
 
+  /** A workload whose clients can be divided among several generators. */
+  interface Divisible extends Workload {
+    /**
+     * Runs the part of {@link #auditData} that depends on what this generator's visitors were told.
+     */
+    void auditAcknowledgements(Store store, Violations violations);
+  }
+
   /** Loads whatever data is absent. */
   void prepareData(Store store, Consumer<String> progress);
 

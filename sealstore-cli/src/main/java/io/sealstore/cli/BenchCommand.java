@@ -3,6 +3,7 @@ package io.sealstore.cli;
 import io.sealstore.bench.BenchOptions;
 import io.sealstore.bench.BenchReport;
 import io.sealstore.bench.Benchmark;
+import io.sealstore.bench.Generator;
 import io.sealstore.bench.WorkloadType;
 import io.sealstore.bench.store.SealstoreStore;
 import io.sealstore.client.ClientConfig;
@@ -66,6 +67,15 @@ final class BenchCommand implements Callable<Integer> {
   int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 3);
 
   @Option(
+      names = "--generators",
+      paramLabel = "N",
+      description = "Processes that share the clients and the rate (1).")
+  int generatorCount = 1;
+
+  @Option(names = "--generator", paramLabel = "INDEX", description = "This one, from 0 (0).")
+  int generatorIndex;
+
+  @Option(
       names = "--read-mode",
       paramLabel = "MODE",
       description = "Of holds: barrier (default) or optimistic.")
@@ -90,9 +100,15 @@ final class BenchCommand implements Callable<Integer> {
             Duration.ofSeconds(warmUpSeconds),
             Duration.ofSeconds(durationSeconds),
             seed);
+    var generator = new Generator(generatorIndex, generatorCount);
     try (var store = new SealstoreStore(clientConfig, threadCount, readMode)) {
       BenchReport report =
-          new Benchmark(store, workloadType.createWorkload(options), options, System.err::println)
+          new Benchmark(
+                  store,
+                  workloadType.createWorkload(options),
+                  options,
+                  generator,
+                  System.err::println)
               .runBenchmark();
       reportOutput.printResult(report, report.formatText());
       return report.auditPassed() ? ExitCode.OK : ExitCode.SOFTWARE;

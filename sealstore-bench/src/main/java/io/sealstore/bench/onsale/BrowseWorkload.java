@@ -16,7 +16,7 @@ import java.util.function.Consumer;
  * the booking, a scan of its section and eight lookups of random seats. They overlap the booking's
  * next transaction, and must see the acknowledged status or one requested since.
  */
-public final class BrowseWorkload implements Workload {
+public final class BrowseWorkload implements Workload.Divisible {
   private static final int SEAT_LOOKUPS_PER_COMMIT = 8;
 
   private final OnsaleWorkload onsale;
@@ -42,6 +42,11 @@ public final class BrowseWorkload implements Workload {
   @Override
   public void auditData(Store store, Violations violations) {
     onsale.auditData(store, violations);
+  }
+
+  @Override
+  public void auditAcknowledgements(Store store, Violations violations) {
+    onsale.auditAcknowledgements(store, violations);
   }
 
   private final class Browser implements Visitor {

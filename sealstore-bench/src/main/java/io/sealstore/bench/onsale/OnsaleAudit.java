@@ -35,11 +35,14 @@ final class OnsaleAudit {
         expected -> unseenExpectations.put(expected.holdId(), expected.statuses()));
   }
 
-  void auditStore(Store store) {
+  void auditHolds(Store store) {
     store.scanTable(Booking.HOLD_TABLE, (_, value) -> checkHold(Booking.Hold.decode(value)));
     unseenExpectations.forEach(
         (holdId, statuses) -> checkExpectation(holdId, Status.FREE, statuses));
+  }
 
+  void auditStore(Store store) {
+    auditHolds(store);
     LongStream.Builder paymentIds = LongStream.builder();
     store.scanTable(
         Booking.PAYMENT_TABLE, (_, value) -> paymentIds.add(Booking.decodePayment(value)));

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Booking servers that hold, pay for, release and refund stadium seats. */
-public final class OnsaleWorkload implements Workload {
+public final class OnsaleWorkload implements Workload.Divisible {
 
   private final Stadium stadium;
   private final List<Booker> bookers = new ArrayList<>();
@@ -47,9 +47,17 @@ public final class OnsaleWorkload implements Workload {
 
   @Override
   public void auditData(Store store, Violations violations) {
+    createAudit(violations).auditStore(store);
+  }
+
+  @Override
+  public void auditAcknowledgements(Store store, Violations violations) {
+    createAudit(violations).auditHolds(store);
+  }
+
+  private OnsaleAudit createAudit(Violations violations) {
     List<Booker.Expectation> expectations =
         bookers.stream().flatMap(booker -> booker.listExpectations().stream()).toList();
-    new OnsaleAudit(loadedEventCount, requireNonNull(holdIds), expectations, violations)
-        .auditStore(store);
+    return new OnsaleAudit(loadedEventCount, requireNonNull(holdIds), expectations, violations);
   }
 }

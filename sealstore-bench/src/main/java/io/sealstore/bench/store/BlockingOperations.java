@@ -21,6 +21,11 @@ public final class BlockingOperations {
     this.client = connection.createClient();
   }
 
+  public BlockingOperations(Store.Connection connection, Store.Client client) {
+    this.connection = connection;
+    this.client = client;
+  }
+
   /** Returns the count in the first of {@code values}, or 0 if that is absent. */
   public static int decodeCount(List<Optional<byte[]>> values) {
     return values.getFirst().map(value -> ByteBuffer.wrap(value).getInt()).orElse(0);
@@ -37,6 +42,12 @@ public final class BlockingOperations {
 
   /** Runs {@code decision} until it succeeds, and returns the values that it last read. */
   public List<Optional<byte[]>> runTransaction(
+      List<Key> readKeys, BiConsumer<List<Optional<byte[]>>, Store.Writes> decision) {
+    return startTransaction(readKeys, decision).join();
+  }
+
+  /** As {@link #runTransaction}, without waiting. */
+  public CompletableFuture<List<Optional<byte[]>>> startTransaction(
       List<Key> readKeys, BiConsumer<List<Optional<byte[]>>, Store.Writes> decision) {
     var result = new CompletableFuture<List<Optional<byte[]>>>();
     var operation =
@@ -73,6 +84,6 @@ public final class BlockingOperations {
           }
         };
     connection.getEventLoop().execute(() -> client.runOperation(operation));
-    return result.join();
+    return result;
   }
 }

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -21,7 +22,7 @@ public final class MemoryStore implements Store {
   }
 
   private final ScheduledExecutorService eventLoop = Executors.newSingleThreadScheduledExecutor();
-  private final Map<Key, byte[]> records = new HashMap<>();
+  private final Map<Key, byte[]> records = new ConcurrentHashMap<>();
 
   /** The keys of the scanned partitions, in which no workload inserts or deletes. */
   private final Map<Long, List<Key>> partitions = new HashMap<>();

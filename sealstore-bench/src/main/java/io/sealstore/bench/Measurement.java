@@ -1,0 +1,70 @@
+package io.sealstore.bench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.sealstore.bench.store.Store;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What one generator has observed, in a form that can be merged without loss.
+ *
+ * @param seconds the encoded {@link Statistics} of each measured second, and then those of the
+ *     transactions that were still open
+ * @param commitMillis the milliseconds of the measured time in which a commit was acknowledged
+ */
+record Measurement(
+    long durationMillis,
+    long connectMillis,
+    long minCommitCount,
+    Store.Usage usage,
+    BitSet commitMillis,
+    List<byte[]> seconds,
+    List<String> violations) {
+
+  private static final int HEADER_BYTES = 5 * Long.BYTES + 3 * Integer.BYTES;
+
+  static Measurement decode(byte[] bytes) {
+    var buffer = ByteBuffer.wrap(bytes);
+    return new Measurement(
+        buffer.getLong(),
+        buffer.getLong(),
+        buffer.getLong(),
+        new Store.Usage(buffer.getLong(), buffer.getLong()),
+        BitSet.valueOf(readArrays(buffer).getFirst()),
+        readArrays(buffer),
+        readArrays(buffer).stream().map(text -> new String(text, UTF_8)).toList());
+  }
+
+  byte[] encode() {
+    List<List<byte[]>> lists =
+        List.of(
+            List.of(commitMillis.toByteArray()),
+            seconds,
+            violations.stream().map(text -> text.getBytes(UTF_8)).toList());
+    int arrayBytes =
+        lists.stream().flatMap(List::stream).mapToInt(array -> Integer.BYTES + array.length).sum();
+    var buffer = ByteBuffer.allocate(HEADER_BYTES + arrayBytes);
+    buffer.putLong(durationMillis).putLong(connectMillis).putLong(minCommitCount);
+    buffer.putLong(usage.cpuMicros()).putLong(usage.logRecordCount());
+    for (List<byte[]> arrays : lists) {
+      buffer.putInt(arrays.size());
+      arrays.forEach(array -> buffer.putInt(array.length).put(array));
+    }
+    return buffer.array();
+  }
+
+  private static List<byte[]> readArrays(ByteBuffer buffer) {
+    int arrayCount = buffer.getInt();
+    return Stream.generate(
+            () -> {
+              byte[] array = new byte[buffer.getInt()];
+              buffer.get(array);
+              return array;
+            })
+        .limit(arrayCount)
+        .toList();
+  }
+}

@@ -1,0 +1,167 @@
+package io.sealstore.bench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import io.sealstore.Key;
+import io.sealstore.bench.store.BlockingOperations;
+import io.sealstore.bench.store.Store;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Synchronizes the generators of a run through records in the store under test. Each record starts
+ * with a random token, so that those of an earlier or interrupted run are ignored and overwritten.
+ */
+final class Rendezvous {
+  /** Covers the leader's loading or auditing of a large data set. */
+  private static final long TIMEOUT_MINUTES = 30;
+
+  /** With one read's latency, this bounds how far apart the generators leave a barrier. */
+  private static final long POLL_INTERVAL_MILLIS = 5;
+
+  private static final int CHUNK_BYTES = 32 * 1024;
+
+  private final BlockingOperations operations;
+  private final Generator generator;
+  private final long ownToken = new SecureRandom().nextLong();
+
+  /** The leader's token, once this generator has joined. */
+  private long runToken = ownToken;
+
+  Rendezvous(Store store, Generator generator) {
+    this.operations = new BlockingOperations(store);
+    this.generator = generator;
+  }
+
+  /**
+   * Returns once the leader has called this too, and on the leader once all generators have.
+   *
+   * @param runDescription the options, which must equal the leader's
+   */
+  void joinRun(String runDescription) throws InterruptedException {
+    if (generator.isLeader()) {
+      for (int index = 1; index < generator.count(); index++) {
+        admitFollower(index, runDescription);
+      }
+      return;
+    }
+    writeRecord(createKey("request", generator.index()), ownToken, ByteBuffer.allocate(0));
+    Key replyKey = createKey("reply", generator.index());
+    ByteBuffer reply = waitUntilPresent("generator=0", () -> readRecord(replyKey, ownToken));
+    runToken = reply.getLong();
+    String expectedDescription = UTF_8.decode(reply).toString();
+    if (!runDescription.equals(expectedDescription)) {
+      throw new IllegalArgumentException(
+          "generator=%d has options=%s, but generator=0 has options=%s"
+              .formatted(generator.index(), runDescription, expectedDescription));
+    }
+    writeRecord(createKey("joined", generator.index()), runToken, ByteBuffer.allocate(0));
+  }
+
+  /** Returns once all generators have reached {@code phase}. */
+  void waitForPhase(String phase) throws InterruptedException {
+    if (generator.count() == 1) {
+      return;
+    }
+    writeRecord(createKey(phase, generator.index()), runToken, ByteBuffer.allocate(0));
+    List<Key> keys =
+        IntStream.range(0, generator.count()).mapToObj(index -> createKey(phase, index)).toList();
+    waitUntilPresent(
+        "a generator in phase=" + phase,
+        () ->
+            Optional.of(operations.readValues(keys))
+                .filter(values ->
+                    values.stream().allMatch(value -> openRecord(value, runToken).isPresent())));
+  }
+
+  /** Publishes this generator's result, and returns those of all generators by index. */
+  List<byte[]> exchangeResults(byte[] ownResult) throws InterruptedException {
+    if (generator.count() == 1) {
+      return List.of(ownResult);
+    }
+    for (int offset = 0; offset < ownResult.length; offset += CHUNK_BYTES) {
+      int length = Math.min(CHUNK_BYTES, ownResult.length - offset);
+      var chunk = ByteBuffer.allocate(Integer.BYTES + length);
+      chunk.putInt(ownResult.length).put(ownResult, offset, length).flip();
+      writeRecord(createKey("result-" + offset, generator.index()), runToken, chunk);
+    }
+    List<byte[]> results = new ArrayList<>();
+    for (int index = 0; index < generator.count(); index++) {
+      results.add(readResult(index));
+    }
+    return results;
+  }
+
+  /** Answers every request, since only a running follower can tell that one is current. */
+  private void admitFollower(int index, String runDescription) throws InterruptedException {
+    byte[] description = runDescription.getBytes(UTF_8);
+    Key replyKey = createKey("reply", index);
+    var reply = ByteBuffer.allocate(Long.BYTES + description.length);
+    reply.putLong(runToken).put(description).flip();
+    waitUntilPresent(
+        "generator=" + index,
+        () -> {
+          operations
+              .readValues(List.of(createKey("request", index)))
+              .getFirst()
+              .map(request -> ByteBuffer.wrap(request).getLong())
+              .filter(token -> !readRecord(replyKey, token).equals(Optional.of(reply)))
+              .ifPresent(token -> writeRecord(replyKey, token, reply));
+          return readRecord(createKey("joined", index), runToken);
+        });
+  }
+
+  private byte[] readResult(int index) throws InterruptedException {
+    ByteBuffer firstChunk = readChunk(index, 0);
+    var result = ByteBuffer.allocate(firstChunk.getInt()).put(firstChunk);
+    while (result.hasRemaining()) {
+      ByteBuffer chunk = readChunk(index, result.position());
+      result.put(chunk.position(chunk.position() + Integer.BYTES));
+    }
+    return result.array();
+  }
+
+  private ByteBuffer readChunk(int index, int offset) throws InterruptedException {
+    Key key = createKey("result-" + offset, index);
+    return waitUntilPresent("the result of generator=" + index, () -> readRecord(key, runToken));
+  }
+
+  private void writeRecord(Key key, long token, ByteBuffer content) {
+    var value = ByteBuffer.allocate(Long.BYTES + content.remaining());
+    value.putLong(token).put(content.duplicate());
+    operations.runTransaction(List.of(), (_, writes) -> writes.put(key, value.array()));
+  }
+
+  private Optional<ByteBuffer> readRecord(Key key, long token) {
+    return openRecord(operations.readValues(List.of(key)).getFirst(), token);
+  }
+
+  private static Optional<ByteBuffer> openRecord(Optional<byte[]> value, long token) {
+    return value.map(ByteBuffer::wrap).filter(buffer -> buffer.getLong() == token);
+  }
+
+  private static Key createKey(String name, int generatorIndex) {
+    return Key.of("bench", "generator-" + generatorIndex + "/" + name);
+  }
+
+  private static <T> T waitUntilPresent(String subject, Supplier<Optional<T>> query)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + MINUTES.toNanos(TIMEOUT_MINUTES);
+    while (System.nanoTime() - deadlineNanos < 0) {
+      Optional<T> result = query.get();
+      if (result.isPresent()) {
+        return result.get();
+      }
+      MILLISECONDS.sleep(POLL_INTERVAL_MILLIS);
+    }
+    throw new IllegalStateException(
+        "waited for " + subject + " for timeoutMinutes=" + TIMEOUT_MINUTES);
+  }
+}

@@ -1,0 +1,92 @@
+package io.sealstore.bench;
+
+import io.sealstore.bench.BenchReport.CommitGap;
+import io.sealstore.bench.store.Store.Result;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+
+/** Computes the report of a run from the histograms and commit times of all its generators. */
+final class ReportMerger {
+  private ReportMerger() {}
+
+  static BenchReport mergeMeasurements(BenchOptions options, List<Measurement> measurements) {
+    Measurement leader = measurements.getFirst();
+    int secondCount = leader.seconds().size() - 1;
+    var measured = new Statistics();
+    List<BenchReport.Second> timeline = new ArrayList<>();
+    for (int second = 0; second < secondCount; second++) {
+      Statistics statistics = mergeSecond(measurements, second);
+      measured.addStatistics(statistics);
+      timeline.add(BenchReport.Second.summarize(statistics));
+    }
+    // The transactions that were still open count towards latency and failures, but not rates.
+    Statistics complete = mergeSecond(measurements, secondCount);
+    complete.addStatistics(measured);
+
+    double seconds = leader.durationMillis() / 1e3;
+    double commitCount = Math.max(1, measured.getCount(Result.COMMITTED));
+    List<CommitGap> commitGaps = findCommitGaps(measurements, (int) leader.durationMillis());
+    List<String> violations =
+        measurements.stream().flatMap(measurement -> measurement.violations().stream()).toList();
+    return new BenchReport(
+        options.scale(),
+        options.clientCount(),
+        options.connectionCount(),
+        options.visitsPerSecond(),
+        seconds,
+        Math.round(measured.getVisitCount() / seconds),
+        Math.round(measured.getCount(Result.COMMITTED) / seconds),
+        Math.round(measured.getHotCommitCount() / seconds),
+        Math.round(measured.getCount(LatencyClass.READ_ONLY) / seconds),
+        Math.round(measured.getCount(Result.DECLINED) / seconds),
+        Math.round(measured.getConflictCount() / seconds),
+        Math.round(measured.getCount(Result.REJECTED) / seconds),
+        complete.getCount(Result.TIMED_OUT),
+        complete.getCount(Result.UNKNOWN),
+        complete.getPercentileMillis(50, LatencyClass.COLD),
+        complete.getPercentileMillis(99, LatencyClass.COLD),
+        complete.getPercentileMillis(99, LatencyClass.HOT),
+        complete.getPercentileMillis(99, LatencyClass.READ_ONLY),
+        complete.getPercentileMillis(99.9, LatencyClass.values()),
+        measured.getMeanReadToCommitMillis(),
+        measurements.stream().mapToLong(Measurement::connectMillis).max().orElseThrow(),
+        measurements.stream().mapToLong(Measurement::minCommitCount).min().orElseThrow(),
+        commitGaps.stream().mapToLong(CommitGap::durationMillis).max().orElse(0),
+        leader.usage().logRecordCount() / commitCount,
+        leader.usage().cpuMicros() / commitCount,
+        violations.isEmpty(),
+        violations,
+        commitGaps,
+        timeline);
+  }
+
+  private static Statistics mergeSecond(List<Measurement> measurements, int second) {
+    var total = new Statistics();
+    measurements.forEach(
+        measurement -> total.addStatistics(Statistics.decode(measurement.seconds().get(second))));
+    return total;
+  }
+
+  private static List<CommitGap> findCommitGaps(List<Measurement> measurements, int endMillis) {
+    var commitMillis = new BitSet();
+    measurements.forEach(measurement -> commitMillis.or(measurement.commitMillis()));
+    commitMillis.set(endMillis);
+    Map<Long, CommitGap> gapsBySecond = new LinkedHashMap<>();
+    int millis = 0;
+    while (millis < endMillis) {
+      int nextMillis = commitMillis.nextSetBit(millis + 1);
+      var gap = new CommitGap(millis, nextMillis - millis);
+      gapsBySecond.merge(
+          gap.startMillis() / 1000,
+          gap,
+          BinaryOperator.maxBy(Comparator.comparingLong(CommitGap::durationMillis)));
+      millis = nextMillis;
+    }
+    return List.copyOf(gapsBySecond.values());
+  }
+}

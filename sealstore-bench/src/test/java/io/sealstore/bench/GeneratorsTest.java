@@ -1,0 +1,156 @@
+package io.sealstore.bench;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sealstore.Key;
+import io.sealstore.bench.store.MemoryStore;
+import io.sealstore.bench.store.Store;
+import io.sealstore.bench.store.Store.Result;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class GeneratorsTest {
+  private static final BenchOptions OPTIONS = createOptions(/* clientCount= */ 5);
+
+  @AutoClose private final MemoryStore store = new MemoryStore();
+
+  @AutoClose("shutdownNow")
+  private final ExecutorService executor = Executors.newCachedThreadPool();
+
+  @Test
+  void reportsSameResultOnAllGeneratorsAfterInterruptedRun() throws Exception {
+    var measuring = new CountDownLatch(1);
+    store.setCommitPolicy((writes, applyWrites) -> {
+      if (isPaymentOfRun(writes, 2)) {
+        measuring.countDown();
+      }
+      return MemoryStore.commitCorrectly(writes, applyWrites);
+    });
+    var openLoop =
+        new BenchOptions(
+            0.001, 2, 2, 50, BenchOptions.Burst.NONE, 0, Duration.ZERO, Duration.ofHours(1), 1);
+    List<Future<BenchReport>> interrupted =
+        List.of(startGenerator(0, openLoop), startGenerator(1, openLoop));
+    measuring.await();
+    interrupted.forEach(future -> future.cancel(true));
+
+    // The drivers outlive their interrupted threads, so the next run uses a copy of the records.
+    try (var nextStore = new MemoryStore()) {
+      nextStore
+          .getRecords()
+          .putAll(
+              store
+                  .createConnection()
+                  .getEventLoop()
+                  .submit(() -> Map.copyOf(store.getRecords()))
+                  .get());
+      Future<BenchReport> follower = startGenerator(nextStore, 1, OPTIONS);
+      BenchReport report = startGenerator(nextStore, 0, OPTIONS).get();
+      assertThat(report.violations()).isEmpty();
+      assertThat(report.commitsPerSecond()).isPositive();
+      assertThat(follower.get()).isEqualTo(report);
+    }
+  }
+
+  @Test
+  void reportsLostPaymentOfFollowerOnLeader() throws Exception {
+    store.misreportFirstCommit(
+        writes -> isPaymentOfRun(writes, 2), /* isApplied= */ false, Result.COMMITTED);
+    var _ = startGenerator(1, OPTIONS);
+    assertThat(startGenerator(0, OPTIONS).get().violations())
+        .anyMatch(violation -> violation.contains("is HELD, but its client was told"));
+  }
+
+  @Test
+  void rejectsFollowerWithOtherOptions() {
+    var _ = startGenerator(0, OPTIONS);
+    assertThatThrownBy(startGenerator(1, createOptions(/* clientCount= */ 6))::get)
+        .hasMessageContainingAll("clientCount=6", "clientCount=5");
+  }
+
+  @Test
+  void exchangesResultsOfSeveralChunks() throws Exception {
+    byte[] largeResult = new byte[100_000];
+    new SplittableRandom(1).nextBytes(largeResult);
+    var _ = executor.submit(() -> exchangeResult(1, largeResult));
+    assertThat(exchangeResult(0, new byte[] {7})).containsExactly(new byte[] {7}, largeResult);
+  }
+
+  @Test
+  void mergesHistogramsAndCommitTimes() {
+    BenchReport report =
+        ReportMerger.mergeMeasurements(
+            OPTIONS, List.of(createMeasurement(995, 1, 300), createMeasurement(5, 900, 600)));
+    assertThat(report.commitsPerSecond()).isEqualTo(1000);
+    assertThat(report.coldP99Millis()).isBetween(1.0, 1.01);
+    assertThat(report.timeline().getFirst().coldP99Millis()).isBetween(1.0, 1.01);
+    assertThat(report.p999Millis()).isBetween(900.0, 909.0);
+    assertThat(report.maxCommitGapMillis()).isEqualTo(400);
+  }
+
+  private List<byte[]> exchangeResult(int index, byte[] result) throws InterruptedException {
+    var rendezvous = new Rendezvous(store, new Generator(index, 2));
+    rendezvous.joinRun("options");
+    return rendezvous.exchangeResults(result);
+  }
+
+  private static Measurement createMeasurement(int commitCount, int latencyMillis, int endMillis) {
+    var statistics = new Statistics();
+    for (int index = 0; index < commitCount; index++) {
+      statistics.recordResult(Result.COMMITTED, 0, MILLISECONDS.toNanos(latencyMillis));
+      statistics.recordLatency(LatencyClass.COLD, MILLISECONDS.toNanos(latencyMillis));
+    }
+    var commitMillis = new BitSet();
+    commitMillis.set(endMillis);
+    List<byte[]> seconds = List.of(statistics.encode(), new Statistics().encode());
+    return Measurement.decode(
+        new Measurement(1000, 0, 0, new Store.Usage(0, 0), commitMillis, seconds, List.of())
+            .encode());
+  }
+
+  /** A payment's value starts with its hold id, whose upper bits are the run number. */
+  private static boolean isPaymentOfRun(Map<Key, Optional<byte[]>> writes, int runNumber) {
+    return writes.entrySet().stream()
+        .filter(write -> write.getKey().getTable().equals("payment"))
+        .flatMap(write -> write.getValue().stream())
+        .anyMatch(value -> ByteBuffer.wrap(value).getLong() >>> RunIds.RUN_SHIFT == runNumber);
+  }
+
+  private Future<BenchReport> startGenerator(int index, BenchOptions options) {
+    return startGenerator(store, index, options);
+  }
+
+  private Future<BenchReport> startGenerator(Store target, int index, BenchOptions options) {
+    Workload workload = WorkloadType.ONSALE.createWorkload(options);
+    return executor.submit(
+        new Benchmark(target, workload, options, new Generator(index, 2), _ -> {})::runBenchmark);
+  }
+
+  private static BenchOptions createOptions(int clientCount) {
+    return new BenchOptions(
+        0.001,
+        clientCount,
+        2,
+        0,
+        BenchOptions.Burst.NONE,
+        0.3,
+        Duration.ZERO,
+        Duration.ofSeconds(1),
+        1);
+  }
+}
