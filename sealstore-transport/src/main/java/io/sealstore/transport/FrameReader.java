@@ -27,6 +27,10 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
     this.peer = peer;
   }
 
+  int getBufferBytes() {
+    return partialFrame == null ? 0 : partialFrame.capacity();
+  }
+
   @Override
   public void channelActive(ChannelHandlerContext context) {
     peer.handleConnect(context.channel());
@@ -65,6 +69,7 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
   }
 
   private void extendPartialFrame(ByteBuf input) {
+    int previousBytes = getBufferBytes();
     if (partialFrame == null) {
       partialFrame = Sockets.ALLOCATOR.directBuffer(2 * input.readableBytes());
     }
@@ -73,6 +78,8 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
       Message message = readFrame(partialFrame);
       releasePartialFrame();
       peer.receiveMessage(message);
+    } else {
+      peer.recordBufferGrowth(getBufferBytes() - previousBytes);
     }
   }
 

@@ -24,6 +24,9 @@ final class Handshake extends ByteToMessageDecoder {
 
   private static final int HEADER_BYTES = 2 * Integer.BYTES + 2 * Short.BYTES;
 
+  /** Bounds what a connection holds before it is verified, and the id that it then retains. */
+  private static final int MAX_ID_BYTES = 1024;
+
   private final String clusterId;
   private final String localNodeId;
   private final SocketPeer peer;
@@ -90,6 +93,10 @@ final class Handshake extends ByteToMessageDecoder {
     checkField("wireVersion", input.readIntLE(), MessageCodec.WIRE_VERSION);
     int clusterIdBytes = input.readUnsignedShortLE();
     int nodeIdBytes = input.readUnsignedShortLE();
+    if (clusterIdBytes + nodeIdBytes > MAX_ID_BYTES) {
+      throw new HandshakeException(
+          "idBytes=" + (clusterIdBytes + nodeIdBytes) + " exceeds the limit of " + MAX_ID_BYTES);
+    }
     if (input.readableBytes() < clusterIdBytes + nodeIdBytes) {
       input.resetReaderIndex();
       return false;

@@ -50,7 +50,12 @@ final class InboundPeer extends SocketPeer {
 
   @Override
   void recordDisconnect(Throwable cause) {
-    host.removeInboundPeer(this);
+    host.inboundPeers.removePeer(this);
+  }
+
+  @Override
+  void recordBufferGrowth(int sizeBytes) {
+    host.inboundPeers.recordBufferGrowth(sizeBytes);
   }
 
   @Override

@@ -4,8 +4,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadEventLoop;
 import io.sealstore.protocol.message.Message;
@@ -21,11 +19,9 @@ import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -58,6 +54,10 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
    */
   private static final int FULL_BATCH_MESSAGES_PER_PEER = 64;
 
+  /** For all accepted connections together. The number of nodes bounds the outbound ones. */
+  private static final long MAX_INBOUND_BUFFER_BYTES = 1 << 30;
+
+  final InboundPeers inboundPeers;
   final Metrics.Counter sentMessages;
   final Metrics.Counter sentBytes;
   final Metrics.Counter outputOverflows;
@@ -73,7 +73,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   private final Environment environment;
   private final long originNanos = System.nanoTime();
   private final Map<String, Peer> peersByNodeId = new HashMap<>();
-  private final Set<InboundPeer> inboundPeers = new HashSet<>();
+
   private final Queue<SocketPeer> unflushedPeers = new ArrayDeque<>();
   private final Queue<Runnable> deferredEvents = new ArrayDeque<>();
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
@@ -92,6 +92,11 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
    * @param nodeId a configured node, or any other name for a client
    */
   public NetworkHost(EventLoop eventLoop, String nodeId, ClusterAddresses cluster) {
+    this(eventLoop, nodeId, cluster, MAX_INBOUND_BUFFER_BYTES);
+  }
+
+  NetworkHost(
+      EventLoop eventLoop, String nodeId, ClusterAddresses cluster, long maxInboundBufferBytes) {
     this.eventLoop = (SingleThreadEventLoop) eventLoop;
     this.cluster = cluster;
     this.addressesByNodeId = new ConcurrentHashMap<>(cluster.addressesByNodeId());
@@ -108,7 +113,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     refusedConnections =
         metrics.getCounter("transport_refused_connections", "Connections beyond the limit");
     eventBatches = metrics.getCounter("transport_event_batches", "Batches of events");
-    metrics.setGauge("transport_inbound_connections", "Accepted connections", inboundPeers::size);
+    inboundPeers = new InboundPeers(maxInboundBufferBytes, metrics);
     peersByNodeId.put(nodeId, new LocalPeer(this));
   }
 
@@ -137,27 +142,13 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
       throws IOException {
     Credentials credentials = getCredentials();
     if (credentials != null) {
-      execute(() -> tlsAcceptor = new TlsAcceptor(this, credentials, inboundPeers));
+      execute(() -> tlsAcceptor = new TlsAcceptor(this, credentials));
     }
-    ChannelFuture binding =
-        Sockets.createServerBootstrap()
-            .group(eventLoop)
-            .childHandler(
-                new ChannelInitializer<Channel>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    acceptChannel(channel, maxConnectionCount);
-                  }
-                })
-            .bind(address)
-            .awaitUninterruptibly();
-    if (!binding.isSuccess()) {
-      throw new IOException(
-          "cannot listen on address=" + address + ": " + binding.cause().getMessage(),
-          binding.cause());
-    }
-    listener = binding.channel();
-    return (InetSocketAddress) binding.channel().localAddress();
+    Channel boundChannel =
+        Sockets.openListener(
+            eventLoop, address, channel -> acceptChannel(channel, maxConnectionCount));
+    listener = boundChannel;
+    return (InetSocketAddress) boundChannel.localAddress();
   }
 
   /** Runs {@code task} as an event, unless the host has terminated by then. */
@@ -288,10 +279,6 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     scheduleFlush();
   }
 
-  void removeInboundPeer(InboundPeer peer) {
-    inboundPeers.remove(peer);
-  }
-
   /** The warning is rate-limited because a misconfigured peer reconnects continually. */
   void recordProtocolError(SocketPeer peer, Throwable cause) {
     protocolErrors.increment();
@@ -302,13 +289,13 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   }
 
   private void acceptChannel(Channel channel, long maxConnectionCount) {
-    if (!isRunning || inboundPeers.size() >= maxConnectionCount) {
+    if (!isRunning || inboundPeers.getCount() >= maxConnectionCount) {
       refusedConnections.increment();
       var unused = channel.close();
       return;
     }
     var peer = new InboundPeer(this, channel.remoteAddress());
-    inboundPeers.add(peer);
+    inboundPeers.addPeer(peer);
     if (tlsAcceptor == null) {
       peer.attachChannel(channel);
     } else {
@@ -369,7 +356,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     if (boundChannel != null) {
       var unused = boundChannel.close();
     }
-    List<Peer> peers = new ArrayList<>(inboundPeers);
+    List<Peer> peers = new ArrayList<>(inboundPeers.listPeers());
     peers.addAll(peersByNodeId.values());
     peers.forEach(Peer::disconnect);
     try {

@@ -35,6 +35,7 @@ abstract class SocketPeer implements Peer {
   private @Nullable ByteBuf output;
   private int nextBufferBytes = MIN_BUFFER_BYTES;
   private boolean isFlushRequested;
+  private @Nullable FrameReader frameReader;
 
   /** Who the other end is; null before it is known, and on a connection without TLS. */
   private @Nullable Identity identity;
@@ -57,6 +58,9 @@ abstract class SocketPeer implements Peer {
 
   /** Called once for each connection, or attempt at one, that has ended. */
   abstract void recordDisconnect(Throwable cause);
+
+  /** Called after {@link #getBufferedBytes} has grown. It can close the connection. */
+  void recordBufferGrowth(int sizeBytes) {}
 
   @Override
   public final void send(Message message) {
@@ -87,6 +91,11 @@ abstract class SocketPeer implements Peer {
             : 0);
   }
 
+  /** Returns the size of the partial input frame and of the unsent output. */
+  final long getBufferedBytes() {
+    return getQueuedBytes() + (frameReader == null ? 0 : frameReader.getBufferBytes());
+  }
+
   @Override
   public final void disconnect() {
     closeConnection(new IOException("connection closed by this end"));
@@ -101,7 +110,8 @@ abstract class SocketPeer implements Peer {
     if (credentials != null) {
       TlsHandshake.addHandlers(newChannel.pipeline(), getSslContext(credentials), this);
     }
-    newChannel.pipeline().addLast(host.createHandshake(this), new FrameReader(this));
+    frameReader = new FrameReader(this);
+    newChannel.pipeline().addLast(host.createHandshake(this), frameReader);
   }
 
   final boolean usesChannel(Channel candidate) {
@@ -207,6 +217,7 @@ abstract class SocketPeer implements Peer {
       nextBufferBytes = MIN_BUFFER_BYTES + 2 * Math.min(sizeBytes, FULL_BUFFER_BYTES);
       host.sentBytes.add(sizeBytes);
       var unused = channel.write(buffer, channel.voidPromise());
+      recordBufferGrowth(sizeBytes);
     }
   }
 

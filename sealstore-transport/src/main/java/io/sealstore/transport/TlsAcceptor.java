@@ -8,7 +8,6 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
-import java.util.Collection;
 import java.util.List;
 import java.util.Queue;
 
@@ -25,17 +24,15 @@ final class TlsAcceptor {
 
   private final NetworkHost host;
   private final Credentials credentials;
-  private final Collection<InboundPeer> inboundPeers;
 
   /** The host's connection limit bounds this. */
   private final Queue<Connection> waitingConnections = new ArrayDeque<>();
 
   private List<X509Certificate> authorities;
 
-  TlsAcceptor(NetworkHost host, Credentials credentials, Collection<InboundPeer> inboundPeers) {
+  TlsAcceptor(NetworkHost host, Credentials credentials) {
     this.host = host;
     this.credentials = credentials;
-    this.inboundPeers = inboundPeers;
     this.authorities = credentials.getAuthorities();
     host.getEnvironment().addShutdownHandler(this::closeWaitingConnections);
     var metrics = host.getEnvironment().getMetrics();
@@ -69,7 +66,7 @@ final class TlsAcceptor {
         connection.channel().config().setAutoRead(true);
         startedCount++;
       } else {
-        host.removeInboundPeer(connection.peer());
+        host.inboundPeers.removePeer(connection.peer());
       }
     }
     if (!waitingConnections.isEmpty()) {
@@ -82,7 +79,7 @@ final class TlsAcceptor {
   private void closeUntrustedPeers() {
     if (!authorities.equals(credentials.getAuthorities())) {
       authorities = credentials.getAuthorities();
-      List.copyOf(inboundPeers).forEach(peer -> peer.closeIfUntrusted(credentials));
+      host.inboundPeers.listPeers().forEach(peer -> peer.closeIfUntrusted(credentials));
     }
   }
 }

@@ -61,6 +61,13 @@ final class HostFixture implements AutoCloseable {
     return new RecordingHost(new NetworkHost(eventLoops.next(), nodeId, cluster));
   }
 
+  /** Returns a host, not yet listening, that limits the buffers of all accepted connections. */
+  RecordingHost createBoundedServer(long maxInboundBufferBytes) {
+    var cluster = new ClusterAddresses(CLUSTER_ID, Map.of(), null);
+    return new RecordingHost(
+        new NetworkHost(eventLoops.next(), SERVER_ID, cluster, maxInboundBufferBytes));
+  }
+
   RecordingHost createTlsHost(
       String nodeId, InetSocketAddress serverAddress, Credentials credentials) {
     var cluster = new ClusterAddresses(CLUSTER_ID, Map.of(SERVER_ID, serverAddress), credentials);

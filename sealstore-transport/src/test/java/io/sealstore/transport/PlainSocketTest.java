@@ -56,6 +56,7 @@ class PlainSocketTest {
     return Stream.of(
         Named.of("HTTP", Unpooled.copiedBuffer("GET / HTTP/1.1\r\n\r\n", UTF_8)),
         Named.of("wire version", createPreamble().setIntLE(4, MessageCodec.WIRE_VERSION + 1)),
+        Named.of("oversized node id", createPreamble().setShortLE(10, 2000)),
         Named.of("empty frame", createPreamble().writeIntLE(0)),
         Named.of("negative size", createPreamble().writeIntLE(-1)),
         Named.of("oversized frame", createPreamble().writeIntLE(Limits.MAX_FRAME_BYTES + 1)),
@@ -153,6 +154,49 @@ class PlainSocketTest {
     assertThat(takeNext(server.disconnects).getQueuedBytes()).isZero();
     assertThat(server.getMetric("transport_output_overflows_total")).isEqualTo(1);
     fixture.assertServerEchoes(address);
+  }
+
+  @Test
+  void closesLargestPartialFrameAtLimitOfAllConnections() throws Exception {
+    RecordingHost boundedServer = fixture.createBoundedServer(1 << 20);
+    address = boundedServer.host.listen(ANY_PORT);
+    ByteBuf smallInput = createPreamble().writeBytes(createFrame(createWrite(1, 1000)));
+    Socket smallSocket = sendBytes(smallInput.readSlice(500));
+
+    // A buffer is at most twice as large as its contents, so none reaches the limit alone.
+    for (int index = 0; index < 12; index++) {
+      sendBytes(createPreamble().writeIntLE(Limits.MAX_FRAME_BYTES).writeZero(100_000));
+    }
+
+    takeNext(boundedServer.disconnects);
+    assertThat(boundedServer.getMetric("transport_evicted_connections_total")).isPositive();
+    smallSocket.getOutputStream().write(ByteBufUtil.getBytes(smallInput));
+    assertThat(takeNext(boundedServer.writes).offset()).isEqualTo(1);
+  }
+
+  @Test
+  void closesUnreadOutputAtLimitOfAllConnectionsButIgnoresSentOutput() throws Exception {
+    RecordingHost boundedServer = fixture.createBoundedServer(16 << 20);
+    var reply = createWrite(1, 1 << 20);
+    boundedServer
+        .host
+        .getEnvironment()
+        .addMessageHandler(Filled.class, (sender, request) -> sender.send(reply));
+    address = boundedServer.host.listen(ANY_PORT);
+    RecordingHost client = fixture.createClient(address);
+    ByteBuf input = createPreamble();
+    for (int index = 0; index < 40; index++) {
+      client.host.execute(() -> client.host.getPeer(HostFixture.SERVER_ID).send(new Filled(1, 1)));
+      takeNext(client.writes);
+      input.writeBytes(createFrame(new Filled(1, index)));
+    }
+    assertThat(boundedServer.disconnects).isEmpty();
+
+    sendBytes(input);
+
+    takeNext(boundedServer.disconnects);
+    assertThat(boundedServer.getMetric("transport_evicted_connections_total")).isEqualTo(1);
+    assertThat(boundedServer.getMetric("transport_inbound_connections")).isEqualTo(1);
   }
 
   @Test

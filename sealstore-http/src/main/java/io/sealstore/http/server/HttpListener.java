@@ -1,8 +1,6 @@
 package io.sealstore.http.server;
 
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.sealstore.client.config.Address;
@@ -52,23 +50,8 @@ public final class HttpListener {
 
   /** Listens until {@code eventLoop} is shut down. */
   public void listen(EventLoop eventLoop) throws IOException {
-    ChannelFuture binding =
-        Sockets.createServerBootstrap()
-            .group(eventLoop)
-            .childHandler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel channel) {
-                    acceptChannel(channel);
-                  }
-                })
-            .bind(new InetSocketAddress(address.host(), address.port()))
-            .awaitUninterruptibly();
-    if (!binding.isSuccess()) {
-      throw new IOException(
-          "cannot listen on http_address=" + address + ": " + binding.cause().getMessage(),
-          binding.cause());
-    }
+    Sockets.openListener(
+        eventLoop, new InetSocketAddress(address.host(), address.port()), this::acceptChannel);
   }
 
   private void acceptChannel(Channel channel) {
