@@ -1,9 +1,9 @@
-package io.sealstore.cli.backup;
+package io.sealstore.tools.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import io.sealstore.cli.backup.EntryFileReader.Frame;
+import io.sealstore.tools.backup.EntryFileReader.Frame;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
