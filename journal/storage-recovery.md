@@ -55,3 +55,15 @@ hand-made mutations of the storage code, seven failed a test at once. The surviv
 creating a log file. The test disk kept all or none of the unsynced names, which hid the ordering, but letting it keep any
 subset was not enough: the cases seeded `java.util.Random` with consecutive small numbers, whose first draws are alike.
 With `SplittableRandom`, three cases fail under that mutation.
+
+## Two crash loops that a review found
+
+Neither could occur in the simulator, whose reads never fail and whose index files are smaller than its reserve.
+
+- **A bad sector.** A failed read ended the incarnation, and the next one failed on the same sector, in the scrubber or
+  in the start-up scan. A failed read is now repeated block by block, and a block that fails again reads as zeros, so
+  the checksums decide what is lost. The state file is exempt: treating a transient error as a missing file would
+  overwrite start records that no peer can supply.
+- **A start on a full disk.** Start-up wrote the index of each scanned file. At 24 bytes per record, an index can exceed
+  the 2 MiB reserve, so every start failed for lack of space and the node could not seal. The index is only a cache, and
+  is now omitted while space is short.

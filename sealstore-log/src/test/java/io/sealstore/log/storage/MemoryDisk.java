@@ -20,13 +20,19 @@ final class MemoryDisk implements Directory {
     private byte[] contents = new byte[0];
     private byte[] durableContents = new byte[0];
 
+    /** Every read that includes this position fails, as on a bad sector. */
+    long unreadablePosition = -1;
+
     @Override
     public long getSize() {
       return contents.length;
     }
 
     @Override
-    public void read(ByteBuffer target, long position) {
+    public void read(ByteBuffer target, long position) throws IOException {
+      if (position <= unreadablePosition && unreadablePosition < position + target.remaining()) {
+        throw new IOException("Input/output error");
+      }
       int size = (int) Math.min(target.remaining(), contents.length - position);
       if (size > 0) {
         target.put(contents, (int) position, size);

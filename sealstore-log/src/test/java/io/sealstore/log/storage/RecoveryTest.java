@@ -12,10 +12,12 @@ import io.sealstore.log.storage.StorageFixture.Node;
 import io.sealstore.protocol.log.Segment;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import io.sealstore.protocol.message.LogMessage.Trim;
+import io.sealstore.protocol.message.LogMessage.WriteMarkers;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -144,6 +146,29 @@ class RecoveryTest {
         .isInstanceOf(IncompatibleDiskException.class)
         .hasMessageContainingAll("nodeId=a", "nodeId=b");
     assertThat(node.disk.listFiles()).isEqualTo(names);
+  }
+
+  @Test
+  void losesNothingToUnreadableHeaderOrIndexFile() {
+    node.writeEntries(1, 1, 21);
+    String name = node.disk.listLogFiles().getFirst();
+    node.disk.openFile(name).unreadablePosition = 0;
+    node.disk.openFile(name + ".index").unreadablePosition = 0;
+
+    assertThat(node.restart().seal(1).entryRuns()).containsExactly(1, 1, 20);
+  }
+
+  /** The index of 1,000 markers is three times as large as the reserve file. */
+  @Test
+  void startsOnFullDiskWithoutSpaceForIndexFile() {
+    node.deliver(new WriteMarkers(1, LongStream.rangeClosed(1, 1000).toArray()));
+    fixture.runFor(10);
+    node.disk.capacityBytes = node.disk.getUsedBytes() + 4096;
+
+    Sealed sealed = node.restart().restart().seal(1);
+
+    assertThat(sealed.markerOffsets()).hasSize(1000);
+    assertThat(sealed.hasStartRecord(node.getSelf())).isTrue();
   }
 
   @Test

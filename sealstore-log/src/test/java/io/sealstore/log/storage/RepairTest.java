@@ -121,6 +121,25 @@ class RepairTest {
   }
 
   @Test
+  void repairsUnreadableBlockWithoutEndingIncarnation() {
+    fixture.startMember(SETTINGS).writeEntries(1, 1, 51);
+    Node member =
+        fixture.startNode("b", new MemoryDisk(), StorageFixture.createSettings(0, 40_000));
+    member.deliver(fixture.createLayout(2, List.of(createSegment(51)), member));
+    fixture.runFor(1000);
+
+    member.disk.openFile(member.disk.listLogFiles().getFirst()).unreadablePosition = 5000;
+    fixture.runFor(3000);
+
+    assertThat(member.health.repairedEpoch).isEqualTo(2);
+    assertThat(member.getMetric("storage_damaged_entries_total")).isBetween(1L, 5L);
+    Node restarted = member.restart();
+    for (long offset = 1; offset <= 50; offset++) {
+      assertThat(restarted.readEntries(1, offset)).containsExactly(createEntry(1, offset));
+    }
+  }
+
+  @Test
   void endsIncarnationOnceForDamageInUndecidedSegment() {
     Node member = fixture.startMember(SETTINGS);
     member.writeEntries(1, 1, 21);

@@ -41,7 +41,7 @@ public final class FileIndex {
    */
   static FileIndex scanFile(DiskFile handle, long salt) throws IOException {
     ByteBuffer contents = Entries.wrap(new byte[Math.toIntExact(handle.getSize())]);
-    handle.read(contents, 0);
+    BlockReader.readRange(handle, contents, 0);
     contents.flip();
     var index = new FileIndex();
     int position = LogFile.HEADER_BYTES;
@@ -65,7 +65,7 @@ public final class FileIndex {
       throws IOException {
     try (DiskFile handle = directory.openFile(file.getIndexName())) {
       ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(handle.getSize()));
-      handle.read(contents, 0);
+      BlockReader.readRange(handle, contents, 0);
       return createEnvelope(owner)
           .decode(file.getIndexName(), contents.array())
           .map(stored -> new FileIndex(stored.fields()));

@@ -82,7 +82,7 @@ final class LogLoader {
     directory.sync();
     StateStore.createFile(owner).write(directory, state);
     // A new index file would hide a truncation, so it is written only after the state.
-    rewriteIndexFiles();
+    rewriteIndexFiles(settings);
     for (LogFile file : headerlessFiles) {
       directory.deleteFile(file.getName());
       directory.deleteFile(file.getIndexName());
@@ -130,7 +130,7 @@ final class LogLoader {
   /** Throws if the header names another owner. Records stay usable after a damaged header. */
   private void checkHeader(DiskFile handle, LogFile file) throws IOException {
     ByteBuffer header = ByteBuffer.allocate(LogFile.HEADER_BYTES);
-    handle.read(header, 0);
+    BlockReader.readRange(handle, header, 0);
     if (LogFile.createHeaderEnvelope(owner).decode(file.getName(), header.array()).isEmpty()) {
       LOG.warn("file={} has a damaged header", file.getName());
     }
@@ -149,7 +149,7 @@ final class LogLoader {
     return fileIndex;
   }
 
-  private void rewriteIndexFiles() throws IOException {
+  private void rewriteIndexFiles(FileSettings settings) throws IOException {
     for (String name : names) {
       if (name.endsWith(LogFile.INDEX_SUFFIX)) {
         String logName = name.substring(0, name.length() - LogFile.INDEX_SUFFIX.length());
@@ -159,7 +159,12 @@ final class LogLoader {
       }
     }
     for (Map.Entry<LogFile, FileIndex> scanned : scannedFiles.entrySet()) {
-      scanned.getValue().write(directory, scanned.getKey(), owner);
+      // An index can be larger than the reserve file, whose space the state file needs.
+      if (directory.getFreeBytes() >= settings.minFreeBytes()) {
+        scanned.getValue().write(directory, scanned.getKey(), owner);
+      } else {
+        directory.deleteFile(scanned.getKey().getIndexName());
+      }
     }
   }
 

@@ -1,0 +1,46 @@
+package io.sealstore.log.storage.file;
+
+import io.sealstore.log.disk.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads checksummed data. An unreadable block reads as zeros, so its records fail their checksums
+ * and are repaired like any other damage. A bad sector would otherwise end every incarnation.
+ */
+final class BlockReader {
+  private static final Logger LOG = LoggerFactory.getLogger(BlockReader.class);
+  private static final int BLOCK_BYTES = 4096;
+
+  private BlockReader() {}
+
+  /** Like {@link DiskFile#read}. After an I/O error, it reads each block by itself. */
+  static void readRange(DiskFile handle, ByteBuffer target, long position) throws IOException {
+    int startIndex = target.position();
+    try {
+      handle.read(target, position);
+    } catch (IOException e) {
+      LOG.warn("A read at position={} failed; unreadable blocks count as damaged", position, e);
+      target.position(startIndex);
+      readBlocks(handle, target, position);
+    }
+  }
+
+  private static void readBlocks(DiskFile handle, ByteBuffer target, long startPosition)
+      throws IOException {
+    long endPosition = Math.min(startPosition + target.remaining(), handle.getSize());
+    for (long position = startPosition; position < endPosition; ) {
+      int size = (int) Math.min(BLOCK_BYTES - position % BLOCK_BYTES, endPosition - position);
+      byte[] block = new byte[size];
+      try {
+        handle.read(ByteBuffer.wrap(block), position);
+      } catch (IOException _) {
+        // The block stays zero.
+      }
+      target.put(block);
+      position += size;
+    }
+  }
+}
