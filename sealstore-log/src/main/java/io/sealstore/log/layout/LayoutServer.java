@@ -14,11 +14,11 @@ public final class LayoutServer {
     Environment environment = context.environment();
     var cluster = new ClusterView(context);
     var store = new AcceptorStore(context, disk);
-    var restartQuery = new RestartQuery(context, cluster, store, settings);
-    new Acceptor(environment, store, restartQuery);
 
     var clock = new ObserverClock(environment, settings);
     var monitor = new NodeMonitor(environment, cluster, clock, settings);
+    var restartQuery = new RestartQuery(context, cluster, store, monitor::hasRestarted, settings);
+    new Acceptor(environment, store, restartQuery);
     var detector = new FailureDetector(environment, cluster, monitor, settings);
     var stallDetector = new StallDetector(context, clock, settings);
 

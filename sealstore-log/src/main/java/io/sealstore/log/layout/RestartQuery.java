@@ -14,27 +14,35 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a layout server that the layout names with another incarnation from voting, until a
  * recovery quorum has reported no later layout (rule 3). Its disk may be old, and it would
- * otherwise help to decide an old instance a second time.
+ * otherwise help to decide an old instance a second time. The other servers query along with it, so
+ * that the status of each reports a refusal.
  */
 final class RestartQuery {
   private final Environment environment;
   private final ClusterView cluster;
   private final AcceptorStore store;
+  private final Predicate<Member> hasRestarted;
   private final Map<String, LayoutReport> reports = new HashMap<>();
   private final Metrics.Counter finishedCounter;
   private long requestId;
   private long finishedEpoch = -1;
 
   RestartQuery(
-      NodeContext context, ClusterView cluster, AcceptorStore store, LayoutSettings settings) {
+      NodeContext context,
+      ClusterView cluster,
+      AcceptorStore store,
+      Predicate<Member> hasRestarted,
+      LayoutSettings settings) {
     environment = context.environment();
     this.cluster = cluster;
     this.store = store;
+    this.hasRestarted = hasRestarted;
     requestId = environment.createRequestId();
     finishedCounter =
         environment
@@ -71,10 +79,12 @@ final class RestartQuery {
   }
 
   private void sendQueries() {
-    if (!store.isLoaded() || !isPending()) {
+    Layout layout = cluster.getLayout();
+    boolean hasRestartedPeer =
+        layout.isBootstrapped() && layout.layoutServers().members().stream().anyMatch(hasRestarted);
+    if (!store.isLoaded() || !(isPending() || hasRestartedPeer)) {
       return;
     }
-    Layout layout = cluster.getLayout();
     for (String nodeId : layout.layoutServers().getNodeIds()) {
       if (cluster.findNode(nodeId) != null) {
         environment.getPeer(nodeId).send(new LayoutQuery(requestId, layout.epoch()));
@@ -93,12 +103,13 @@ final class RestartQuery {
   }
 
   private void handleLayoutReport(LayoutReport report) {
-    if (report.requestId() != requestId || !isPending()) {
+    if (report.requestId() != requestId) {
       return;
     }
     reports.put(report.server().nodeId(), report);
     Layout layout = cluster.getLayout();
-    if (RecoveryQuorum.isReached(layout.layoutServers(), layout.tolerance(), this::findReplier)
+    if (isPending()
+        && RecoveryQuorum.isReached(layout.layoutServers(), layout.tolerance(), this::findReplier)
         && findRefusal().isEmpty()) {
       finishedEpoch = layout.epoch();
       finishedCounter.increment();

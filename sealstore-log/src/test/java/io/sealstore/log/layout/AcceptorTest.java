@@ -109,7 +109,8 @@ class AcceptorTest {
     new Acceptor(
         process.environment,
         store,
-        new RestartQuery(context, new ClusterView(context), store, LayoutSettings.DEFAULT));
+        new RestartQuery(
+            context, new ClusterView(context), store, _ -> false, LayoutSettings.DEFAULT));
     network.advanceTime(10);
     return process.environment.getSelf();
   }

@@ -112,6 +112,17 @@ class ReconfigurationTest {
   }
 
   @Test
+  void reportsLostLayoutDisksAtIntactServer() {
+    cluster.wipeDisks("l1 l2");
+    cluster.restartNodes("l1 l2");
+    network.advanceTime(3000);
+
+    ClusterStatus.Problem problem = cluster.getStatus("l3").problems().getFirst();
+    assertThat(problem.cause()).contains("nodes=[l1, l2] lack the start record");
+    assertThat(problem.remedy()).isEqualTo(RecoveryQuorum.LOST_DISKS_REMEDY);
+  }
+
+  @Test
   void doesNotSealWithOneDeadAndOneRestartedReplica() {
     cluster.killNodes("s1");
     cluster.restartNodes("s2");
