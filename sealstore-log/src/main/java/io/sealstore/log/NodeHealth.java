@@ -23,6 +23,9 @@ public final class NodeHealth {
   /** Storage: the epoch as whose member the node holds everything released of its stripe, or 0. */
   public long repairedEpoch;
 
+  /** Storage: the first offset of its stripe that the node lacks, or 0 if it is repaired. */
+  public long missingOffset;
+
   /** Storage: whether the node refuses writes for lack of disk space. */
   public boolean isDiskFull;
 
@@ -58,6 +61,7 @@ public final class NodeHealth {
         isStorageReady,
         sealedEpoch,
         repairedEpoch,
+        missingOffset,
         isDiskFull,
         isDiskLow,
         trimOffset,

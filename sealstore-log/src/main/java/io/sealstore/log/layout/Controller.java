@@ -41,6 +41,7 @@ final class Controller {
   private final MemberHistory history;
   private final EpochLog epochLog;
   private final AcceptorStore store;
+  private final RestartQuery restartQuery;
   private final LayoutSettings settings;
   private final ControllerMetrics metrics;
   private @Nullable Reconfiguration attempt;
@@ -65,6 +66,7 @@ final class Controller {
       MemberHistory history,
       EpochLog epochLog,
       AcceptorStore store,
+      RestartQuery restartQuery,
       LayoutSettings settings) {
     this.context = context;
     environment = context.environment();
@@ -75,6 +77,7 @@ final class Controller {
     this.history = history;
     this.epochLog = epochLog;
     this.store = store;
+    this.restartQuery = restartQuery;
     this.settings = settings;
     metrics = ControllerMetrics.register(environment.getMetrics());
     for (Class<? extends Message> type :
@@ -91,9 +94,11 @@ final class Controller {
     isBootstrapRequested = true;
   }
 
-  /** Returns the evidence of data loss that the last attempt in this epoch has found. */
+  /** Returns the evidence of data loss that this server has found in this epoch. */
   Optional<Problem> findRefusal() {
-    return hasAcceptedLayout() ? Optional.empty() : Optional.ofNullable(refusal);
+    return restartQuery
+        .findRefusal()
+        .or(() -> Optional.ofNullable(hasAcceptedLayout() ? null : refusal));
   }
 
   void clearRefusal() {
@@ -291,6 +296,7 @@ final class Controller {
   }
 
   private void publishSuspicions() {
-    detector.publishSuspicions(attempt == null ? "" : attempt.getPlan().reason());
+    detector.publishSuspicions(
+        attempt == null ? "" : attempt.getPlan().reason(), findRefusal().stream().toList());
   }
 }

@@ -2,16 +2,19 @@ package io.sealstore.log.layout;
 
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.LayoutMessage.Suspicions;
 import io.sealstore.protocol.runtime.Environment;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * it, so a fault on one link causes no epoch change, and all controllers want the same layout.
  */
 final class FailureDetector {
-  private record Report(long receivedNanos, long epoch, Set<String> nodeIds, String reason) {}
+  private record Report(
+      long receivedNanos, long epoch, Set<String> nodeIds, String reason, List<Problem> refusals) {}
 
   private final Environment environment;
   private final ClusterView cluster;
@@ -54,7 +58,7 @@ final class FailureDetector {
    *
    * @param reconfigurationReason empty while this controller is idle
    */
-  void publishSuspicions(String reconfigurationReason) {
+  void publishSuspicions(String reconfigurationReason, List<Problem> refusals) {
     Layout layout = cluster.getLayout();
     Set<String> nodeIds = new LinkedHashSet<>();
     for (Topology.Node node : cluster.getTopology().nodes()) {
@@ -68,7 +72,8 @@ final class FailureDetector {
             selfId,
             layout.epoch(),
             nodeIds.stream().filter(monitor::isSuspected).toList(),
-            reconfigurationReason);
+            reconfigurationReason,
+            refusals);
     long nowNanos = environment.getNanoTime();
     if (suspicions.equals(sentSuspicions)
         && nowNanos - sentNanos < settings.heartbeatIntervalNanos()) {
@@ -105,14 +110,20 @@ final class FailureDetector {
 
   /** Returns why another live controller is ending the current epoch, if one is. */
   Optional<String> findPeerReconfiguration() {
+    return streamPeerReports().map(Report::reason).filter(reason -> !reason.isEmpty()).findFirst();
+  }
+
+  /** A spare, or a server whose turn never comes, learns of a refusal only this way. */
+  Optional<Problem> findPeerRefusal() {
+    return streamPeerReports().flatMap(report -> report.refusals().stream()).findFirst();
+  }
+
+  private Stream<Report> streamPeerReports() {
     return reports.entrySet().stream()
         .filter(
             entry -> !entry.getKey().equals(selfId) && isCurrent(entry.getKey(), entry.getValue()))
         .map(Map.Entry::getValue)
-        .filter(
-            report -> report.epoch() == cluster.getLayout().epoch() && !report.reason().isEmpty())
-        .map(Report::reason)
-        .findFirst();
+        .filter(report -> report.epoch() == cluster.getLayout().epoch());
   }
 
   private boolean isCurrent(String observerId, Report report) {
@@ -138,6 +149,7 @@ final class FailureDetector {
         environment.getNanoTime(),
         suspicions.epoch(),
         new HashSet<>(suspicions.nodeIds()),
-        suspicions.reconfigurationReason());
+        suspicions.reconfigurationReason(),
+        suspicions.refusals());
   }
 }

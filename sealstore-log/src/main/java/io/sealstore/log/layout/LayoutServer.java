@@ -14,11 +14,11 @@ public final class LayoutServer {
     Environment environment = context.environment();
     var cluster = new ClusterView(context);
     var store = new AcceptorStore(context, disk);
+    var restartQuery = new RestartQuery(context, cluster, store, settings);
+    new Acceptor(environment, store, restartQuery);
 
     var clock = new ObserverClock(environment, settings);
     var monitor = new NodeMonitor(environment, cluster, clock, settings);
-    var restartQuery = new RestartQuery(context, cluster, store, monitor::hasRestarted, settings);
-    new Acceptor(environment, store, restartQuery);
     var detector = new FailureDetector(environment, cluster, monitor, settings);
     var stallDetector = new StallDetector(context, clock, settings);
 
@@ -31,7 +31,16 @@ public final class LayoutServer {
     var epochLog = new EpochLog(context);
     var controller =
         new Controller(
-            context, cluster, monitor, detector, planner, history, epochLog, store, settings);
+            context,
+            cluster,
+            monitor,
+            detector,
+            planner,
+            history,
+            epochLog,
+            store,
+            restartQuery,
+            settings);
     context.topologies().addListener(monitor::updateNodes);
     monitor.setFailedReconnectListener(controller::checkCluster);
     detector.setChangeListener(controller::checkCluster);
@@ -51,7 +60,7 @@ public final class LayoutServer {
             stallDetector,
             planner,
             epochLog,
-            () -> restartQuery.findRefusal().or(controller::findRefusal));
+            () -> controller.findRefusal().or(detector::findPeerRefusal));
     environment.addMessageHandler(
         BootstrapRequest.class, (sender, request) -> sender.send(admin.handleBootstrap(request)));
     environment.addMessageHandler(

@@ -14,35 +14,27 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a layout server that the layout names with another incarnation from voting, until a
  * recovery quorum has reported no later layout (rule 3). Its disk may be old, and it would
- * otherwise help to decide an old instance a second time. The other servers query along with it, so
- * that the status of each reports a refusal.
+ * otherwise help to decide an old instance a second time.
  */
 final class RestartQuery {
   private final Environment environment;
   private final ClusterView cluster;
   private final AcceptorStore store;
-  private final Predicate<Member> hasRestarted;
   private final Map<String, LayoutReport> reports = new HashMap<>();
   private final Metrics.Counter finishedCounter;
   private long requestId;
   private long finishedEpoch = -1;
 
   RestartQuery(
-      NodeContext context,
-      ClusterView cluster,
-      AcceptorStore store,
-      Predicate<Member> hasRestarted,
-      LayoutSettings settings) {
+      NodeContext context, ClusterView cluster, AcceptorStore store, LayoutSettings settings) {
     environment = context.environment();
     this.cluster = cluster;
     this.store = store;
-    this.hasRestarted = hasRestarted;
     requestId = environment.createRequestId();
     finishedCounter =
         environment
@@ -79,12 +71,10 @@ final class RestartQuery {
   }
 
   private void sendQueries() {
-    Layout layout = cluster.getLayout();
-    boolean hasRestartedPeer =
-        layout.isBootstrapped() && layout.layoutServers().members().stream().anyMatch(hasRestarted);
-    if (!store.isLoaded() || !(isPending() || hasRestartedPeer)) {
+    if (!store.isLoaded() || !isPending()) {
       return;
     }
+    Layout layout = cluster.getLayout();
     for (String nodeId : layout.layoutServers().getNodeIds()) {
       if (cluster.findNode(nodeId) != null) {
         environment.getPeer(nodeId).send(new LayoutQuery(requestId, layout.epoch()));
@@ -103,13 +93,12 @@ final class RestartQuery {
   }
 
   private void handleLayoutReport(LayoutReport report) {
-    if (report.requestId() != requestId) {
+    if (report.requestId() != requestId || !isPending()) {
       return;
     }
     reports.put(report.server().nodeId(), report);
     Layout layout = cluster.getLayout();
-    if (isPending()
-        && RecoveryQuorum.isReached(layout.layoutServers(), layout.tolerance(), this::findReplier)
+    if (RecoveryQuorum.isReached(layout.layoutServers(), layout.tolerance(), this::findReplier)
         && findRefusal().isEmpty()) {
       finishedEpoch = layout.epoch();
       finishedCounter.increment();

@@ -169,8 +169,26 @@ final class StatusReporter {
       problems.add(describeMissingQuorum("The layout group", layout.layoutServers()));
     }
     for (int index = 0; index < layout.stripes().size(); index++) {
+      addMissingEntry(index, layout.stripes().get(index), problems);
       addGroupProblem(
           "Stripe " + index, layout.stripes().get(index), Health::repairedEpoch, problems);
+    }
+  }
+
+  /** Members repair each other up to the first offset that all of them lack. */
+  private void addMissingEntry(int stripeIndex, Group stripe, List<Problem> problems) {
+    List<Long> offsets =
+        stripe.getNodeIds().stream()
+            .map(nodeId -> monitor.getHealth(nodeId).missingOffset())
+            .distinct()
+            .toList();
+    if (offsets.size() == 1 && offsets.getFirst() > 0) {
+      problems.add(
+          new Problem(
+              "No member of stripe %s holds the released offset=%s."
+                  .formatted(stripeIndex, offsets.getFirst()),
+              "It is copied from a former member that is up and holds it. If there is none: "
+                  + RecoveryQuorum.LOST_DISKS_REMEDY));
     }
   }
 

@@ -91,6 +91,7 @@ final class LogRepairer {
     recentEndOffsets.add(layout.startOffset());
     queue.clear();
     context.health().repairedEpoch = 0;
+    context.health().missingOffset = 0;
     runStep();
   }
 
@@ -134,6 +135,7 @@ final class LogRepairer {
         log.getIndex().getTrimOffset() >= releases.getLayout().trimOffset()
             && durableEndOffset >= recentEndOffsets.getFirst();
     context.health().repairedEpoch = isRepaired ? releases.getLayout().epoch() : 0;
+    context.health().missingOffset = isRepaired ? 0 : durableEndOffset;
     if (isUnfinished && !isStepScheduled) {
       isStepScheduled = true;
       environment.schedule(

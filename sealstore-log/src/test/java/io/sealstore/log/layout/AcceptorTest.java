@@ -109,8 +109,7 @@ class AcceptorTest {
     new Acceptor(
         process.environment,
         store,
-        new RestartQuery(
-            context, new ClusterView(context), store, _ -> false, LayoutSettings.DEFAULT));
+        new RestartQuery(context, new ClusterView(context), store, LayoutSettings.DEFAULT));
     network.advanceTime(10);
     return process.environment.getSelf();
   }

@@ -11,6 +11,8 @@ import io.sealstore.protocol.BucketRange;
  * @param isStorageReady storage: whether the disk has been opened
  * @param sealedEpoch storage: the highest sealed epoch, or -1
  * @param repairedEpoch storage: the epoch in which it holds everything released of its stripe
+ * @param missingOffset storage: the first offset of its stripe that it lacks, or 0 if it is
+ *     repaired
  * @param isDiskFull storage: whether it refuses writes for lack of disk space
  * @param isDiskLow storage: whether the log should be trimmed before the disk becomes full
  * @param trimOffset storage: lower offsets are trimmed
@@ -28,6 +30,7 @@ public record Health(
     boolean isStorageReady,
     long sealedEpoch,
     long repairedEpoch,
+    long missingOffset,
     boolean isDiskFull,
     boolean isDiskLow,
     long trimOffset,
@@ -38,5 +41,5 @@ public record Health(
     boolean isStopping) {
   /** The health of a node that has sent no heartbeat. */
   public static final Health UNKNOWN =
-      new Health(-1, 0, 0, false, -1, 0, false, false, 0, 0, false, BucketRange.NONE, 0, false);
+      new Health(-1, 0, 0, false, -1, 0, 0, false, false, 0, 0, false, BucketRange.NONE, 0, false);
 }

@@ -1,6 +1,7 @@
 package io.sealstore.protocol.message;
 
 import io.sealstore.protocol.log.Ballot;
+import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Health;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
@@ -76,10 +77,15 @@ public sealed interface LayoutMessage extends Message {
    * The nodes that one layout server suspects, sent to the others.
    *
    * @param reconfigurationReason why its controller is ending {@code epoch}, or empty if it is idle
+   * @param refusals the evidence of lost disks that it has found in {@code epoch}, if any
    */
   @WireId(132)
   record Suspicions(
-      String observerId, long epoch, List<String> nodeIds, String reconfigurationReason)
+      String observerId,
+      long epoch,
+      List<String> nodeIds,
+      String reconfigurationReason,
+      List<Problem> refusals)
       implements LayoutMessage {}
 
   /** A restarted layout server asks its peers for a layout later than {@code epoch} (rule 3). */
