@@ -69,6 +69,25 @@ None gave a wrong answer. Each has a scripted test that fails without its fix.
   until a later epoch is fully replicated. In that run the one intact layout server did not report the refusal, which
   only the restarted ones evaluate, and its status advised waiting.
 
+### Independent review of these three changes
+
+- **5008: weaker than before, and replaced.** The failure was false, but the new check passed as soon as one poll in 60 s
+  showed any problem, and a cluster that needed over 3 s to heal skipped all healing checks. The check now waits until the
+  cluster heals, and then runs those checks, or until the status that the command-line tool would pick asks for the
+  original disks. With the share of such runs raised to 99.9%, it found two bugs in 1,500 seeds, and none in the next 1,500
+  after the fixes:
+  - Seed 177: only a layout server that had run a seal itself knew of a refusal. One whose turn never came advised
+    waiting, as did the intact server of seed 102846. A first fix let intact servers query start records too, which
+    covered only the latter. Servers now send their refusal with their suspicions, which covers both, and spares.
+  - Seed 899: disks were emptied in successive epochs, each before the previous repair had ended, so every seal had its
+    start records, yet an entry was gone. The status advised waiting for the repair forever. Replicas now report the first
+    offset that they lack, and the status names one that the whole stripe lacks.
+- **2842: as strict.** Every entry is still required on all members of exactly one stripe. The old formula asked the wrong
+  stripe for entries of an epoch with fewer stripes.
+- **102846: sound.** No oracle changed; the injector only stays within f. It does inject less: a run without a later epoch
+  keeps the loss charged. The case that it now avoids is two lost disks of one layout, and the status shows the unfinished
+  epoch change between the two losses (reasoned from the code, not replayed). The wrong advice was a real bug, fixed above.
+
 ## Speed
 
 10,000 seeds took 1,244 CPU-seconds, compilation by the JVM included, for 76,754 simulated seconds: 0.12 s per seed. A

@@ -15,7 +15,6 @@ public final class RandomRun {
   private static final double FAULTY_BOOTSTRAP_RATE = 0.05;
   private static final double LASTING_FAULT_RATE = 0.3;
   private static final Duration STABLE_EPOCH_DURATION = Duration.ofMillis(1500);
-  private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(3);
 
   private RandomRun() {}
 
@@ -57,8 +56,8 @@ public final class RandomRun {
     var injector = FaultInjector.startFaults(cluster, exceedsTolerance);
     cluster.runFor(Duration.ofMillis(simulation.drawLogUniform(1500, 12_000)));
     injector.stopFaults();
-    if (exceedsTolerance && !cluster.tryPollUntil(cluster::isFullyReplicated, REFUSAL_TIMEOUT)) {
-      checkRefusal(cluster);
+    if (exceedsTolerance && waitForHealingOrRefusal(cluster)) {
+      simulation.countPath("run_unhealed_beyond_tolerance", 1);
       return;
     }
     checkHealing(cluster, workload);
@@ -84,13 +83,15 @@ public final class RandomRun {
     return cluster.getLayout().epoch() == epoch;
   }
 
-  /** The oracles have seen no wrong answer, and the status must not claim that all is well. */
-  private static void checkRefusal(SimulatedCluster cluster) {
+  /** Returns true if the cluster refuses to heal and its status says that disks are lost. */
+  private static boolean waitForHealingOrRefusal(SimulatedCluster cluster) {
     cluster.pollUntil(
-        "the status names a problem",
+        "the cluster heals or the status asks for the original disks",
         () ->
-            cluster.fetchStatus().filter(status -> !status.problems().isEmpty()).isPresent()
-                || cluster.isFullyReplicated());
-    cluster.getSimulation().countPath("run_unhealed_beyond_tolerance", 1);
+            cluster.isFullyReplicated()
+                || cluster.fetchStatus().stream()
+                    .flatMap(status -> status.problems().stream())
+                    .anyMatch(problem -> problem.remedy().contains("original disks")));
+    return !cluster.isFullyReplicated();
   }
 }

@@ -20,7 +20,6 @@ import io.sealstore.simulator.runtime.SimulatedNetwork;
 import io.sealstore.simulator.runtime.Simulation;
 import io.sealstore.simulator.runtime.ValueFormat;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -213,12 +212,12 @@ public final class SimulatedCluster implements AutoCloseable {
     return true;
   }
 
-  /** Asks all layout nodes, and returns the status with the highest epoch. */
+  /** Asks all layout nodes, and returns the status that the command-line tool would show. */
   public Optional<ClusterStatus> fetchStatus() {
     return spec.topology().getNodeIds(Role.LAYOUT).stream()
         .flatMap(id -> operator.fetchReply(id, StatusRequest::new, StatusReply.class).stream())
         .map(StatusReply::status)
-        .max(Comparator.comparingLong(status -> status.layout().epoch()));
+        .max(ClusterStatus.BY_RECENCY);
   }
 
   /** Returns whether every group has 2f+1 running named members that report being repaired. */

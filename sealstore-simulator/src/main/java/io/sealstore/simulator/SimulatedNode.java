@@ -9,6 +9,7 @@ import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Health;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.server.GracefulStop;
 import io.sealstore.server.NodeRoles;
 import io.sealstore.simulator.disk.InjectedDiskFault;
@@ -18,6 +19,7 @@ import io.sealstore.simulator.runtime.Host;
 import io.sealstore.simulator.runtime.Property;
 import io.sealstore.simulator.runtime.SimulatedProcess;
 import io.sealstore.simulator.runtime.Simulation;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,7 @@ public final class SimulatedNode {
   private final Consumer<Layout> layoutObserver;
   private SimulatedDirectory directory;
   private boolean hasForeignDirectory;
+  private @Nullable Class<? extends Throwable> expectedFailureType;
   private long diskLatencyNanos;
   private @Nullable NodeContext context;
   private @Nullable SimulatedDisk disk;
@@ -71,6 +74,15 @@ public final class SimulatedNode {
 
   public Health getHealth() {
     return context == null ? Health.UNKNOWN : context.health().createSnapshot();
+  }
+
+  /** Returns the counter {@code name} of the running incarnation. */
+  public long getCounter(String name) {
+    return Objects.requireNonNull(context).environment().getMetrics().collectSamples().stream()
+        .filter(sample -> sample.name().equals(name + "_total"))
+        .findFirst()
+        .map(Metrics.Sample::value)
+        .orElse(0L);
   }
 
   /** Starts a new incarnation unless one is running. */
@@ -145,6 +157,11 @@ public final class SimulatedNode {
     }
   }
 
+  /** Lets an exception of {@code type} restart the node instead of failing the run. */
+  public void expectFailure(Class<? extends Throwable> type) {
+    expectedFailureType = type;
+  }
+
   public void setDiskLatency(long latencyNanos) {
     diskLatencyNanos = latencyNanos;
   }
@@ -187,6 +204,7 @@ public final class SimulatedNode {
       simulation.countPath("node_refused_foreign_disks", 1);
       kill();
     } else if (failure.getCause() instanceof InjectedDiskFault
+        || failure.getClass().equals(expectedFailureType)
         || (failure instanceof DamagedEntryException && directory.isDamaged())) {
       if (context != null) {
         simulation.countPath("node_failed_incarnations", 1);

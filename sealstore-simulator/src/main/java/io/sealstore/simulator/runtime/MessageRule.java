@@ -8,17 +8,26 @@ import java.util.function.Predicate;
 public final class MessageRule {
   private record HeldMessage(Socket socket, Transmission transmission) {}
 
+  private final Simulation simulation;
   private final List<MessageRule> activeRules;
   private final Predicate<Transmission> selector;
   private final List<HeldMessage> heldMessages = new ArrayList<>();
+  private long delayNanos;
 
-  MessageRule(List<MessageRule> activeRules, Predicate<Transmission> selector) {
+  MessageRule(
+      Simulation simulation, List<MessageRule> activeRules, Predicate<Transmission> selector) {
+    this.simulation = simulation;
     this.activeRules = activeRules;
     this.selector = selector;
   }
 
   public List<Transmission> getHeldMessages() {
     return heldMessages.stream().map(HeldMessage::transmission).toList();
+  }
+
+  /** Sends each later message after {@code newDelayNanos} instead of withholding it. */
+  public void setDelay(long newDelayNanos) {
+    delayNanos = newDelayNanos;
   }
 
   /** Ends this rule and sends the held messages in their order. */
@@ -34,6 +43,14 @@ public final class MessageRule {
   }
 
   boolean tryHold(Socket socket, Transmission transmission) {
-    return selector.test(transmission) && heldMessages.add(new HeldMessage(socket, transmission));
+    if (!selector.test(transmission)) {
+      return false;
+    }
+    if (delayNanos > 0) {
+      simulation.schedule(delayNanos, () -> socket.transmitLate(transmission));
+    } else {
+      heldMessages.add(new HeldMessage(socket, transmission));
+    }
+    return true;
   }
 }

@@ -67,7 +67,7 @@ public final class SimulatedNetwork {
 
   /** Withholds the selected messages. Those that a process sends to itself are exempt. */
   public MessageRule holdMessages(Predicate<Transmission> selector) {
-    var rule = new MessageRule(rules, selector);
+    var rule = new MessageRule(simulation, rules, selector);
     rules.add(rule);
     return rule;
   }
