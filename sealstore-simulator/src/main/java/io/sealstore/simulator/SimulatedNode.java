@@ -19,7 +19,6 @@ import io.sealstore.simulator.runtime.Host;
 import io.sealstore.simulator.runtime.Property;
 import io.sealstore.simulator.runtime.SimulatedProcess;
 import io.sealstore.simulator.runtime.Simulation;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -76,9 +75,12 @@ public final class SimulatedNode {
     return context == null ? Health.UNKNOWN : context.health().createSnapshot();
   }
 
-  /** Returns the counter {@code name} of the running incarnation. */
+  /** Returns the counter {@code name} of the running incarnation, or 0. */
   public long getCounter(String name) {
-    return Objects.requireNonNull(context).environment().getMetrics().collectSamples().stream()
+    if (context == null) {
+      return 0;
+    }
+    return context.environment().getMetrics().collectSamples().stream()
         .filter(sample -> sample.name().equals(name + "_total"))
         .findFirst()
         .map(Metrics.Sample::value)

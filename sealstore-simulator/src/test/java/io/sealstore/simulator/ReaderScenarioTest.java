@@ -124,7 +124,10 @@ class ReaderScenarioTest extends LoadedScenario {
   void servesNothingAfterExceptionDuringReplay() {
     // Only this reader receives the malformed entry, so the log itself stays intact.
     MessageRule heldPushes =
-        holdMessages(PushEntry.class, sent -> sent.receiverId().equals(reader.getId()));
+        holdMessages(
+            PushEntry.class,
+            sent ->
+                sent.senderId().startsWith("storage-") && sent.receiverId().equals(reader.getId()));
     var push = (PushEntry) waitForMessage(heldPushes).message();
     Member failedMember = reader.findMember();
     reader.expectFailure(MalformedDataException.class);
