@@ -18,8 +18,6 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.channel.uring.IoUringServerSocketChannel;
-import io.netty.channel.uring.IoUringSocketChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
@@ -49,15 +47,10 @@ public final class Sockets {
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(MAX_QUEUED_BYTES, MAX_QUEUED_BYTES);
 
-  /** An experiment, off by default because its gain is unknown. See journal/socket-io.md. */
-  static final boolean USES_IO_URING = Boolean.getBoolean("sealstore.ioUring");
-
   private Sockets() {}
 
   static Channel createChannel() {
-    return USES_IO_URING
-        ? new IoUringSocketChannel()
-        : Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+    return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
   }
 
   /** Binds {@code address} and passes each accepted channel to {@code acceptor}. Blocks. */
@@ -68,11 +61,7 @@ public final class Sockets {
         new ServerBootstrap()
             .group(eventLoop)
             .channel(
-                USES_IO_URING
-                    ? IoUringServerSocketChannel.class
-                    : Epoll.isAvailable()
-                        ? EpollServerSocketChannel.class
-                        : NioServerSocketChannel.class)
+                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.RECVBUF_ALLOCATOR, new AcceptPolicy())
             .childHandler(
@@ -101,7 +90,7 @@ public final class Sockets {
         .setConnectTimeoutMillis(CONNECT_TIMEOUT_MILLIS);
     config.setOption(ChannelOption.TCP_NODELAY, true);
     config.setOption(ChannelOption.SO_KEEPALIVE, true);
-    if (channel instanceof EpollSocketChannel) {
+    if (Epoll.isAvailable()) {
       config.setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS);
       config.setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
       config.setOption(EpollChannelOption.TCP_KEEPINTVL, 1);
