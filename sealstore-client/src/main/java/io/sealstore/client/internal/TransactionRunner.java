@@ -15,9 +15,6 @@ import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.TransactionResult.Kind;
 import io.sealstore.client.VersionedRecord;
-import io.sealstore.protocol.message.ClientMessage;
-import io.sealstore.protocol.message.ClientMessage.ValidateReply;
-import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.ReadSet;
@@ -129,6 +126,16 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
     result.completeExceptionally(failure);
   }
 
+  void handleValidation(long barrierSnapshot, Outcome outcome) {
+    snapshotPolicy.acceptBarrierSnapshot(barrierSnapshot);
+    session.advanceKnownPosition(barrierSnapshot);
+    if (outcome.verdict() == Verdict.COMMITTED) {
+      returnWithoutWrites(barrierSnapshot);
+    } else {
+      retryAfterAbort(outcome);
+    }
+  }
+
   private void startAttempt() {
     var transaction = new ReadWriteView(attempt);
     String idempotencyKey = options.idempotencyKey();
@@ -201,7 +208,7 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
       returnWithoutWrites(attempt.getSnapshot());
     } else if (!attempt.hasUntrackedReads() && attempt.reads.isWithinLimit()) {
       session.core.counters.validations.increment();
-      session.core.dispatcher.submitRequest(new Validation());
+      session.core.dispatcher.submitRequest(new Validation(attempt));
     } else if (canRetry()) {
       retryTransaction();
     } else {
@@ -293,36 +300,5 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
   private void completeTransaction(Kind kind, long position) {
     result.complete(
         new TransactionResult<T>(kind, functionValue, new Position(position), attemptCount));
-  }
-
-  /** Checks after a barrier that the reads of an attempt without writes are still current. */
-  private final class Validation extends Request {
-    Validation() {
-      super(
-          TransactionRunner.this.session, options.priority(), TransactionRunner.this.deadlineNanos);
-    }
-
-    @Override
-    ClientMessage createMessage(long requestId) {
-      return new ValidateRequest(
-          requestId, priority, attempt.getSnapshot(), attempt.reads.createReadSet());
-    }
-
-    @Override
-    void handleReply(ClientMessage message) {
-      var reply = (ValidateReply) message;
-      snapshotPolicy.acceptBarrierSnapshot(reply.snapshot());
-      session.advanceKnownPosition(reply.snapshot());
-      if (reply.outcome().verdict() == Verdict.COMMITTED) {
-        returnWithoutWrites(reply.snapshot());
-      } else {
-        retryAfterAbort(reply.outcome());
-      }
-    }
-
-    @Override
-    void handleFailure(Reason reason, String detail) {
-      TransactionRunner.this.handleFailure(new NotAppliedException(reason, null, detail));
-    }
   }
 }

@@ -13,7 +13,7 @@ import java.util.List;
  * For each bucket, the released checkpoint with the highest start (rule 11). The order in which
  * manifests are added does not matter, so all readers that know the same manifests agree.
  */
-public final class CheckpointCatalog {
+final class CheckpointCatalog {
   private static final int ANCHOR_VERSION = 1;
 
   /** A manifest and its position. */

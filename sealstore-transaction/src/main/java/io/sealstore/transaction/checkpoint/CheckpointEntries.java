@@ -51,7 +51,7 @@ public final class CheckpointEntries {
    *
    * @throws MalformedDataException if it is invalid
    */
-  public static ChunkHeader decodeChunkHeader(byte[] entry) {
+  static ChunkHeader decodeChunkHeader(byte[] entry) {
     return decodeRecord(ChunkHeader.class, EntryKind.CHECKPOINT_CHUNK.getHeaderBody(entry));
   }
 

@@ -44,7 +44,7 @@ final class RecordChunks {
         int keySize = Bytes.getUnsignedShort(chunk, offset + KEY_SIZE_OFFSET);
         int keyOffset = offset + KEY_OFFSET;
         long version = Bytes.getLong(chunk, offset);
-        store.restore(chunk, keyOffset, keySize, keyOffset + keySize, valueSize, version);
+        store.restoreRecord(chunk, keyOffset, keySize, keyOffset + keySize, valueSize, version);
         offset = keyOffset + keySize + valueSize;
       }
     }

@@ -141,10 +141,6 @@ public final class ConflictSection {
     return records.get(index);
   }
 
-  public int getReadCount() {
-    return readCount;
-  }
-
   public int getWriteCount() {
     return writeCount;
   }

@@ -91,7 +91,7 @@ final class AdmissionControl {
    *
    * @param isContinuation whether earlier requests of the transaction would be wasted by a refusal
    */
-  @Nullable ClientCall admit(
+  @Nullable ClientCall admitRequest(
       ClientSession session,
       ClientCall.Kind kind,
       long requestId,
@@ -176,8 +176,7 @@ final class AdmissionControl {
           case HIGH -> 6;
         };
     long limitBytes = maxInFlightBytes / 8 * (eighths + (isContinuation ? 2 : 0));
-    // No priority lets one connection fill the part that new transactions of normal priority may
-    // use.
+    // At no priority can one connection fill the part for new transactions of normal priority.
     long shareBytes = Math.min(limitBytes / (activeSessionCount + 1), maxInFlightBytes / 4);
     return inFlightBytes >= limitBytes
         || (inFlightBytes >= maxInFlightBytes / 4 && session.inFlightBytes >= shareBytes);

@@ -125,7 +125,7 @@ public final class Gateway {
   private void handleChangeRequest(Peer client, ChangeRequest request) {
     long sizeBytes = (long) request.tables().size() * AdmissionControl.KEY_OVERHEAD_BYTES;
     ClientCall call =
-        admission.admit(
+        admission.admitRequest(
             admission.getSession(client),
             Kind.LONG_POLL,
             request.requestId(),
@@ -139,7 +139,7 @@ public final class Gateway {
 
   private void handleValidateRequest(Peer client, ValidateRequest request) {
     ClientCall call =
-        admission.admit(
+        admission.admitRequest(
             admission.getSession(client),
             Kind.VALIDATION,
             request.requestId(),
@@ -172,7 +172,7 @@ public final class Gateway {
     }
     boolean isContinuation = request.isResubmission() || !request.transaction().reads().isEmpty();
     ClientCall call =
-        admission.admit(
+        admission.admitRequest(
             session,
             Kind.COMMIT,
             request.requestId(),
@@ -212,7 +212,7 @@ public final class Gateway {
   private @Nullable ClientCall admitRead(
       Peer client, long requestId, Priority priority, SnapshotSelector selector, long sizeBytes) {
     boolean isContinuation = selector.mode() == SnapshotSelector.Mode.EXACT;
-    return admission.admit(
+    return admission.admitRequest(
         admission.getSession(client), Kind.READ, requestId, priority, isContinuation, sizeBytes);
   }
 }

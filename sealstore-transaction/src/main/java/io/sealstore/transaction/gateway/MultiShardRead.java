@@ -41,7 +41,7 @@ final class MultiShardRead {
     this.missingReplyCount = distinctShards.cardinality();
   }
 
-  void start(ShardReader reader) {
+  void startReads(ShardReader reader) {
     for (int next = distinctShards.nextSetBit(0);
         next >= 0;
         next = distinctShards.nextSetBit(next + 1)) {

@@ -150,7 +150,7 @@ final class ReadRouter {
       Priority priority, long snapshot, List<Key> keys, Consumer<ClientMessage> onReply) {
     var selector = SnapshotSelector.ofExact(snapshot);
     new MultiShardRead(keys, this::getShard, onReply)
-        .start(
+        .startReads(
             (shard, shardKeys, onPart) -> readShard(shard, priority, selector, shardKeys, onPart));
   }
 

@@ -51,7 +51,7 @@ final class InspectionService {
   private void handleDigestRequest(Peer peer, DigestRequest request) {
     long snapshot = Position.getSnapshotAt(Math.clamp(request.offset(), 0, MAX_OFFSET));
     var waiter = new Waiter<>(peer, request, snapshot, 0, 0);
-    if (!queue.tryAdd(waiter)) {
+    if (!queue.tryAddWaiter(waiter)) {
       answerDigestRequest(waiter);
     }
   }

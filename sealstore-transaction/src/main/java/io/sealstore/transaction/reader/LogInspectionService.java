@@ -132,7 +132,7 @@ final class LogInspectionService {
       byte[] entry = entries.getFirst().entry();
       List<RecordId> recordIds = new ArrayList<>();
       if (EntryKind.of(entry) == EntryKind.BATCH) {
-        var batch = new BatchEntry(new BucketRange(0, 0));
+        var batch = new BatchEntry(BucketRange.NONE);
         batch.decodeEntry(entry);
         for (int index = 0; index < batch.getSection().getRecordCount(); index++) {
           RecordView record = batch.getSection().getRecord(index);

@@ -72,7 +72,7 @@ final class ReadExecutor {
     long replyBytes = 0;
     for (int index = 0; index < keys.size(); index++) {
       if (replyBytes < maxReplyBytes) {
-        VersionedValue value = store.get(keys.get(index), snapshot);
+        VersionedValue value = store.getValue(keys.get(index), snapshot);
         replyBytes += value.value().length;
         values.add(value);
       } else {
@@ -86,7 +86,7 @@ final class ReadExecutor {
 
   private ScanReply scanPartition(RecordStore store, ScanRequest request, long snapshot) {
     ScanResult result =
-        store.scan(
+        store.scanPartition(
             request.partition(),
             request.range(),
             request.isReverse(),

@@ -77,7 +77,8 @@ final class ReadService {
       }
       Waiter<Query> waiter = waiters.get(index);
       if (isFenced && !RestoreFence.isAllowed(waiter.request.request())) {
-        refuse(waiter.peer, waiter.request.request(), Reason.INVALID_REQUEST, RestoreFence.DETAIL);
+        refuseRequest(
+            waiter.peer, waiter.request.request(), Reason.INVALID_REQUEST, RestoreFence.DETAIL);
       } else {
         answerRequest(state, waiter);
       }
@@ -87,7 +88,7 @@ final class ReadService {
   /** Refuses all requests, so that their gateways turn to another reader at once. */
   void refuseRequests() {
     for (Waiter<Query> waiter : queue.removeReady(Long.MAX_VALUE)) {
-      refuse(
+      refuseRequest(
           waiter.peer, waiter.request.request(), Reason.UNAVAILABLE, "the reader is catching up");
     }
   }
@@ -125,7 +126,7 @@ final class ReadService {
       sizeBytes += getSizeBytes(read.range());
     }
     long position = Math.max(validate.barrierSnapshot(), request.snapshot());
-    enqueue(new Waiter<>(peer, new Query(request, false), position, 0, sizeBytes));
+    enqueueWaiter(new Waiter<>(peer, new Query(request, false), position, 0, sizeBytes));
   }
 
   private void enqueueRead(
@@ -133,20 +134,22 @@ final class ReadService {
     long position = selector.position();
     boolean isExact = selector.mode() == Mode.EXACT;
     if (selector.mode() == Mode.FRESH) {
-      refuse(peer, request, Reason.INVALID_REQUEST, "mode=FRESH needs a gateway's read barrier");
+      refuseRequest(
+          peer, request, Reason.INVALID_REQUEST, "mode=FRESH needs a gateway's read barrier");
     } else if (position < 0
         || (isExact && position != Position.getSnapshotAt(Position.getOffset(position)))) {
-      refuse(peer, request, Reason.INVALID_REQUEST, "position=" + position + " is not a snapshot");
+      refuseRequest(
+          peer, request, Reason.INVALID_REQUEST, "position=" + position + " is not a snapshot");
     } else {
       long preferredPosition = isExact ? 0 : selector.preferredPosition();
-      enqueue(
+      enqueueWaiter(
           new Waiter<>(peer, new Query(request, isExact), position, preferredPosition, sizeBytes));
     }
   }
 
-  private void enqueue(Waiter<Query> waiter) {
-    if (!queue.tryAdd(waiter)) {
-      refuse(
+  private void enqueueWaiter(Waiter<Query> waiter) {
+    if (!queue.tryAddWaiter(waiter)) {
+      refuseRequest(
           waiter.peer,
           waiter.request.request(),
           Reason.OVERLOADED,
@@ -175,13 +178,13 @@ final class ReadService {
     long snapshot = waiter.request.isExact() ? waiter.position : state.getAppliedSnapshot();
     long horizon = state.getStore().getHorizon();
     if (peer.getQueuedBytes() >= maxQueuedBytes) {
-      refuse(
+      refuseRequest(
           peer,
           request,
           Reason.OVERLOADED,
           "the reader's unsent replies reached maxQueuedBytes=" + maxQueuedBytes);
     } else if (snapshot < horizon) {
-      refuse(
+      refuseRequest(
           peer,
           request,
           Reason.SNAPSHOT_TOO_OLD,
@@ -192,7 +195,7 @@ final class ReadService {
   }
 
   private void handleTimeout(Waiter<Query> waiter) {
-    refuse(
+    refuseRequest(
         waiter.peer,
         waiter.request.request(),
         Reason.UNAVAILABLE,
@@ -208,7 +211,7 @@ final class ReadService {
   private boolean checkBucket(Peer peer, ClientMessage request, int bucket) {
     boolean isInShard = shard.buckets().contains(bucket);
     if (!isInShard) {
-      refuse(
+      refuseRequest(
           peer,
           request,
           Reason.UNAVAILABLE,
@@ -217,7 +220,7 @@ final class ReadService {
     return isInShard;
   }
 
-  private void refuse(Peer peer, ClientMessage request, Reason reason, String detail) {
+  private void refuseRequest(Peer peer, ClientMessage request, Reason reason, String detail) {
     sendReply(peer, new Refusal(request.requestId(), reason, detail));
   }
 

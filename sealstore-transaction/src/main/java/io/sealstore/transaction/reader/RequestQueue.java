@@ -75,7 +75,7 @@ final class RequestQueue<R> {
    * Returns false if the queue is full. Requests that need no wait have a bound of their own, so
    * requests for a position that is never released cannot displace them.
    */
-  boolean tryAdd(Waiter<R> waiter) {
+  boolean tryAddWaiter(Waiter<R> waiter) {
     boolean isReady = waiter.awaitedPosition <= lastSnapshot;
     if (arrivalBytes + (isReady ? 0 : waiterBytes) >= maxBytes) {
       return false;

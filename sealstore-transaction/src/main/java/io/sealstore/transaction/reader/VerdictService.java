@@ -53,7 +53,7 @@ final class VerdictService {
 
   private void handleRequest(Peer peer, VerdictRequest request) {
     long snapshot = Position.getSnapshotAt(request.fromOffset());
-    if (!queue.tryAdd(new Waiter<>(peer, request, snapshot, 0, 0))) {
+    if (!queue.tryAddWaiter(new Waiter<>(peer, request, snapshot, 0, 0))) {
       String detail = "the waiting verdict requests reached maxQueuedBytes=" + MAX_QUEUED_BYTES;
       peer.send(new Refusal(request.requestId(), Refusal.Reason.OVERLOADED, detail));
     }

@@ -43,7 +43,7 @@ final class HashIndex {
     this.tables = new long[1 << tableBits];
     this.entryCounts = new int[1 << tableBits];
     // Until its first insertion, every table is this one empty slot.
-    long emptyTable = allocator.allocate(Long.BYTES);
+    long emptyTable = allocator.allocateBlock(Long.BYTES);
     setLong(emptyTable, 0);
     Arrays.fill(tables, emptyTable >>> ALIGNMENT_BITS);
   }
@@ -77,7 +77,7 @@ final class HashIndex {
   void insertBlock(long hash, long block) {
     int table = getTable(hash);
     long tag = getTag(hash);
-    while (!tryInsert(table, hash, tag << TAG_SHIFT | block >>> ALIGNMENT_BITS)) {
+    while (!tryInsertEntry(table, hash, tag << TAG_SHIFT | block >>> ALIGNMENT_BITS)) {
       growTable(table);
     }
     entryCounts[table]++;
@@ -123,7 +123,7 @@ final class HashIndex {
     return tableHash | -1L >>> tableBits;
   }
 
-  private boolean tryInsert(int table, long hash, long entry) {
+  private boolean tryInsertEntry(int table, long hash, long entry) {
     int slotCount = getSlotCount(table);
     if (entryCounts[table] >= slotCount * 3L / 4) {
       return false;
@@ -151,8 +151,8 @@ final class HashIndex {
     int sizeBytes = SlabAllocator.roundUpSize(unitCount * SLOT_COUNT_UNIT * Long.BYTES);
     int slotCount = sizeBytes / Long.BYTES;
     Limits.checkLimit("slotCount", slotCount, MAX_SLOT_COUNT);
-    long address = allocator.allocate(sizeBytes);
-    NativeMemory.clear(address, sizeBytes);
+    long address = allocator.allocateBlock(sizeBytes);
+    NativeMemory.clearBytes(address, sizeBytes);
     long nextOffset = 0;
     for (int index = 0; index < oldSlotCount; index++) {
       long entry = getLong(oldAddress + (long) index * Long.BYTES);
@@ -163,7 +163,7 @@ final class HashIndex {
       }
     }
     if (oldSlotCount > 0) {
-      allocator.free(oldAddress, oldSlotCount * Long.BYTES);
+      allocator.freeBlock(oldAddress, oldSlotCount * Long.BYTES);
     }
     tables[table] = (long) (slotCount / SLOT_COUNT_UNIT) << TAG_SHIFT | address >>> ALIGNMENT_BITS;
   }

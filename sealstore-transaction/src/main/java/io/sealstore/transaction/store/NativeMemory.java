@@ -39,7 +39,7 @@ final class NativeMemory {
   private NativeMemory() {}
 
   /** Returns uninitialized memory, in huge pages if {@code alignment} and the kernel allow it. */
-  static long allocate(long sizeBytes, long alignment) {
+  static long allocateMemory(long sizeBytes, long alignment) {
     long alignedSize = (sizeBytes + alignment - 1) & -alignment;
     long address;
     try {
@@ -56,7 +56,7 @@ final class NativeMemory {
     return address;
   }
 
-  static void free(long address) {
+  static void freeMemory(long address) {
     try {
       FREE.invokeExact(address);
     } catch (Throwable e) {
@@ -80,12 +80,12 @@ final class NativeMemory {
     ALL.set(JAVA_INT_UNALIGNED, address, value);
   }
 
-  static void clear(long address, long sizeBytes) {
+  static void clearBytes(long address, long sizeBytes) {
     ALL.asSlice(address, sizeBytes).fill((byte) 0);
   }
 
   /** The two ranges may overlap. */
-  static void copy(long source, long target, long sizeBytes) {
+  static void copyBytes(long source, long target, long sizeBytes) {
     MemorySegment.copy(ALL, source, ALL, target, sizeBytes);
   }
 

@@ -176,6 +176,6 @@ final class OrderedIndex {
   }
 
   private void freeNode(long node) {
-    allocator.free(node, getSizeBytes(node));
+    allocator.freeBlock(node, getSizeBytes(node));
   }
 }

@@ -173,7 +173,7 @@ final class RecordIndex {
   }
 
   private long insertHeader(KeySlice key) {
-    long header = allocator.allocate(Records.HEADER_BYTES + key.prefixSize + Long.BYTES);
+    long header = allocator.allocateBlock(Records.HEADER_BYTES + key.prefixSize + Long.BYTES);
     Records.writeHeader(
         header,
         HEADER_VERSION,
@@ -205,6 +205,6 @@ final class RecordIndex {
   }
 
   private void freeBlock(long block) {
-    allocator.free(block, Records.getSizeBytes(block));
+    allocator.freeBlock(block, Records.getSizeBytes(block));
   }
 }

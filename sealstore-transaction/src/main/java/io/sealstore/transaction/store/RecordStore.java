@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
  * record in place and moves the old version to a bounded undo log. Every snapshot at or above the
  * {@linkplain #getHorizon horizon} is readable, and a read below it throws.
  *
- * <p>A write takes an {@linkplain Key#getEncoded encoded key} and a value as parts of {@code
- * source}, which must not change until {@link #flushWrites} or a read. The positions of puts and
- * deletes must not decrease, but they may be below the versions of restored records.
+ * <p>A write takes an {@linkplain Key#getEncoded encoded key} and a value as parts of an array,
+ * which must not change until {@link #flushWrites} or a read. The positions of puts and deletes
+ * must not decrease, but they may be below the versions of restored records.
  */
 public final class RecordStore implements MutationSink, AutoCloseable {
   /** What a row counts towards a reply's size beyond its key and value. */
@@ -60,29 +60,23 @@ public final class RecordStore implements MutationSink, AutoCloseable {
   @Override
   public void applyMutation(
       long position, byte[] bytes, int keyOffset, int keySize, int valueOffset, int valueSize) {
-    if (valueSize == DELETE) {
-      delete(bytes, keyOffset, keySize, position);
-    } else {
-      put(bytes, keyOffset, keySize, valueOffset, valueSize, position);
+    if (position < lastPosition) {
+      throw new IllegalArgumentException(
+          "position=" + position + " is below lastPosition=" + lastPosition);
     }
-  }
-
-  public void put(
-      byte[] source, int keyOffset, int keySize, int valueOffset, int valueSize, long position) {
-    advancePosition(position);
-    addWrite(Operation.PUT, source, keyOffset, keySize, valueOffset, valueSize, position);
-  }
-
-  public void delete(byte[] source, int keyOffset, int keySize, long position) {
-    advancePosition(position);
-    addWrite(Operation.DELETE, source, keyOffset, keySize, 0, 0, position);
+    lastPosition = position;
+    if (valueSize == DELETE) {
+      addWrite(Operation.DELETE, bytes, keyOffset, keySize, 0, 0, position);
+    } else {
+      addWrite(Operation.PUT, bytes, keyOffset, keySize, valueOffset, valueSize, position);
+    }
   }
 
   /**
    * Stores a record of a checkpoint, without history. Before any read, the caller {@linkplain
    * #discardSnapshotsBelow discards} the snapshots below the highest restored version.
    */
-  public void restore(
+  public void restoreRecord(
       byte[] source, int keyOffset, int keySize, int valueOffset, int valueSize, long version) {
     if (version <= 0) {
       throw new IllegalArgumentException("version=" + version + " is not positive");
@@ -125,7 +119,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
   }
 
   /** Returns the value of {@code key} at {@code snapshot}, or {@link VersionedValue#ABSENT}. */
-  public VersionedValue get(Key key, long snapshot) {
+  public VersionedValue getValue(Key key, long snapshot) {
     prepareRead(snapshot);
     long record = index.findRecord(readKey.wrapKey(key));
     long version = record == NULL ? NULL : undoLog.findVersion(record, snapshot);
@@ -138,7 +132,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
    * Returns up to {@code limit} rows of the partition of the key {@code partition}. The row that
    * reaches {@code maxBytes} is the last.
    */
-  public ScanResult scan(
+  public ScanResult scanPartition(
       Key partition,
       SortKeyRange range,
       boolean isReverse,
@@ -237,14 +231,6 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     Objects.checkFromIndexSize(keyOffset, keySize, source.length);
     Objects.checkFromIndexSize(valueOffset, valueSize, source.length);
     writer.addWrite(operation, source, keyOffset, keySize, valueOffset, valueSize, position);
-  }
-
-  private void advancePosition(long position) {
-    if (position < lastPosition) {
-      throw new IllegalArgumentException(
-          "position=" + position + " is below lastPosition=" + lastPosition);
-    }
-    lastPosition = position;
   }
 
   private void checkOpen() {

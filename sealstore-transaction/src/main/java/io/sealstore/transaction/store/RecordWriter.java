@@ -114,7 +114,7 @@ final class RecordWriter {
           SlabAllocator.roundUpSize(sizeBytes)
               == SlabAllocator.roundUpSize(Records.getSizeBytes(oldRecord));
     }
-    long record = isInPlace ? oldRecord : allocator.allocate(sizeBytes);
+    long record = isInPlace ? oldRecord : allocator.allocateBlock(sizeBytes);
     long keyAddress = Records.getKeyAddress(record);
     Records.writeHeader(
         record, write.position, undoReference, /* isTombstone= */ false, key.size, write.valueSize);

@@ -63,7 +63,7 @@ final class SlabAllocator implements AutoCloseable {
     return (sizeBytes + step - 1) & -step;
   }
 
-  long allocate(int sizeBytes) {
+  long allocateBlock(int sizeBytes) {
     int blockBytes = roundUpSize(sizeBytes);
     if (blockBytes > maxSlabBlockBytes) {
       largeBlockBytes += blockBytes;
@@ -90,14 +90,14 @@ final class SlabAllocator implements AutoCloseable {
   }
 
   /** {@code sizeBytes} must round up to the same size as when the block was allocated. */
-  void free(long block, int sizeBytes) {
+  void freeBlock(long block, int sizeBytes) {
     int blockBytes = roundUpSize(sizeBytes);
     if (blockBytes > maxSlabBlockBytes) {
       if (!nativeAllocations.remove(block)) {
         throw new IllegalStateException("block=" + block + " is not allocated");
       }
       largeBlockBytes -= blockBytes;
-      NativeMemory.free(block);
+      NativeMemory.freeMemory(block);
       return;
     }
     long page = block & -pageBytes;
@@ -127,7 +127,7 @@ final class SlabAllocator implements AutoCloseable {
 
   @Override
   public void close() {
-    nativeAllocations.forEach(NativeMemory::free);
+    nativeAllocations.forEach(NativeMemory::freeMemory);
     nativeAllocations.clear();
   }
 
@@ -173,7 +173,7 @@ final class SlabAllocator implements AutoCloseable {
   }
 
   private long allocateNative(long sizeBytes, long alignment) {
-    long address = NativeMemory.allocate(sizeBytes, alignment);
+    long address = NativeMemory.allocateMemory(sizeBytes, alignment);
     nativeAllocations.add(address);
     return address;
   }

@@ -21,7 +21,7 @@ final class TreeNodes {
   private TreeNodes() {}
 
   static long allocateNode(SlabAllocator allocator, int sizeBytes, int height) {
-    long node = allocator.allocate(sizeBytes);
+    long node = allocator.allocateBlock(sizeBytes);
     setCount(node, 0);
     setInt(node + SHAPE, sizeBytes << Byte.SIZE | height);
     return node;
@@ -79,7 +79,7 @@ final class TreeNodes {
   static void insertEntry(long node, int index, long record, long child) {
     int count = getCount(node);
     long entry = getEntry(node, index);
-    NativeMemory.copy(entry, getEntry(node, index + 1), getEntry(node, count) - entry);
+    NativeMemory.copyBytes(entry, getEntry(node, index + 1), getEntry(node, count) - entry);
     setLong(entry, record);
     if (getHeight(node) > 0) {
       setLong(entry + Long.BYTES, child);
@@ -90,14 +90,14 @@ final class TreeNodes {
   static void removeEntry(long node, int index) {
     int count = getCount(node);
     long next = getEntry(node, index + 1);
-    NativeMemory.copy(next, getEntry(node, index), getEntry(node, count) - next);
+    NativeMemory.copyBytes(next, getEntry(node, index), getEntry(node, count) - next);
     setCount(node, count - 1);
   }
 
   /** Moves the entries of {@code source} from {@code fromIndex} to the end of {@code target}. */
   static void moveEntries(long source, int fromIndex, long target) {
     int movedCount = getCount(source) - fromIndex;
-    NativeMemory.copy(
+    NativeMemory.copyBytes(
         getEntry(source, fromIndex),
         getEntry(target, getCount(target)),
         (long) movedCount * getEntryBytes(source));

@@ -99,7 +99,7 @@ final class UndoLog {
         isTombstone,
         0,
         valueSize);
-    NativeMemory.copy(Records.getValueAddress(record), copy + Records.HEADER_BYTES, valueSize);
+    NativeMemory.copyBytes(Records.getValueAddress(record), copy + Records.HEADER_BYTES, valueSize);
     segment.versionsEnd += versionBytes;
     segment.lastPosition = position;
     return newestIndex << offsetBits | offset >>> ALIGNMENT_BITS;
@@ -139,7 +139,7 @@ final class UndoLog {
     segmentCount++;
     sizeBytes += newSegmentBytes;
     Segment segment = segments[newestIndex];
-    segment.address = allocator.allocate(newSegmentBytes);
+    segment.address = allocator.allocateBlock(newSegmentBytes);
     segment.sizeBytes = newSegmentBytes;
     segment.versionsEnd = 0;
     segment.locatorsStart = newSegmentBytes;
@@ -157,7 +157,7 @@ final class UndoLog {
     for (int locatorIndex = 0; locatorIndex < purgedLocators.size; locatorIndex++) {
       index.purgeTombstone(purgedLocators.values[locatorIndex], horizon);
     }
-    allocator.free(segment.address, segment.sizeBytes);
+    allocator.freeBlock(segment.address, segment.sizeBytes);
     sizeBytes -= segment.sizeBytes;
     segmentCount--;
     oldestIndex = (oldestIndex + 1) % segments.length;

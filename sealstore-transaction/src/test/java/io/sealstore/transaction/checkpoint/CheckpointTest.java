@@ -13,6 +13,7 @@ import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.transaction.reader.ReaderSettings;
 import io.sealstore.transaction.replay.RandomRecords;
 import io.sealstore.transaction.replay.ReplayFormat;
+import io.sealstore.transaction.store.RecordStore;
 import io.sealstore.transaction.store.StoreFaults;
 import io.sealstore.transaction.store.StoreSettings;
 import java.util.List;
@@ -171,7 +172,9 @@ class CheckpointTest {
     cluster.startReaders(1, 2);
     appendColdRecord();
     byte[] key = COLD_KEY.getEncoded();
-    cluster.getStore(FIRST_REPLICA).delete(key, 0, key.length, Position.pack(1, 1));
+    cluster
+        .getStore(FIRST_REPLICA)
+        .applyMutation(Position.pack(1, 1), key, 0, key.length, 0, RecordStore.DELETE);
 
     assertCheckpointIsCorrectAfterReload();
   }

@@ -18,7 +18,6 @@ import io.sealstore.protocol.transaction.StateDigests;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.transaction.TestNetwork;
 import io.sealstore.transaction.format.BatchEntry;
-import io.sealstore.transaction.format.MutationSink;
 import io.sealstore.transaction.reader.Reader;
 import io.sealstore.transaction.reader.ReaderInternals;
 import io.sealstore.transaction.reader.ReaderSettings;
@@ -76,7 +75,7 @@ final class ReaderCluster implements AutoCloseable {
 
   void appendBatch(List<TransactionRecord> batch) {
     byte[] entry = BatchEntry.encode(1, 1, batch);
-    referenceReplayer.applyBatch(log.getNextOffset(), entry, this::applyReferenceMutation);
+    referenceReplayer.applyBatch(log.getNextOffset(), entry, referenceStore);
     referenceStore.flushWrites();
     referenceDigestsByOffset.put(log.getNextOffset(), referenceStore.getDigest());
     log.appendEntry(entry);
@@ -133,15 +132,6 @@ final class ReaderCluster implements AutoCloseable {
     operator.getPeer(nodeId).send(request);
     network.runUntil(() -> !replies.isEmpty());
     return replies.removeFirst();
-  }
-
-  private void applyReferenceMutation(
-      long position, byte[] bytes, int keyOffset, int keySize, int valueOffset, int valueSize) {
-    if (valueSize == MutationSink.DELETE) {
-      referenceStore.delete(bytes, keyOffset, keySize, position);
-    } else {
-      referenceStore.put(bytes, keyOffset, keySize, valueOffset, valueSize, position);
-    }
   }
 
   private static Topology createTopology(int shardCount, int replicaCount) {

@@ -40,7 +40,7 @@ class AdmissionControlTest {
 
     void sendRequests() {
       for (int count = 0; count < requestsPerMilli; count++) {
-        ClientCall call = admission.admit(session, kind, 0, priority, false, requestBytes);
+        ClientCall call = admission.admitRequest(session, kind, 0, priority, false, requestBytes);
         if (call == null) {
           refusalCount++;
         } else if (kind != Kind.LONG_POLL) {

@@ -10,6 +10,7 @@ import io.sealstore.protocol.transaction.StateDigests;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.transaction.format.BatchEntry;
+import io.sealstore.transaction.store.RecordStore;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -91,7 +92,10 @@ class DigestAuditTest extends ReaderFixture {
   private void corruptRecords(int readerIndex) {
     writeValue(1, KEY);
     byte[] key = KEY.getEncoded();
-    cluster.getState(readerIndex).getStore().delete(key, 0, key.length, Position.pack(1, 1));
+    cluster
+        .getState(readerIndex)
+        .getStore()
+        .applyMutation(Position.pack(1, 1), key, 0, key.length, 0, RecordStore.DELETE);
     writeValue(1, KEY.withSortKey(new byte[1]));
     cluster.advanceMillis(5000);
   }
@@ -102,7 +106,7 @@ class DigestAuditTest extends ReaderFixture {
             cluster
                 .getState(readerIndex)
                 .getStore()
-                .get(KEY, Position.getSnapshotAt(2))
+                .getValue(KEY, Position.getSnapshotAt(2))
                 .isPresent())
         .isTrue();
   }

@@ -118,7 +118,7 @@ final class RecordStoreBenchmark {
         hasMore = cursor.visitRecords(ROUND_SIZE, collector);
         long middleNanos = System.nanoTime();
         for (int row = 0; row < rowCount[0]; row++) {
-          copy.restore(
+          copy.restoreRecord(
               chunk,
               row * 192,
               keySizes[row],
@@ -160,14 +160,15 @@ final class RecordStoreBenchmark {
     for (int index = 0; index < inputs.size(); index += 2) {
       put(inputs.get(index));
       Input deleted = inputs.get(index + 1);
-      store.delete(deleted.bytes(), 0, deleted.keySize(), Position.pack(offset, 0));
+      store.applyMutation(
+          Position.pack(offset, 0), deleted.bytes(), 0, deleted.keySize(), 0, RecordStore.DELETE);
     }
   }
 
   private void put(Input input) {
     int valueSize = input.bytes().length - input.keySize();
-    store.put(
-        input.bytes(), 0, input.keySize(), input.keySize(), valueSize, Position.pack(offset, 0));
+    store.applyMutation(
+        Position.pack(offset, 0), input.bytes(), 0, input.keySize(), input.keySize(), valueSize);
   }
 
   private void getAll(List<Input> inputs) {
@@ -183,7 +184,7 @@ final class RecordStoreBenchmark {
 
   private void getEach(List<Input> inputs) {
     for (Input input : inputs) {
-      if (store.get(input.key(), Position.getSnapshotAt(offset)).value().length != 64) {
+      if (store.getValue(input.key(), Position.getSnapshotAt(offset)).value().length != 64) {
         throw new IllegalStateException("key=" + input.key() + " has no 64-byte value");
       }
     }
@@ -193,7 +194,7 @@ final class RecordStoreBenchmark {
     long snapshot = Position.getSnapshotAt(offset);
     for (Input input : inputs) {
       ScanResult result =
-          store.scan(
+          store.scanPartition(
               input.key(), SortKeyRange.ALL, /* isReverse= */ false, snapshot, 1000, 4 << 20);
       if (result.rows().size() != SEATS_PER_PARTITION) {
         throw new IllegalStateException(

@@ -58,7 +58,7 @@ class RecordStoreModelTest {
       long snapshot = random.nextLong(store.getHorizon(), position + 1);
       for (int count = 0; count < 10; count++) {
         Key key = createKey();
-        VersionedValue actual = store.get(key, snapshot);
+        VersionedValue actual = store.getValue(key, snapshot);
         VersionedValue expected = model.getValue(key, snapshot);
         assertThat(actual.version()).isEqualTo(expected.version());
         assertThat(actual.value()).isEqualTo(expected.value());
@@ -79,7 +79,7 @@ class RecordStoreModelTest {
       RecordVisitor copier =
           (bucket, bytes, keySize, valueSize, version) -> {
             buckets.add(bucket);
-            copy.restore(bytes.clone(), 0, keySize, keySize, valueSize, version);
+            copy.restoreRecord(bytes.clone(), 0, keySize, keySize, valueSize, version);
             return random.nextInt(10) > 0;
           };
       for (int shard = 0; shard < 3; shard++) {
@@ -162,7 +162,8 @@ class RecordStoreModelTest {
         (isReverse ? rows.reversed() : rows)
             .stream().limit(limit).map(StoreModel::formatRow).toList();
 
-    ScanResult result = store.scan(partition, range, isReverse, snapshot, limit, Integer.MAX_VALUE);
+    ScanResult result =
+        store.scanPartition(partition, range, isReverse, snapshot, limit, Integer.MAX_VALUE);
 
     assertThat(result.rows().stream().map(StoreModel::formatRow).toList()).isEqualTo(expected);
     assertThat(result.hasMore()).isEqualTo(rows.size() > limit);

@@ -44,9 +44,9 @@ class RecordStoreTest {
     applyWrite(store, key, null, 2);
     applyWrite(store, key, new byte[0], 3);
 
-    assertThat(store.get(key, 1).value()).isEqualTo(value);
-    assertThat(store.get(key, 2).isPresent()).isFalse();
-    assertThat(store.get(key, 3).version()).isEqualTo(3);
+    assertThat(store.getValue(key, 1).value()).isEqualTo(value);
+    assertThat(store.getValue(key, 2).isPresent()).isFalse();
+    assertThat(store.getValue(key, 3).version()).isEqualTo(3);
   }
 
   @Test
@@ -80,7 +80,7 @@ class RecordStoreTest {
       applyWrite(store, createKey(KEY, number), null, 2);
     }
 
-    ScanResult page = store.scan(KEY, SortKeyRange.ALL, isReverse, 2, 10, 1000);
+    ScanResult page = store.scanPartition(KEY, SortKeyRange.ALL, isReverse, 2, 10, 1000);
 
     assertThat(page.rows()).isEmpty();
     assertThat(page.hasMore()).isTrue();
@@ -106,7 +106,7 @@ class RecordStoreTest {
       }
       List<Row> rows =
           store
-              .scan(
+              .scanPartition(
                   partition, SortKeyRange.ALL, /* isReverse= */ false, 2L * round, 1 << 20, 1 << 30)
               .rows();
       assertThat(rows.stream().mapToInt(row -> ByteBuffer.wrap(row.sortKey()).getInt()).toArray())
@@ -147,7 +147,7 @@ class RecordStoreTest {
         IntStream.range(0, keys.size())
             .mapToLong(index -> index % 2 == 0 ? 0 : 1 + index)
             .toArray();
-    assertThat(keys.stream().mapToLong(key -> store.get(key, 30_000).version()).toArray())
+    assertThat(keys.stream().mapToLong(key -> store.getValue(key, 30_000).version()).toArray())
         .isEqualTo(expected);
     assertThat(versions.stream().sorted().toList())
         .isEqualTo(Arrays.stream(expected).filter(version -> version > 0).boxed().toList());
@@ -181,14 +181,14 @@ class RecordStoreTest {
     applyWrite(store, KEY, new byte[1], 5);
     store.discardSnapshotsBelow(5);
 
-    assertThatThrownBy(() -> store.get(KEY, 4)).hasMessage("snapshot=4 is below horizon=5");
+    assertThatThrownBy(() -> store.getValue(KEY, 4)).hasMessage("snapshot=4 is below horizon=5");
     assertThatThrownBy(() -> applyWrite(store, KEY, null, 4))
         .hasMessage("position=4 is below lastPosition=5");
     assertThatThrownBy(() -> applyWrite(store, KEY, new byte[Limits.MAX_VALUE_BYTES + 1], 6))
         .hasMessageContaining("valueSize=1048577");
-    assertThat(store.get(KEY, 6).version()).isEqualTo(5);
+    assertThat(store.getValue(KEY, 6).version()).isEqualTo(5);
     store.close();
-    assertThatThrownBy(() -> store.get(KEY, 6)).hasMessageContaining("closed");
+    assertThatThrownBy(() -> store.getValue(KEY, 6)).hasMessageContaining("closed");
   }
 
   private static long computeDigest(Key key, int value, long version) {

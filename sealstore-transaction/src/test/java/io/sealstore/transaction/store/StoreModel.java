@@ -19,13 +19,13 @@ final class StoreModel {
   static void applyWrite(RecordStore store, Key key, byte[] value, long position) {
     int keySize = key.getEncoded().length;
     if (value == null) {
-      store.delete(key.getEncoded(), 0, keySize, position);
+      store.applyMutation(position, key.getEncoded(), 0, keySize, 0, RecordStore.DELETE);
       return;
     }
     byte[] source = new byte[1 + keySize + value.length];
     System.arraycopy(key.getEncoded(), 0, source, 1, keySize);
     System.arraycopy(value, 0, source, 1 + keySize, value.length);
-    store.put(source, 1, keySize, 1 + keySize, value.length, position);
+    store.applyMutation(position, source, 1, keySize, 1 + keySize, value.length);
   }
 
   static String formatValue(long version, byte[] value) {
