@@ -50,6 +50,9 @@ the only correct copy, and every reader that restored took over the damage.
   with the other readers then starts at once, and the manifest waits for it: a round trip, or a second if no replica of
   the shard answers. A silent reader has no vote, since one dead replica would otherwise stop the trim and fill the disks.
 
+Hashing the copies is not free. In three alternating runs of `RestoreBenchmark` on a busy machine, the median pass wrote
+4.05, 4.26 and 4.57M records/s without the check and 4.68, 3.46 and 2.55M with it.
+
 ## Measurements
 
 `RestoreBenchmark`: 2M records, a checkpoint of 307 MB, one thread, log in memory and in virtual time, on a shared, busy

@@ -20,6 +20,26 @@ A transaction whose first read is more than a second old keeps its snapshot but 
 commits or gets `SNAPSHOT_TOO_OLD`, which is definite and is retried. The check `commit_renewed_origin` covers an
 origin above the snapshot.
 
+## Retention by rate or by client
+
+A client overwrites its row only within one generation of the client table. 60,000 clients do not fit a generation of
+32,768, so generations fill at the commit rate, and an outcome is evicted after 2.5 million attempts, ten seconds at the
+peak. With 20 generations of 131,072, active clients overwrite their own rows and evict nothing: a test kept an outcome
+through three million attempts, and the tables shrank from 326 to 247 MB (commit 9e4b5b8, reverted by the next).
+
+It made replay slower, probably because each record then touches a random row of 4 MB instead of appending one.
+`ReplayBenchmark` with 120,000 slots, alternating runs on a busy machine, median of seven passes in M records/s:
+
+| Round | Small generations | Large | Large, rows prefetched |
+|---|---|---|---|
+| 1 | 2.01 | 1.58 | 1.75 |
+| 2 | 2.20 | 1.52 | 1.62 |
+| 3 | 2.66 | 1.42 | not finished |
+
+Small generations stay. Every reader pays that cost for every commit, whereas the limit affects only a client that is
+cut off for ten seconds while the cluster runs at its peak. That client is told "unknown", never something wrong, and an
+idempotency key has no such limit. Not tried: carrying the rows that were never superseded out of an evicted generation.
+
 ## Related decisions
 
 - **A slot is not reused after an unknown outcome.** The next sequence would replace the row that a lookup needs.
