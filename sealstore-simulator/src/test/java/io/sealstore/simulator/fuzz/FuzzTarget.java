@@ -18,6 +18,8 @@ enum FuzzTarget {
   CHECKPOINT(CheckpointDecoders::listInputs, CheckpointDecoders::restoreCheckpoint),
   DATA_DIRECTORY(DiskDecoders::listInputs, DiskDecoders::openDamagedDirectory);
 
+  private record Result(boolean isAccepted, long allocatedBytes) {}
+
   private static final long MAX_ALLOCATED_BYTES = 64 << 20;
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
@@ -29,7 +31,7 @@ enum FuzzTarget {
     this.decoder = decoder;
   }
 
-  /** Returns valid inputs. Decoding them once also loads the classes, which allocates. */
+  /** Returns valid inputs. It throws if the decoder rejects one. */
   List<byte[]> createSeeds() {
     List<byte[]> seeds = seedFactory.get();
     seeds.forEach(decoder);
@@ -38,17 +40,23 @@ enum FuzzTarget {
 
   /** Returns whether {@code input} was accepted, and throws if it violates a property. */
   boolean checkInput(byte[] input) {
+    Result result = decodeInput(input);
+    if (result.allocatedBytes() > MAX_ALLOCATED_BYTES) {
+      // The first run may have loaded and instrumented classes. A decoder allocates every time.
+      assertThat(decodeInput(input).allocatedBytes()).isLessThanOrEqualTo(MAX_ALLOCATED_BYTES);
+    }
+    return result.isAccepted();
+  }
+
+  private Result decodeInput(byte[] input) {
     long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+    boolean isAccepted = true;
     try {
       decoder.accept(input);
-      return true;
     } catch (MalformedDataException e) {
       assertThat(e.getMessage()).isNotBlank();
-      return false;
-    } finally {
-      assertThat(THREADS.getCurrentThreadAllocatedBytes() - startBytes)
-          .as("allocatedBytes")
-          .isLessThan(MAX_ALLOCATED_BYTES);
+      isAccepted = false;
     }
+    return new Result(isAccepted, THREADS.getCurrentThreadAllocatedBytes() - startBytes);
   }
 }
