@@ -99,7 +99,8 @@ class ClientRequestFuzzTest {
     List<List<Message>> samplesByType =
         REQUEST_TYPES.stream().map(Samples.INSTANCE.messagesByType::get).toList();
     for (int index = 0; index < REQUEST_COUNT; index++) {
-      Message sample = renewSnapshot(cluster, simulation.drawElement(simulation.drawElement(samplesByType)));
+      Message sample =
+          renewSnapshot(cluster, simulation.drawElement(simulation.drawElement(samplesByType)));
       cluster
           .getOperator()
           .sendRequest(
@@ -118,9 +119,15 @@ class ClientRequestFuzzTest {
     long snapshot = Position.getSnapshotAt(cluster.getLogOracle().getEndOffset() - 1);
     TransactionRecord old = request.transaction();
     var record =
-        new TransactionRecord(old.id(), snapshot, snapshot, old.reads(), old.mutations(), old.counterUpdates());
+        new TransactionRecord(
+            old.id(), snapshot, snapshot, old.reads(), old.mutations(), old.counterUpdates());
     return new CommitRequest(
-        request.requestId(), request.priority(), request.isResubmission(), record, request.conditions(), request.contention());
+        request.requestId(),
+        request.priority(),
+        request.isResubmission(),
+        record,
+        request.conditions(),
+        request.contention());
   }
 
   /** The oracles identify requests and transactions by their ids, so those stay unique. */
