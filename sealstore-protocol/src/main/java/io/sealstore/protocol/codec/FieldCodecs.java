@@ -107,9 +107,11 @@ final class FieldCodecs {
 
   static void writeList(MethodHandle elementWriter, ByteBuf output, List<Object> elements)
       throws Throwable {
-    writeSize(output, elements.size());
-    for (Object element : elements) {
-      elementWriter.invokeExact(output, element);
+    int size = elements.size();
+    writeSize(output, size);
+    // This method sees many list classes, so an iterator would be allocated for every list.
+    for (int index = 0; index < size; index++) {
+      elementWriter.invokeExact(output, elements.get(index));
     }
   }
 
