@@ -1,0 +1,22 @@
+# Baseline
+
+Commit `246be2e` is the first that does the whole job: separate processes, three replicas with fsync, checkpoints and
+trim, and `onsale` through the Java client with its audit. Later versions are measured against it.
+
+```sh
+taskset -c 0-13 bin/sealstore local start --dir /var/tmp/baseline
+taskset -c 0-13 bin/sealstore bench onsale --config /var/tmp/baseline/cluster.toml \
+  --clients 2048 --connections 8 --threads 4 --warm-up 10 --duration 15
+```
+
+Scale 0.1, closed loop, on 14 CPUs of a 32-core AMD EPYC virtual machine that ran nothing else. Its host had other
+tenants, so the last column gives the seconds that the virtual CPUs waited for the host during the run.
+
+| Run | Commits/s | Cold p99 | Hot p99 | Server CPU per commit | Audit | Waited for the host |
+|---|---|---|---|---|---|---|
+| 1 | 26,747 | 124 ms | 157 ms | 152 us | passed | 318 s |
+| 2 | 81,728 | 37 ms | 48 ms | 66 us | passed | 50 s |
+| 3 | 142,184 | 20 ms | 22 ms | 47 us | passed | 0.3 s |
+
+Only the third run had a quiet host. The same code varies by 5x with the host's load, which is far more than any single
+change since has gained. So a comparison means something only if its runs alternate and the waits are similar.

@@ -1,0 +1,32 @@
+# The read barrier, and when to skip it
+
+## Who runs it
+
+The first design had the sequencer collect f+1 confirmations and then answer: four hops. The gateway now asks the
+sequencer and one stripe in parallel: two hops. Both halves are sent after the read arrived, which is all that rule 7
+needs, and the log model checks this form. The cost is that each gateway runs rounds of its own, 8 messages each, so
+rounds are paced like batches.
+
+## Skipping it
+
+A transaction that writes needs no barrier, because replay validates its reads. If it then writes nothing, it needs a
+validation: a barrier and one more client round trip. The guess was that skipping wins on `onsale`, since it takes a
+barrier off every committing transaction.
+
+Two clusters ran side by side on a busy 32-core machine, so that both saw the same noise. Scale 0.05, closed loop, 2,048
+clients on 2 connections, 6 s per run. Only holds differ; payments, releases and refunds always skip the barrier.
+
+| Run | Barrier: commits/s, server us per commit | Skipped: commits/s, server us per commit |
+|---|---|---|
+| 1, cold | 35,914, 97 | 29,961, 116 |
+| 2 | 58,343, 61 | 51,372, 66 |
+| 3 | 65,458, 52 | 55,818, 57 |
+| 4 | 64,146, 51 | 54,070, 60 |
+
+The guess was wrong: the barrier is 14-20% faster. About two thirds of all holds are declined, each of those paid for a
+second round trip, and a barrier's cost is shared by everyone in its round. A fresher snapshot also loses fewer races.
+
+## Decision
+
+Both are public, as `ReadMode`. `OPTIMISTIC` stays the default, because most transactions of most applications write.
+The benchmark's holds use `BARRIER`, as a booking service should.

@@ -1,0 +1,59 @@
+# Socket I/O and batch policies
+
+## Problem
+
+In the first profile of the whole system, `send` took 26-36% of a gateway's CPU time, and about half of that was in
+waking the receiver. A storage node used 45-60% of a core for some 4,000 messages a second. On these virtual machines a
+system call that wakes a thread costs 20-30 us.
+
+All figures are `onsale` with a clean audit. The same code varied by 2x between runs on every machine, so a difference
+below about 20% in consecutive runs shows nothing. Running two clusters side by side worked better.
+
+## epoll or io_uring
+
+Commit `96ffcb0` adds Netty's io_uring transport with its default options, for servers and load generator; `3535920`
+removes it. Two clusters side by side on a busy 32-core machine, open loop, scale 0.02, four runs of 6 s. Server CPU per
+commit, in microseconds:
+
+| Load | epoll | io_uring |
+|---|---|---|
+| 60,000 visits/s, 4 connections | 99, 83, 89, 89 | 115, 91, 90, 88 |
+| 12,000 visits/s, 4,000 connections | 304, 580, 561, 627 | 288, 577, 580, 650 |
+
+No gain, and with 4 connections the median latency was 0.2-1.7 ms higher. The cost is in TCP and in waking threads, not
+in entering the kernel. Buffer rings and zero-copy sends were not tried. epoll stays.
+
+The second row also shows the price of low latency at low load: nearly every commit is an entry of its own, with about
+18 messages. It falls as the load grows.
+
+## Pacing
+
+| Policy | Result |
+|---|---|
+| At least 500 us between batches, and between barrier rounds | The baseline. A lone client also waits between its commits. |
+| Up to 1 ms, in proportion to the size of the last batch | Kept. A lone client never waits. Its gain at peak was not measured by itself. |
+| Up to 2 ms | 85k, 66k, 60k commits/s against 81k, 97k, 61k on three 8-core machines. No gain. |
+| Sleep up to 500 us after a busy loop iteration instead of waiting in epoll, so that senders wake nobody | 81k, 74k, 61k against 81k, 97k, 61k. No gain: a saturated loop already woke only 500-1,600 times a second. |
+
+## Splitting batches
+
+In a closed loop no thread was above 70% busy, and yet the median latency was 9-16 ms. An event loop read everything
+that had arrived before it sent anything, so batches merged at each hop and never split. Now a batch ends after 64
+messages per connection that it writes. Commits/s on 14 CPUs, alternating, with a second cluster on the same machine:
+
+| Cluster | Before | After |
+|---|---|---|
+| 1 shard, 2 gateways | 110k, 53k, 141k | 125k, 94k, 128k |
+| 2 shards, 3 gateways | 117k, 82k, 185k | 142k, 139k, 159k |
+
+The medians are higher, but inside the old range, and on 8 cores there was no difference. It is kept because it bounds
+how long a reply waits behind others, not because a gain is proven.
+
+## Keeping CPUs awake, and pinning
+
+- An idle-priority spinner on each CPU was meant to avoid the slow wake-up of a halted virtual CPU. It lowered
+  throughput by 25-45% on 8-core machines. Scheduler autogroups gave the spinners the same weight as the servers, but
+  lowering their group's priority did not help either. No benchmark uses spinners.
+- Pinning each event loop to a CPU left the user time per commit unchanged: 6-7 us in a gateway and 8.4 us in the two
+  readers together.
+- With the log on tmpfs, throughput was 82k against 80k commits/s, so the disk was not the limit.
