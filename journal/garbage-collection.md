@@ -30,6 +30,7 @@ Together, the collector's threads went from 5-14% of a core in a reader and 4-7%
 | Observation | Change |
 |---|---|
 | A reader's heap grew to 3.6 GB for 0.8 GB of data, and the new pages were first touched inside pauses | `GCTimeRatio=4`, and a heap that never shrinks |
+| With a limit of 16 GiB, a storage node's heap reached 7 GB of garbage during a bulk load | A limit of 3 GiB; records are off the heap |
 | Each generation of the conflict table was copied two or three times before it was old | Evicted generations are reused, and objects are promoted after one collection |
 | The storage cache of 32 MB made every entry survive | 4 MB, so entries die young. The page cache serves the rest. |
 | Pauses took 3-5 ms however little survived, five times a second in a gateway | A young generation of 128 MB |

@@ -2,7 +2,7 @@
 
 ## Problem
 
-There are about a hundred message types and several disk formats, the client must run on Java 17 with no JVM flags, and
+There are some 85 message types and several disk formats, the client must run on Java 17 with no JVM flags, and
 a gateway decodes and encodes about 15 messages per commit. Only the chosen option was built.
 
 | Option | Why not |

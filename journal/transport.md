@@ -68,6 +68,6 @@ The default local cluster ran 1,000 clients for 14 s from a cold start, each tra
 | Parallel | 92 | 6.3 ms | 42 ms | 45 ms | 116,000 to 135,000 |
 
 The load came from one client thread and did not look for the cluster's limit, so this does not measure what ZGC's
-barriers cost. The 16 x 256 echo took 0.213 us with Parallel and 0.217 us with ZGC. Nodes use ZGC, because a pause of
+barriers cost. The 16 x 256 echo took 0.213 us with Parallel and 0.217 us with ZGC. Nodes first used ZGC, because a pause of
 the sequencer or a gateway delays the release of every later position. Parallel had only the one or two threads that a
-local node gets, and G1 was not tried. ZGC's director thread uses about 0.7% of a core on an idle node.
+local node gets, and G1 was not tried then; it has since replaced ZGC (`garbage-collection.md`).
