@@ -17,11 +17,11 @@ def run_sealstore(*arguments):
 
 
 @contextlib.contextmanager
-def start_cluster(base_port):
-    """Yields the cluster file of a new default cluster, and then stops and deletes the cluster."""
+def start_cluster(*options):
+    """Yields the cluster file of a new cluster, and then stops and deletes the cluster."""
     with tempfile.TemporaryDirectory(prefix="sealstore-benchmark-", dir="/var/tmp") as directory:
         try:
-            run_sealstore("local", "start", "--dir", directory, "--base-port", base_port)
+            run_sealstore("local", "start", "--dir", directory, *options)
             yield Path(directory) / "cluster.toml"
         finally:
             run_sealstore("local", "stop", "--dir", directory)
