@@ -31,6 +31,9 @@ abstract class Request {
   /** Whether the request is subject to its connection's {@link Throttle}. */
   boolean isThrottleable;
 
+  /** Whether the request is in the throttle's queue. */
+  boolean isWaitingForWindow;
+
   /** Whether the throttle has refused the request, which fails on the next tick. */
   boolean isThrottled;
 

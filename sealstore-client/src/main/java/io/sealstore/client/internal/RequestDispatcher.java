@@ -14,6 +14,7 @@ import io.sealstore.protocol.message.ClientMessage.ValidateReply;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.transaction.Priority;
+import java.util.List;
 
 /**
  * Sends requests, pairs them with replies, and resends them after a loss or a refusal. One timer,
@@ -32,8 +33,8 @@ final class RequestDispatcher {
   private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(20);
   private static final int MAX_BACKOFF_SHIFT = 5;
 
-  /** A second on average, which outlasts the failover from a paused gateway. */
-  private static final int MAX_WINDOW_BACKOFF_COUNT = 7;
+  /** Outlasts the failover from a paused gateway or sequencer. */
+  private static final long MAX_WINDOW_WAIT_NANOS = MILLISECONDS.toNanos(1500);
 
   /** With one more frame this stays below the size at which the transport closes a connection. */
   private static final long MAX_QUEUED_BYTES = 32 << 20;
@@ -141,18 +142,28 @@ final class RequestDispatcher {
 
   /** Returns whether {@code request} must not be sent now, and then delays or refuses it. */
   private boolean holdBackRequest(Request request, Throttle throttle) {
-    if (!throttle.allowsRequest(recentNanos, environment.getRandom())
-        || (throttle.isWindowFull() && request.refusalCount >= MAX_WINDOW_BACKOFF_COUNT)) {
+    if (!throttle.allowsRequest(recentNanos, environment.getRandom())) {
       // A caller that retries from its callback must not keep the event loop from its sockets.
       request.isThrottled = true;
       addRequest(request, recentNanos);
       return true;
     }
     if (throttle.isWindowFull()) {
-      resendAfterBackoff(request);
+      request.isWaitingForWindow = true;
+      throttle.addWaitingRequest(request);
+      addRequest(request, recentNanos + MAX_WINDOW_WAIT_NANOS);
       return true;
     }
     return false;
+  }
+
+  private void sendWaitingRequests(Throttle throttle) {
+    for (Request request = throttle.findReadyRequest(recentNanos);
+        request != null;
+        request = throttle.findReadyRequest(recentNanos)) {
+      removeRequest(request);
+      sendRequest(request);
+    }
   }
 
   private void addRequest(Request request, long dueNanos) {
@@ -171,6 +182,10 @@ final class RequestDispatcher {
     if (request.isThrottleable && request.recipient != null) {
       request.session.connection.throttle.addUnanswered(-1);
     }
+    if (request.isWaitingForWindow) {
+      request.isWaitingForWindow = false;
+      request.session.connection.throttle.removeWaitingRequest(request);
+    }
     request.recipient = null;
   }
 
@@ -185,6 +200,7 @@ final class RequestDispatcher {
           reply instanceof Refusal refusal && refusal.reason() == Refusal.Reason.OVERLOADED;
       request.session.connection.throttle.recordAnswer(!isOverloaded);
       request.isThrottleable = isOverloaded;
+      sendWaitingRequests(request.session.connection.throttle);
     }
     if (reply instanceof Refusal refusal) {
       handleRefusal(request, refusal);
@@ -239,8 +255,13 @@ final class RequestDispatcher {
     isTickScheduled = false;
     tick++;
     recentNanos = environment.getNanoTime();
-    for (Request request : table.collectDueRequests(recentNanos)) {
+    List<Request> dueRequests = table.collectDueRequests(recentNanos);
+    for (Request request : dueRequests) {
       checkRequest(request);
+    }
+    // Only now, because sending can complete a request that the first loop has yet to visit.
+    for (Request request : dueRequests) {
+      sendWaitingRequests(request.session.connection.throttle);
     }
     if (!table.isEmpty()) {
       scheduleTick();
@@ -248,10 +269,11 @@ final class RequestDispatcher {
   }
 
   private void checkRequest(Request request) {
-    if (request.isThrottled) {
+    if (request.isThrottled
+        || (request.isWaitingForWindow && recentNanos < request.deadlineNanos)) {
       counters.throttledRequests.increment();
       withdrawRequest(request);
-      request.handleFailure(Reason.OVERLOADED, "the gateway is refusing most new transactions");
+      request.handleFailure(Reason.OVERLOADED, "the gateway cannot take more new transactions");
       return;
     }
     if (request.recipient != null && recentNanos < request.deadlineNanos) {

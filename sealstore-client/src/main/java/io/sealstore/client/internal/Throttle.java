@@ -2,12 +2,18 @@ package io.sealstore.client.internal;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a part of a connection's new transactions locally while its gateway refuses many of them,
  * because even a refusal costs the gateway CPU. It sends somewhat more than the gateway admits, and
- * so notices when the overload ends. See journal/overload.md.
+ * so notices when the overload ends.
+ *
+ * <p>Transactions beyond a window wait here in order, as during a failover. If that queue grows
+ * although the gateway answers, they are refused instead. See journal/overload.md.
  */
 final class Throttle {
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(50);
@@ -22,6 +28,16 @@ final class Throttle {
   /** Bounds the reaction to a short interval in which the gateway admits nothing. */
   private static final double MIN_ADJUSTMENT = 0.7;
 
+  /** Fewer intervals of growth can follow a failover, before its backlog starts to drain. */
+  private static final int OVERLOAD_INTERVAL_COUNT = 3;
+
+  /** An overload ends when no request has found the window full for this long. */
+  private static final long RECOVERY_NANOS = MILLISECONDS.toNanos(250);
+
+  private final Set<Request> waitingRequests = new LinkedHashSet<>();
+  private int previousWaitingCount;
+  private int growthIntervalCount;
+  private long overloadEndNanos = Long.MIN_VALUE;
   private double sendProbability = 1;
   private long intervalEndNanos;
   private int unansweredCount;
@@ -39,9 +55,14 @@ final class Throttle {
       boolean wasIdle = unansweredCount == 0 && nowNanos >= intervalEndNanos + 20 * INTERVAL_NANOS;
       double probability = sendProbability * Math.max(adjustment, MIN_ADJUSTMENT);
       sendProbability = wasIdle ? 1 : Math.min(Math.max(probability, MIN_SEND_PROBABILITY), 1);
+      checkQueueGrowth(nowNanos);
       intervalEndNanos = nowNanos + INTERVAL_NANOS;
       answerCount = 0;
       admissionCount = 0;
+    }
+    if (isWindowFull() && nowNanos < overloadEndNanos) {
+      overloadEndNanos = nowNanos + RECOVERY_NANOS;
+      return false;
     }
     return sendProbability == 1 || (!isWindowFull() && random.nextDouble() < sendProbability);
   }
@@ -49,6 +70,21 @@ final class Throttle {
   /** Returns whether further requests must wait in the client. */
   boolean isWindowFull() {
     return unansweredCount >= MAX_UNANSWERED_COUNT;
+  }
+
+  void addWaitingRequest(Request request) {
+    waitingRequests.add(request);
+  }
+
+  void removeWaitingRequest(Request request) {
+    waitingRequests.remove(request);
+  }
+
+  /** Returns the oldest waiting request if it can now be sent or must be refused. */
+  @Nullable Request findReadyRequest(long nowNanos) {
+    return waitingRequests.isEmpty() || (isWindowFull() && nowNanos >= overloadEndNanos)
+        ? null
+        : waitingRequests.iterator().next();
   }
 
   /** Adds 1 for a request that is sent, and -1 for one that is answered or given up. */
@@ -60,5 +96,16 @@ final class Throttle {
   void recordAnswer(boolean isAdmitted) {
     answerCount++;
     admissionCount += isAdmitted ? 1 : 0;
+  }
+
+  /** A queue that one interval's answers would empty is no overload. */
+  private void checkQueueGrowth(long nowNanos) {
+    int waitingCount = waitingRequests.size();
+    boolean isGrowing = waitingCount > Math.max(previousWaitingCount, answerCount);
+    growthIntervalCount = isGrowing ? growthIntervalCount + 1 : 0;
+    previousWaitingCount = waitingCount;
+    if (growthIntervalCount >= OVERLOAD_INTERVAL_COUNT) {
+      overloadEndNanos = nowNanos + RECOVERY_NANOS;
+    }
   }
 }
