@@ -2,7 +2,10 @@ package io.sealstore.log.layout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealstore.log.Fixtures;
+import io.sealstore.log.MemoryDirectory;
 import io.sealstore.log.NodeContext;
+import io.sealstore.log.TestNetwork;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.Ballot;

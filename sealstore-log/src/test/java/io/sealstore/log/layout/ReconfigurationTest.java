@@ -2,6 +2,7 @@ package io.sealstore.log.layout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealstore.log.TestNetwork;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.LayoutMessage.Accept;

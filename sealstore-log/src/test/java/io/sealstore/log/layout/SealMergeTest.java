@@ -2,6 +2,7 @@ package io.sealstore.log.layout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealstore.log.Fixtures;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Segment;

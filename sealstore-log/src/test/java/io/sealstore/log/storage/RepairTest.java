@@ -4,6 +4,7 @@ import static io.sealstore.log.storage.StorageFixture.SETTINGS;
 import static io.sealstore.log.storage.StorageFixture.createEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealstore.log.MemoryDirectory;
 import io.sealstore.log.storage.StorageFixture.Node;
 import io.sealstore.log.storage.file.DamagedEntryException;
 import io.sealstore.protocol.log.Segment;
@@ -87,7 +88,7 @@ class RepairTest {
     Node source = fixture.startMember(SETTINGS);
     source.writeEntries(1, 1, 51);
     Node member =
-        fixture.startNode("b", new MemoryDisk(), StorageFixture.createSettings(0, 40_000));
+        fixture.startNode("b", new MemoryDirectory(), StorageFixture.createSettings(0, 40_000));
     member.deliver(fixture.createLayout(2, List.of(createSegment(51)), member));
     fixture.runFor(1000);
 
@@ -124,7 +125,7 @@ class RepairTest {
   void repairsUnreadableBlockWithoutEndingIncarnation() {
     fixture.startMember(SETTINGS).writeEntries(1, 1, 51);
     Node member =
-        fixture.startNode("b", new MemoryDisk(), StorageFixture.createSettings(0, 40_000));
+        fixture.startNode("b", new MemoryDirectory(), StorageFixture.createSettings(0, 40_000));
     member.deliver(fixture.createLayout(2, List.of(createSegment(51)), member));
     fixture.runFor(1000);
 

@@ -3,6 +3,7 @@ package io.sealstore.log.storage;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.sealstore.log.MemoryDirectory;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.NodeHealth;
 import io.sealstore.log.disk.Disk;
@@ -37,6 +38,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -80,7 +82,7 @@ final class StorageFixture {
 
   /** One incarnation. */
   final class Node implements Scheduler, Disk {
-    final MemoryDisk disk;
+    final MemoryDirectory disk;
     final Environment environment;
     final NodeHealth health;
     final RecordingPeer peer = new RecordingPeer();
@@ -88,7 +90,7 @@ final class StorageFixture {
     private final Map<String, Peer> nodePeers = new HashMap<>();
     RuntimeException failure;
 
-    private Node(String nodeId, MemoryDisk disk, StorageSettings settings) {
+    private Node(String nodeId, MemoryDirectory disk, StorageSettings settings) {
       this.disk = disk;
       this.environment =
           new Environment(nodeId, this, this::getPeer, new Random(random.nextLong()));
@@ -274,7 +276,7 @@ final class StorageFixture {
   }
 
   /** Starts an incarnation, which ends the previous one of {@code nodeId}. */
-  Node startNode(String nodeId, MemoryDisk disk, StorageSettings settings) {
+  Node startNode(String nodeId, MemoryDirectory disk, StorageSettings settings) {
     var node = new Node(nodeId, disk, settings);
     nodes.put(nodeId, node);
     runFor(10);
@@ -282,12 +284,12 @@ final class StorageFixture {
   }
 
   Node startNode(String nodeId) {
-    return startNode(nodeId, new MemoryDisk(), SETTINGS);
+    return startNode(nodeId, new MemoryDirectory(), SETTINGS);
   }
 
   /** Starts node "a" as a member of epoch 1. */
   Node startMember(StorageSettings settings) {
-    Node node = startNode("a", new MemoryDisk(), settings);
+    Node node = startNode("a", new MemoryDirectory(), settings);
     node.seal(0);
     node.deliver(createLayout(1, List.of(), node));
     return node;

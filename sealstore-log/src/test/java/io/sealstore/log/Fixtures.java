@@ -1,4 +1,4 @@
-package io.sealstore.log.layout;
+package io.sealstore.log;
 
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
@@ -8,19 +8,19 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Builds the layouts and replies of the tests. The named incarnation of every node is 1. */
-final class Fixtures {
+public final class Fixtures {
   private Fixtures() {}
 
-  static Member createMember(String nodeId) {
+  public static Member createMember(String nodeId) {
     return new Member(nodeId, 1);
   }
 
-  static Group createGroup(String... nodeIds) {
+  public static Group createGroup(String... nodeIds) {
     return new Group(Arrays.stream(nodeIds).map(Fixtures::createMember).toList());
   }
 
   /** Returns a layout for f=1 whose layout servers are a, b and c. */
-  static Layout createLayout(
+  public static Layout createLayout(
       long epoch, long startOffset, List<Group> stripes, Segment... segments) {
     return new Layout(
         epoch,

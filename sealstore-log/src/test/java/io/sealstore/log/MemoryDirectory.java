@@ -1,4 +1,4 @@
-package io.sealstore.log.storage;
+package io.sealstore.log;
 
 import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.DiskFile;
@@ -13,15 +13,15 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /** A directory in memory that separates what is durable from what is only written. */
-final class MemoryDisk implements Directory {
+public final class MemoryDirectory implements Directory {
   private static final int SECTOR_BYTES = 512;
 
-  final class MemoryFile implements DiskFile {
+  public final class MemoryFile implements DiskFile {
     private byte[] contents = new byte[0];
     private byte[] durableContents = new byte[0];
 
     /** Every read that includes this position fails, as on a bad sector. */
-    long unreadablePosition = -1;
+    public long unreadablePosition = -1;
 
     @Override
     public long getSize() {
@@ -62,12 +62,12 @@ final class MemoryDisk implements Directory {
     @Override
     public void close() {}
 
-    void truncate(int size) {
+    public void truncate(int size) {
       contents = Arrays.copyOf(contents, size);
       durableContents = contents.clone();
     }
 
-    void flipBit(int position) {
+    public void flipBit(int position) {
       contents[position] ^= 1;
       durableContents = contents.clone();
     }
@@ -89,10 +89,10 @@ final class MemoryDisk implements Directory {
   private Map<String, MemoryFile> files = new TreeMap<>();
   private Map<String, MemoryFile> durableFiles = new TreeMap<>();
   private final List<Consumer<Map<String, MemoryFile>>> unsyncedChanges = new ArrayList<>();
-  long capacityBytes = 1L << 40;
-  long syncsUntilFailure = Long.MAX_VALUE;
-  long readBytes;
-  long readCount;
+  public long capacityBytes = 1L << 40;
+  public long syncsUntilFailure = Long.MAX_VALUE;
+  public long readBytes;
+  public long readCount;
 
   @Override
   public List<String> listFiles() {
@@ -134,16 +134,16 @@ final class MemoryDisk implements Directory {
     return Math.max(0, capacityBytes - getUsedBytes());
   }
 
-  long getUsedBytes() {
+  public long getUsedBytes() {
     return files.values().stream().mapToLong(MemoryFile::getSize).sum();
   }
 
-  List<String> listLogFiles() {
+  public List<String> listLogFiles() {
     return files.keySet().stream().filter(name -> name.endsWith(".log")).toList();
   }
 
   /** Keeps a random subset of the unsynced sectors and name changes. */
-  void losePower(RandomGenerator random) {
+  public void losePower(RandomGenerator random) {
     for (Consumer<Map<String, MemoryFile>> change : unsyncedChanges) {
       if (random.nextBoolean()) {
         change.accept(durableFiles);
@@ -155,7 +155,7 @@ final class MemoryDisk implements Directory {
   }
 
   /** Flips a bit at {@code distance} from the first occurrence of {@code entry} in a log file. */
-  void corruptEntry(byte[] entry, int distance) {
+  public void corruptEntry(byte[] entry, int distance) {
     for (String name : listLogFiles()) {
       byte[] contents = files.get(name).contents;
       for (int position = 0; position + entry.length <= contents.length; position++) {

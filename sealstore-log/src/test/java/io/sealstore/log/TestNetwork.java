@@ -1,4 +1,4 @@
-package io.sealstore.log.layout;
+package io.sealstore.log;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,15 +24,15 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs processes in virtual time, with a latency of 0.25 ms and a disk task time of 2 ms. */
-final class TestNetwork {
+public final class TestNetwork {
   private static final long LATENCY_NANOS = 250_000;
   private static final long DISK_NANOS = 2_000_000;
 
   private record Event(long timeNanos, long sequence, Runnable task) {}
 
   /** One incarnation of a node. A disk task that has not completed is lost with the process. */
-  final class TestProcess implements Disk {
-    final Environment environment;
+  public final class TestProcess implements Disk {
+    public final Environment environment;
     private final String nodeId;
     private final Directory directory;
     private final Map<String, Peer> outboundPeers = new TreeMap<>();
@@ -76,11 +76,11 @@ final class TestNetwork {
           });
     }
 
-    void pauseProcess(long durationMillis) {
+    public void pauseProcess(long durationMillis) {
       resumeNanos = nowNanos + MILLISECONDS.toNanos(durationMillis);
     }
 
-    void killProcess() {
+    public void killProcess() {
       isKilled = true;
       connections.forEach(
           connection -> Objects.requireNonNull(connection.remoteEnd).reportDisconnect());
@@ -157,11 +157,11 @@ final class TestNetwork {
   }
 
   /** Sees every message that is sent. */
-  interface MessageFilter {
+  public interface MessageFilter {
     boolean isDelivered(String senderId, String receiverId, Message message);
   }
 
-  final SplittableRandom random = new SplittableRandom(1);
+  public final SplittableRandom random = new SplittableRandom(1);
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(
           Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::sequence));
@@ -170,26 +170,26 @@ final class TestNetwork {
   private long nowNanos;
   private long lastSequence;
 
-  TestProcess startProcess(String nodeId, Directory directory) {
+  public TestProcess startProcess(String nodeId, Directory directory) {
     var process = new TestProcess(nodeId, directory);
     processes.put(nodeId, process);
     return process;
   }
 
-  TestProcess getProcess(String nodeId) {
+  public TestProcess getProcess(String nodeId) {
     return Objects.requireNonNull(processes.get(nodeId));
   }
 
-  void setFilter(MessageFilter newFilter) {
+  public void setFilter(MessageFilter newFilter) {
     filter = newFilter;
   }
 
-  void advanceTime(long durationMillis) {
+  public void advanceTime(long durationMillis) {
     runEvents(() -> false, durationMillis);
   }
 
   /** Fails unless {@code condition} holds within {@code timeoutMillis} of virtual time. */
-  void waitUntil(BooleanSupplier condition, long timeoutMillis) {
+  public void waitUntil(BooleanSupplier condition, long timeoutMillis) {
     runEvents(condition, timeoutMillis);
     assertThat(condition.getAsBoolean())
         .as("condition after timeoutMillis=%s", timeoutMillis)

@@ -1,0 +1,203 @@
+package io.sealstore.log.client;
+
+import static io.sealstore.log.Fixtures.createMember;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sealstore.log.TestNetwork;
+import io.sealstore.log.TestNode;
+import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.log.Segment;
+import io.sealstore.protocol.log.TagRange;
+import io.sealstore.protocol.message.LayoutMessage.NewLayout;
+import io.sealstore.protocol.message.LogMessage.Confirm;
+import io.sealstore.protocol.message.LogMessage.Filled;
+import io.sealstore.protocol.message.LogMessage.Grant;
+import io.sealstore.protocol.message.LogMessage.GrantRequest;
+import io.sealstore.protocol.message.LogMessage.PushEntry;
+import io.sealstore.protocol.message.LogMessage.ReadEntries;
+import io.sealstore.protocol.message.LogMessage.Release;
+import io.sealstore.protocol.message.LogMessage.StoredEntries;
+import io.sealstore.protocol.message.LogMessage.SubscribeEntries;
+import io.sealstore.protocol.message.LogMessage.Watermark;
+import io.sealstore.protocol.message.LogMessage.WatermarkRequest;
+import io.sealstore.protocol.message.LogMessage.Write;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The log's client classes against scripted replies (rules 1, 2, 6 and 7). */
+class LogClientTest {
+  private static final long[] NO_OFFSETS = {};
+
+  private final TestNetwork network = new TestNetwork();
+  private final TestNode client = new TestNode(network, "client");
+  private final TestNode sequencer = new TestNode(network, "sequencer");
+  private final TestNode replica = new TestNode(network, "s1");
+  private final List<String> events = new ArrayList<>();
+
+  @BeforeEach
+  void startFirstEpoch() {
+    startEpoch(1);
+  }
+
+  @Test
+  void usesOnlyGrantOfNewestRequestAndOwnIncarnation() {
+    new LogAppender(client.context).startAppend(createAppend("a"));
+    network.advanceTime(250);
+    List<GrantRequest> requests = sequencer.takeMessages(GrantRequest.class);
+    assertThat(requests).hasSize(2);
+
+    sendGrant(requests.get(0), 1);
+    sequencer.sendMessage(client, new Grant(1, 1, requests.get(1).requestId(), 2, new byte[0]));
+    sendGrant(requests.get(1), 3);
+    sendGrant(requests.get(1), 4);
+
+    assertThat(replica.takeMessages(Write.class)).extracting(Write::offset).containsExactly(3L);
+  }
+
+  @Test
+  void reportsEachLostAppendOnce() {
+    var appender = new LogAppender(client.context);
+    List<String> names = List.of("filled", "kept", "no-op", "beyond");
+    for (String name : names) {
+      appender.startAppend(createAppend(name));
+      network.advanceTime(1);
+      sendGrant(sequencer.takeMessages(GrantRequest.class).getLast(), names.indexOf(name) + 1);
+    }
+
+    sequencer.sendMessage(client, new Filled(1, 1));
+    startEpoch(2, new Segment(1, 1, 4, 1, new long[] {1, 3}));
+    assertThat(events).containsExactly("filled", "no-op", "beyond");
+
+    appender.recordAppliedOffset(3);
+    network.advanceTime(100);
+    assertThat(events).containsExactly("filled", "no-op", "beyond", "kept");
+  }
+
+  @Test
+  void answersBarrierOnlyFromLaterRoundWithNamedQuorum() {
+    var barrier = new ReadBarrier(client.context, 0);
+    barrier.requestBarrier(offset -> events.add("first " + offset));
+    sequencer.sendMessage(client, new Filled(1, 1)); // Any event causes a flush.
+    long requestId = sequencer.takeMessages(WatermarkRequest.class).getLast().requestId();
+    barrier.requestBarrier(offset -> events.add("second " + offset));
+
+    sequencer.sendMessage(client, new Watermark(requestId, 8));
+    for (Member member : List.of(createMember("s1"), createMember("s1"), new Member("s2", 2))) {
+      replica.sendMessage(client, new Confirm(requestId, member));
+    }
+    assertThat(events).isEmpty();
+
+    replica.sendMessage(client, new Confirm(requestId, createMember("s3")));
+    assertThat(events).containsExactly("first 7");
+  }
+
+  @Test
+  void ignoresReleaseAfterGapAndThrowsIfLayoutContradictsOne() {
+    var releases = new ReleaseTracker(client.context, true);
+    sequencer.sendMessage(client, new Release(1, 3, 5, NO_OFFSETS, 1));
+    assertThat(releases.getEndOffset()).isEqualTo(1);
+    sequencer.sendMessage(client, new Release(1, 1, 3, NO_OFFSETS, 1));
+
+    assertThatThrownBy(() -> startEpoch(2, new Segment(1, 1, 2, 1, NO_OFFSETS)))
+        .hasMessageContaining("below the released endOffset=3");
+  }
+
+  @Test
+  void fetchesFromFormerMemberInsteadOfUsingPushOfDiscardedEpoch() {
+    var formerMember = new TestNode(network, "s4");
+    startTailer();
+    long subscriptionId = waitForSubscriptionId();
+    replica.sendMessage(client, new PushEntry(subscriptionId, 1, 1, new byte[] {1}));
+    startEpoch(2);
+    sequencer.sendMessage(client, new Release(2, 1, 3, new long[] {2}, 1));
+    network.advanceTime(50);
+    assertThat(events).isEmpty();
+
+    ReadEntries request = formerMember.takeMessages(ReadEntries.class).getFirst();
+    formerMember.sendMessage(
+        client, new StoredEntries(request.requestId(), 1, List.of(new byte[] {2})));
+
+    assertThat(events).containsExactly("epoch=2 offset=1 entry=2", "no-op 2");
+  }
+
+  @Test
+  void reportsTrimInsteadOfSkippingOffsets() {
+    startTailer();
+    sequencer.sendMessage(client, new Release(1, 1, 9, NO_OFFSETS, 5));
+    network.advanceTime(100);
+
+    assertThat(events).containsExactly("trimmed 5");
+  }
+
+  private void startEpoch(long epoch, Segment... segments) {
+    sequencer.sendMessage(
+        client, new NewLayout(TestNode.createLayout(epoch, sequencer.getSelf(), segments)));
+  }
+
+  private void sendGrant(GrantRequest request, long offset) {
+    sequencer.sendMessage(
+        client, new Grant(1, request.incarnation(), request.requestId(), offset, new byte[0]));
+  }
+
+  private long waitForSubscriptionId() {
+    List<SubscribeEntries> subscriptions = new ArrayList<>();
+    network.setFilter((_, _, message) ->
+        !(message instanceof SubscribeEntries request) || subscriptions.add(request));
+    network.waitUntil(() -> !subscriptions.isEmpty(), 10);
+    return subscriptions.getFirst().subscriptionId();
+  }
+
+  private void startTailer() {
+    var listener =
+        new LogTailer.Listener() {
+          @Override
+          public void handleEntry(long epoch, long offset, byte[] entry) {
+            events.add("epoch=" + epoch + " offset=" + offset + " entry=" + entry[0]);
+          }
+
+          @Override
+          public void handleNoOp(long offset) {
+            events.add("no-op " + offset);
+          }
+
+          @Override
+          public void handleTrimmed(long trimOffset) {
+            events.add("trimmed " + trimOffset);
+          }
+        };
+    new LogTailer(
+            client.context,
+            new ReleaseTracker(client.context, true),
+            new EntryFetcher(client.context),
+            TagRange.ALL,
+            listener)
+        .start(1);
+  }
+
+  private LogAppender.Append createAppend(String name) {
+    return new LogAppender.Append() {
+      @Override
+      public byte[] getFilterInput() {
+        return new byte[0];
+      }
+
+      @Override
+      public int getEntryBytes() {
+        return 1;
+      }
+
+      @Override
+      public byte[] createEntry(Grant grant) {
+        return new byte[1];
+      }
+
+      @Override
+      public void handleLoss() {
+        events.add(name);
+      }
+    };
+  }
+}

@@ -1,0 +1,158 @@
+package io.sealstore.log.sequencer;
+
+import static io.sealstore.log.Fixtures.createMember;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.log.TestNetwork;
+import io.sealstore.log.TestNode;
+import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.message.LayoutMessage.NewLayout;
+import io.sealstore.protocol.message.LogMessage.Acknowledge;
+import io.sealstore.protocol.message.LogMessage.Filled;
+import io.sealstore.protocol.message.LogMessage.Grant;
+import io.sealstore.protocol.message.LogMessage.GrantRequest;
+import io.sealstore.protocol.message.LogMessage.Release;
+import io.sealstore.protocol.message.LogMessage.SubscribeReleases;
+import io.sealstore.protocol.message.LogMessage.WriteMarkers;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Grants, releases and holes (rules 1 to 3). The gateway also sends the replicas' messages. */
+class SequencerTest {
+  private static final long[] NO_OFFSETS = {};
+
+  private final TestNetwork network = new TestNetwork();
+  private final TestNode sequencer = new TestNode(network, "sequencer");
+  private final TestNode gateway = new TestNode(network, "gateway");
+  private final TestNode replica = new TestNode(network, "s1");
+  private final List<Long> filteredHoles = new ArrayList<>();
+
+  @BeforeEach
+  void startSequencer() {
+    new Sequencer(
+        sequencer.context,
+        () ->
+            new GrantFilter() {
+              @Override
+              public Decision filterRequest(long offset, byte[] input) {
+                return new Decision(false, input);
+              }
+
+              @Override
+              public void handleHole(long offset) {
+                filteredHoles.add(offset);
+              }
+            });
+    gateway.sendMessage(sequencer, new NewLayout(TestNode.createLayout(1, sequencer.getSelf())));
+  }
+
+  @Test
+  void releasesInOrderAfterTwoDistinctNamedReplicas() {
+    requestGrants(2);
+    acknowledgeEntries(createMember("s1"), 1, 1, 2);
+    acknowledgeEntries(new Member("s2", 2), 1, 2);
+    acknowledgeEntries(createMember("s3"), 2);
+    assertThat(fetchRelease().toOffset()).isEqualTo(1);
+
+    acknowledgeEntries(createMember("s2"), 1);
+
+    assertThat(fetchRelease().toOffset()).isEqualTo(3);
+  }
+
+  @Test
+  void ignoresEntryAcknowledgementsAfterMarker() {
+    requestGrants(1);
+    assertThat(waitForHoleMillis()).as("three timeouts on a stalled stripe").isBetween(75L, 82L);
+    assertThat(filteredHoles).containsExactly(1L);
+
+    acknowledgeEntries(createMember("s1"), 1);
+    acknowledgeEntries(createMember("s2"), 1);
+    network.advanceTime(110);
+    assertThat(fetchRelease().toOffset()).isEqualTo(1);
+    assertThat(replica.takeMessages(WriteMarkers.class)).as("the marker and its resend").hasSize(2);
+
+    for (String nodeId : List.of("s1", "s2")) {
+      gateway.sendMessage(
+          sequencer, new Acknowledge(1, createMember(nodeId), NO_OFFSETS, new long[] {1}));
+    }
+    assertThat(fetchRelease().noOpOffsets()).containsExactly(1);
+  }
+
+  @Test
+  void fillsAfterOneTimeoutIfLaterOffsetIsDurable() {
+    requestGrants(2);
+    acknowledgeEntries(createMember("s1"), 2);
+    acknowledgeEntries(createMember("s2"), 2);
+
+    assertThat(waitForHoleMillis()).isBetween(20L, 32L);
+  }
+
+  @Test
+  void doublesTimeoutAndSuspendsGranteeAfterThirdHole() {
+    for (long timeoutMillis : new long[] {75, 150, 300}) {
+      assertThat(requestGrants(1)).hasSize(1);
+      assertThat(waitForHoleMillis()).isBetween(timeoutMillis - 1, timeoutMillis + 7);
+    }
+    assertThat(requestGrants(1)).isEmpty();
+    replica.sendMessage(sequencer, new GrantRequest(1, 1, 1, 0, new byte[0]));
+    assertThat(replica.takeMessages(Grant.class)).as("another grantee").hasSize(1);
+
+    network.advanceTime(400);
+
+    assertThat(requestGrants(1)).hasSize(1);
+  }
+
+  @Test
+  void grantsNothingBeyondWindow() {
+    assertThat(requestGrants(20_000)).hasSize(16_384);
+  }
+
+  @Test
+  void grantsNoOffsetToRefusedRequest() {
+    gateway.sendMessage(sequencer, new GrantRequest(1, 1, 1, 0, new byte[] {7}));
+
+    assertThat(gateway.takeMessages(Grant.class))
+        .extracting(Grant::offset)
+        .containsExactly(Grant.NO_OFFSET);
+    assertThat(requestGrants(1)).extracting(Grant::offset).containsExactly(1L);
+  }
+
+  @Test
+  void defersRequestOfNextEpochAndDropsOneOfPreviousEpoch() {
+    gateway.sendMessage(sequencer, new GrantRequest(2, 1, 1, 0, new byte[0]));
+    gateway.sendMessage(sequencer, new NewLayout(TestNode.createLayout(2, sequencer.getSelf())));
+
+    assertThat(requestGrants(1)).extracting(Grant::epoch).containsExactly(2L);
+  }
+
+  private List<Grant> requestGrants(int count) {
+    for (int index = 0; index < count; index++) {
+      gateway
+          .context
+          .environment()
+          .getPeer("sequencer")
+          .send(new GrantRequest(1, 1, index, 0, new byte[0]));
+    }
+    network.advanceTime(1);
+    return gateway.takeMessages(Grant.class);
+  }
+
+  private void acknowledgeEntries(Member member, long... offsets) {
+    gateway.sendMessage(sequencer, new Acknowledge(1, member, offsets, NO_OFFSETS));
+  }
+
+  private Release fetchRelease() {
+    gateway.sendMessage(sequencer, new SubscribeReleases(1, 1, false));
+    return gateway.takeMessages(Release.class).getLast();
+  }
+
+  private long waitForHoleMillis() {
+    long elapsedMillis = 1;
+    for (; elapsedMillis < 1000 && gateway.takeMessages(Filled.class).isEmpty(); elapsedMillis++) {
+      network.advanceTime(1);
+    }
+    return elapsedMillis;
+  }
+}
