@@ -1,5 +1,7 @@
 package io.sealstore.simulator;
 
+import io.sealstore.simulator.fault.LastingFaults;
+import io.sealstore.simulator.fault.LastingFaults.Kind;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -27,20 +29,14 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Faults of single roles and links, alone and during an epoch change. */
 class ReconfigurationScenarioTest extends LoadedScenario {
-  enum Fault {
-    KILL,
-    PAUSE,
-    PARTITION
-  }
-
   static Stream<Arguments> createRoleFaults() {
     return Stream.of(Role.values())
-        .flatMap(role -> Stream.of(Fault.values()).map(fault -> Arguments.of(role, fault)));
+        .flatMap(role -> Stream.of(Kind.values()).map(fault -> Arguments.of(role, fault)));
   }
 
   @ParameterizedTest
   @MethodSource("createRoleFaults")
-  void commitsDuringFaultOfRole(Role role, Fault fault) {
+  void commitsDuringFaultOfRole(Role role, Kind fault) {
     Runnable repair =
         startFault(
             role == Role.SEQUENCER ? cluster.getSequencer() : cluster.getNodes(role).getFirst(),
@@ -51,7 +47,7 @@ class ReconfigurationScenarioTest extends LoadedScenario {
 
   @ParameterizedTest
   @MethodSource("createRoleFaults")
-  void commitsAfterFaultOfRoleDuringSeal(Role role, Fault fault) {
+  void commitsAfterFaultOfRoleDuringSeal(Role role, Kind fault) {
     MessageRule heldReplies = cluster.holdMessages(Sealed.class);
     SimulatedNode sequencer = cluster.getSequencer();
     sequencer.kill();
@@ -194,7 +190,7 @@ class ReconfigurationScenarioTest extends LoadedScenario {
   void quarantinesFlappingReplica() {
     int flapCount = 12;
     for (int index = 0; index < flapCount; index++) {
-      Runnable repair = startFault(cluster.getNode("storage-0"), Fault.PARTITION);
+      Runnable repair = startFault(cluster.getNode("storage-0"), Kind.ISOLATION);
       cluster.runFor(Duration.ofSeconds(2));
       repair.run();
       cluster.runFor(Duration.ofMillis(1500));
@@ -226,17 +222,7 @@ class ReconfigurationScenarioTest extends LoadedScenario {
     assertThat(cluster.getLayout().epoch()).isEqualTo(1);
   }
 
-  private Runnable startFault(SimulatedNode node, Fault fault) {
-    return switch (fault) {
-      case KILL -> {
-        node.kill();
-        yield node::start;
-      }
-      case PAUSE -> {
-        node.pause();
-        yield node::resume;
-      }
-      case PARTITION -> cluster.getNetwork().isolateHosts(List.of(node.getId()));
-    };
+  private Runnable startFault(SimulatedNode node, Kind fault) {
+    return new LastingFaults(cluster).startFault(fault, node);
   }
 }

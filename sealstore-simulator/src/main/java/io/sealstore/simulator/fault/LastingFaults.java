@@ -15,7 +15,8 @@ import java.util.stream.IntStream;
 
 /** Disables up to f nodes of a healthy cluster, which must then serve without their repair. */
 public final class LastingFaults {
-  private enum Kind {
+  /** What happens to a node. */
+  public enum Kind {
     KILL,
     POWER_LOSS,
     PAUSE,
@@ -69,7 +70,8 @@ public final class LastingFaults {
                     .anyMatch(node -> node.hasRole(Role.READER) && node.shard() == shard));
   }
 
-  private Runnable startFault(Kind kind, SimulatedNode node) {
+  /** Returns the action that ends the fault. */
+  public Runnable startFault(Kind kind, SimulatedNode node) {
     simulation.writeTrace("lasting fault " + kind + " on " + node.getId());
     simulation.countPath("fault_lasting_" + kind.name().toLowerCase(Locale.ROOT), 1);
     SimulatedNetwork network = cluster.getNetwork();

@@ -1,5 +1,6 @@
 package io.sealstore.log.storage.file;
 
+import static io.sealstore.log.storage.file.LogFile.BLOCK_BYTES;
 import io.sealstore.log.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,7 +13,6 @@ import org.slf4j.LoggerFactory;
  */
 final class BlockReader {
   private static final Logger LOG = LoggerFactory.getLogger(BlockReader.class);
-  private static final int BLOCK_BYTES = 4096;
 
   private BlockReader() {}
 

@@ -1,5 +1,6 @@
 package io.sealstore.log.storage.file;
 
+import static io.sealstore.log.storage.file.LogFile.BLOCK_BYTES;
 import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.DiskFile;
 import io.sealstore.protocol.log.Entries;
@@ -10,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Checksums, writes and fsyncs groups of records. Only tasks of the log queue use it. */
 final class FileAppender {
-  private static final int BLOCK_BYTES = 4096;
   private static final byte[] ZEROS = new byte[BLOCK_BYTES];
 
   private final ByteBuffer header = Entries.wrap(new byte[RecordFormat.HEADER_BYTES]);

@@ -18,8 +18,11 @@ import java.util.regex.Pattern;
 public record LogFile(long number, long salt) {
   static final int FORMAT_VERSION = 1;
 
+  /** The unit in which the kernel reads and writes a file. */
+  static final int BLOCK_BYTES = 4096;
+
   /** The position of the first record. The header has a block to itself. */
-  static final int HEADER_BYTES = 4096;
+  static final int HEADER_BYTES = BLOCK_BYTES;
 
   static final String INDEX_SUFFIX = ".index";
 
