@@ -16,6 +16,7 @@ import java.util.random.RandomGenerator;
 public final class MemoryDirectory implements Directory {
   private static final int SECTOR_BYTES = 512;
 
+  /** A file that a test can damage. */
   public final class MemoryFile implements DiskFile {
     private byte[] contents = new byte[0];
     private byte[] durableContents = new byte[0];

@@ -1,7 +1,5 @@
 package io.sealstore.simulator;
 
-import io.sealstore.simulator.fault.LastingFaults;
-import io.sealstore.simulator.fault.LastingFaults.Kind;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -14,6 +12,8 @@ import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import io.sealstore.protocol.message.LogMessage.StoredEntries;
 import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.simulator.disk.SimulatedDirectory;
+import io.sealstore.simulator.fault.LastingFaults;
+import io.sealstore.simulator.fault.LastingFaults.Kind;
 import io.sealstore.simulator.oracle.LogOracle.Decision;
 import io.sealstore.simulator.runtime.MessageFaults;
 import io.sealstore.simulator.runtime.MessageRule;

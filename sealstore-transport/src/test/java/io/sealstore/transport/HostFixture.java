@@ -88,7 +88,7 @@ final class HostFixture implements AutoCloseable {
   static Write createWrite(long offset, int entryBytes) {
     byte[] entry = new byte[entryBytes];
     new SplittableRandom(offset).nextBytes(entry);
-    return new Write(1, offset, entry);
+    return new Write(1, offset, entry, false);
   }
 
   static <T> T takeNext(BlockingQueue<T> events) throws InterruptedException {

@@ -30,11 +30,7 @@ public sealed interface LogMessage extends Message {
    *     disk still accepts because only the trim after it frees space
    */
   @WireId(72)
-  record Write(long epoch, long offset, byte[] entry, boolean mayUseReserve) implements LogMessage {
-    public Write(long epoch, long offset, byte[] entry) {
-      this(epoch, offset, entry, false);
-    }
-  }
+  record Write(long epoch, long offset, byte[] entry, boolean mayUseReserve) implements LogMessage {}
 
   /** Stores no-op markers, which override entries (rule 2). */
   @WireId(73)

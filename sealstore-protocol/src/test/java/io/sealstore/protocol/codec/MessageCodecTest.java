@@ -81,7 +81,7 @@ class MessageCodecTest {
 
   @Test
   void copiesFieldsOutOfTheBuffer() {
-    byte[] input = encodeMessage(new Write(1, 2, new byte[] {3}));
+    byte[] input = encodeMessage(new Write(1, 2, new byte[] {3}, false));
 
     var write = (Write) decodeMessage(input);
     Arrays.fill(input, (byte) 0);

@@ -1,6 +1,7 @@
 package io.sealstore.log.storage.file;
 
 import static io.sealstore.log.storage.file.LogFile.BLOCK_BYTES;
+
 import io.sealstore.log.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;

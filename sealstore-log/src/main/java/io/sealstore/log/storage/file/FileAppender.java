@@ -1,6 +1,7 @@
 package io.sealstore.log.storage.file;
 
 import static io.sealstore.log.storage.file.LogFile.BLOCK_BYTES;
+
 import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.DiskFile;
 import io.sealstore.protocol.log.Entries;
