@@ -30,7 +30,8 @@ public sealed interface LogMessage extends Message {
    *     disk still accepts because only the trim after it frees space
    */
   @WireId(72)
-  record Write(long epoch, long offset, byte[] entry, boolean mayUseReserve) implements LogMessage {}
+  record Write(long epoch, long offset, byte[] entry, boolean mayUseReserve)
+      implements LogMessage {}
 
   /** Stores no-op markers, which override entries (rule 2). */
   @WireId(73)
