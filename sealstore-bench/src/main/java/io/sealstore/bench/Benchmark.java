@@ -82,9 +82,8 @@ public final class Benchmark {
     long minCommitCount = takeMinCommitCount();
     Store.Usage usage = measureUsage();
     seconds.add(drainVisits().encode());
-    rendezvous.waitForPhase("drained");
 
-    auditData();
+    auditData(rendezvous);
     var measurement =
         new Measurement(
             NANOSECONDS.toMillis(endNanos - startNanos),
@@ -167,13 +166,21 @@ public final class Benchmark {
     return generator.isLeader() ? store.measureUsage() : new Store.Usage(0, 0);
   }
 
-  private void auditData() {
+  /**
+   * A follower publishes its acknowledgements after draining, so the leader audits a quiet store.
+   */
+  private void auditData(Rendezvous rendezvous) throws InterruptedException {
     progress.accept("auditing");
-    if (!generator.isLeader() && workload instanceof Workload.Divisible divisible) {
-      divisible.auditAcknowledgements(store, violations);
-    } else {
-      workload.auditData(store, violations);
+    if (workload instanceof Workload.Divisible divisible) {
+      if (!generator.isLeader()) {
+        rendezvous.publishData("acknowledgements", divisible.encodeAcknowledgements());
+        return;
+      }
+      for (int index = 1; index < generator.count(); index++) {
+        divisible.addAcknowledgements(rendezvous.waitForData("acknowledgements", index));
+      }
     }
+    workload.auditData(store, violations);
   }
 
   private Statistics takeStatistics() {

@@ -86,17 +86,33 @@ final class Rendezvous {
     if (generator.count() == 1) {
       return List.of(ownResult);
     }
-    for (int offset = 0; offset < ownResult.length; offset += CHUNK_BYTES) {
-      int length = Math.min(CHUNK_BYTES, ownResult.length - offset);
-      var chunk = ByteBuffer.allocate(Integer.BYTES + length);
-      chunk.putInt(ownResult.length).put(ownResult, offset, length).flip();
-      writeRecord(createKey("result-" + offset, generator.index()), runToken, chunk);
-    }
+    publishData("result", ownResult);
     List<byte[]> results = new ArrayList<>();
     for (int index = 0; index < generator.count(); index++) {
-      results.add(readResult(index));
+      results.add(waitForData("result", index));
     }
     return results;
+  }
+
+  /** Writes {@code data}, which must not be empty, in chunks that start with its total length. */
+  void publishData(String name, byte[] data) {
+    for (int offset = 0; offset < data.length; offset += CHUNK_BYTES) {
+      int length = Math.min(CHUNK_BYTES, data.length - offset);
+      var chunk = ByteBuffer.allocate(Integer.BYTES + length);
+      chunk.putInt(data.length).put(data, offset, length).flip();
+      writeRecord(createKey(name + "-" + offset, generator.index()), runToken, chunk);
+    }
+  }
+
+  /** Returns what the generator with {@code index} publishes as {@code name}. */
+  byte[] waitForData(String name, int index) throws InterruptedException {
+    ByteBuffer firstChunk = readChunk(name, index, 0);
+    var data = ByteBuffer.allocate(firstChunk.getInt()).put(firstChunk);
+    while (data.hasRemaining()) {
+      ByteBuffer chunk = readChunk(name, index, data.position());
+      data.put(chunk.position(chunk.position() + Integer.BYTES));
+    }
+    return data.array();
   }
 
   /** Answers every request, since only a running follower can tell that one is current. */
@@ -118,19 +134,10 @@ final class Rendezvous {
         });
   }
 
-  private byte[] readResult(int index) throws InterruptedException {
-    ByteBuffer firstChunk = readChunk(index, 0);
-    var result = ByteBuffer.allocate(firstChunk.getInt()).put(firstChunk);
-    while (result.hasRemaining()) {
-      ByteBuffer chunk = readChunk(index, result.position());
-      result.put(chunk.position(chunk.position() + Integer.BYTES));
-    }
-    return result.array();
-  }
-
-  private ByteBuffer readChunk(int index, int offset) throws InterruptedException {
-    Key key = createKey("result-" + offset, index);
-    return waitUntilPresent("the result of generator=" + index, () -> readRecord(key, runToken));
+  private ByteBuffer readChunk(String name, int index, int offset) throws InterruptedException {
+    Key key = createKey(name + "-" + offset, index);
+    return waitUntilPresent(
+        "the " + name + " of generator=" + index, () -> readRecord(key, runToken));
   }
 
   private void writeRecord(Key key, long token, ByteBuffer content) {

@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
 /** Creates ids that no other run on the store uses: a run number, a driver index and a sequence. */
 public final class RunIds {
   private static final Key RUN_COUNT_KEY = Key.of("bench", "onsale-run-count");
-  static final int RUN_SHIFT = 46;
+  private static final int RUN_SHIFT = 46;
   private static final int DRIVER_SHIFT = 36;
 
   private final int runNumber;
@@ -31,13 +31,17 @@ public final class RunIds {
                                 BlockingOperations.decodeCount(values) + 1))));
   }
 
+  public static int decodeRunNumber(long id) {
+    return (int) (id >>> RUN_SHIFT);
+  }
+
   public int getRunNumber() {
     return runNumber;
   }
 
   /** Returns whether {@code id} was created in this run. */
   public boolean containsId(long id) {
-    return id >>> RUN_SHIFT == runNumber;
+    return decodeRunNumber(id) == runNumber;
   }
 
   /** Returns the ascending ids of {@code driver}. */

@@ -13,10 +13,11 @@ public interface Workload {
 
   /** A workload whose clients can be divided among several generators. */
   interface Divisible extends Workload {
-    /**
-     * Runs the part of {@link #auditData} that depends on what this generator's visitors were told.
-     */
-    void auditAcknowledgements(Store store, Violations violations);
+    /** Returns what this generator's visitors were told, after their last visit. */
+    byte[] encodeAcknowledgements();
+
+    /** Makes {@link #auditData} check another generator's {@code acknowledgements} too. */
+    void addAcknowledgements(byte[] acknowledgements);
   }
 
   /** Loads whatever data is absent. */

@@ -128,7 +128,7 @@ class GeneratorsTest {
     return writes.entrySet().stream()
         .filter(write -> write.getKey().getTable().equals("payment"))
         .flatMap(write -> write.getValue().stream())
-        .anyMatch(value -> ByteBuffer.wrap(value).getLong() >>> RunIds.RUN_SHIFT == runNumber);
+        .anyMatch(value -> RunIds.decodeRunNumber(ByteBuffer.wrap(value).getLong()) == runNumber);
   }
 
   private Future<BenchReport> startGenerator(int index, BenchOptions options) {

@@ -45,8 +45,13 @@ public final class BrowseWorkload implements Workload.Divisible {
   }
 
   @Override
-  public void auditAcknowledgements(Store store, Violations violations) {
-    onsale.auditAcknowledgements(store, violations);
+  public byte[] encodeAcknowledgements() {
+    return onsale.encodeAcknowledgements();
+  }
+
+  @Override
+  public void addAcknowledgements(byte[] acknowledgements) {
+    onsale.addAcknowledgements(acknowledgements);
   }
 
   private final class Browser implements Visitor {

@@ -15,7 +15,7 @@ import java.util.stream.LongStream;
  * Checks every seat, hold and payment against each other and against what the clients were told.
  */
 final class OnsaleAudit {
-  private final RunIds runIds;
+  private final BitSet runNumbers;
   private final Violations violations;
   private final Map<Long, Set<Status>> unseenExpectations = new HashMap<>();
 
@@ -27,22 +27,22 @@ final class OnsaleAudit {
   private final LongStream.Builder paidHoldIds = LongStream.builder();
 
   OnsaleAudit(
-      int eventCount, RunIds runIds, List<Booker.Expectation> expectations, Violations violations) {
-    this.runIds = runIds;
+      int eventCount,
+      BitSet runNumbers,
+      List<Booker.Expectation> expectations,
+      Violations violations) {
+    this.runNumbers = runNumbers;
     this.violations = violations;
     this.holdIds = new long[eventCount * Stadium.SEATS_PER_EVENT];
     expectations.forEach(
         expected -> unseenExpectations.put(expected.holdId(), expected.statuses()));
   }
 
-  void auditHolds(Store store) {
+  void auditStore(Store store) {
     store.scanTable(Booking.HOLD_TABLE, (_, value) -> checkHold(Booking.Hold.decode(value)));
     unseenExpectations.forEach(
         (holdId, statuses) -> checkExpectation(holdId, Status.FREE, statuses));
-  }
 
-  void auditStore(Store store) {
-    auditHolds(store);
     LongStream.Builder paymentIds = LongStream.builder();
     store.scanTable(
         Booking.PAYMENT_TABLE, (_, value) -> paymentIds.add(Booking.decodePayment(value)));
@@ -67,7 +67,7 @@ final class OnsaleAudit {
     if (hold.status() == Status.PAID) {
       paidHoldIds.add(holdId);
     }
-    if (runIds.containsId(holdId)) {
+    if (runNumbers.get(RunIds.decodeRunNumber(holdId))) {
       Set<Status> statuses = unseenExpectations.remove(holdId);
       checkExpectation(holdId, hold.status(), statuses == null ? Set.of(Status.FREE) : statuses);
     }

@@ -8,8 +8,12 @@ import io.sealstore.bench.Violations;
 import io.sealstore.bench.Workload;
 import io.sealstore.bench.store.BlockingOperations;
 import io.sealstore.bench.store.Store;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +22,11 @@ public final class OnsaleWorkload implements Workload.Divisible {
 
   private final Stadium stadium;
   private final List<Booker> bookers = new ArrayList<>();
+
+  /** The runs whose holds the audit compares with the expectations: one per generator. */
+  private final BitSet runNumbers = new BitSet();
+
+  private final List<Booker.Expectation> expectations = new ArrayList<>();
 
   private int loadedEventCount;
   private @Nullable RunIds holdIds;
@@ -47,17 +56,34 @@ public final class OnsaleWorkload implements Workload.Divisible {
 
   @Override
   public void auditData(Store store, Violations violations) {
-    createAudit(violations).auditStore(store);
+    addAcknowledgements(encodeAcknowledgements());
+    new OnsaleAudit(loadedEventCount, runNumbers, expectations, violations).auditStore(store);
+  }
+
+  /** Returns the run number, followed by each hold id with a bit mask of its statuses. */
+  @Override
+  public byte[] encodeAcknowledgements() {
+    List<Booker.Expectation> own =
+        bookers.stream().flatMap(booker -> booker.listExpectations().stream()).toList();
+    var buffer = ByteBuffer.allocate(Integer.BYTES + own.size() * (Long.BYTES + 1));
+    buffer.putInt(requireNonNull(holdIds).getRunNumber());
+    for (Booker.Expectation expected : own) {
+      int statusMask = expected.statuses().stream().mapToInt(status -> 1 << status.encode()).sum();
+      buffer.putLong(expected.holdId()).put((byte) statusMask);
+    }
+    return buffer.array();
   }
 
   @Override
-  public void auditAcknowledgements(Store store, Violations violations) {
-    createAudit(violations).auditHolds(store);
-  }
-
-  private OnsaleAudit createAudit(Violations violations) {
-    List<Booker.Expectation> expectations =
-        bookers.stream().flatMap(booker -> booker.listExpectations().stream()).toList();
-    return new OnsaleAudit(loadedEventCount, requireNonNull(holdIds), expectations, violations);
+  public void addAcknowledgements(byte[] acknowledgements) {
+    var buffer = ByteBuffer.wrap(acknowledgements);
+    runNumbers.set(buffer.getInt());
+    while (buffer.hasRemaining()) {
+      long holdId = buffer.getLong();
+      int statusMask = buffer.get();
+      Set<Status> statuses = EnumSet.allOf(Status.class);
+      statuses.removeIf(status -> (statusMask & 1 << status.encode()) == 0);
+      expectations.add(new Booker.Expectation(holdId, statuses));
+    }
   }
 }
