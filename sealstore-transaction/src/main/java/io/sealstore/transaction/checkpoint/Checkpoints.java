@@ -67,7 +67,7 @@ public final class Checkpoints {
     var diskPressure = new DiskPressureTracker(context.environment());
     this.scheduler =
         new CheckpointScheduler(context, settings, buckets, catalog, tailer, diskPressure, auditor);
-    this.trimmer = new LogTrimmer(context, settings, catalog, releases, diskPressure);
+    this.trimmer = new LogTrimmer(context, settings, buckets, catalog, releases, diskPressure);
     this.requests = new CheckpointRequests(context);
     Metrics metrics = context.environment().getMetrics();
     this.restoreCounter = metrics.getCounter("restore_starts", "Restores from a checkpoint");

@@ -11,11 +11,14 @@ import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.LogMessage.Trim;
 import io.sealstore.protocol.runtime.Environment;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 
 /**
  * Trims the log below the checkpoints of all buckets (rule 11), after a delay for restores in
- * progress. Every reader does so and repeats it, because {@link Trim} is idempotent.
+ * progress. Every reader does so and repeats it, because {@link Trim} is idempotent. A storage node
+ * hears from the readers of one shard only, since the anchor's size and the number of readers both
+ * grow with the shard count. If those are down, it copies the trim from its peers.
  */
 final class LogTrimmer {
   private static final long RESEND_INTERVAL_NANOS = SECONDS.toNanos(1);
@@ -28,6 +31,7 @@ final class LogTrimmer {
   private final NodeContext context;
   private final Environment environment;
   private final CheckpointSettings settings;
+  private final BucketRange buckets;
   private final CheckpointCatalog catalog;
   private final ReleaseTracker releases;
   private final DiskPressureTracker diskPressure;
@@ -42,12 +46,14 @@ final class LogTrimmer {
   LogTrimmer(
       NodeContext context,
       CheckpointSettings settings,
+      BucketRange buckets,
       CheckpointCatalog catalog,
       ReleaseTracker releases,
       DiskPressureTracker diskPressure) {
     this.context = context;
     this.environment = context.environment();
     this.settings = settings;
+    this.buckets = buckets;
     this.catalog = catalog;
     this.releases = releases;
     this.diskPressure = diskPressure;
@@ -94,10 +100,11 @@ final class LogTrimmer {
     sentTrimOffset = trim.trimOffset();
     sentAnchorOffset = trim.anchorOffset();
     sendNanos = environment.getNanoTime();
-    for (var node : context.topology().nodes()) {
-      if (node.hasRole(Role.STORAGE)
-          || node.id().equals(context.layouts().getLayout().sequencer().nodeId())) {
-        environment.getPeer(node.id()).send(trim);
+    environment.getPeer(context.layouts().getLayout().sequencer().nodeId()).send(trim);
+    List<String> storageIds = context.topology().getNodeIds(Role.STORAGE);
+    for (int index = 0; index < storageIds.size(); index++) {
+      if (buckets.contains(index * BucketRange.BUCKET_COUNT / storageIds.size())) {
+        environment.getPeer(storageIds.get(index)).send(trim);
       }
     }
   }
