@@ -5,12 +5,17 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealstore.Key;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
+import io.sealstore.protocol.message.ClientMessage.ReadReply;
+import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.LayoutMessage.NewLayout;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import io.sealstore.protocol.message.LogMessage.StoredEntries;
 import io.sealstore.protocol.message.LogMessage.Write;
+import io.sealstore.protocol.transaction.Priority;
+import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.simulator.disk.SimulatedDirectory;
 import io.sealstore.simulator.fault.LastingFaults;
 import io.sealstore.simulator.fault.LastingFaults.Kind;
@@ -162,13 +167,24 @@ class ReconfigurationScenarioTest extends LoadedScenario {
     workload.waitUntilCommitsResume();
     long grantCount = sequencer.getCounter("sequencer_grants");
 
+    var selector = new SnapshotSelector(SnapshotSelector.Mode.FRESH, 0, 0);
+    cluster
+        .getOperator()
+        .sendRequest(
+            "gateway-0",
+            id -> new ReadRequest(id, Priority.HIGH, selector, List.of(Key.of("seats", "A1"))));
+    MessageRule heldReplies =
+        holdMessages(ReadReply.class, sent -> sent.receiverId().equals("operator"));
+
     sequencer.resume();
     cluster.runFor(Duration.ofSeconds(2));
 
+    assertThat(heldReplies.getHeldMessages()).as("replies after a stale barrier").isEmpty();
     assertThat(sequencer.getCounter("sequencer_grants")).isGreaterThan(grantCount);
     assertThat(sequencer.getHealth().watermark())
         .isLessThanOrEqualTo(cluster.getLogOracle().getLayout(2).startOffset());
     heldLayouts.releaseMessages();
+    waitForMessage(heldReplies);
   }
 
   @ParameterizedTest
