@@ -65,6 +65,12 @@ class ConformanceTest {
   }
 
   @Test
+  void acceptsPowerLossDuringFsync() {
+    assertThat(checkTrace("fsync", Scenario.recordTrace(5, 1, 0, ConformanceTest::runPowerLoss)))
+        .contains("restart_node(0)", "restart_node(1)", "restart_node(2)", "reported_entries");
+  }
+
+  @Test
   void acceptsResubmissionsAndEviction() {
     String steps =
         checkTrace(
@@ -194,6 +200,17 @@ class ConformanceTest {
     scenario.submitBatches(2);
     scenario.emptyDisk(cluster.getReplicas(0).getFirst());
     scenario.submitBatches(2);
+  }
+
+  private static void runPowerLoss(Scenario scenario) {
+    List<SimulatedNode> replicas = scenario.cluster.getReplicas(0);
+    scenario.submitBatches(1);
+    replicas.forEach(node -> node.setDiskLatency(Duration.ofSeconds(10).toNanos()));
+    scenario.submitBatches(3);
+    for (SimulatedNode node : replicas) {
+      node.losePower();
+      node.setDiskLatency(scenario.cluster.getSpec().diskLatencyNanos());
+    }
   }
 
   private static void runLayoutFaults(Scenario scenario) {
