@@ -25,11 +25,13 @@ class DiscardedEntryScenarioTest {
       client.commitRecord(0, 1);
       cluster.runFor(Duration.ofSeconds(1));
       List<PushEntry> pushes = new ArrayList<>();
-      cluster.getNetwork().observeDeliveries(sent -> {
-        if (sent.message() instanceof PushEntry push) {
-          pushes.add(push);
-        }
-      });
+      cluster
+          .getNetwork()
+          .observeDeliveries(sent -> {
+            if (sent.message() instanceof PushEntry push) {
+              pushes.add(push);
+            }
+          });
 
       // The readers receive an entry that no disk keeps.
       List<SimulatedNode> replicas = cluster.getReplicas(0);
@@ -57,7 +59,8 @@ class DiscardedEntryScenarioTest {
   private static CommitRequest createCommit(long requestId) {
     var put = Mutation.ofPut(Key.of(ScenarioClient.TABLE, "record-1"), new byte[7]);
     var record =
-        new TransactionRecord(new TransactionId(1, 0, 1), 0, 0, ReadSet.EMPTY, List.of(put), List.of());
+        new TransactionRecord(
+            new TransactionId(1, 0, 1), 0, 0, ReadSet.EMPTY, List.of(put), List.of());
     return new CommitRequest(requestId, Priority.NORMAL, false, record, List.of());
   }
 }
