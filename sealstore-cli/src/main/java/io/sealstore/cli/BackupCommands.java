@@ -1,6 +1,5 @@
 package io.sealstore.cli;
 
-import io.sealstore.Limits;
 import io.sealstore.Position;
 import io.sealstore.tools.backup.Backup;
 import io.sealstore.tools.backup.BackupDirectory;
@@ -12,9 +11,7 @@ import io.sealstore.transport.security.Access;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -119,7 +116,7 @@ final class BackupCommands {
         paramLabel = "P",
         converter = PositionConverter.class,
         description = "Last commit to include, as a number or OFFSET:INDEX (default: the latest).")
-    @Nullable Long position;
+    @Nullable Position position;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -131,22 +128,6 @@ final class BackupCommands {
           "Restored and verified %,d records as of position %d."
               .formatted(result.recordCount(), result.restoredPosition()));
       return ExitCode.OK;
-    }
-  }
-
-  /** Accepts both forms in which commands print a position. */
-  static final class PositionConverter implements CommandLine.ITypeConverter<Long> {
-    private static final Pattern PAIR = Pattern.compile("(\\d{1,15}):(\\d{1,4})");
-
-    @Override
-    public Long convert(String text) {
-      var pair = PAIR.matcher(text);
-      if (!pair.matches()) {
-        return Long.parseLong(text);
-      }
-      int index = Integer.parseInt(pair.group(2));
-      Limits.checkLimit("index", index, Position.MAX_RECORDS_PER_ENTRY);
-      return Position.pack(Long.parseLong(pair.group(1)), index);
     }
   }
 }

@@ -41,29 +41,21 @@ final class LogCommand {
     @Option(
         names = "--from",
         paramLabel = "POSITION",
+        converter = PositionConverter.class,
         description = "A position, as a number or offset:index (default: print the last entries).")
-    @Nullable String fromText;
+    @Nullable Position from;
 
     @Option(names = "--count", description = "Entries to print (default: ${DEFAULT-VALUE}).")
     int count = 20;
 
     @Override
     public Integer call() throws IOException {
-      Position from = fromText == null ? null : parsePosition(fromText);
+
       try (var inspector = new LogInspector(config.loadClientConfig(Access.ADMIN))) {
         List<LogEntry> entries = inspector.readLog(nodeId, from, count);
         output.printResult(Map.of("entries", entries), formatEntries(entries));
       }
       return ExitCode.OK;
-    }
-
-    private static Position parsePosition(String text) {
-      if (text.matches("\\d{1,15}:\\d{1,4}")) {
-        return new Position(Position.pack(Long.parseLong(text, 0, text.indexOf(':'), 10), 0));
-      } else if (text.matches("\\d{1,18}")) {
-        return new Position(Long.parseLong(text));
-      }
-      throw new IllegalArgumentException("from=" + text + " is neither a number nor offset:index");
     }
 
     private static String formatEntries(List<LogEntry> entries) {

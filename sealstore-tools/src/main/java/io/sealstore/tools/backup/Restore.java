@@ -42,10 +42,13 @@ public final class Restore {
 
   /** Restores the commits through {@code requestedPosition}, or all of them if it is null. */
   public Result runRestore(
-      BackupDirectory directory, @Nullable Long requestedPosition, BackupReplay.Settings settings)
+      BackupDirectory directory,
+      @Nullable Position requestedPosition,
+      BackupReplay.Settings settings)
       throws IOException, InterruptedException {
     BackupManifest manifest = directory.readManifest();
-    long position = requestedPosition == null ? manifest.getLastPosition() : requestedPosition;
+    long position =
+        requestedPosition == null ? manifest.getLastPosition() : requestedPosition.value();
     if (position < manifest.getFirstPosition() || position > manifest.getLastPosition()) {
       throw new IllegalArgumentException(
           "position=%d is outside the backup, which has firstPosition=%d, lastPosition=%d"
