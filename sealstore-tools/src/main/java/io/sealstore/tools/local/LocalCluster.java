@@ -239,7 +239,7 @@ public final class LocalCluster {
       }
       pendingReason = Optional.of(String.valueOf(node.error()));
       NodeProcess process = getNodeProcess(node.id());
-      if (process.hasExited()) {
+      if (process.findProcess().isEmpty()) {
         NodeProcess failedProcess = launchedNodes.put(node.id(), process);
         if (failedProcess != null) {
           throw failedProcess.createStartFailure();

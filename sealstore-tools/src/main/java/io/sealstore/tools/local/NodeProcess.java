@@ -1,6 +1,7 @@
 package io.sealstore.tools.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.File;
 import java.io.IOException;
@@ -8,15 +9,17 @@ import java.io.RandomAccessFile;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 
 /** The detached process of one local node, with its pid file and its log. */
 public final class NodeProcess {
   private static final String JVM_OPTIONS_VARIABLE = "SEALSTORE_JAVA_OPTIONS";
   private static final int LOG_TAIL_BYTES = 2000;
-  private static final long EXEC_DELAY_MILLIS = 50;
+  private static final Duration EXEC_TIMEOUT = Duration.ofSeconds(10);
 
   /**
    * Starts a command in its own process group, out of reach of the terminal's signals. The shell
@@ -54,15 +57,33 @@ public final class NodeProcess {
     }
     String expectedSuffix = " " + String.join(" ", arguments);
     return ProcessHandle.of(Long.parseLong(pid))
-        .filter(process -> process.info().commandLine().orElse("").endsWith(expectedSuffix));
+        .filter(process -> readCommandLine(process).endsWith(expectedSuffix));
   }
 
-  /** Checks twice, because a process has no command line while it replaces its executable. */
-  boolean hasExited() throws IOException, InterruptedException {
-    if (findProcess().isEmpty() && Files.exists(pidFile)) {
-      Thread.sleep(EXEC_DELAY_MILLIS);
+  /** Sends {@code signal}, such as {@code STOP}, to the running node. */
+  public void sendSignal(String signal) throws IOException, InterruptedException {
+    long pid =
+        findProcess().orElseThrow(() -> new IOException("node=" + nodeId + " has exited")).pid();
+    if (new ProcessBuilder("bash", "-c", "kill -" + signal + " " + pid).start().waitFor() != 0) {
+      throw new IOException("could not send signal=" + signal + " to node=" + nodeId);
     }
-    return findProcess().isEmpty();
+  }
+
+  /**
+   * On Linux, the command line is also empty during an exec. Only a process that has exited lacks
+   * an executable too.
+   */
+  private static String readCommandLine(ProcessHandle process) {
+    Path executable = Path.of("/proc", Long.toString(process.pid()), "exe");
+    long startNanos = System.nanoTime();
+    Optional<String> commandLine = process.info().commandLine();
+    while (commandLine.isEmpty()
+        && Files.exists(executable)
+        && System.nanoTime() - startNanos < EXEC_TIMEOUT.toNanos()) {
+      LockSupport.parkNanos(MILLISECONDS.toNanos(1));
+      commandLine = process.info().commandLine();
+    }
+    return commandLine.orElse("");
   }
 
   /** Starts the node through {@code bin/sealstore}. The user's JVM options take precedence. */
