@@ -4,12 +4,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.SealstoreClient;
-import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.internal.IdempotencyRecords;
 import io.sealstore.protocol.Role;
 import java.util.Random;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,15 +24,14 @@ final class IdempotencySweeper implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("idempotency-sweeper").daemon().factory());
 
-  IdempotencySweeper(ClientConfig config, String nodeId) {
-    ClusterConfig cluster = config.cluster();
-    int gatewayIndex = cluster.toTopology().getNodeIds(Role.GATEWAY).indexOf(nodeId);
-    if (0 <= gatewayIndex && gatewayIndex <= cluster.tolerance()) {
-      long delaySeconds = new Random().nextLong(INTERVAL_SECONDS / 2, INTERVAL_SECONDS);
-      var _ =
-          executor.scheduleWithFixedDelay(
-              () -> deleteExpiredRecords(config), delaySeconds, INTERVAL_SECONDS, SECONDS);
-    }
+  IdempotencySweeper(Supplier<ClientConfig> currentConfig, String nodeId) {
+    long delaySeconds = new Random().nextLong(INTERVAL_SECONDS / 2, INTERVAL_SECONDS);
+    var _ =
+        executor.scheduleWithFixedDelay(
+            () -> deleteExpiredRecords(currentConfig.get(), nodeId),
+            delaySeconds,
+            INTERVAL_SECONDS,
+            SECONDS);
   }
 
   @Override
@@ -40,7 +39,12 @@ final class IdempotencySweeper implements AutoCloseable {
     executor.shutdownNow();
   }
 
-  private static void deleteExpiredRecords(ClientConfig config) {
+  /** A reload can remove the first gateways, so each sweep checks the current order. */
+  private static void deleteExpiredRecords(ClientConfig config, String nodeId) {
+    int gatewayIndex = config.cluster().toTopology().getNodeIds(Role.GATEWAY).indexOf(nodeId);
+    if (gatewayIndex < 0 || gatewayIndex > config.cluster().tolerance()) {
+      return;
+    }
     try (var client = SealstoreClient.connect(config)) {
       long recordCount =
           IdempotencyRecords.deleteExpiredRecords(

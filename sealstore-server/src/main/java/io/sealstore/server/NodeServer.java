@@ -7,7 +7,6 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.config.Address;
-import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.http.HttpService;
 import io.sealstore.http.server.HttpLimits;
@@ -49,8 +48,6 @@ public final class NodeServer {
   private static final Duration MAX_BACKOFF = Duration.ofSeconds(10);
   private static final int RESERVED_DESCRIPTOR_COUNT = 512;
 
-  private final ClientConfig config;
-  private final ClusterConfig cluster;
   private final ClusterAddresses addresses;
   private final NodeConfig node;
   private final Path dataDirectory;
@@ -76,10 +73,9 @@ public final class NodeServer {
       boolean isInsecureAllowed,
       BiConsumer<NodeContext, Disk> roleStarter)
       throws IOException {
-    this.config =
+    ClientConfig config =
         ClientConfig.load(clusterFile).withIdentity(nodeId).withInsecureAllowed(isInsecureAllowed);
-    this.cluster = config.cluster();
-    this.node = cluster.getNode(nodeId);
+    this.node = config.cluster().getNode(nodeId);
     this.addresses = config.toClusterAddresses();
     checkIdentity(addresses.credentials(), new Identity(nodeId, Access.NODE));
     this.dataDirectory = node.resolveDataDirectory(clusterFile);
@@ -101,7 +97,7 @@ public final class NodeServer {
     // time.
     MessageCodec.getMessageTypes().forEach(RecordCodec::prepareCodec);
     EventLoopGroup eventLoops = EventLoops.createGroup(node.id(), 1);
-    try (var _ = new IdempotencySweeper(config, node.id());
+    try (var _ = new IdempotencySweeper(reloader::getConfig, node.id());
         var _ = startHttpService()) {
       Duration backoff = MIN_BACKOFF;
       while (true) {
@@ -168,7 +164,8 @@ public final class NodeServer {
   private long getMaxConnectionCount() {
     long descriptorCount = getDescriptorCount() - httpLimits.maxConnectionCount();
     return Math.max(
-        descriptorCount / 2, descriptorCount - RESERVED_DESCRIPTOR_COUNT - cluster.nodes().size());
+        descriptorCount / 2,
+        descriptorCount - RESERVED_DESCRIPTOR_COUNT - reloader.getCluster().nodes().size());
   }
 
   private static void checkIdentity(@Nullable Credentials credentials, Identity expected) {
