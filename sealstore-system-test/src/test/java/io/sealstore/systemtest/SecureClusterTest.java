@@ -44,6 +44,9 @@ class SecureClusterTest {
     cluster
         .runSubcommand("delete", "seat", "A1", "--identity=reports")
         .assertFailure("PERMISSION_DENIED", "identity=reports");
+    cluster
+        .runSubcommand("check", "--duration=1", "--identity=reports")
+        .assertFailure("PERMISSION_DENIED");
     cluster.runSubcommand("checkpoint", "--identity=read-write").assertFailure("access=admin");
 
     assertThat(cluster.runSubcommand("get", "seat", "A1", "--identity=reports").assertSuccess())

@@ -116,7 +116,7 @@ final class RecordingClient {
           switch (notApplied.getReason()) {
             case CONDITION_FAILED -> Status.CONDITION_FAILED;
             case OUT_OF_BOUNDS -> Status.OUT_OF_BOUNDS;
-            case INVALID_REQUEST -> throw notApplied;
+            case INVALID_REQUEST, PERMISSION_DENIED -> throw notApplied;
             default -> Status.ABORTED;
           };
       case null, default ->

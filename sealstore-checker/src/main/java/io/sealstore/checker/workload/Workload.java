@@ -91,7 +91,8 @@ public final class Workload implements AutoCloseable {
   /**
    * Stops the clients, reads everything and looks up each unknown outcome again.
    *
-   * @throws IOException if the cluster stays unavailable
+   * @throws IOException if the cluster stays unavailable, or if nothing has committed, because such
+   *     a history satisfies every promise
    */
   public void finishHistory() throws IOException, InterruptedException {
     isStopping = true;
@@ -112,6 +113,11 @@ public final class Workload implements AutoCloseable {
     }
     retryUntilAvailable(() -> readCounter(client));
     retryUntilAvailable(() -> readTable(client));
+    if (recorder.operations.stream()
+        .noneMatch(operation -> operation.status() == Status.COMMITTED)) {
+      throw new IOException(
+          "none of the operationCount=" + recorder.operations.size() + " operations committed");
+    }
   }
 
   @Override
