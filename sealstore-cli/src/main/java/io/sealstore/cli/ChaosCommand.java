@@ -22,8 +22,6 @@ import picocli.CommandLine.Option;
     name = "chaos",
     description = "Inject faults into a new local cluster under load, and check every promise.")
 final class ChaosCommand implements Callable<Integer> {
-  /** {@code /tmp} is often in memory, where an fsync would do nothing. */
-  private static final Path PARENT_DIRECTORY = Path.of("/var/tmp");
 
   @Mixin WorkloadOptions workloadOptions;
   @Mixin OutputOption output;
@@ -65,8 +63,7 @@ final class ChaosCommand implements Callable<Integer> {
             workloadOptions.createSettings());
     Path directory = createDirectory();
     var cluster = new LocalCluster(directory);
-    // The nodes are detached processes, so they must also be stopped after an interrupt.
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> stopCluster(cluster)));
+    cluster.stopNodesAtExit(/* shouldDeleteDirectory= */ false);
     var run = new ChaosRun(directory, settings, System.err::println);
     ChaosResult result = run.runChaos();
     cluster.stopNodes();
@@ -98,7 +95,7 @@ final class ChaosCommand implements Callable<Integer> {
   /** The run destroys data, so it never uses a directory that holds any. */
   private Path createDirectory() throws IOException {
     if (requestedDirectory == null) {
-      return Files.createTempDirectory(PARENT_DIRECTORY, "sealstore-chaos-");
+      return LocalCluster.createTemporaryDirectory("sealstore-chaos-");
     }
     try (Stream<Path> files = Files.list(Files.createDirectories(requestedDirectory))) {
       if (files.findAny().isPresent()) {
@@ -106,15 +103,5 @@ final class ChaosCommand implements Callable<Integer> {
       }
     }
     return requestedDirectory;
-  }
-
-  private static void stopCluster(LocalCluster cluster) {
-    try {
-      if (Files.exists(cluster.getClusterFile())) {
-        cluster.stopNodes();
-      }
-    } catch (IOException | InterruptedException e) {
-      System.err.println("sealstore: could not stop the nodes: " + e);
-    }
   }
 }

@@ -4,7 +4,6 @@ import io.sealstore.client.ClientConfig;
 import io.sealstore.tools.local.LocalCluster;
 import io.sealstore.tools.local.LocalTopology;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -15,8 +14,6 @@ import picocli.CommandLine.Mixin;
     name = "demo",
     description = "Run and audit an on-sale on a temporary cluster that is sized for this machine.")
 final class DemoCommand implements Callable<Integer> {
-  /** {@code /tmp} is often in memory, where an fsync would do nothing. */
-  private static final Path PARENT_DIRECTORY = Path.of("/var/tmp");
 
   private static final int CLIENTS_PER_CPU = 64;
   private static final int MAX_CPU_COUNT = 16;
@@ -25,10 +22,9 @@ final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Path directory = Files.createTempDirectory(PARENT_DIRECTORY, "sealstore-demo-");
+    Path directory = LocalCluster.createTemporaryDirectory("sealstore-demo-");
     var cluster = new LocalCluster(directory);
-    // The nodes are detached processes, so they must also be stopped after an interrupt.
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> removeCluster(cluster, directory)));
+    cluster.stopNodesAtExit(/* shouldDeleteDirectory= */ true);
     cluster.startNodes(LocalTopology.createDefault(1).withFreePorts(), System.err::println);
 
     int cpuCount = Math.min(Runtime.getRuntime().availableProcessors(), MAX_CPU_COUNT);
@@ -39,14 +35,5 @@ final class DemoCommand implements Callable<Integer> {
     bench.connectionCount = 2 * bench.threadCount;
     bench.durationSeconds = 10;
     return bench.runBenchmark(ClientConfig.load(cluster.getClusterFile()), output);
-  }
-
-  private static void removeCluster(LocalCluster cluster, Path directory) {
-    try {
-      cluster.stopNodes();
-      LocalCluster.deleteRecursively(directory);
-    } catch (IOException | InterruptedException e) {
-      System.err.println("sealstore: could not remove directory=" + directory + ": " + e);
-    }
   }
 }

@@ -99,6 +99,31 @@ public final class LocalCluster {
         STOP_TIMEOUT, () -> node.findProcess().map(process -> "pid=" + process + " still runs"));
   }
 
+  /**
+   * Returns a new directory on a disk: {@code /tmp} is often in memory, where fsync does nothing.
+   */
+  public static Path createTemporaryDirectory(String prefix) throws IOException {
+    return Files.createTempDirectory(Path.of("/var/tmp"), prefix);
+  }
+
+  /** Stops the nodes when this JVM exits. They are detached, so its signals do not reach them. */
+  public void stopNodesAtExit(boolean shouldDeleteDirectory) {
+    Runnable cleanup =
+        () -> {
+          try {
+            if (Files.exists(clusterFile)) {
+              stopNodes();
+            }
+            if (shouldDeleteDirectory) {
+              deleteRecursively(directory);
+            }
+          } catch (IOException | InterruptedException e) {
+            System.err.println("sealstore: could not clean up directory=" + directory + ": " + e);
+          }
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(cleanup));
+  }
+
   /** Deletes {@code path} with everything below it. */
   public static void deleteRecursively(Path path) throws IOException {
     try (Stream<Path> paths = Files.walk(path)) {
