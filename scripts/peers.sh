@@ -5,15 +5,15 @@
 
 # Outside the checkout, because PostgreSQL may run as a user that cannot enter it.
 install_directory=${SEALSTORE_PEERS_DIRECTORY:-/var/tmp/sealstore-peers-$EUID}
-[[ ! -e $install_directory || -O $install_directory ]] ||
-  exit_with_error "directory=$install_directory belongs to another user."
+mkdir -p "$install_directory"
+[[ -O $install_directory && ! -L $install_directory ]] ||
+  exit_with_error "directory=$install_directory is a link or belongs to another user."
 
 # Puts the program $1 on PATH, from the conda-forge package $2, or else names the Debian package $3.
 install_server() {
   local program=$1 prefix=$install_directory/$1
   if [[ ! -x $prefix/bin/$program ]] && command -v micromamba >/dev/null; then
     echo "compare: installing $2 in $prefix" >&2
-    mkdir -p "$install_directory"
     micromamba create --yes --quiet --prefix "$prefix" --channel conda-forge "$2" >&2
   fi
   PATH=$prefix/bin:$PATH:$(printf '%s:' /usr/lib/postgresql/*/bin)/usr/bin
