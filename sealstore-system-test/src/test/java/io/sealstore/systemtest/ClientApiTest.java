@@ -28,7 +28,6 @@ import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.internal.IdempotencyRecords;
 import io.sealstore.tools.local.LocalCluster;
 import io.sealstore.tools.local.LocalTopology;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -268,11 +267,11 @@ class ClientApiTest {
                                     })))
                 .toArray(CompletableFuture<?>[]::new);
         CompletableFuture.anyOf(increments).join();
-        sendSignal("STOP", gatewayId);
+        cluster.getNodeProcess(gatewayId).sendSignal("STOP");
         try {
           CompletableFuture.allOf(increments).join();
         } finally {
-          sendSignal("CONT", gatewayId);
+          cluster.getNodeProcess(gatewayId).sendSignal("CONT");
         }
       }
     }
@@ -284,8 +283,8 @@ class ClientApiTest {
     Key key = Key.of("unknown", "a");
     Transaction tx = client.beginTransaction(DEFAULT.withTimeout(Duration.ofSeconds(3)));
     tx.put(key, tx.get(key).orElse(encodeText("1")));
-    sendSignal("STOP", "gateway-1");
-    sendSignal("STOP", "gateway-2");
+    cluster.getNodeProcess("gateway-1").sendSignal("STOP");
+    cluster.getNodeProcess("gateway-2").sendSignal("STOP");
     String transactionId;
     try {
       transactionId =
@@ -294,8 +293,8 @@ class ClientApiTest {
               .actual()
               .getTransactionId();
     } finally {
-      sendSignal("CONT", "gateway-1");
-      sendSignal("CONT", "gateway-2");
+      cluster.getNodeProcess("gateway-1").sendSignal("CONT");
+      cluster.getNodeProcess("gateway-2").sendSignal("CONT");
     }
     try (var other = SealstoreClient.connect(config)) {
       Optional<Position> position = other.resolveOutcome(transactionId);
@@ -360,13 +359,6 @@ class ClientApiTest {
     var failure = assertThatExceptionOfType(NotAppliedException.class).isThrownBy(call).actual();
     assertThat(failure.getReason()).isEqualTo(expectedReason);
     assertThat(failure.getKey()).contains(expectedKey);
-  }
-
-  private static void sendSignal(String signal, String nodeId)
-      throws IOException, InterruptedException {
-    long pid = cluster.getNodeProcess(nodeId).findProcess().orElseThrow().pid();
-    assertThat(new ProcessBuilder("bash", "-c", "kill -" + signal + " " + pid).start().waitFor())
-        .isZero();
   }
 
   private static List<String> getSortKeys(ScanPage page) {

@@ -80,7 +80,7 @@ class HttpFaultTest {
     var additions = List.of(Map.of("key", COUNTER, "delta", 1));
     var options = Map.of("timeoutMillis", 300);
     JsonNode error;
-    sendSignal("storage-1", "STOP");
+    cluster.getNodeProcess("storage-1").sendSignal("STOP");
     try {
       error =
           gateway
@@ -93,7 +93,7 @@ class HttpFaultTest {
           .containsExactly("gateway_ready");
       gateway.getPath("/health").parseJson(200);
     } finally {
-      sendSignal("storage-1", "CONT");
+      cluster.getNodeProcess("storage-1").sendSignal("CONT");
     }
     waitForReadiness(200);
 
@@ -132,11 +132,5 @@ class HttpFaultTest {
               .map(Object::toString);
         });
     return lastReply.get().parseJson(expectedStatus);
-  }
-
-  private static void sendSignal(String nodeId, String signal) throws Exception {
-    long pid = cluster.findProcess(nodeId).orElseThrow().pid();
-    CommandResult.runProcess(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid))
-        .assertSuccess();
   }
 }

@@ -9,6 +9,7 @@ import io.sealstore.client.config.NodeConfig;
 import io.sealstore.tools.admin.Polling;
 import io.sealstore.tools.local.LocalCluster;
 import io.sealstore.tools.local.LocalTopology;
+import io.sealstore.tools.local.NodeProcess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -116,8 +117,12 @@ final class ProcessCluster implements AutoCloseable {
         });
   }
 
+  NodeProcess getNodeProcess(String nodeId) {
+    return localCluster.getNodeProcess(nodeId);
+  }
+
   Optional<ProcessHandle> findProcess(String nodeId) throws IOException {
-    return localCluster.getNodeProcess(nodeId).findProcess();
+    return getNodeProcess(nodeId).findProcess();
   }
 
   /** Sends SIGKILL and waits until the node has exited. */

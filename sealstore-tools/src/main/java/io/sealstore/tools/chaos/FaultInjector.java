@@ -84,9 +84,9 @@ final class FaultInjector {
         restartNode(fault);
       }
       case PAUSE -> {
-        sendSignal(nodeId, "STOP");
+        cluster.getNodeProcess(nodeId).sendSignal("STOP");
         Thread.sleep(fault.durationMillis());
-        sendSignal(nodeId, "CONT");
+        cluster.getNodeProcess(nodeId).sendSignal("CONT");
       }
       case ISOLATE -> applyRule(fault, allLinks, INFINITE_DELAY);
       case BLOCK_INBOUND ->
@@ -125,9 +125,9 @@ final class FaultInjector {
   /** Copies the files of the paused node, which then acknowledges writes that the copy lacks. */
   private void saveOldCopy(Fault fault) throws IOException, InterruptedException {
     if (!getDisk(fault).hasOldCopy()) {
-      sendSignal(fault.nodeId(), "STOP");
+      cluster.getNodeProcess(fault.nodeId()).sendSignal("STOP");
       getDisk(fault).createOldCopy();
-      sendSignal(fault.nodeId(), "CONT");
+      cluster.getNodeProcess(fault.nodeId()).sendSignal("CONT");
       Thread.sleep(fault.durationMillis());
     }
   }
@@ -156,18 +156,6 @@ final class FaultInjector {
       int intervalMillis = random.nextInt(1, MAX_RESET_INTERVAL_MILLIS);
       Thread.sleep(intervalMillis);
       elapsedMillis += intervalMillis;
-    }
-  }
-
-  private void sendSignal(String nodeId, String signal) throws IOException, InterruptedException {
-    long pid =
-        cluster
-            .getNodeProcess(nodeId)
-            .findProcess()
-            .orElseThrow(() -> new IOException("node=" + nodeId + " has exited"))
-            .pid();
-    if (new ProcessBuilder("bash", "-c", "kill -" + signal + " " + pid).start().waitFor() != 0) {
-      throw new IOException("could not send signal=" + signal + " to node=" + nodeId);
     }
   }
 
