@@ -21,6 +21,7 @@ class ChaosTest {
                 "chaos",
                 "--dir",
                 directory,
+                "--base-port=" + PortRanges.reserveRange(),
                 "--shards=1",
                 "--duration=25",
                 "--clients=16",

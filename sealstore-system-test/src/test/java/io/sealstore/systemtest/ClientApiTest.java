@@ -56,7 +56,7 @@ class ClientApiTest {
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws Exception {
     cluster = new LocalCluster(directory);
-    cluster.startNodes(new LocalTopology(1, 0, 1, 0, 2, 1, 2).withFreePorts(), line -> {});
+    cluster.startNodes(new LocalTopology(PortRanges.reserveRange(), 0, 1, 0, 2, 1, 2), line -> {});
     config = ClientConfig.load(cluster.getClusterFile());
     client = SealstoreClient.connect(config);
   }

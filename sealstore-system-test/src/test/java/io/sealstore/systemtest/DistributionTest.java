@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
-import io.sealstore.tools.local.LocalTopology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,7 +48,7 @@ class DistributionTest {
         "--dir=operator",
         "--hosts=127.0.0.1",
         "--tolerance=0",
-        "--base-port=" + LocalTopology.createDefault(1).withFreePorts().basePort(),
+        "--base-port=" + PortRanges.reserveRange(),
         "--data-directory=data");
     for (NodeConfig node : ClusterConfig.load(directory.resolve("operator/cluster.toml")).nodes()) {
       Path clusterFile = copyFilesOf(node.id());

@@ -32,7 +32,7 @@ final class ProcessCluster implements AutoCloseable {
   ProcessCluster(Path directory, LocalTopology topology) throws IOException {
     this.directory = directory;
     this.localCluster = new LocalCluster(directory);
-    this.topology = topology.withFreePorts();
+    this.topology = topology.withBasePort(PortRanges.reserveRange());
   }
 
   /** Returns a serving cluster of the default topology. */
