@@ -48,9 +48,9 @@ class YcsbTest {
             "--config",
             cluster.getClusterFile().toString(),
             "--records",
-            "500",
+            "2000",
             "--operations",
-            "200",
+            "1000",
             "--duration",
             "120",
             "--threads",
@@ -63,6 +63,8 @@ class YcsbTest {
     for (String workload : List.of("a", "b", "c", "d", "f")) {
       assertThat(table).containsPattern("\\|" + workload + "\\|\\d+\\|[1-9]\\d*\\|0\\|");
     }
+    // The duration is only a timeout: a run that it ends has fewer verified reads.
+    assertThat(table).containsPattern("\\|c\\|\\d+\\|1000\\|0\\|");
     assertThat(table).containsPattern("\\|e\\|\\d+\\|0\\|0\\|.*scan");
   }
 
