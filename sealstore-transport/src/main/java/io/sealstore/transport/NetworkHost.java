@@ -8,7 +8,6 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadEventLoop;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
-import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Network;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Scheduler;
@@ -58,14 +57,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   private static final long MAX_INBOUND_BUFFER_BYTES = 1 << 30;
 
   final InboundPeers inboundPeers;
-  final Metrics.Counter sentMessages;
-  final Metrics.Counter sentBytes;
-  final Metrics.Counter outputOverflows;
-  final Metrics.Counter deniedMessages;
-  private final Metrics.Counter receivedMessages;
-  private final Metrics.Counter protocolErrors;
-  private final Metrics.Counter refusedConnections;
-  private final Metrics.Counter eventBatches;
+  final TransportCounters counters;
 
   private final SingleThreadEventLoop eventLoop;
   private final ClusterAddresses cluster;
@@ -101,19 +93,9 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     this.cluster = cluster;
     this.addressesByNodeId = new ConcurrentHashMap<>(cluster.addressesByNodeId());
     this.environment = new Environment(nodeId, this, this, new SplittableRandom(SEEDS.nextLong()));
-    Metrics metrics = environment.getMetrics();
-    sentMessages = metrics.getCounter("transport_sent_messages", "Messages queued for a socket");
-    sentBytes = metrics.getCounter("transport_sent_bytes", "Bytes passed to sockets");
-    outputOverflows =
-        metrics.getCounter("transport_output_overflows", "Connections closed at an output limit");
-    receivedMessages = metrics.getCounter("transport_received_messages", "Messages delivered");
-    deniedMessages = metrics.getCounter("transport_denied_messages", "Messages without permission");
-    protocolErrors =
-        metrics.getCounter("transport_protocol_errors", "Connections closed for invalid input");
-    refusedConnections =
-        metrics.getCounter("transport_refused_connections", "Connections beyond the limit");
-    eventBatches = metrics.getCounter("transport_event_batches", "Batches of events");
-    inboundPeers = new InboundPeers(maxInboundBufferBytes, metrics);
+    this.counters = new TransportCounters(environment.getMetrics());
+
+    this.inboundPeers = new InboundPeers(maxInboundBufferBytes, environment.getMetrics());
     peersByNodeId.put(nodeId, new LocalPeer(this));
   }
 
@@ -248,7 +230,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   }
 
   void deliverMessage(Peer sender, Message message) {
-    receivedMessages.increment();
+    counters.receivedMessages.increment();
     scheduleFlush();
     try {
       environment.deliverMessage(sender, message);
@@ -281,7 +263,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
 
   /** The warning is rate-limited because a misconfigured peer reconnects continually. */
   void recordProtocolError(SocketPeer peer, Throwable cause) {
-    protocolErrors.increment();
+    counters.protocolErrors.increment();
     if (getNanoTime() >= nextWarningNanos) {
       nextWarningNanos = getNanoTime() + WARNING_INTERVAL_NANOS;
       LOG.warn("Closing the connection to {}: {}", peer, cause.getMessage());
@@ -290,7 +272,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
 
   private void acceptChannel(Channel channel, long maxConnectionCount) {
     if (!isRunning || inboundPeers.getCount() >= maxConnectionCount) {
-      refusedConnections.increment();
+      counters.refusedConnections.increment();
       var unused = channel.close();
       return;
     }
@@ -322,7 +304,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   }
 
   private void flushBatch() {
-    eventBatches.increment();
+    counters.eventBatches.increment();
     batchMessageCount = 0;
     int roundCount = 0;
     do {

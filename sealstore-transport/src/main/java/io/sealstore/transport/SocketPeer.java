@@ -71,7 +71,7 @@ abstract class SocketPeer implements Peer {
       output = Sockets.ALLOCATOR.directBuffer(nextBufferBytes);
     }
     int frameBytes = writeFrame(output, message);
-    host.sentMessages.increment();
+    host.counters.sentMessages.increment();
     if (frameBytes > Limits.MAX_FRAME_BYTES) {
       closeForLimit("frameBytes", frameBytes, Limits.MAX_FRAME_BYTES);
     } else if (output.writerIndex() >= FULL_BUFFER_BYTES) {
@@ -185,7 +185,7 @@ abstract class SocketPeer implements Peer {
   }
 
   private void denyMessage(Message message) {
-    host.deniedMessages.increment();
+    host.counters.deniedMessages.increment();
     String detail =
         "permission denied: %s needs access=%s, but the sender has %s"
             .formatted(
@@ -215,7 +215,7 @@ abstract class SocketPeer implements Peer {
       output = null;
       int sizeBytes = buffer.writerIndex();
       nextBufferBytes = MIN_BUFFER_BYTES + 2 * Math.min(sizeBytes, FULL_BUFFER_BYTES);
-      host.sentBytes.add(sizeBytes);
+      host.counters.sentBytes.add(sizeBytes);
       var unused = channel.write(buffer, channel.voidPromise());
       recordBufferGrowth(sizeBytes);
     }
@@ -225,7 +225,7 @@ abstract class SocketPeer implements Peer {
     var cause =
         new IOException("outbound " + name + "=" + value + " exceeds the limit of " + limit);
     LOG.warn("Closing the connection to {}: {}", this, cause.getMessage());
-    host.outputOverflows.increment();
+    host.counters.outputOverflows.increment();
     closeConnection(cause);
   }
 
