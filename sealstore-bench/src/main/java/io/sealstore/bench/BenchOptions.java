@@ -62,8 +62,4 @@ public record BenchOptions(
           "warmUp=" + warmUp + " is negative or duration=" + duration + " is below one second");
     }
   }
-
-  public boolean isOpenLoop() {
-    return visitsPerSecond > 0;
-  }
 }

@@ -3,6 +3,7 @@ package io.sealstore.cli;
 import io.sealstore.tools.chaos.ChaosResult;
 import io.sealstore.tools.chaos.ChaosRun;
 import io.sealstore.tools.chaos.FaultKind;
+import io.sealstore.tools.local.Directories;
 import io.sealstore.tools.local.LocalCluster;
 import io.sealstore.tools.local.LocalTopology;
 import java.io.IOException;
@@ -68,7 +69,7 @@ final class ChaosCommand implements Callable<Integer> {
     ChaosResult result = run.runChaos();
     cluster.stopNodes();
     if (result.isValid()) {
-      LocalCluster.deleteRecursively(directory.resolve("data"));
+      Directories.deleteRecursively(directory.resolve("data"));
     }
     System.err.println("Report: " + run.getReportFile());
     output.printResult(result, result.formatSummary());
@@ -95,7 +96,7 @@ final class ChaosCommand implements Callable<Integer> {
   /** The run destroys data, so it never uses a directory that holds any. */
   private Path createDirectory() throws IOException {
     if (requestedDirectory == null) {
-      return LocalCluster.createTemporaryDirectory("sealstore-chaos-");
+      return Directories.createTemporaryDirectory("sealstore-chaos-");
     }
     try (Stream<Path> files = Files.list(Files.createDirectories(requestedDirectory))) {
       if (files.findAny().isPresent()) {

@@ -1,6 +1,7 @@
 package io.sealstore.cli;
 
 import io.sealstore.client.ClientConfig;
+import io.sealstore.tools.local.Directories;
 import io.sealstore.tools.local.LocalCluster;
 import io.sealstore.tools.local.LocalTopology;
 import java.io.IOException;
@@ -22,7 +23,7 @@ final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Path directory = LocalCluster.createTemporaryDirectory("sealstore-demo-");
+    Path directory = Directories.createTemporaryDirectory("sealstore-demo-");
     var cluster = new LocalCluster(directory);
     cluster.stopNodesAtExit(/* shouldDeleteDirectory= */ true);
     cluster.startNodes(LocalTopology.createDefault(1).withFreePorts(), System.err::println);

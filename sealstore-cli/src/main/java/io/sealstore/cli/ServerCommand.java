@@ -40,7 +40,7 @@ final class ServerCommand implements Callable<Integer> {
     var stopped = new CountDownLatch(1);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server, stopped), "stop"));
     try {
-      server.serve();
+      server.serveUntilStopped();
     } finally {
       stopped.countDown();
     }

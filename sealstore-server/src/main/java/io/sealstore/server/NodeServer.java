@@ -92,7 +92,7 @@ public final class NodeServer {
    * @throws IOException if the port or the data directory cannot be opened
    * @throws IncompatibleDiskException if the data belongs to another node, cluster or format
    */
-  public void serve() throws IOException, InterruptedException {
+  public void serveUntilStopped() throws IOException, InterruptedException {
     // Building a codec takes milliseconds, and a failover uses many message types for the first
     // time.
     MessageCodec.getMessageTypes().forEach(RecordCodec::prepareCodec);

@@ -43,7 +43,7 @@ class NodeServerTest {
           }
         });
 
-    assertThatThrownBy(server::serve).isInstanceOf(IncompatibleDiskException.class);
+    assertThatThrownBy(server::serveUntilStopped).isInstanceOf(IncompatibleDiskException.class);
 
     assertThat(startedMembers).hasSize(3).doesNotHaveDuplicates().isEqualTo(stoppedMembers);
   }

@@ -1,6 +1,6 @@
 package io.sealstore.systemtest;
 
-import io.sealstore.tools.local.LocalCluster;
+import io.sealstore.tools.local.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +18,7 @@ final class SharedCluster implements ParameterResolver {
     @Override
     public void close() throws IOException, InterruptedException {
       cluster.close();
-      LocalCluster.deleteRecursively(directory);
+      Directories.deleteRecursively(directory);
     }
   }
 

@@ -60,7 +60,7 @@ public final class ClusterAdmin implements AutoCloseable {
     Optional<ClusterStatus> newestStatus = fetchNewestStatus();
     List<StatusReport.Node> nodes = nodeReplies.stream().map(CompletableFuture::join).toList();
     return newestStatus
-        .map(status -> StatusReport.create(status, nodes))
+        .map(status -> StatusReport.fromClusterStatus(status, nodes))
         .orElseGet(() -> StatusReport.createWithoutLayout(nodes));
   }
 

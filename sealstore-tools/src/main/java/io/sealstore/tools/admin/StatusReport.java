@@ -41,7 +41,7 @@ public record StatusReport(
       @Nullable String httpUrl,
       @Nullable String error) {}
 
-  static StatusReport create(ClusterStatus status, List<Node> nodes) {
+  static StatusReport fromClusterStatus(ClusterStatus status, List<Node> nodes) {
     Layout layout = status.layout();
     return new StatusReport(
         layout.epoch(),

@@ -21,14 +21,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * A cluster with one process per node, whose files are all in one directory. The directory is the
@@ -70,7 +68,7 @@ public final class LocalCluster {
   /** Starts the process of a stopped node, and does not wait for it. */
   public void launchNode(String nodeId) throws IOException, InterruptedException {
     ClusterConfig config = ClusterConfig.load(clusterFile);
-    getNodeProcess(nodeId).launch(JvmSizing.getJvmOptions(config, config.getNode(nodeId)));
+    getNodeProcess(nodeId).launchProcess(JvmSizing.getJvmOptions(config, config.getNode(nodeId)));
   }
 
   /** Starts a stopping node again after its exit, if it is one that this directory launched. */
@@ -99,13 +97,6 @@ public final class LocalCluster {
         STOP_TIMEOUT, () -> node.findProcess().map(process -> "pid=" + process + " still runs"));
   }
 
-  /**
-   * Returns a new directory on a disk: {@code /tmp} is often in memory, where fsync does nothing.
-   */
-  public static Path createTemporaryDirectory(String prefix) throws IOException {
-    return Files.createTempDirectory(Path.of("/var/tmp"), prefix);
-  }
-
   /** Stops the nodes when this JVM exits. They are detached, so its signals do not reach them. */
   public void stopNodesAtExit(boolean shouldDeleteDirectory) {
     Runnable cleanup =
@@ -115,22 +106,13 @@ public final class LocalCluster {
               stopNodes();
             }
             if (shouldDeleteDirectory) {
-              deleteRecursively(directory);
+              Directories.deleteRecursively(directory);
             }
           } catch (IOException | InterruptedException e) {
             System.err.println("sealstore: could not clean up directory=" + directory + ": " + e);
           }
         };
     Runtime.getRuntime().addShutdownHook(new Thread(cleanup));
-  }
-
-  /** Deletes {@code path} with everything below it. */
-  public static void deleteRecursively(Path path) throws IOException {
-    try (Stream<Path> paths = Files.walk(path)) {
-      for (Path child : paths.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(child);
-      }
-    }
   }
 
   /** Returns the shape of the cluster in the directory, if there is one. */
@@ -269,7 +251,7 @@ public final class LocalCluster {
         if (failedProcess != null) {
           throw failedProcess.createStartFailure();
         }
-        process.launch(JvmSizing.getJvmOptions(config, config.getNode(node.id())));
+        process.launchProcess(JvmSizing.getJvmOptions(config, config.getNode(node.id())));
       }
     }
     return pendingReason;

@@ -44,7 +44,7 @@ public final class NodeProcess {
     return logFile;
   }
 
-  /** Returns whether {@link #launch} has ever started the node. */
+  /** Returns whether {@link #launchProcess} has ever started the node. */
   boolean isLocal() {
     return Files.exists(pidFile);
   }
@@ -87,7 +87,7 @@ public final class NodeProcess {
   }
 
   /** Starts the node through {@code bin/sealstore}. The user's JVM options take precedence. */
-  void launch(String jvmOptions) throws IOException, InterruptedException {
+  void launchProcess(String jvmOptions) throws IOException, InterruptedException {
     String launcher = System.getProperty("sealstore.launcher");
     if (launcher == null) {
       throw new IllegalStateException("property sealstore.launcher is not set: use bin/sealstore");
@@ -109,7 +109,7 @@ public final class NodeProcess {
     }
   }
 
-  /** Returns an exception with the end of what the node has logged since {@link #launch}. */
+  /** Returns an exception with the end of what the node has logged since {@link #launchProcess}. */
   IOException createStartFailure() throws IOException {
     try (var log = new RandomAccessFile(logFile.toFile(), "r")) {
       int tailBytes = Math.clamp(log.length() - logStartBytes, 0, LOG_TAIL_BYTES);
