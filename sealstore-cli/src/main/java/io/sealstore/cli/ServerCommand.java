@@ -31,12 +31,13 @@ final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    NodeSettings settings = NodeSettings.createForMachine();
     var server =
         new NodeServer(
             config.clusterFile,
             nodeId,
             isInsecureAllowed,
-            (context, disk) -> NodeRoles.start(context, disk, NodeSettings.DEFAULT));
+            (context, disk) -> NodeRoles.start(context, disk, settings));
     var stopped = new CountDownLatch(1);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server, stopped), "stop"));
     try {

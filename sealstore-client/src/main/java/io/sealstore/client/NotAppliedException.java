@@ -30,6 +30,8 @@ public final class NotAppliedException extends SealstoreException {
     POSITION_TRIMMED,
     /** The storage nodes have no space for the commit. Reads continue. */
     DISK_FULL,
+    /** A reader has no memory for a put. Reads, and commits without puts, continue. */
+    MEMORY_FULL,
     /** The client's identity lacks the access that the request needs. */
     PERMISSION_DENIED,
     /** The client was closed while no commit was in flight. */

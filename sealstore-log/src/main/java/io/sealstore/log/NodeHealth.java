@@ -41,6 +41,9 @@ public final class NodeHealth {
   /** Reader: whether it answers reads. */
   public boolean isReaderServing;
 
+  /** Reader: whether its records exceed its memory limit. */
+  public boolean isMemoryFull;
+
   /** Reader: the buckets that it holds. */
   public BucketRange readerBuckets = BucketRange.NONE;
 
@@ -67,6 +70,7 @@ public final class NodeHealth {
         trimOffset,
         appliedOffset,
         isReaderServing,
+        isMemoryFull,
         readerBuckets,
         sequencerSilenceNanos,
         isStopping);

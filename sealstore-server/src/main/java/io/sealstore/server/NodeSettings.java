@@ -1,11 +1,14 @@
 package io.sealstore.server;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.sealstore.log.layout.LayoutSettings;
 import io.sealstore.log.storage.StorageSettings;
 import io.sealstore.transaction.gateway.GatewaySettings;
 import io.sealstore.transaction.reader.ReaderSettings;
+import java.lang.management.ManagementFactory;
+import org.jspecify.annotations.Nullable;
 
-/** The sizes and timeouts of all roles. Only the simulator and tests depart from the default. */
+/** The sizes and timeouts of all roles. Only the simulator and tests use tiny sizes. */
 public record NodeSettings(
     LayoutSettings layout,
     StorageSettings storage,
@@ -17,4 +20,31 @@ public record NodeSettings(
           StorageSettings.DEFAULT,
           ReaderSettings.DEFAULT,
           GatewaySettings.DEFAULT);
+
+  private static final String MEMORY_LIMIT_PROPERTY = "sealstore.readerMemoryLimitMiB";
+  private static final long READER_HEAP_BYTES = 2L << 30;
+
+  /** Returns the default, with a reader memory limit that suits this machine or container. */
+  public static NodeSettings createForMachine() {
+    long totalBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return DEFAULT.withReaderMemoryLimit(
+        computeMemoryLimitBytes(totalBytes, System.getProperty(MEMORY_LIMIT_PROPERTY)));
+  }
+
+  public NodeSettings withReaderMemoryLimit(long limitBytes) {
+    return new NodeSettings(layout, storage, reader.withMemoryLimit(limitBytes), gateway);
+  }
+
+  /** The rest of {@code totalBytes} is for the undo log, free blocks, buffers and other roles. */
+  static long computeMemoryLimitBytes(long totalBytes, @Nullable String configuredMiB) {
+    if (configuredMiB == null) {
+      return Math.max(totalBytes / 5, totalBytes * 7 / 10 - READER_HEAP_BYTES);
+    }
+    if (!configuredMiB.matches("[1-9][0-9]{0,8}")) {
+      throw new IllegalArgumentException(
+          MEMORY_LIMIT_PROPERTY + "=" + configuredMiB + " is not an integer from 1 to 999999999");
+    }
+    return Long.parseLong(configuredMiB) << 20;
+  }
 }

@@ -102,7 +102,8 @@ final class TinySettings {
         /* maxReplyBytes= */ pickValue(32, 64 << 10),
         /* maxQueuedBytes= */ pickValue(2 << 10, 2 << 20),
         /* snapshotRetentionNanos= */ MILLISECONDS.toNanos(pickValue(300, 30_000)),
-        /* digestHistorySize= */ 256);
+        /* digestHistorySize= */ 256,
+        /* memoryLimitBytes= */ Long.MAX_VALUE);
   }
 
   private int pickValue(int minimum, int maximum) {

@@ -120,7 +120,8 @@ class FullDiskScenarioTest {
                 reader.maxReplyBytes(),
                 reader.maxQueuedBytes(),
                 reader.snapshotRetentionNanos(),
-                reader.digestHistorySize()),
+                reader.digestHistorySize(),
+                /* memoryLimitBytes= */ Long.MAX_VALUE),
             settings.gateway()));
   }
 }

@@ -239,6 +239,7 @@ final class RequestDispatcher {
       case SNAPSHOT_TOO_OLD -> request.handleFailure(Reason.SNAPSHOT_TOO_OLD, refusal.detail());
       case POSITION_TRIMMED -> request.handleFailure(Reason.POSITION_TRIMMED, refusal.detail());
       case DISK_FULL -> request.handleFailure(Reason.DISK_FULL, refusal.detail());
+      case MEMORY_FULL -> request.handleFailure(Reason.MEMORY_FULL, refusal.detail());
       case PERMISSION_DENIED -> request.handleFailure(Reason.PERMISSION_DENIED, refusal.detail());
       case INVALID_REQUEST -> request.handleFailure(Reason.INVALID_REQUEST, refusal.detail());
     }

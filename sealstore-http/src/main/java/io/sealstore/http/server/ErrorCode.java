@@ -21,7 +21,8 @@ public enum ErrorCode {
   OVERLOADED(503),
   UNAVAILABLE(503),
   OUTCOME_UNKNOWN(504),
-  DISK_FULL(507);
+  DISK_FULL(507),
+  MEMORY_FULL(507);
 
   private final int status;
 
@@ -36,6 +37,7 @@ public enum ErrorCode {
       case OUT_OF_BOUNDS -> OUT_OF_BOUNDS;
       case OVERLOADED -> OVERLOADED;
       case DISK_FULL -> DISK_FULL;
+      case MEMORY_FULL -> MEMORY_FULL;
       case TIMEOUT, CLOSED -> UNAVAILABLE;
       case INVALID_REQUEST -> INVALID_REQUEST;
       case POSITION_TRIMMED -> POSITION_TRIMMED;

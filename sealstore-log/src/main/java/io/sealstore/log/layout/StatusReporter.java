@@ -57,6 +57,7 @@ final class StatusReporter {
       addReplicationProblems(layout, problems);
       isFullyReplicated = problems.size() == outageCount;
       addMissingStripes(layout, problems);
+      addFullReaders(problems);
     } else {
       problems.add(
           new Problem(
@@ -159,6 +160,21 @@ final class StatusReporter {
     List<String> gatewayIds = topology.getNodeIds(Role.GATEWAY);
     if (!gatewayIds.isEmpty() && gatewayIds.stream().noneMatch(monitor::isUp)) {
       problems.add(new Problem("No gateway is up.", "Start one of nodes=" + gatewayIds + "."));
+    }
+  }
+
+  private void addFullReaders(List<Problem> problems) {
+    List<String> fullIds =
+        cluster.getTopology().getNodeIds(Role.READER).stream()
+            .filter(nodeId -> monitor.isUp(nodeId) && monitor.getHealth(nodeId).isMemoryFull())
+            .toList();
+    if (!fullIds.isEmpty()) {
+      problems.add(
+          new Problem(
+              "The records of reader nodes="
+                  + fullIds
+                  + " exceed their memory limit, so puts into their shards are refused.",
+              "Add shards, give these nodes more memory, or delete records in transactions without puts."));
     }
   }
 

@@ -18,6 +18,7 @@ import io.sealstore.protocol.BucketRange;
  * @param trimOffset storage: lower offsets are trimmed
  * @param appliedOffset reader: the last applied offset
  * @param isReaderServing reader: whether it answers reads
+ * @param isMemoryFull reader: whether its records exceed its memory limit
  * @param readerBuckets reader: the buckets that it holds
  * @param sequencerSilenceNanos reader, gateway: how long it has not heard from this epoch's
  *     sequencer
@@ -36,10 +37,12 @@ public record Health(
     long trimOffset,
     long appliedOffset,
     boolean isReaderServing,
+    boolean isMemoryFull,
     BucketRange readerBuckets,
     long sequencerSilenceNanos,
     boolean isStopping) {
   /** The health of a node that has sent no heartbeat. */
   public static final Health UNKNOWN =
-      new Health(-1, 0, 0, false, -1, 0, 0, false, false, 0, 0, false, BucketRange.NONE, 0, false);
+      new Health(
+          -1, 0, 0, false, -1, 0, 0, false, false, 0, 0, false, false, BucketRange.NONE, 0, false);
 }

@@ -146,6 +146,8 @@ public sealed interface ClientMessage extends Message {
       POSITION_TRIMMED,
       /** The storage nodes have no space for the commit. Reads continue. */
       DISK_FULL,
+      /** A reader has no memory for a put. Reads, and commits without puts, continue. */
+      MEMORY_FULL,
       /** The identity of the connection may not send this request. */
       PERMISSION_DENIED
     }

@@ -34,9 +34,12 @@ public sealed interface ReaderMessage extends Message {
   @WireId(43)
   record PollReader(long gatewayIncarnation, boolean wantsVerdicts) implements ReaderMessage {}
 
-  /** The reader holds {@code buckets} and has applied the log through {@code snapshot}. */
+  /**
+   * The reader holds {@code buckets} and has applied the log through {@code snapshot}. While {@code
+   * isMemoryFull}, gateways refuse new puts into those buckets.
+   */
   @WireId(44)
-  record ReaderProgress(long snapshot, boolean isServing, BucketRange buckets)
+  record ReaderProgress(long snapshot, boolean isServing, boolean isMemoryFull, BucketRange buckets)
       implements ReaderMessage {}
 
   /** One outcome per record of the batch, whose entry the reader has applied at {@code offset}. */

@@ -153,7 +153,8 @@ final class Scenario {
             tiny.maxReplyBytes(),
             tiny.maxQueuedBytes(),
             tiny.snapshotRetentionNanos(),
-            tiny.digestHistorySize());
+            tiny.digestHistorySize(),
+            /* memoryLimitBytes= */ Long.MAX_VALUE);
     return spec.withSettings(
         new NodeSettings(settings.layout(), settings.storage(), reader, settings.gateway()));
   }

@@ -37,6 +37,7 @@ public final class Gateway {
   private final AdmissionControl admission;
   private final DiskPressureTracker diskPressure;
   private final Counter diskFullRefusalCount;
+  private final Counter memoryFullRefusalCount;
   private final ReaderPool readers;
   private final ReadBarrier barrier;
   private final ReadRouter router;
@@ -52,6 +53,10 @@ public final class Gateway {
         environment
             .getMetrics()
             .getCounter("gateway_disk_full_refusals", "Commits refused for disk space");
+    this.memoryFullRefusalCount =
+        environment
+            .getMetrics()
+            .getCounter("gateway_memory_full_refusals", "Commits refused for reader memory");
     this.readers = new ReaderPool(context);
     this.barrier = new ReadBarrier(context, settings.barrierIntervalNanos());
     var calls = new ReaderCalls(environment, readers);
@@ -158,10 +163,9 @@ public final class Gateway {
       return;
     }
     // Only the log can answer a resubmission, and refusing it would leave its outcome unknown.
-    if (diskPressure.isFull() && !request.isResubmission()) {
-      diskFullRefusalCount.increment();
-      String detail = "the disks of storage nodes=" + diskPressure.getFullNodeIds() + " are full";
-      client.send(new Refusal(request.requestId(), Refusal.Reason.DISK_FULL, detail));
+    Refusal refusal = request.isResubmission() ? null : checkCapacity(request);
+    if (refusal != null) {
+      client.send(refusal);
       return;
     }
     long sizeBytes =
@@ -187,6 +191,25 @@ public final class Gateway {
     } else {
       conditionChecker.checkAndCommit(call, request);
     }
+  }
+
+  /** Returns null if the disks and the readers have space for {@code request}. */
+  private @Nullable Refusal checkCapacity(CommitRequest request) {
+    if (diskPressure.isFull()) {
+      diskFullRefusalCount.increment();
+      String detail = "the disks of storage nodes=" + diskPressure.getFullNodeIds() + " are full";
+      return new Refusal(request.requestId(), Refusal.Reason.DISK_FULL, detail);
+    }
+    RemoteReader fullReader = readers.findFullReader(request.transaction().mutations());
+    if (fullReader != null) {
+      memoryFullRefusalCount.increment();
+      String detail =
+          "the records of reader node="
+              + fullReader.nodeId
+              + " exceed its memory limit; delete records, or add memory or shards";
+      return new Refusal(request.requestId(), Refusal.Reason.MEMORY_FULL, detail);
+    }
+    return null;
   }
 
   private void handlePing(Peer client, Ping ping) {

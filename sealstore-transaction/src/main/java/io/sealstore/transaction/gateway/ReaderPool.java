@@ -10,6 +10,7 @@ import io.sealstore.protocol.message.ReaderMessage.PollReader;
 import io.sealstore.protocol.message.ReaderMessage.ReaderProgress;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.transaction.gateway.RemoteReader.Health;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -116,6 +117,16 @@ final class ReaderPool {
     return new ArrayDeque<>(readers.stream().filter(reader -> reader.isServing).toList());
   }
 
+  /** Returns a reader that has no memory for one of the puts among {@code mutations}, or null. */
+  @Nullable RemoteReader findFullReader(List<Mutation> mutations) {
+    for (RemoteReader reader : readers) {
+      if (reader.refusesPuts() && hasPutInto(reader.buckets, mutations)) {
+        return reader;
+      }
+    }
+    return null;
+  }
+
   boolean hasReaderForEveryShard() {
     for (RemoteReader reader : chosenReaders) {
       if (reader == null || reader.getHealth() == Health.SILENT) {
@@ -139,6 +150,7 @@ final class ReaderPool {
     RemoteReader reader = readersByPeer.get(sender);
     if (reader != null) {
       reader.isServing = progress.isServing();
+      reader.isMemoryFull = progress.isMemoryFull();
       reader.snapshot = progress.snapshot(); // A reader that restores moves backwards.
       recordProgress(sender, progress.snapshot());
       if (!progress.buckets().equals(reader.buckets)) {
@@ -152,9 +164,10 @@ final class ReaderPool {
     List<Peer> peers = topology.getNodeIds(Role.READER).stream().map(environment::getPeer).toList();
     readersByPeer.keySet().retainAll(peers);
     readers.removeIf(reader -> !readersByPeer.containsKey(reader.peer));
-    for (Peer peer : peers) {
+    for (String nodeId : topology.getNodeIds(Role.READER)) {
+      Peer peer = environment.getPeer(nodeId);
       if (!readersByPeer.containsKey(peer)) {
-        var reader = new RemoteReader(peer);
+        var reader = new RemoteReader(nodeId, peer);
         readers.add(environment.getRandom().nextInt(readers.size() + 1), reader);
         readersByPeer.put(peer, reader);
       }
@@ -201,6 +214,16 @@ final class ReaderPool {
         }
       }
     }
+  }
+
+  private static boolean hasPutInto(BucketRange buckets, List<Mutation> mutations) {
+    for (Mutation mutation : mutations) {
+      if (!mutation.isDelete()
+          && buckets.contains(BucketRange.getBucket(mutation.key().getPartitionHash()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static boolean isPreferable(RemoteReader reader, @Nullable RemoteReader other) {

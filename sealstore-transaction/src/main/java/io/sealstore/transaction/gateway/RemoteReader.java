@@ -17,16 +17,22 @@ final class RemoteReader {
 
   private static final int MAX_UNANSWERED_POLLS = 2;
 
+  /** Long enough that a busy reader is still protected, while a dead one stops blocking puts. */
+  private static final int MEMORY_REPORT_EXPIRY_POLLS = 250;
+
+  final String nodeId;
   final Peer peer;
   BucketRange buckets = BucketRange.NONE;
   long snapshot;
   boolean isServing;
   boolean isLagging;
+  boolean isMemoryFull;
   boolean sendsVerdicts;
   int unansweredPollCount;
   int callCount;
 
-  RemoteReader(Peer peer) {
+  RemoteReader(String nodeId, Peer peer) {
+    this.nodeId = nodeId;
     this.peer = peer;
   }
 
@@ -38,6 +44,10 @@ final class RemoteReader {
       return Health.SILENT;
     }
     return isLagging ? Health.LAGGING : Health.CURRENT;
+  }
+
+  boolean refusesPuts() {
+    return isMemoryFull && unansweredPollCount <= MEMORY_REPORT_EXPIRY_POLLS;
   }
 
   boolean isHealthierThan(RemoteReader other) {

@@ -93,7 +93,15 @@ public final class Reader {
   /** A stopping reader still answers what is in flight, while the gateways turn to others. */
   private ReaderProgress createProgress() {
     return new ReaderProgress(
-        state.getAppliedSnapshot(), isServing && !context.health().isStopping, shard.buckets());
+        state.getAppliedSnapshot(),
+        isServing && !context.health().isStopping,
+        isMemoryFull(),
+        shard.buckets());
+  }
+
+  /** Replay ignores the limit, because a verdict must depend on the log alone (rule 8). */
+  private boolean isMemoryFull() {
+    return state.getStore().getUsedBytes() > settings.memoryLimitBytes();
   }
 
   private ShardState createEmptyState() {
@@ -120,6 +128,7 @@ public final class Reader {
             && lagMonitor.updateLag(appliedOffset + 1, releases.getEndOffset());
     context.health().appliedOffset = appliedOffset;
     context.health().isReaderServing = isServing;
+    context.health().isMemoryFull = isMemoryFull();
     if (isServing) {
       reads.answerRequests(state);
     } else {
@@ -153,6 +162,14 @@ public final class Reader {
         "reader_memory_bytes",
         "Native memory of the record store",
         () -> state.getStore().getMemoryBytes());
+    metrics.setGauge(
+        "reader_used_bytes",
+        "Size of the records, tombstones and indexes",
+        () -> state.getStore().getUsedBytes());
+    metrics.setGauge(
+        "reader_memory_limit_bytes",
+        "Value of reader_used_bytes above which puts are refused",
+        settings::memoryLimitBytes);
   }
 
   private final class LogListener implements LogTailer.Listener, Checkpoints.Listener {

@@ -14,6 +14,7 @@ import io.sealstore.transaction.store.StoreSettings;
  * @param maxQueuedBytes the bound on the waiting requests, and on the unsent replies to one peer
  * @param snapshotRetentionNanos how long an unused snapshot stays readable while memory allows
  * @param digestHistorySize the number of recent offsets whose digests can be compared
+ * @param memoryLimitBytes the size of the records and indexes above which gateways refuse puts
  */
 public record ReaderSettings(
     ReplayFormat replayFormat,
@@ -22,7 +23,8 @@ public record ReaderSettings(
     int maxReplyBytes,
     long maxQueuedBytes,
     long snapshotRetentionNanos,
-    int digestHistorySize) {
+    int digestHistorySize,
+    long memoryLimitBytes) {
   public static final ReaderSettings DEFAULT =
       new ReaderSettings(
           ReplayFormat.DEFAULT,
@@ -31,5 +33,18 @@ public record ReaderSettings(
           4 << 20,
           32 << 20,
           SECONDS.toNanos(60),
-          1 << 18);
+          1 << 18,
+          Long.MAX_VALUE);
+
+  public ReaderSettings withMemoryLimit(long limitBytes) {
+    return new ReaderSettings(
+        replayFormat,
+        store,
+        checkpoints,
+        maxReplyBytes,
+        maxQueuedBytes,
+        snapshotRetentionNanos,
+        digestHistorySize,
+        limitBytes);
+  }
 }

@@ -188,6 +188,11 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     return undoLog.getSizeBytes();
   }
 
+  /** Returns the size of the records, tombstones and indexes. Purging tombstones lowers it. */
+  public long getUsedBytes() {
+    return allocator.getAllocatedBytes();
+  }
+
   /** Returns the native memory in use, including indexes, undo log and free blocks. */
   public long getMemoryBytes() {
     return allocator.getMemoryBytes() + undoAllocator.getMemoryBytes();

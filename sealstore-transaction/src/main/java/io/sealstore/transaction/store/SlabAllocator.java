@@ -45,6 +45,7 @@ final class SlabAllocator implements AutoCloseable {
   private long chunkEnd;
   private long carvedBytes;
   private long largeBlockBytes;
+  private long allocatedBytes;
 
   /**
    * Huge pages make random access faster, but the first access to one can pause for milliseconds in
@@ -65,6 +66,7 @@ final class SlabAllocator implements AutoCloseable {
 
   long allocateBlock(int sizeBytes) {
     int blockBytes = roundUpSize(sizeBytes);
+    allocatedBytes += blockBytes;
     if (blockBytes > maxSlabBlockBytes) {
       largeBlockBytes += blockBytes;
       return allocateNative((long) blockBytes + READABLE_BYTES, LARGE_BLOCK_ALIGNMENT);
@@ -92,6 +94,7 @@ final class SlabAllocator implements AutoCloseable {
   /** {@code sizeBytes} must round up to the same size as when the block was allocated. */
   void freeBlock(long block, int sizeBytes) {
     int blockBytes = roundUpSize(sizeBytes);
+    allocatedBytes -= blockBytes;
     if (blockBytes > maxSlabBlockBytes) {
       if (!nativeAllocations.remove(block)) {
         throw new IllegalStateException("block=" + block + " is not allocated");
@@ -118,6 +121,11 @@ final class SlabAllocator implements AutoCloseable {
   /** Returns the size of the largest block that lies in a page. */
   int getMaxSlabBlockBytes() {
     return maxSlabBlockBytes;
+  }
+
+  /** Returns the size of the blocks that have not been freed. */
+  long getAllocatedBytes() {
+    return allocatedBytes;
   }
 
   /** Returns the size of the large blocks and of all pages that have ever been used. */

@@ -217,7 +217,8 @@ class GatewayTest {
   private void startReader(Environment reader) {
     var buckets = BucketRange.ofShard(reader.getSelf().nodeId().charAt(0) - '0', 2);
     reader.addMessageHandler(
-        PollReader.class, (sender, _) -> sender.send(new ReaderProgress(SNAPSHOT, true, buckets)));
+        PollReader.class,
+        (sender, _) -> sender.send(new ReaderProgress(SNAPSHOT, true, false, buckets)));
     reader.addMessageHandler(
         ShardRead.class,
         (sender, read) -> {

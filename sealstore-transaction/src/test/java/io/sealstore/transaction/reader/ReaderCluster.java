@@ -44,7 +44,8 @@ final class ReaderCluster implements Scheduler, AutoCloseable {
           /* maxReplyBytes= */ 1000,
           /* maxQueuedBytes= */ 10_000,
           /* snapshotRetentionNanos= */ SECONDS.toNanos(5),
-          /* digestHistorySize= */ 16);
+          /* digestHistorySize= */ 16,
+          /* memoryLimitBytes= */ Long.MAX_VALUE);
 
   private static final String LOG_NODE_ID = "log";
 

@@ -1,0 +1,101 @@
+package io.sealstore.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sealstore.Key;
+import io.sealstore.client.NotAppliedException;
+import io.sealstore.protocol.BucketRange;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class FullMemoryScenarioTest {
+  private static final int VALUE_BYTES = 10_000;
+  private static final long LIMIT_BYTES = 35_000;
+  private static final Duration POLL_DELAY = Duration.ofMillis(300);
+  private static final List<Integer> FULL_SHARD_RECORDS = listRecordIndexes(0);
+
+  @Test
+  void refusesPutsIntoFullShardUntilRecordsAreDeleted() {
+    try (var cluster = startClusterWithFullShard()) {
+      var client = new ScenarioClient(cluster);
+      assertPutIsRefused(client);
+      var status = cluster.fetchStatus().orElseThrow();
+      assertThat(status.isAvailable()).isTrue();
+      assertThat(status.problems())
+          .singleElement()
+          .satisfies(problem ->
+              assertThat(problem.cause()).contains("[reader-0, reader-2]", "memory limit"));
+      client.commitRecord(listRecordIndexes(1).getFirst(), VALUE_BYTES);
+
+      cluster.waitForResult(
+          client
+              .getApi()
+              .runTransaction(transaction -> {
+                transaction.delete(createKey(FULL_SHARD_RECORDS.getFirst()));
+                return CompletableFuture.completedFuture(true);
+              }));
+      cluster.waitUntil(
+          () -> !cluster.getNode("reader-0").getHealth().isMemoryFull(), Duration.ofSeconds(10));
+      cluster.runFor(POLL_DELAY);
+
+      assertThat(cluster.fetchStatus().orElseThrow().problems()).isEmpty();
+      client.commitRecord(FULL_SHARD_RECORDS.getLast(), 10);
+    }
+  }
+
+  @Test
+  void restoresAndServesRecordsAboveLimit() {
+    try (var cluster = startClusterWithFullShard()) {
+      var readers = List.of(cluster.getNode("reader-0"), cluster.getNode("reader-2"));
+      readers.forEach(SimulatedNode::kill);
+      readers.forEach(SimulatedNode::start);
+      cluster.runFor(Duration.ofSeconds(3));
+
+      var client = new ScenarioClient(cluster);
+      for (int index : FULL_SHARD_RECORDS.subList(0, 4)) {
+        var result = client.getApi().runReadOnly(view -> view.get(createKey(index)));
+        assertThat(cluster.waitForResult(result).value()).isPresent();
+      }
+      assertPutIsRefused(client);
+    }
+  }
+
+  /** The fourth record exceeds the limit, and commits because it was admitted below the limit. */
+  private static SimulatedCluster startClusterWithFullShard() {
+    ClusterSpec spec = ClusterSpec.of(1, 1, 2, 0);
+    var cluster =
+        SimulatedCluster.startCluster(
+            1, spec.withSettings(spec.settings().withReaderMemoryLimit(LIMIT_BYTES)));
+    var client = new ScenarioClient(cluster);
+    FULL_SHARD_RECORDS.subList(0, 4).forEach(index -> client.commitRecord(index, VALUE_BYTES));
+    cluster.runFor(POLL_DELAY);
+    return cluster;
+  }
+
+  private static void assertPutIsRefused(ScenarioClient client) {
+    assertThatThrownBy(() -> client.commitRecord(FULL_SHARD_RECORDS.getLast(), 10))
+        .cause()
+        .isInstanceOfSatisfying(
+            NotAppliedException.class,
+            failure ->
+                assertThat(failure.getReason()).isEqualTo(NotAppliedException.Reason.MEMORY_FULL))
+        .hasMessageContaining("node=reader-");
+  }
+
+  private static List<Integer> listRecordIndexes(int shard) {
+    BucketRange buckets = BucketRange.ofShard(shard, 2);
+    return IntStream.range(0, 30)
+        .filter(
+            index -> buckets.contains(BucketRange.getBucket(createKey(index).getPartitionHash())))
+        .boxed()
+        .toList();
+  }
+
+  private static Key createKey(int index) {
+    return Key.of(ScenarioClient.TABLE, "record-" + index);
+  }
+}
