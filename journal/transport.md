@@ -71,3 +71,20 @@ The load came from one client thread and did not look for the cluster's limit, s
 barriers cost. The 16 x 256 echo took 0.213 us with Parallel and 0.217 us with ZGC. Nodes first used ZGC, because a pause of
 the sequencer or a gateway delays the release of every later position. Parallel had only the one or two threads that a
 local node gets, and G1 was not tried then; it has since replaced ZGC (`garbage-collection.md`).
+
+## A bound for all connections together
+
+A review found that only single connections were bounded: 24 MiB for a partial frame and 64 MiB of unsent output. By
+arithmetic, 64 clients that stop reading fill the 4 GiB of direct memory, and the next allocation then fails in whichever
+role sends. This was not reproduced at full size; the tests use limits of 1 and 16 MiB.
+
+The options were compared by reasoning, not by measurement:
+
+- Stop reading at the limit. Partial frames then never complete, and heartbeats stop with them.
+- Close the connection that crosses the limit. That is usually a busy, healthy one.
+- Close the connections that hold the most. Every sender already survives a lost connection. This was chosen.
+
+Exact accounting would need a listener on every write and a subtraction on every path that closes a channel.
+`InboundPeers` only adds: its counter is an upper bound, and when that passes 1 GiB it measures all connections, closes
+the largest until 768 MiB remain, and restarts from the measured total. That costs one addition per write, and at most
+one pass over the connections per 256 MiB of traffic.
