@@ -59,7 +59,7 @@ unrelated commits had changed what each seed does, showed how much of that was c
 | 3 sequencer-resumes | 1 | 1 | seeds |
 | 3 restarted-replica-serves | not run | not run | conformance |
 | 3 vote-without-query | not run | not run | conformance, once a scenario withheld `LayoutQuery`; it survived before |
-| 4 plain-majority, no-refusal | 6, 58 | 61, 58 | seeds |
+| 4 plain-majority, no-refusal | 6, 58 | 61, 58 | `RecoveryQuorumTest`: both survived the seeds in a third run |
 | 5 ignore-markers, acknowledge-after-seal, seal-one-stripe | 1, 4, 5 | 1, 2, 37 | seeds |
 | 5 no-copy | survived | not run | conformance |
 | 5 ignore-accepted-layout | 157 | 136 | conformance |
@@ -75,7 +75,7 @@ unrelated commits had changed what each seed does, showed how much of that was c
 The surprise was rule 7: 200 seeds passed with a read barrier that asks no replica at all. A stale read needs a
 sequencer, a gateway and a reader on one side of a partition while another client commits on the other, and we assume
 that random partitions rarely arrange that. The random runs are no evidence for rule 7; the scenarios are. Mutants that
-needed more than 100 seeds moved to a deterministic test.
+needed more than 50 seeds moved to a deterministic test.
 
 Conformance catches a broken rule at the step that breaks it. The oracles need the further fault that makes it harmful,
 such as the loss of the one disk that holds an entry that was not copied.
