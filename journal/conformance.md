@@ -59,7 +59,7 @@ unrelated commits had changed what each seed does, showed how much of that was c
 | 3 sequencer-resumes | 1 | 1 | seeds |
 | 3 restarted-replica-serves | not run | not run | conformance |
 | 3 vote-without-query | not run | not run | conformance, once a scenario withheld `LayoutQuery`; it survived before |
-| 4 plain-majority, no-refusal | 6, 58 | 61, 58 | `RecoveryQuorumTest`: both survived the seeds in a third run |
+| 4 plain-majority, no-refusal | 6, 58 | 61, 58 | `RecoveryQuorumTest`, `ReconfigurationTest`: both survived the seeds in a third run |
 | 5 ignore-markers, acknowledge-after-seal, seal-one-stripe | 1, 4, 5 | 1, 2, 37 | seeds |
 | 5 no-copy | survived | not run | conformance |
 | 5 ignore-accepted-layout | 157 | 136 | conformance |
