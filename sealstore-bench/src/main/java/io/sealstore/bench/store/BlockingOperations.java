@@ -1,17 +1,22 @@
 package io.sealstore.bench.store;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.sealstore.Key;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 
 /**
  * Runs the idempotent transactions of loading and auditing, which may block and may be repeated.
  */
 public final class BlockingOperations {
-  private static final int MAX_TRY_COUNT = 10;
+  private static final long TIMEOUT_SECONDS = 100;
+  private static final long BACKOFF_MILLIS = 100;
 
   private final Store.Connection connection;
   private final Store.Client client;
@@ -50,10 +55,10 @@ public final class BlockingOperations {
   public CompletableFuture<List<Optional<byte[]>>> startTransaction(
       List<Key> readKeys, BiConsumer<List<Optional<byte[]>>, Store.Writes> decision) {
     var result = new CompletableFuture<List<Optional<byte[]>>>();
+    long deadlineNanos = System.nanoTime() + SECONDS.toNanos(TIMEOUT_SECONDS);
     var operation =
         new Store.Operation() {
           private List<Optional<byte[]>> lastValues = List.of();
-          private int tryCount;
 
           @Override
           public List<Key> getReadKeys() {
@@ -70,11 +75,16 @@ public final class BlockingOperations {
           public void handleResult(Store.Result outcome, int conflictCount) {
             if (outcome == Store.Result.COMMITTED || outcome == Store.Result.DECLINED) {
               result.complete(lastValues);
-            } else if (++tryCount < MAX_TRY_COUNT) {
-              client.runOperation(this);
+            } else if (System.nanoTime() - deadlineNanos < 0) {
+              long delayMillis = ThreadLocalRandom.current().nextLong(2 * BACKOFF_MILLIS);
+              var _ =
+                  connection
+                      .getEventLoop()
+                      .schedule(() -> client.runOperation(this), delayMillis, MILLISECONDS);
             } else {
               handleError(
-                  new IllegalStateException("result=" + outcome + " after tryCount=" + tryCount));
+                  new IllegalStateException(
+                      "result=" + outcome + " after timeoutSeconds=" + TIMEOUT_SECONDS));
             }
           }
 
