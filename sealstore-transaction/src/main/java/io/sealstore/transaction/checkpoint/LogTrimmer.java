@@ -100,7 +100,11 @@ final class LogTrimmer {
     sentTrimOffset = trim.trimOffset();
     sentAnchorOffset = trim.anchorOffset();
     sendNanos = environment.getNanoTime();
-    environment.getPeer(context.layouts().getLayout().sequencer().nodeId()).send(trim);
+    // A reader can restore from an anchor before any layout server has answered it.
+    Layout layout = context.layouts().getLayout();
+    if (layout.isBootstrapped()) {
+      environment.getPeer(layout.sequencer().nodeId()).send(trim);
+    }
     List<String> storageIds = context.topology().getNodeIds(Role.STORAGE);
     for (int index = 0; index < storageIds.size(); index++) {
       if (buckets.contains(index * BucketRange.BUCKET_COUNT / storageIds.size())) {
