@@ -10,7 +10,6 @@ import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.transaction.format.ConflictSection.RecordView;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -30,7 +29,6 @@ public final class BatchEntry {
   private static final int KEY_SIZE_OFFSET = 4;
   private static final int IS_DELETE_OFFSET = 6;
   private static final int KEY_OFFSET = 7;
-  private static final int NO_FRAGMENT = 0;
 
   private final BucketRange buckets;
   private final ConflictSection section = new ConflictSection();
@@ -38,8 +36,11 @@ public final class BatchEntry {
   private long batchId;
   private int fullSizeBytes;
 
-  /** For each write, the offset of its fragment, or {@link #NO_FRAGMENT} for another shard's. */
+  /** The offsets of this shard's fragments, in the order of their writes. */
   private int[] fragmentOffsets = {};
+
+  /** For each write and for the end of the section, the number of this shard's writes before it. */
+  private int[] fragmentStarts = {};
 
   public BatchEntry(BucketRange buckets) {
     this.buckets = buckets;
@@ -81,17 +82,11 @@ public final class BatchEntry {
     gatewayIncarnation = header.getLong();
     batchId = header.getLong();
     fullSizeBytes = header.limit() + header.getInt();
+    countShardWrites();
     try {
       indexFragments(entry);
     } catch (IndexOutOfBoundsException e) {
       throw new MalformedDataException("invalid payload: " + e.getMessage(), e);
-    }
-    for (int writeIndex = 0; writeIndex < section.getWriteCount(); writeIndex++) {
-      int bucket = BucketRange.getBucket(section.getPartitionHash(writeIndex));
-      if (buckets.contains(bucket) != (fragmentOffsets[writeIndex] != NO_FRAGMENT)) {
-        throw new MalformedDataException(
-            "writeIndex=" + writeIndex + " has no fragment with tag=" + bucket);
-      }
     }
   }
 
@@ -115,33 +110,56 @@ public final class BatchEntry {
   /** Passes this shard's mutations of {@code record} to {@code sink}. */
   public void emitMutations(RecordView record, long position, MutationSink sink) {
     byte[] entry = section.getBytes();
-    for (int writeIndex = record.getWriteStart(); writeIndex < record.getWriteEnd(); writeIndex++) {
-      int offset = fragmentOffsets[writeIndex];
-      if (offset != NO_FRAGMENT) {
-        int keySize = Bytes.getUnsignedShort(entry, offset + KEY_SIZE_OFFSET);
-        int fragmentSize = Bytes.getInt(entry, offset - Integer.BYTES);
-        boolean isDelete = entry[offset + IS_DELETE_OFFSET] != 0;
-        sink.applyMutation(
-            position,
-            entry,
-            offset + KEY_OFFSET,
-            keySize,
-            offset + KEY_OFFSET + keySize,
-            isDelete ? MutationSink.DELETE : fragmentSize - KEY_OFFSET - keySize);
-      }
+    int endIndex = fragmentStarts[record.getWriteEnd()];
+    for (int index = fragmentStarts[record.getWriteStart()]; index < endIndex; index++) {
+      int offset = fragmentOffsets[index];
+      int keySize = Bytes.getUnsignedShort(entry, offset + KEY_SIZE_OFFSET);
+      int fragmentSize = Bytes.getInt(entry, offset - Integer.BYTES);
+      boolean isDelete = entry[offset + IS_DELETE_OFFSET] != 0;
+      sink.applyMutation(
+          position,
+          entry,
+          offset + KEY_OFFSET,
+          keySize,
+          offset + KEY_OFFSET + keySize,
+          isDelete ? MutationSink.DELETE : fragmentSize - KEY_OFFSET - keySize);
+    }
+  }
+
+  /** Has no branch on a write's shard, which the CPU could not predict. */
+  private void countShardWrites() {
+    int writeCount = section.getWriteCount();
+    if (fragmentStarts.length <= writeCount) {
+      fragmentStarts = new int[2 * writeCount + 1];
+      fragmentOffsets = new int[2 * writeCount];
+    }
+    int shardWriteCount = 0;
+    for (int writeIndex = 0; writeIndex < writeCount; writeIndex++) {
+      int bucket = BucketRange.getBucket(section.getPartitionHash(writeIndex));
+      int signBitIfContained = (bucket - buckets.to()) & ~(bucket - buckets.from());
+      shardWriteCount += signBitIfContained >>> (Integer.SIZE - 1);
+      fragmentStarts[writeIndex + 1] = shardWriteCount;
     }
   }
 
   private void indexFragments(byte[] entry) {
-    if (fragmentOffsets.length < section.getWriteCount()) {
-      fragmentOffsets = new int[2 * section.getWriteCount()];
-    }
-    Arrays.fill(fragmentOffsets, 0, section.getWriteCount(), NO_FRAGMENT);
+    int fragmentCount = 0;
     for (var cursor = new FragmentCursor(entry); cursor.advance(); ) {
       if (buckets.contains(cursor.getTag())) {
-        fragmentOffsets[findWriteIndex(entry, cursor.getOffset(), cursor.getSize())] =
-            cursor.getOffset();
+        int writeIndex = findWriteIndex(entry, cursor.getOffset(), cursor.getSize());
+        if (fragmentStarts[writeIndex] != fragmentCount
+            || fragmentStarts[writeIndex + 1] == fragmentCount) {
+          throw new MalformedDataException(
+              "writeIndex=" + writeIndex + " is not the next write of " + buckets);
+        }
+        fragmentOffsets[fragmentCount++] = cursor.getOffset();
       }
+    }
+    int expectedCount = fragmentStarts[section.getWriteCount()];
+    if (fragmentCount != expectedCount) {
+      throw new MalformedDataException(
+          "fragmentCount=%d of %s is below writeCount=%d"
+              .formatted(fragmentCount, buckets, expectedCount));
     }
   }
 

@@ -2,70 +2,73 @@ package io.sealstore.transaction.replay;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An exact table of rows that consist of a key and further values. Rows are stored in the order of
- * their insertion, and only the small open-addressing index is accessed at random: a slot holds a
- * row number and a fingerprint of its key, so looking up an absent key rarely touches a row.
+ * their insertion. The index has groups of eight slots, whose one-byte fingerprints share a word.
+ * Looking up an absent key usually reads one word and takes no unpredictable branch.
  */
 final class HashGeneration extends Generation {
   static final int NO_ROW = -1;
+  static final int MAX_ROW_COUNT = 1 << Character.SIZE;
 
   private static final long KEY_MULTIPLIER = 0x9E3779B97F4A7C15L;
-  private static final int EMPTY_SLOT = 0;
-
-  private static final int SLOTS_PER_FILTER_WORD = 8;
+  private static final int GROUP_SIZE = Long.BYTES;
+  private static final long ONE_PER_BYTE = 0x0101010101010101L;
+  private static final long LOW_BITS_PER_BYTE = 0x7F7F7F7F7F7F7F7FL;
 
   private final int rowWidth;
   private final long[] cells;
 
   /**
-   * At most half full. The bits that address a slot also hold its row number, which starts at 1.
+   * Per group, its fingerprints, which are not 0 and fill the word from its lowest byte. A full
+   * group overflows into the next. At most half of all slots are used.
    */
-  private final int[] slots;
+  private final long[] groups;
+
+  /** Per slot, the number of its row. It is valid only if the slot has a fingerprint. */
+  private final char[] rowNumbers;
 
   private int rowCount;
-
-  /**
-   * A Bloom filter of a full generation, with four bits in one word per key. A read with an old
-   * snapshot visits many cold generations, and this is a quarter of the size of their slots.
-   */
-  private long @Nullable [] filter;
 
   HashGeneration(int rowWidth, int maxRowCount) {
     this(
         rowWidth,
         new long[maxRowCount * rowWidth],
-        new int[Integer.highestOneBit(4 * maxRowCount - 1)]);
+        Math.ceilDiv(Integer.highestOneBit(4 * maxRowCount - 1), GROUP_SIZE));
   }
 
-  private HashGeneration(int rowWidth, long[] cells, int[] slots) {
+  private HashGeneration(int rowWidth, long[] cells, int groupCount) {
     this.rowWidth = rowWidth;
     this.cells = cells;
-    this.slots = slots;
+    this.groups = new long[groupCount];
+    this.rowNumbers = new char[groupCount * GROUP_SIZE];
   }
 
   /** Returns the row of {@code key}, or {@link #NO_ROW}. */
   int findRow(long key) {
-    if (filter != null && (getFilterBits(key) & ~filter[mixKey(key) & (filter.length - 1)]) != 0) {
-      return NO_ROW;
+    long pattern = getFingerprint(key) * ONE_PER_BYTE;
+    for (int group = getHomeGroup(key); ; group = getNextGroup(group)) {
+      long fingerprints = groups[group];
+      for (long matches = markZeroBytes(fingerprints ^ pattern);
+          matches != 0;
+          matches &= matches - 1) {
+        int slot = group * GROUP_SIZE + Long.numberOfTrailingZeros(matches) / Byte.SIZE;
+        int row = rowNumbers[slot] * rowWidth;
+        if (cells[row] == key) {
+          return row;
+        }
+      }
+      if (hasFreeSlot(fingerprints)) {
+        return NO_ROW;
+      }
     }
-    int slot = slots[findSlotIndex(key)];
-    return slot == EMPTY_SLOT ? NO_ROW : getRow(slot);
   }
 
   /** Returns the row of {@code key}, which is added if it is absent. */
   int putRow(long key) {
-    int slotIndex = findSlotIndex(key);
-    if (slots[slotIndex] == EMPTY_SLOT) {
-      cells[rowCount * rowWidth] = key;
-      slots[slotIndex] = getFingerprint(key) | ++rowCount;
-      if (isFull()) {
-        filter = createFilter();
-      }
-    }
-    return getRow(slots[slotIndex]);
+    int row = findRow(key);
+    return row != NO_ROW ? row : addRow(key);
   }
 
   /** Returns the value at {@code column} of {@code row}. The first value is at column 1. */
@@ -77,9 +80,10 @@ final class HashGeneration extends Generation {
     cells[row + column] = value;
   }
 
-  /** Loads the cache line at which the search for {@code key} starts. */
-  int loadHomeSlot(long key) {
-    return slots[getHomeSlotIndex(key)];
+  /** Loads the fingerprints and row numbers at which the search for {@code key} starts. */
+  long loadHomeSlot(long key) {
+    int group = getHomeGroup(key);
+    return groups[group] + rowNumbers[group * GROUP_SIZE];
   }
 
   @Override
@@ -89,15 +93,14 @@ final class HashGeneration extends Generation {
 
   @Override
   void clearRows() {
-    Arrays.fill(slots, EMPTY_SLOT);
+    Arrays.fill(groups, 0);
     rowCount = 0;
-    filter = null;
   }
 
   @Override
   HashGeneration takeSnapshot() {
     // An export needs no index.
-    var copy = new HashGeneration(rowWidth, Arrays.copyOf(cells, rowCount * rowWidth), new int[0]);
+    var copy = new HashGeneration(rowWidth, Arrays.copyOf(cells, rowCount * rowWidth), 0);
     copy.rowCount = rowCount;
     copy.highestPosition = highestPosition;
     return copy;
@@ -127,44 +130,39 @@ final class HashGeneration extends Generation {
     return rowCount * rowWidth * Long.BYTES;
   }
 
-  private long[] createFilter() {
-    long[] words = new long[Math.max(1, slots.length / SLOTS_PER_FILTER_WORD)];
-    for (int row = 0; row < cells.length; row += rowWidth) {
-      words[mixKey(cells[row]) & (words.length - 1)] |= getFilterBits(cells[row]);
+  private int addRow(long key) {
+    int group = getHomeGroup(key);
+    while (!hasFreeSlot(groups[group])) {
+      group = getNextGroup(group);
     }
-    return words;
+    int usedCount = GROUP_SIZE - (Long.numberOfLeadingZeros(groups[group]) >>> 3);
+    groups[group] |= getFingerprint(key) << (usedCount * Byte.SIZE);
+    rowNumbers[group * GROUP_SIZE + usedCount] = (char) rowCount;
+    int row = rowCount++ * rowWidth;
+    cells[row] = key;
+    return row;
   }
 
-  /** A shift uses only the low six bits of its distance. */
-  private static long getFilterBits(long key) {
-    return 1L << key | 1L << (key >>> 6) | 1L << (key >>> 12) | 1L << (key >>> 18);
+  private int getHomeGroup(long key) {
+    return (int) ((key * KEY_MULTIPLIER) >>> Integer.SIZE) & (groups.length - 1);
   }
 
-  /** Returns the index of the slot of {@code key}, or of the empty slot where it belongs. */
-  private int findSlotIndex(long key) {
-    int mask = slots.length - 1;
-    int fingerprint = getFingerprint(key);
-    for (int index = getHomeSlotIndex(key); ; index = (index + 1) & mask) {
-      int slot = slots[index];
-      if (slot == EMPTY_SLOT || ((slot & ~mask) == fingerprint && cells[getRow(slot)] == key)) {
-        return index;
-      }
-    }
+  private int getNextGroup(int group) {
+    return (group + 1) & (groups.length - 1);
   }
 
-  private int getHomeSlotIndex(long key) {
-    return mixKey(key) & (slots.length - 1);
+  /** Returns a value from 1 to 255. */
+  private static long getFingerprint(long key) {
+    long highestByte = (key * KEY_MULTIPLIER) >>> (Long.SIZE - Byte.SIZE);
+    return Math.max(1, (int) highestByte);
   }
 
-  private int getFingerprint(long key) {
-    return mixKey(key) & -slots.length;
+  private static boolean hasFreeSlot(long fingerprints) {
+    return fingerprints >>> (Long.SIZE - Byte.SIZE) == 0;
   }
 
-  private int getRow(int slot) {
-    return ((slot & (slots.length - 1)) - 1) * rowWidth;
-  }
-
-  private static int mixKey(long key) {
-    return (int) ((key * KEY_MULTIPLIER) >>> Integer.SIZE);
+  /** Returns a word with the highest bit of exactly those bytes that are 0 in {@code word}. */
+  private static long markZeroBytes(long word) {
+    return ~(((word & LOW_BITS_PER_BYTE) + LOW_BITS_PER_BYTE) | word | LOW_BITS_PER_BYTE);
   }
 }

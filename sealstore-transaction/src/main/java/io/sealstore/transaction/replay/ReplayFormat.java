@@ -29,6 +29,8 @@ public record ReplayFormat(
     checkMinimum("writesPerGeneration", writesPerGeneration, 1);
     checkMinimum("sortKeyBytesPerGeneration", sortKeyBytesPerGeneration, 1);
     checkMinimum("clientsPerGeneration", clientsPerGeneration, 1);
+    Limits.checkLimit("writesPerGeneration", writesPerGeneration, HashGeneration.MAX_ROW_COUNT);
+    Limits.checkLimit("clientsPerGeneration", clientsPerGeneration, HashGeneration.MAX_ROW_COUNT);
   }
 
   private static void checkMinimum(String name, int value, int minimum) {

@@ -24,8 +24,12 @@ import org.jspecify.annotations.Nullable;
 final class OrderedIndex {
   private static final int MIN_LEAF_BYTES = 16;
 
+  /** Few enough that a traversal that ends early wastes little. */
+  private static final int PREFETCH_RECORD_COUNT = 16;
+
   private final SlabAllocator allocator;
   private final int nodeBytes;
+  private final LongList prefetchedRecords = new LongList();
 
   OrderedIndex(SlabAllocator allocator, int nodeBytes) {
     this.allocator = allocator;
@@ -89,16 +93,18 @@ final class OrderedIndex {
    *
    * @return false if {@code visitor} returned false, which ends the traversal
    */
-  static boolean visitRecords(
+  boolean visitRecords(
       long node, @Nullable KeySlice start, boolean isReverse, LongPredicate visitor) {
     int count = getCount(node);
     int endIndex = isReverse ? count - 1 : 0;
     int startIndex = start == null ? endIndex : findFloor(node, start);
     int step = isReverse ? -1 : 1;
     boolean isLeaf = getHeight(node) == 0;
-    for (int index = isReverse ? startIndex : Math.max(startIndex, 0);
-        index >= 0 && index < count;
-        index += step) {
+    int firstIndex = isReverse ? startIndex : Math.max(startIndex, 0);
+    for (int index = firstIndex; index >= 0 && index < count; index += step) {
+      if (isLeaf && (index - firstIndex) % PREFETCH_RECORD_COUNT == 0) {
+        prefetchRecords(node, index, step);
+      }
       boolean shouldContinue =
           isLeaf
               ? visitor.test(getRecord(node, index))
@@ -109,6 +115,18 @@ final class OrderedIndex {
       }
     }
     return true;
+  }
+
+  /** Records that were not inserted in order are scattered, so each would be a cache miss. */
+  private void prefetchRecords(long leaf, int firstIndex, int step) {
+    int count = getCount(leaf);
+    prefetchedRecords.size = 0;
+    for (int index = firstIndex;
+        index >= 0 && index < count && prefetchedRecords.size < PREFETCH_RECORD_COUNT;
+        index += step) {
+      prefetchedRecords.add(getRecord(leaf, index));
+    }
+    prefetchedRecords.prefetchBlocks();
   }
 
   /** Returns the new right sibling of {@code node} if it was split, or {@code NULL}. */

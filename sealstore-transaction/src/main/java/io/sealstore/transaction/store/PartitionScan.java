@@ -45,7 +45,9 @@ final class PartitionScan {
     }
     long root = index.findRoot(from);
     if (root != NULL) {
-      OrderedIndex.visitRecords(root, isReverse ? to : from, isReverse, this::visitRecord);
+      index
+          .getOrderedIndex()
+          .visitRecords(root, isReverse ? to : from, isReverse, this::visitRecord);
     }
     if (isReverse && firstRecord != NULL && !hasMore) {
       visitRecord(firstRecord);

@@ -174,13 +174,16 @@ public final class RecordCursor {
     }
     KeySlice start = order == 0 ? lastKey : null;
     return order < 0
-        || OrderedIndex.visitRecords(
-            RecordIndex.getRoot(head.block()),
-            start,
-            /* isReverse= */ false,
-            record ->
-                (start != null && start.compareSortKey(record) >= 0)
-                    || visitRecord(record, bucket, visitor));
+        || store
+            .getIndex()
+            .getOrderedIndex()
+            .visitRecords(
+                RecordIndex.getRoot(head.block()),
+                start,
+                /* isReverse= */ false,
+                record ->
+                    (start != null && start.compareSortKey(record) >= 0)
+                        || visitRecord(record, bucket, visitor));
   }
 
   /** Returns whether to continue, and otherwise saves the position. */

@@ -54,6 +54,10 @@ final class RecordIndex {
     return partitionIndex;
   }
 
+  OrderedIndex getOrderedIndex() {
+    return orderedIndex;
+  }
+
   TableBuckets getTableBuckets() {
     return tableBuckets;
   }

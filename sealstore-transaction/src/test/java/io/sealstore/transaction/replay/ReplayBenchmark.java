@@ -7,51 +7,90 @@ import io.sealstore.protocol.log.TagRange;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.transaction.format.BatchEntry;
+import io.sealstore.transaction.format.MutationSink;
+import io.sealstore.transaction.store.RecordStore;
+import io.sealstore.transaction.store.StoreSettings;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Measures how many onsale-shaped transactions one core decides per second, without a record store.
- * The arguments are the shard count and the age of each snapshot in transactions. Run it with the
- * test classpath and {@code -Xms3g -XX:+AlwaysPreTouch}.
+ * Measures the thread CPU time in which one core replays onsale-shaped transactions. The arguments
+ * are the shard count, the age of each snapshot in transactions, and whether to write to a record
+ * store. Each pass has a new replayer, and overwrites the records that the first pass inserted. Run
+ * it with the test classpath and {@code -Xms3g -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages}.
  */
 final class ReplayBenchmark {
   private static final int BATCH_SIZE = 128;
   private static final int ENTRY_COUNT = 24_000;
-  private static final int RUN_COUNT = 7;
+  private static final int PASS_COUNT = 7;
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-  private static long mutationCount;
+  private final BucketRange buckets;
+  private final List<byte[]> entries;
+  private final @Nullable RecordStore store;
+  private final Metrics metrics = new Metrics();
+  private final MutationSink sink = this::applyMutation;
+  private Replayer replayer;
+  private int entryIndex;
+  private long passPosition;
 
-  private ReplayBenchmark() {}
+  private ReplayBenchmark(int shardCount, List<byte[]> entries, boolean hasStore) {
+    this.buckets = BucketRange.ofShard(0, shardCount);
+    this.entries = entries;
+    this.store = hasStore ? new RecordStore(StoreSettings.DEFAULT) : null;
+    this.replayer = new Replayer(ReplayFormat.DEFAULT, buckets, metrics);
+  }
 
   static void main(String[] args) {
-    BucketRange buckets = BucketRange.ofShard(0, Integer.parseInt(args[0]));
-    List<byte[]> entries = createEntries(buckets, Integer.parseInt(args[1]));
-    long recordCount = (long) ENTRY_COUNT * BATCH_SIZE;
-    for (int run = 0; run < RUN_COUNT; run++) {
-      var metrics = new Metrics();
-      var replayer = new Replayer(ReplayFormat.DEFAULT, buckets, metrics);
-      mutationCount = 0;
-      long startNanos = System.nanoTime();
-      for (int index = 0; index < entries.size(); index++) {
-        replayer.applyBatch(index + 1, entries.get(index), (_, _, _, _, _, _) -> mutationCount++);
-      }
-      long endNanos = System.nanoTime();
-      ReplaySnapshot snapshot = replayer.takeSnapshot();
+    int shardCount = Integer.parseInt(args[0]);
+    List<byte[]> entries = createEntries(shardCount, Integer.parseInt(args[1]));
+    var benchmark = new ReplayBenchmark(shardCount, entries, Boolean.parseBoolean(args[2]));
+    for (int pass = 0; pass < PASS_COUNT; pass++) {
+      double recordNanos = benchmark.measureRecordNanos(ENTRY_COUNT);
       System.out.printf(
-          "%.2fM records/s, committed=%d of %d, mutations=%d, logBytesPerRecord=%d,"
-              + " tableBytes=%d, snapshotMicros=%d%n",
-          recordCount * 1e3 / (endNanos - startNanos),
-          metrics.getCounter("replay_commits", "").getCount(),
-          recordCount,
-          mutationCount,
-          replayer.getLogBytes() / recordCount,
-          snapshot.getRowBytes(),
-          (System.nanoTime() - endNanos) / 1000);
+          "%.0f ns/record, %.2fM records/s, %s%n",
+          recordNanos, 1e3 / recordNanos, benchmark.describeState());
     }
   }
 
-  private static List<byte[]> createEntries(BucketRange buckets, int snapshotAge) {
+  /** Replays the next {@code entryCount} entries, which must not cross the end of a pass. */
+  private double measureRecordNanos(int entryCount) {
+    if (entryIndex == entries.size()) {
+      replayer = new Replayer(ReplayFormat.DEFAULT, buckets, metrics);
+      entryIndex = 0;
+      passPosition += Position.getSnapshotAt(ENTRY_COUNT);
+    }
+    long startNanos = THREADS.getCurrentThreadCpuTime();
+    for (int count = 0; count < entryCount; count++) {
+      replayer.applyBatch(entryIndex + 1, entries.get(entryIndex++), sink);
+      if (store != null) {
+        store.flushWrites();
+      }
+    }
+    return (double) (THREADS.getCurrentThreadCpuTime() - startNanos) / entryCount / BATCH_SIZE;
+  }
+
+  private void applyMutation(
+      long position, byte[] bytes, int keyOffset, int keySize, int valueOffset, int valueSize) {
+    if (store != null) {
+      store.applyMutation(
+          passPosition + position, bytes, keyOffset, keySize, valueOffset, valueSize);
+    }
+  }
+
+  private String describeState() {
+    return "commitCount=%d, verdictDigest=%x, recordDigest=%x"
+        .formatted(
+            metrics.getCounter("replay_commits", "").getCount(),
+            replayer.getDigest(),
+            store == null ? 0 : store.getDigest());
+  }
+
+  private static List<byte[]> createEntries(int shardCount, int snapshotAge) {
+    BucketRange buckets = BucketRange.ofShard(0, shardCount);
     var generator = new OnsaleRecords();
     var tags = new TagRange(buckets.from(), buckets.to());
     List<byte[]> entries = new ArrayList<>();

@@ -4,6 +4,8 @@ import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.transaction.SortKeyRange;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,9 +14,10 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
 /**
- * Measures a {@link RecordStore} with uniformly random keys. The argument is the record count:
- * three quarters are seats, 500 to a partition, and the rest are holds without a sort key. Keys are
- * created outside the timed sections. See journal/reader-state.md for the command and results.
+ * Measures the thread CPU time of a {@link RecordStore} with uniformly random keys. The argument is
+ * the record count: three quarters are seats, 500 to a partition, and the rest are holds without a
+ * sort key. Keys are created outside the timed sections. See journal/reader-state.md for the
+ * command and results.
  */
 final class RecordStoreBenchmark {
   /** A key, and its encoding followed by a value. */
@@ -24,6 +27,7 @@ final class RecordStoreBenchmark {
   private static final int ROUND_SIZE = 1024;
   private static final int OPERATION_COUNT = 2_000_000;
   private static final int BATCH_SIZE = 64;
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final RecordStore store;
@@ -68,6 +72,17 @@ final class RecordStoreBenchmark {
         1_000_000,
         _ -> createInput(Key.of("queue", "q", createId()), 64),
         this::putAll);
+    IntFunction<Input> randomStart = _ -> createInput(Key.of("queue", "q", createId()), 0);
+    measure(
+        "scan of 500 scattered rows",
+        8 * ROUND_SIZE,
+        randomStart,
+        inputs -> scanFromEach(inputs, 500));
+    measure(
+        "scan of 1 scattered row",
+        256 * ROUND_SIZE,
+        randomStart,
+        inputs -> scanFromEach(inputs, 1));
   }
 
   private void measure(
@@ -79,10 +94,10 @@ final class RecordStoreBenchmark {
         inputs.add(factory.apply(index));
       }
       offset++;
-      long startNanos = System.nanoTime();
+      long startNanos = THREADS.getCurrentThreadCpuTime();
       action.accept(inputs);
       store.flushWrites();
-      roundNanos[round] = System.nanoTime() - startNanos;
+      roundNanos[round] = THREADS.getCurrentThreadCpuTime() - startNanos;
     }
     Arrays.sort(roundNanos);
     System.out.printf(
@@ -114,9 +129,9 @@ final class RecordStoreBenchmark {
     try (var copy = new RecordStore(StoreSettings.DEFAULT)) {
       RecordCursor cursor = store.openCursor(BucketRange.ofShard(0, 8));
       for (boolean hasMore = true; hasMore; rowCount[0] = 0) {
-        long startNanos = System.nanoTime();
+        long startNanos = THREADS.getCurrentThreadCpuTime();
         hasMore = cursor.visitRecords(ROUND_SIZE, collector);
-        long middleNanos = System.nanoTime();
+        long middleNanos = THREADS.getCurrentThreadCpuTime();
         for (int row = 0; row < rowCount[0]; row++) {
           copy.restoreRecord(
               chunk,
@@ -128,7 +143,7 @@ final class RecordStoreBenchmark {
         }
         copy.flushWrites();
         traversalNanos += middleNanos - startNanos;
-        restoreNanos += System.nanoTime() - middleNanos;
+        restoreNanos += THREADS.getCurrentThreadCpuTime() - middleNanos;
       }
       long recordCount = copy.getRecordCount();
       System.out.printf(
@@ -200,6 +215,19 @@ final class RecordStoreBenchmark {
         throw new IllegalStateException(
             "key=" + input.key() + " has rowCount=" + result.rows().size());
       }
+    }
+  }
+
+  private void scanFromEach(List<Input> inputs, int limit) {
+    for (Input input : inputs) {
+      var range = new SortKeyRange(input.key().getSortKeyBytes(), new byte[0]);
+      store.scanPartition(
+          input.key(),
+          range,
+          /* isReverse= */ false,
+          Position.getSnapshotAt(offset),
+          limit,
+          4 << 20);
     }
   }
 
