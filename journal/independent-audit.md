@@ -1,0 +1,144 @@
+# Independent audit
+
+This audit was run and written by a model that had written none of the code. It installed the distribution archive on
+virtual machines, injected faults under load, and compared what clients received with each promise. It found no lost
+commit and no wrong answer. It found one failover bug, which is fixed, and several [missed targets](#targets).
+
+## Setup
+
+AMD EPYC virtual machines with 4 GiB per core. Their network is a user-space tunnel with a round trip of about 3 ms that
+takes up to one core per machine under load, and up to 25% of the CPU time was stolen at times. Throughput here says
+little about the product, and bulk transfers disturb commits more than they would on a real network.
+
+| Cluster | Machines | Shape | Load |
+|---|---|---|---|
+| Faults | 3 servers of 4 cores, a spare of 2, a client of 5 | `init` defaults and one spare, TLS | `onsale`, scale 0.05, 22,000 visits/s: about 20,000 commits/s, of 29,845 in a closed loop |
+| Scale 1 | 3 servers of 6 cores, a client of 4 | 2 shards, TLS, 24 GB of free disk each | 19,000 visits/s |
+| Soak | one of 8 cores, client included | `local start` defaults | scale 0.1, 8 connections, `--read-mode barrier` |
+
+Three builds were used, because the code changed meanwhile: **A** is `b92bedd`, **B** is `960db6a` and **C** is
+`3658db3`. Each fault ran once unless several figures are given.
+
+The fault runs had three clients: `bench onsale` with its audit, `sealstore check` (not at scale 1), and a ledger client
+that was written for this audit, is not in the repository, and shares only the client library with the project. Each of its
+14 writers increments a chain head, inserts a row with the new count, and replaces a marker record. Two of them retry
+with idempotency keys, and the others resolve unknown outcomes. Two more threads read heads and compare them with the
+highest count that any thread had seen before the call, and one follows the change feed. Every answer goes to a file on
+the client's machine, which a Python script compares with a table scan afterwards.
+
+Two controls show that the method can fail. The script reported a removed row, a duplicated marker and a changed
+version in an edited scan. A file that was written without fsync 2 s before a power loss was gone on all three servers.
+
+## Promises
+
+The ledger client recorded 1,017,511 acknowledged commits and 292,306 reads in eight runs. `check` found no anomaly in its
+six histories, and every `onsale` audit passed.
+
+| Promise | How it was checked | Result |
+|---|---|---|
+| 1. An acknowledged commit survives, and is never reported aborted | Each has its row, with the acknowledged position as version; no "not applied" has one | Held |
+| 2. Serializable in log order and real time | Each chain counts 1 to n in version order; a new count exceeds all acknowledged before the call; `check` | Held |
+| 3. One committed prefix, with a client's own commits | No read below an earlier acknowledgement or read; equal digests | Held |
+| 4. One entry per position | `log verify` after each run on the fault cluster | No difference and `missingEntryCount` 0. `complete` was false three times, correctly: a server lost power during one, and the spare was stopped for two |
+| 5. No append is lost silently | Every unknown outcome was resolved and compared with the table | Held |
+| An idempotency key commits once; a delete stays deleted | Chains have no gap; one marker per chain | Held |
+| The feed has every commit, once and in order | Its positions equal the rows' versions, across all restarts | Held |
+| Power loss of all nodes needs no operator | 10 times, once more during startup, 7 times with disks capped at 400 operations/s, 3 times with one server's disk emptied | Held |
+| An empty or older disk catches up | A replaced machine; a data directory from an earlier epoch | Held |
+| More than f nodes down: unavailable, with cause and remedy | Power loss of two servers | `status` named the missing quorum and the nodes to start |
+| More than f disks lost: no service, no silent loss | Two of three replicas started empty | Refused, naming both disks; `bootstrap` changed nothing; with the disks back, all commits were there |
+| A full disk refuses clearly and recovers | Filled by another program; twice by the log itself at scale 1 | `DISK_FULL`, nothing applied, resumed unaided |
+| Clocks affect no answer | Servers jumped by +1 h, -30 min and +3 h, and back | No anomaly, no epoch change |
+| A lagging or restoring reader decides alike | Verdict and record digests of both replicas at one offset | Equal after a lag, after a restore, and after a restore that trim overtook |
+
+## Commit gaps
+
+"All" is the longest time in which no ledger writer got a commit, and "one" the longest for a single writer. Without a
+fault, "all" is normally below 80 ms and "one" 50 to 250 ms, so the 100 ms target cannot be resolved finely here.
+
+| Fault | Build | All, ms | One, ms |
+|---|---|---|---|
+| Sequencer killed | A; C | 141, 164; 156, 199 | 259, 249; 203, 595 |
+| Sequencer paused | A; C | 618; 494 | 678; 580 |
+| Storage node killed | A; C | 141; < 80 | 181; 132 |
+| Storage node paused | A; C | < 80 | < 100 |
+| Reader killed | A; C | 111; 129 | 201; 259 |
+| Reader paused | C | < 80 | 113 |
+| Gateway killed | A; C | 154; < 80 | 206; 164 |
+| Gateway paused | C | < 80, 81 | 717, 754 |
+| Power loss of the sequencer's server | A | 562, 665 | 872, 705 |
+| Sequencer's server cut off | A, B | 679, 522 | 797, 648 |
+| Another server paused; lost power | A; B | < 80 | 708; 724 |
+| Another server destroyed and replaced | B | 190 | 765 |
+| Link between two servers cut | B | 152 | 920 |
+| A server cannot send; the sequencer's cannot receive | B | < 80; 778 | 699; 926 |
+| 5% loss, 30-50 ms delay, reordering and duplicates on one server | B | 84, by `bench` | not recorded |
+| 2% loss, 5 ms delay, reordering and duplicates on all | B | < 80 | 495 |
+| One disk capped at 20 operations/s; one disk full | B | 88; < 80 | 112; 136 |
+| Two disks full for 20 s | B | 20,089 | 20,396 |
+| Two servers without power for 11 s | B | 39,255 | 40,022 |
+| Power loss of all, scale 0.05 | A, B | 21,480, 32,122; 34,230 with a second loss | |
+| Power loss of all, scale 0.005, 2,000 visits/s | C | 10,174 to 12,960 | |
+
+## Targets
+
+| Target | Result |
+|---|---|
+| Sequencer killed: 300 ms; paused or cut off: 1 s | Met. A power loss is silent, so it takes the time of a pause. |
+| Storage node, reader or gateway: 100 ms, and 1 s for a gateway's own clients | Met for pauses and for a gateway's own clients. **Missed in four of six kills**, with 111 to 154 ms, 1 to 2 s after the kill in three of them. |
+| Latency objective again within 5 s | Not shown: the fault cluster missed it without any fault (cold p99 of 35 to 70 ms). |
+| Catch-up at 3x the append rate | Met: a reader 3.2M commits behind, 185 s of log, served again within 9 s, about 20x. A lag of 3.9M was overtaken by trim; that reader restored and served after 47 s. 5M was not reached. |
+| Serving within 60 s of a restart at 40M records | **Missed once**: 63 s with 11 GB of log (A: 3.5 s process start, 34 s restore, 25 s replay). 47 s with 6.7 GB (C). The log can reach 17 GB, so expect misses on such machines. Nothing was lost. |
+| 30 minutes without an epoch change | Met (A): 50,375 commits/s, 74% of the 67,903 of a closed loop; longest gap 57 ms. |
+| Flat memory and disk | Met. From minute 3 to 30 the readers went from 2,559 and 2,435 MiB to 2,598 and 2,440, and storage nodes from at most 586 to 608. Disk use, sampled each minute, rose from 7,300 to 11,651 MiB and fell to 7,457: the samples alias the trim cycle of about the same period. |
+| Checkpoints inside the latency objective | **Missed, though not because of checkpoints** (A): cold p99 28.7 ms against 25, hot p99 27.8, p99.9 47.9. Of the last 869 s, 22% of the seconds with a checkpoint exceeded 25 ms, and 19% of those without. |
+
+The soak was repeated with build C, but for only 570 s, at 70% of its closed-loop visit rate. It met the objective:
+54,794 commits/s, cold p99 22.5 ms, hot p99 21.9 ms, p99.9 46.3 ms, and no epoch change. Cold p99 exceeded 25 ms in 27 of
+326 seconds with a checkpoint and in 22 of 244 without. Sampled each second, disk use was a sawtooth with a constant
+range of 7,530 to 11,950 MiB. The memory of all nodes together was still rising slowly, from 6,437 to 6,701 MiB.
+
+Scale 1 loaded in 137 s and ran 28,768 commits/s in a closed loop (A). A reader with 20.1M records and 2.26 GB of keys
+and values used 3.37 GB for its store, 1.49 times as much. Its whole process used 5.7 to 6.3 GB (A) and 5.3 to 5.5 GB
+(C). The audit's table scans took 322 s.
+
+## Findings
+
+**A client waited 6 s for a paused gateway (fixed in `960db6a`).** One gateway was paused 3 s after the other had
+restarted, and no ledger writer committed for 6.1 s, the whole pause. From the code, not from a trace: a client that
+leaves an unhealthy gateway for a paused one gets a TCP connection from the kernel and then waits for the TLS handshake,
+and every earlier stall had doubled that timeout of 3 s. Only TLS clusters have it. It now doubles only with handshake
+timeouts, and starts at 600 ms after an unhealthy answer. With all readers paused for 1.5 s and one gateway for 10.5 s,
+every writer then resumed within 1.75 s. A new client still needs 3 s to leave a paused gateway.
+
+**A restarted process is a fault for longer than it seems.** Under load a process needed 3 to 7 s to start, and a reader
+at scale 0.05 over 6 s more. The first schedule paused the sequencer, and later a reader, 6 s after restarting its peer,
+and commits stopped for the whole pause: 6.2 and 6.1 s. These were two faults at once. In the first, two of three layout
+servers ran, but the group had shrunk to two members and needed both.
+
+**Heaps grew with garbage (A).** Storage nodes reached 7 GB during the load at scale 1, beside two readers on a machine
+of 24 GB. Build C limits a heap to 3 GiB; the load was not repeated with it.
+
+Open:
+
+- Restore, repair and unpaced checkpoints disturb commits. A reader restoring on the sequencer's machine caused gaps of
+  up to 475 ms for 20 s. After one power loss of all nodes, gaps of up to 650 ms went on for 35 s, until the next trim.
+  With build C, a reader's catch-up, a checkpoint and a failover together cut throughput by 40% for 18 s.
+- After a bulk load both replicas of a shard wrote a checkpoint at once, because the log was many times longer than the
+  previous, small checkpoint. The log filled disks of 4.3 times the checkpoint's size; the manual asks for 5. Under load
+  those disks filled again, and commits were refused for 35 s.
+- One cut link between two servers caused five epoch changes in 10 s.
+- With two disks lost, `status` names the right cause first, but then advises starting nodes that are running.
+
+Installation by the manual worked. `bootstrap` also waits for spare storage nodes, which the manual did not say, and it
+prints "The cluster is bootstrapped." for a cluster that refuses to serve. `cli.md` named the wrong garbage collector.
+
+## Not checked
+
+- The systemd unit: the machines had no systemd, so a script ran its command as the `sealstore` user.
+- Tolerance 2, several stripes, 5,000 holes at a failover, 60,000 clients, 250,000 commits/s, and starvation on hot records.
+- Torn sectors, bit flips and failed fsyncs. The power loss drops unsynced writes in whole 4 KiB blocks.
+- `log verify` at scale 1, and for offsets that were trimmed before a run ended.
+- Backup and restore, import and export, the HTTP API, access control, certificate rotation, `reload`, `drain`, `restart`,
+  resharding, size limits, Java 17, and the claims about the models and the simulator.
+- Any build after C.
