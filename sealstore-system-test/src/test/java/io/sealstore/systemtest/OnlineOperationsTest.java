@@ -51,7 +51,8 @@ class OnlineOperationsTest {
         Future<Long> commitCount = executor.submit(() -> commitUntilFinished(client));
         try {
           addStripeAndShard(cluster, supervisor);
-          removeNode(cluster, supervisor, "node-1");
+          // Only the sequencer is certain to be a member: a spare replaces a slow restart.
+ removeNode(cluster, supervisor, cluster.fetchStatus().get("sequencer").asString());
         } finally {
           isFinished.set(true);
         }
