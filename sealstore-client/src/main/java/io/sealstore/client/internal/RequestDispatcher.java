@@ -198,9 +198,13 @@ final class RequestDispatcher {
     if (request.isThrottleable) {
       boolean isOverloaded =
           reply instanceof Refusal refusal && refusal.reason() == Refusal.Reason.OVERLOADED;
-      request.session.connection.throttle.recordAnswer(!isOverloaded);
+      Throttle throttle = request.session.connection.throttle;
+      throttle.recordAnswer(!isOverloaded);
+      if (!(reply instanceof Refusal)) {
+        throttle.recordDelay((tick - request.sendTick) * TICK_NANOS);
+      }
       request.isThrottleable = isOverloaded;
-      sendWaitingRequests(request.session.connection.throttle);
+      sendWaitingRequests(throttle);
     }
     if (reply instanceof Refusal refusal) {
       handleRefusal(request, refusal);

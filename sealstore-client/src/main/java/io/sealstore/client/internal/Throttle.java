@@ -22,6 +22,9 @@ final class Throttle {
   /** Bounds the queue in the socket, which the gateway can neither see nor refuse. */
   private static final int MAX_UNANSWERED_COUNT = 1024;
 
+  private static final int MIN_WINDOW_COUNT = 256;
+  private static final long TARGET_QUEUE_NANOS = MILLISECONDS.toNanos(20);
+
   private static final double REQUESTS_PER_ADMISSION = 1.3;
   private static final double MIN_SEND_PROBABILITY = 0.02;
 
@@ -38,6 +41,8 @@ final class Throttle {
   private int previousWaitingCount;
   private int growthIntervalCount;
   private long overloadEndNanos = Long.MIN_VALUE;
+  private int windowCount = MAX_UNANSWERED_COUNT;
+  private long minDelayNanos = MILLISECONDS.toNanos(250);
   private double sendProbability = 1;
   private long intervalEndNanos;
   private int unansweredCount;
@@ -56,20 +61,21 @@ final class Throttle {
       double probability = sendProbability * Math.max(adjustment, MIN_ADJUSTMENT);
       sendProbability = wasIdle ? 1 : Math.min(Math.max(probability, MIN_SEND_PROBABILITY), 1);
       checkQueueGrowth(nowNanos);
+      windowCount = isOverloaded(nowNanos) ? computeWindowCount(nowNanos) : MAX_UNANSWERED_COUNT;
       intervalEndNanos = nowNanos + INTERVAL_NANOS;
       answerCount = 0;
       admissionCount = 0;
     }
-    if (isWindowFull() && nowNanos < overloadEndNanos) {
+    if (isWindowFull() && isOverloaded(nowNanos)) {
       overloadEndNanos = nowNanos + RECOVERY_NANOS;
       return false;
     }
-    return sendProbability == 1 || (!isWindowFull() && random.nextDouble() < sendProbability);
+    return sendProbability == 1 || random.nextDouble() < sendProbability;
   }
 
   /** Returns whether further requests must wait in the client. */
   boolean isWindowFull() {
-    return unansweredCount >= MAX_UNANSWERED_COUNT;
+    return unansweredCount >= windowCount;
   }
 
   void addWaitingRequest(Request request) {
@@ -96,6 +102,22 @@ final class Throttle {
   void recordAnswer(boolean isAdmitted) {
     answerCount++;
     admissionCount += isAdmitted ? 1 : 0;
+  }
+
+  /** Records how long the gateway took to serve a request. */
+  void recordDelay(long delayNanos) {
+    minDelayNanos = Math.min(minDelayNanos, delayNanos);
+  }
+
+  private boolean isOverloaded(long nowNanos) {
+    return sendProbability < 1 || nowNanos < overloadEndNanos;
+  }
+
+  /** Applies Little's law. If the window itself limits the rate, the result is a larger window. */
+  private int computeWindowCount(long nowNanos) {
+    long elapsedNanos = nowNanos - intervalEndNanos + INTERVAL_NANOS;
+    long count = admissionCount * (2 * minDelayNanos + TARGET_QUEUE_NANOS) / elapsedNanos;
+    return (int) Math.min(Math.max(count, MIN_WINDOW_COUNT), MAX_UNANSWERED_COUNT);
   }
 
   /** A queue that one interval's answers would empty is no overload. */
