@@ -63,6 +63,10 @@ final class BulkCommands {
 
     @Override
     public Integer call() throws IOException {
+      if (file.toString().equals("-")) {
+        throw new IllegalArgumentException(
+            "to=- is not supported: a reader of standard output could not detect an incomplete export");
+      }
       Key key = Key.of(table, "");
       TableExport.Result result =
           new TableExport(new Progress())

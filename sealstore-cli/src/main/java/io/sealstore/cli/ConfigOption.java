@@ -2,6 +2,7 @@ package io.sealstore.cli;
 
 import io.sealstore.client.ClientConfig;
 import io.sealstore.transport.security.Access;
+import io.sealstore.transport.security.Credentials;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -24,8 +25,21 @@ final class ConfigOption extends ClusterFileOption {
 
   /** The default identity is the one that is named after {@code requiredAccess}. */
   ClientConfig loadClientConfig(Access requiredAccess) {
-    return ClientConfig.load(clusterFile)
-        .withIdentity(identityName == null ? requiredAccess.toString() : identityName)
-        .withInsecureAllowed(isInsecureAllowed);
+    ClientConfig config = ClientConfig.load(clusterFile).withInsecureAllowed(isInsecureAllowed);
+    config = config.withIdentity(identityName == null ? requiredAccess.toString() : identityName);
+    if (requiredAccess == Access.ADMIN && identityName != null) {
+      checkAdminAccess(config.toClusterAddresses().credentials());
+    }
+    return config;
+  }
+
+  /**
+   * The nodes enforce access, but administrative commands retry a denial as if it were an outage.
+   */
+  private static void checkAdminAccess(@Nullable Credentials credentials) {
+    if (credentials != null && !credentials.getIdentity().access().includes(Access.ADMIN)) {
+      throw new IllegalArgumentException(
+          "the command needs access=admin, but has " + credentials.getIdentity());
+    }
   }
 }

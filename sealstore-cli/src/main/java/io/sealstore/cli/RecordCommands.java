@@ -12,6 +12,7 @@ import io.sealstore.client.VersionedRecord;
 import io.sealstore.transport.security.Access;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
@@ -115,15 +116,26 @@ final class RecordCommands {
       @Option(names = "--value", paramLabel = "V", description = "Value, stored as UTF-8.")
       @Nullable String text;
 
-      @Option(names = "--value-file", paramLabel = "FILE", description = "File with the value.")
+      @Option(
+          names = "--value-file",
+          paramLabel = "FILE",
+          description = "File with the value, or - for standard input.")
       @Nullable Path file;
 
       byte[] readValue() throws IOException {
         if (file == null) {
           return Objects.requireNonNull(text).getBytes(UTF_8);
         }
-        Limits.checkLimit("valueBytes", Files.size(file), Limits.MAX_VALUE_BYTES);
-        return Files.readAllBytes(file);
+        // A pipe or a device has no size that could be checked first.
+        try (InputStream input =
+            file.toString().equals("-") ? System.in : Files.newInputStream(file)) {
+          byte[] value = input.readNBytes(Limits.MAX_VALUE_BYTES);
+          if (input.read() >= 0) {
+            throw new IllegalArgumentException(
+                "file=" + file + " exceeds the limit of " + Limits.MAX_VALUE_BYTES + " bytes");
+          }
+          return value;
+        }
       }
     }
 

@@ -1,14 +1,19 @@
 package io.sealstore.cli;
 
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.HelpCommand;
 import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
@@ -21,6 +26,7 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     versionProvider = SealstoreCommand.class)
 public final class SealstoreCommand implements IVersionProvider {
+  private static final char REPLACEMENT_CHARACTER = 0xFFFD;
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
           LocalCommand.class,
@@ -49,10 +55,22 @@ public final class SealstoreCommand implements IVersionProvider {
           LogCommand.class,
           OutcomeCommand.class,
           HotKeysCommand.class,
-          DemoCommand.class);
+          DemoCommand.class,
+          HelpCommand.class);
 
   public static void main(String[] arguments) {
     boolean isJson = Arrays.asList(arguments).contains("--json");
+    for (String argument : arguments) {
+      // The JVM has replaced the invalid bytes, so different keys would name one record.
+      if (argument.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+        printError(
+            "argument=\""
+                + argument
+                + "\" is not UTF-8; for other bytes use --value-file or import",
+            isJson);
+        System.exit(ExitCode.USAGE);
+      }
+    }
     System.exit(
         createCommandLine(arguments)
             // Otherwise a key or a value that starts with @ would name a file of arguments.
@@ -60,7 +78,7 @@ public final class SealstoreCommand implements IVersionProvider {
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setParameterExceptionHandler((error, _) -> reportUsageError(error, isJson))
             .setExecutionExceptionHandler((error, _, _) -> reportFailure(error, isJson))
-            .execute(arguments));
+            .execute(arguments.length == 0 ? new String[] {"--help"} : arguments));
   }
 
   @Override
@@ -73,6 +91,7 @@ public final class SealstoreCommand implements IVersionProvider {
     var commandLine = new CommandLine(new SealstoreCommand());
     String name = arguments.length == 0 ? "" : arguments[0];
     SUBCOMMANDS.stream()
+        .filter(type -> type != HelpCommand.class)
         .filter(type -> type.getAnnotation(Command.class).name().equals(name))
         .findFirst()
         .<List<Class<?>>>map(List::of)
@@ -92,10 +111,19 @@ public final class SealstoreCommand implements IVersionProvider {
       return reportFailure(error.getCause(), isJson);
     }
     LoggerFactory.getLogger(SealstoreCommand.class).debug("The command failed", error);
-    // The message of a FileSystemException is often only a path.
-    String message = error instanceof FileSystemException ? null : error.getMessage();
-    printError(message == null ? error.toString() : message, isJson);
+    printError(describeFailure(error), isJson);
     return ExitCode.SOFTWARE;
+  }
+
+  /** The message of these file system exceptions is only a path. */
+  private static String describeFailure(Throwable error) {
+    return switch (error) {
+      case NoSuchFileException e -> "path=" + e.getFile() + " or its directory does not exist";
+      case FileAlreadyExistsException e -> "path=" + e.getFile() + " already exists";
+      case AccessDeniedException e -> "access to path=" + e.getFile() + " is denied";
+      case FileSystemException e -> e.toString();
+      default -> Objects.requireNonNullElse(error.getMessage(), error.toString());
+    };
   }
 
   private static void printError(String message, boolean isJson) {

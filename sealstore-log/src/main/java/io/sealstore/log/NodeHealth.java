@@ -44,6 +44,9 @@ public final class NodeHealth {
   /** Reader: whether its records exceed its memory limit. */
   public boolean isMemoryFull;
 
+  /** Reader: whether the restore of a backup has begun and not finished. */
+  public boolean hasIncompleteRestore;
+
   /** Reader: the buckets that it holds. */
   public BucketRange readerBuckets = BucketRange.NONE;
 
@@ -71,6 +74,7 @@ public final class NodeHealth {
         appliedOffset,
         isReaderServing,
         isMemoryFull,
+        hasIncompleteRestore,
         readerBuckets,
         sequencerSilenceNanos,
         isStopping);

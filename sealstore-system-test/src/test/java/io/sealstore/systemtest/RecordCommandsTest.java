@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.client.config.Address;
 import io.sealstore.client.config.ClusterConfig;
@@ -64,13 +65,41 @@ class RecordCommandsTest {
     Files.writeString(file, value + "v");
     cluster
         .runSubcommand("put", "blob", "key", "--value-file", file)
-        .assertFailure("=" + (Limits.MAX_VALUE_BYTES + 1), "limit of " + Limits.MAX_VALUE_BYTES);
+        .assertFailure("file=" + file, "limit of " + Limits.MAX_VALUE_BYTES);
 
     assertThat(cluster.runSubcommand("get", "blob", "key").assertSuccess()).isEqualTo(value + "\n");
   }
 
   @Test
+  void storesUtf8ArgumentsUnderAsciiLocale() throws Exception {
+    runShell("put city $'Z\\xc3\\xbcrich' --value $'\\xc3\\x9f'").assertSuccess();
+    runShell("put city $'Z\\xfcrich' --value x").assertFailure("is not UTF-8");
+
+    try (var client = cluster.connectClient()) {
+      Key key = Key.of("city", "Zürich");
+      assertThat(client.runReadOnly(transaction -> transaction.get(key)).value())
+          .contains("ß".getBytes(UTF_8));
+    }
+  }
+
+  @Test
+  void readsValueFromStandardInputUpToTheLimit() throws Exception {
+    runShell("put blob piped --value-file - <<<text").assertSuccess();
+    runShell("put blob piped --value-file - </dev/zero").assertFailure("exceeds the limit");
+
+    assertThat(cluster.runSubcommand("get", "blob", "piped").assertSuccess()).isEqualTo("text\n\n");
+  }
+
+  @Test
+  void printsHelp() throws Exception {
+    assertThat(CommandResult.runCommand().assertSuccess()).contains("Commands:");
+    assertThat(CommandResult.runCommand("help", "put").assertSuccess()).contains("--value-file");
+  }
+
+  @Test
   void rejectsInvalidArguments() throws Exception {
+    cluster.runSubcommand("import", "--from=absent").assertFailure("path=absent", "not exist");
+    cluster.runSubcommand("export", "table", "--to=-").assertFailure("to=- is not supported");
     cluster.runSubcommand("get", "table", "k".repeat(1025)).assertFailure("partitionKeyBytes=1025");
     cluster.runSubcommand("delete", "$system", "key").assertFailure("reserved");
     cluster.runSubcommand("put", "table", "key").assertFailure("--value");
@@ -117,6 +146,17 @@ class RecordCommandsTest {
 
     CommandResult.runCommand("get", "--config", otherFile, "table", "key")
         .assertFailure("clusterId=" + clusterId + ", expected other");
+  }
+
+  /** Bash produces the bytes of the arguments, which this JVM would encode by its own locale. */
+  private static CommandResult runShell(String arguments) throws Exception {
+    return CommandResult.runProcess(
+        new ProcessBuilder(
+            "bash",
+            "-c",
+            "LC_ALL=C \"$0\" " + arguments + " --config \"$1\"",
+            System.getProperty("sealstore.launcher"),
+            cluster.getClusterFile().toString()));
   }
 
   /** Completes the handshake by returning the node's own preamble, then sends {@code frames}. */

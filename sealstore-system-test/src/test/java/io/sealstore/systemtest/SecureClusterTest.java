@@ -2,9 +2,12 @@ package io.sealstore.systemtest;
 
 import static io.sealstore.systemtest.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
+import io.sealstore.client.ClientConfig;
 import io.sealstore.client.SealstoreClient;
+import io.sealstore.tools.admin.ClusterAdmin;
 import io.sealstore.tools.admin.Polling;
 import io.sealstore.tools.local.LocalTopology;
 import java.nio.file.Files;
@@ -47,7 +50,14 @@ class SecureClusterTest {
     cluster
         .runSubcommand("check", "--duration=1", "--identity=reports")
         .assertFailure("PERMISSION_DENIED");
-    cluster.runSubcommand("checkpoint", "--identity=read-write").assertFailure("access=admin");
+    cluster
+        .runSubcommand("bootstrap", "--identity=read-write")
+        .assertFailure("the command needs access=admin", "identity=read-write");
+    // The library has no check of its own, so this denial comes from a node.
+    try (var admin = new ClusterAdmin(ClientConfig.load(cluster.getClusterFile()))) {
+      assertThatThrownBy(() -> admin.runCheckpoint(ProcessCluster.TIMEOUT))
+          .hasMessageContaining("access=admin");
+    }
 
     assertThat(cluster.runSubcommand("get", "seat", "A1", "--identity=reports").assertSuccess())
         .isEqualTo("held\n");

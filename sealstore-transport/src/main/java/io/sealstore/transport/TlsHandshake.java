@@ -13,6 +13,7 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.sealstore.transport.security.Identity;
 import java.io.IOException;
+import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSession;
@@ -80,7 +81,10 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
   }
 
   private static String describeCauses(Throwable error) {
-    return error.getMessage()
+    boolean isRejected = error.getCause() instanceof CertificateException;
+    return (isRejected
+            ? "the other end's certificate is not valid under ca.crt"
+            : error.getMessage())
         + (error.getCause() == null ? "" : ": " + error.getCause().getMessage());
   }
 }

@@ -55,6 +55,14 @@ record Booking(long holdId, int[] seats) {
     return Key.of(table, HexFormat.of().toHexDigits(holdId).getBytes(US_ASCII), NO_SORT_KEY);
   }
 
+  /** Returns whether {@code key} has the form of a result of {@link #createKey}. */
+  static boolean isBookingKey(Key key) {
+    String partitionKey = key.getPartitionKey();
+    return partitionKey.length() == 2 * Long.BYTES
+        && partitionKey.chars().allMatch(HexFormat::isHexDigit)
+        && key.getSortKey().isEmpty();
+  }
+
   /** Returns the keys of the records that exist in {@code status}: seats, hold, then payment. */
   List<Key> listKeys(Stadium stadium, Status status) {
     List<Key> keys = new ArrayList<>(seats.length + 2);

@@ -1,20 +1,25 @@
 package io.sealstore.bench.onsale;
 
+import io.sealstore.Key;
 import io.sealstore.bench.RunIds;
 import io.sealstore.bench.Violations;
 import io.sealstore.bench.store.Store;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /**
  * Checks every seat, hold and payment against each other and against what the clients were told.
+ * Other applications' records in the same tables are skipped.
  */
 final class OnsaleAudit {
+  private final Stadium stadium;
   private final BitSet runNumbers;
   private final Violations violations;
   private final Map<Long, Set<Status>> unseenExpectations = new HashMap<>();
@@ -31,6 +36,7 @@ final class OnsaleAudit {
       BitSet runNumbers,
       List<Booker.Expectation> expectations,
       Violations violations) {
+    this.stadium = new Stadium(eventCount);
     this.runNumbers = runNumbers;
     this.violations = violations;
     this.holdIds = new long[eventCount * Stadium.SEATS_PER_EVENT];
@@ -39,19 +45,41 @@ final class OnsaleAudit {
   }
 
   void auditStore(Store store) {
-    store.scanTable(Booking.HOLD_TABLE, (_, value) -> checkHold(Booking.Hold.decode(value)));
+    scanBookings(store, Booking.HOLD_TABLE, value -> checkHold(Booking.Hold.decode(value)));
     unseenExpectations.forEach(
         (holdId, statuses) -> checkExpectation(holdId, Status.FREE, statuses));
 
     LongStream.Builder paymentIds = LongStream.builder();
-    store.scanTable(
-        Booking.PAYMENT_TABLE, (_, value) -> paymentIds.add(Booking.decodePayment(value)));
+    scanBookings(
+        store, Booking.PAYMENT_TABLE, value -> paymentIds.add(Booking.decodePayment(value)));
     checkPayments(paidHoldIds.build().sorted().toArray(), paymentIds.build().sorted().toArray());
 
-    store.scanTable(Stadium.SEAT_TABLE, (_, value) -> checkSeat(SeatValue.decode(value)));
+    store.scanTable(
+        Stadium.SEAT_TABLE,
+        (key, value) -> {
+          if (isOwnSeat(key, value)) {
+            checkSeat(SeatValue.decode(value));
+          }
+        });
     if (seenSeats.nextClearBit(0) < holdIds.length) {
       violations.addViolation("seat=" + seenSeats.nextClearBit(0) + " is missing");
     }
+  }
+
+  private static void scanBookings(Store store, String table, Consumer<byte[]> visitor) {
+    store.scanTable(
+        table,
+        (key, value) -> {
+          if (Booking.isBookingKey(key)) {
+            visitor.accept(value);
+          }
+        });
+  }
+
+  /** A seat of the workload whose value fails this test is reported as missing. */
+  private boolean isOwnSeat(Key key, byte[] value) {
+    int seat = value.length < SeatValue.FIELD_BYTES ? -1 : ByteBuffer.wrap(value).getInt();
+    return seat >= 0 && seat < holdIds.length && key.equals(stadium.getSeatKey(seat));
   }
 
   private void checkHold(Booking.Hold hold) {

@@ -41,6 +41,24 @@ class OnsaleAuditTest {
   }
 
   @Test
+  void skipsRecordsOfOtherApplications() throws InterruptedException {
+    for (String table : List.of("seat", "hold", "payment")) {
+      store.getRecords().put(Key.of(table, "event-42/section-A", "row-01/seat-17"), new byte[4]);
+      store.getRecords().put(Key.of(table, "hold-1"), new byte[64]);
+    }
+    assertThat(runBenchmark().violations()).isEmpty();
+  }
+
+  @Test
+  void detectsSeatWithValueOfAnotherSeat() throws InterruptedException {
+    loadData();
+    int seat = findPaidSeat();
+    byte[] value = new SeatValue(seat + 1, Status.PAID, 7).encode(new SplittableRandom(1));
+    store.getRecords().put(stadium.getSeatKey(seat), value);
+    assertAuditFails("seat=" + seat + " is missing");
+  }
+
+  @Test
   void detectsLostPayment() throws InterruptedException {
     misreportFirstPayment(/* isApplied= */ false, Result.COMMITTED);
     assertAuditFails("is HELD, but its client was told");

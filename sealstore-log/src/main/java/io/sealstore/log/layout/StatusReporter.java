@@ -52,6 +52,7 @@ final class StatusReporter {
     if (layout.isBootstrapped()) {
       addLogOutages(layout, problems);
       addServingOutages(problems);
+      addIncompleteRestore(problems);
       isAvailable = problems.isEmpty();
       int outageCount = problems.size();
       addReplicationProblems(layout, problems);
@@ -62,7 +63,7 @@ final class StatusReporter {
       problems.add(
           new Problem(
               "The cluster is not bootstrapped.",
-              "Bootstrap a new cluster. For an existing one, start its layout servers with their original disks."));
+              "Bootstrap a new cluster with 'sealstore bootstrap'. For an existing one, start its layout servers with their original disks."));
     }
     List<NodeStatus> nodes =
         cluster.getTopology().nodes().stream()
@@ -175,6 +176,17 @@ final class StatusReporter {
                   + fullIds
                   + " exceed their memory limit, so puts into their shards are refused.",
               "Add shards, give these nodes more memory, or delete records in transactions without puts."));
+    }
+  }
+
+  private void addIncompleteRestore(List<Problem> problems) {
+    if (cluster.getTopology().getNodeIds(Role.READER).stream()
+        .filter(monitor::isUp)
+        .anyMatch(nodeId -> monitor.getHealth(nodeId).hasIncompleteRestore())) {
+      problems.add(
+          new Problem(
+              "The cluster holds an incomplete restore, and refuses reads.",
+              "Wait for 'sealstore restore'. If none is running, restore into a new, empty cluster."));
     }
   }
 

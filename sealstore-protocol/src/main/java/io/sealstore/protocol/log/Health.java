@@ -19,6 +19,7 @@ import io.sealstore.protocol.BucketRange;
  * @param appliedOffset reader: the last applied offset
  * @param isReaderServing reader: whether it answers reads
  * @param isMemoryFull reader: whether its records exceed its memory limit
+ * @param hasIncompleteRestore reader: whether the restore of a backup has begun and not finished
  * @param readerBuckets reader: the buckets that it holds
  * @param sequencerSilenceNanos reader, gateway: how long it has not heard from this epoch's
  *     sequencer
@@ -38,11 +39,28 @@ public record Health(
     long appliedOffset,
     boolean isReaderServing,
     boolean isMemoryFull,
+    boolean hasIncompleteRestore,
     BucketRange readerBuckets,
     long sequencerSilenceNanos,
     boolean isStopping) {
   /** The health of a node that has sent no heartbeat. */
   public static final Health UNKNOWN =
       new Health(
-          -1, 0, 0, false, -1, 0, 0, false, false, 0, 0, false, false, BucketRange.NONE, 0, false);
+          -1,
+          0,
+          0,
+          false,
+          -1,
+          0,
+          0,
+          false,
+          false,
+          0,
+          0,
+          false,
+          false,
+          false,
+          BucketRange.NONE,
+          0,
+          false);
 }

@@ -41,6 +41,8 @@ public final class TableExport {
       throw new IOException("file=" + file + " already exists");
     }
     Path partialFile = Path.of(file + "." + ProcessHandle.current().pid() + ".partial");
+    // A signal ends the process without running the finally block.
+    partialFile.toFile().deleteOnExit();
     try (var client = SealstoreClient.connect(config);
         FileChannel channel = FileChannel.open(partialFile, CREATE_NEW, WRITE)) {
       OutputStream output = Channels.newOutputStream(channel);

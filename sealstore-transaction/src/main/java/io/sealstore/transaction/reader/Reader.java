@@ -129,6 +129,7 @@ public final class Reader {
     context.health().appliedOffset = appliedOffset;
     context.health().isReaderServing = isServing;
     context.health().isMemoryFull = isMemoryFull();
+    context.health().hasIncompleteRestore = isServing && RestoreFence.isSet(state.getReplayer());
     if (isServing) {
       reads.answerRequests(state);
     } else {
