@@ -56,7 +56,7 @@ here, which would be 100 s at scale 0.1.
 ## Keeping CPUs awake
 
 Waking an idle virtual CPU is slow, so the script first had an option that ran an idle-priority busy loop on each CPU.
-With scheduler autogroups such a loop competes on equal terms with servers in other sessions. Even in a group of the
+With scheduler autogroups such a loop competes on equal terms with servers in other process sessions. Even in a group of the
 lowest weight, the loops lowered Sealstore's throughput by 30 to 45% on 8-core virtual machines. The commit "Remove the
 busy loops from scripts/compare" removed the option.
 

@@ -39,6 +39,7 @@ class DistributionTest {
     Path launcher = home.resolve("bin/sealstore");
     assertThat(List.of("LICENSE", "docs/security.md", "systemd/sealstore@.service"))
         .allSatisfy(name -> assertThat(home.resolve(name)).isRegularFile());
+    assertThat(DocumentationLinksTest.findBrokenLinks(home)).isEmpty();
     Path project = buildClientProject(home);
 
     runIn(

@@ -2,6 +2,7 @@ package io.sealstore.systemtest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealstore.tools.local.LocalTopology;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Executes the examples in the manual. */
@@ -37,7 +39,8 @@ class DocumentationTest {
         static final String holdId = "hold-1";
         static final Key seat = Key.of("seat", "event-42/section-A", "row-01/seat-17");
         static final Key stock = Key.of("stock", "event-42");
-        static final ClientConfig config = ClientConfig.load(Path.of("cluster.toml"));
+        static final Path configFile = Path.of("cluster.toml");
+        static final ClientConfig config = ClientConfig.load(configFile);
         static final SealstoreClient client = SealstoreClient.connect(config);
         static Transaction tx;
         static VersionedRecord record;
@@ -69,7 +72,7 @@ class DocumentationTest {
 
   /** A comment line is expected output, in which "…" is any text and positions can differ. */
   @ParameterizedTest
-  @ValueSource(strings = {"http-api.md", "monitoring.md"})
+  @ValueSource(strings = {"docs/http-api.md", "docs/monitoring.md"})
   void runsShellExamples(String page) throws Exception {
     var script = new StringBuilder("set -eu\n");
     List<String> expectedPatterns = new ArrayList<>();
@@ -92,10 +95,44 @@ class DocumentationTest {
         .zipSatisfy(expectedPatterns, (line, pattern) -> assertThat(line).matches(pattern));
   }
 
+  /** The demo sizes itself by the processor count, so the option keeps it small. */
   @Test
-  void runsJavaExamples(@TempDir Path directory) throws Exception {
+  void runsDemoAndDeletesItsCluster() throws Exception {
+    ProcessBuilder command = CommandResult.createCommand("demo");
+    command.environment().put("SEALSTORE_JAVA_OPTIONS", "-XX:ActiveProcessorCount=2");
+
+    CommandResult result = CommandResult.runProcess(command);
+
+    assertThat(result.assertSuccess()).containsPattern("audit +passed");
+    Matcher directory = Pattern.compile("Starting 10 nodes in (.+)").matcher(result.errorOutput());
+    assertThat(directory.find()).isTrue();
+    assertThat(Path.of(directory.group(1))).doesNotExist();
+  }
+
+  /** Runs the commands that keep a cluster, on free ports. */
+  @Test
+  void runsReadmeCommands(@TempDir Path directory) throws Exception {
+    Files.createSymbolicLink(directory.resolve("bin"), ROOT_DIRECTORY.resolve("bin"));
+    try (var readmeCluster =
+        new ProcessCluster(directory.resolve("my-cluster"), LocalTopology.createDefault(1))) {
+      String script =
+          readCodeBlocks("README.md", "sh").stream()
+              .filter(block -> block.contains("local start"))
+              .collect(Collectors.joining())
+              .replace("local start", "local start --base-port " + readmeCluster.getBasePort());
+      var command = new ProcessBuilder("bash", "-ec", script).directory(directory.toFile());
+
+      assertThat(CommandResult.runProcess(command).assertSuccess())
+          .containsSubsequence("Committed at", "\nfree\n", "Available:         yes", "Stopped 10");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"README.md, seat=1", "docs/client.md, seat=2"})
+  void runsJavaExamples(String page, String expectedOutput, @TempDir Path directory)
+      throws Exception {
     String calls =
-        readCodeBlocks("client.md", "java").stream()
+        readCodeBlocks(page, "java").stream()
             .map(block -> "runExample(() -> {\n" + block + "});\n")
             .collect(Collectors.joining());
     Files.writeString(directory.resolve("Examples.java"), JAVA_TEMPLATE.replace("CALLS", calls));
@@ -103,7 +140,7 @@ class DocumentationTest {
 
     String output = runJava(directory, "--source", "17", "Examples.java");
 
-    assertThat(output).startsWith("true at ").contains("seat=1", "seat=2");
+    assertThat(output).startsWith("true at ").contains("seat=1", expectedOutput);
   }
 
   @Test
@@ -113,7 +150,7 @@ class DocumentationTest {
       metrics.append(HttpEndpoint.ofNode(cluster, nodeId).getPath("/metrics").body());
     }
 
-    assertThat(findMatches("monitoring.md", "`(sealstore_\\w+)`"))
+    assertThat(findMatches("docs/monitoring.md", "`(sealstore_\\w+)`"))
         .allSatisfy(
             name -> assertThat(metrics.indexOf("# HELP " + name + " ")).as(name).isNotNegative());
   }
@@ -139,7 +176,7 @@ class DocumentationTest {
   }
 
   private static List<String> findMatches(String page, String regex) throws IOException {
-    String text = Files.readString(ROOT_DIRECTORY.resolve("docs").resolve(page));
+    String text = Files.readString(ROOT_DIRECTORY.resolve(page));
     List<String> matches =
         Pattern.compile(regex).matcher(text).results().map(match -> match.group(1)).toList();
     assertThat(matches).as("matches of regex=%s in page=%s", regex, page).isNotEmpty();

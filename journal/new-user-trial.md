@@ -1,0 +1,43 @@
+# A trial from the manual alone
+
+The tests run each feature as its author meant it to be used. To find what they miss, a model that had not seen the
+source followed the README and `docs/` in a fresh clone, and made ordinary mistakes on purpose. No person took part.
+Times are from a shared, busy machine.
+
+## What was tried
+
+- `demo` (62 s with the build), a local cluster from another working directory, and the commands for records, status,
+  checkpoints, the log and benchmarks, many also with `--json`.
+- The archive, and from it a TLS cluster on four loopback addresses, each "host" with only its own credentials and a
+  shell loop as supervisor. Then: add a node, `reload`, `drain`, `restart`, and replace the authority.
+- A separate Maven project on Java 17: a sale with an idempotency key, a counter, a scan and the change feed.
+- curl with and without TLS, server-sent events, metrics, and a screenshot of the status page.
+- Backup and restore under TLS, restore to a position, import and export, and resizing a local cluster.
+- Mistakes: wrong paths, identities and authorities, a stopped or unbootstrapped cluster, ports in use, misspelled keys,
+  empty and oversized values, `LANG=C`, and SIGINT during `local start` and `demo`.
+
+Not tried: the systemd unit, separate machines, macOS, and the recovery table's disk failures.
+
+## Stumbles
+
+| What happened | Cause | Fix |
+|---|---|---|
+| Under `LANG=C`, `put seat Zürich --value größe` succeeded but stored replacement characters, and a UTF-8 shell could not find the record. | The JVM decodes arguments by the locale. Keys of equal length that differ only outside ASCII named one record. | The launcher sets a UTF-8 locale. An argument that is not UTF-8 is refused. |
+| After the README's `put`, `bench onsale` ended with "Index -67 out of bounds". | The audit decoded every record of the table `seat` as its own. | It skips other keys. One of its own seats with a foreign value is reported as missing. |
+| `bootstrap` and `backup` with too weak an identity printed nothing for 60 s. `drain` of a reader with the read-only identity printed "Drained". | Their retry loops treat a denial like an outage, and a reader is in no layout, so that drain had nothing to wait for. | Administrative commands check the certificate's access first. |
+| `bootstrap` before the nodes ran was silent for 60 s. So was `local start` after its data had been deleted, as the page on restore advised, until it was interrupted. | A wait gave its reason only at the timeout. | Every wait prints its reason each 10 s, and the page gives the steps for a local cluster. |
+| `status` did not show an incomplete restore (known before the trial). | Only the readers knew. | Heartbeats carry it, so `status` and the status page name it, and `available` is false. |
+| `put --value-file /dev/zero` ran out of memory after 17 s, and `--value-file -` was a missing file. | The size was checked before reading, and a device has none. | The read is bounded, and `-` is standard input. |
+| `export --to -` created a file named `-`. | Only `import` knew that name. | It is refused: a pipe could not tell a complete export from a partial one. |
+| `sealstore` and `sealstore help put` were usage errors. | | Both print the help. |
+| A missing input file was `java.nio.file.NoSuchFileException: nofile`, and a wrong authority "General OpenSslEngine problem". | Library messages were passed on. | The messages name the path, or `ca.crt`. |
+| The client's page named no packages and never showed where options go. `value()` of a duplicate threw. | | The page shows all three. |
+| `status` on a database host lacked `read-only.pem`, and the archive's manual linked to files that it did not contain. | | The installation page says so. The archive has the README, the examples and the journal, and a test follows every link in it. |
+
+## Left as it is
+
+- `get` on a stopped cluster fails after its 10 s deadline, with "Connection refused". A refused connection looks the same
+  during a restart, which the deadline is meant to cover.
+- The first `get`, `put`, `scan` or `status` of an installation took about 4 s, and later ones 1 s, because the first
+  writes a class archive.
+- `Priority` is in the package `io.sealstore.protocol.transaction`, unlike the rest of the client's API.
