@@ -2,7 +2,7 @@
 
 Every reader decides every transaction, so replay on one core is the ceiling of the whole design. The target was 4M
 onsale-shaped transactions/s, with about 5 s of history at 1M writes/s. **The target was missed: replay reaches 2.0 to
-2.6M/s** on the machine below.
+2.6M/s** on the machine below. A [second round](#second-round) took 17% off the CPU time, which is not enough either.
 
 ## Method
 
@@ -53,7 +53,54 @@ A read visits every generation above its snapshot. With keys as the outer loop, 
 7,116 ns at ages of 2,000, 25,000, 250,000 and 1,000,000 transactions. With generations as the outer loop it costs 9,
 60, 473 and 1,781 ns (100,000 keys per check; the two runs used different collectors). The largest transaction, 20,000
 reads at an age of a million transactions, therefore paused every reader for about 35 ms. [overload.md](overload.md)
-has the Bloom filters that shortened this.
+has the Bloom filters that shortened this, until the fingerprint groups of the second round replaced them.
+
+## Second round
+
+The load average was now 25 to 85, and the unchanged code took 475 to 498 ns per transaction with almost no payload (one
+of 64 shards) and 497 to 588 ns as one of two shards. Separate runs could not resolve a few percent. So one process
+loaded each build of `ReplayBenchmark` in its own class loader and alternated between them every 1,000 entries, by thread
+CPU time, and compared their verdict digests. The table has three such runs, for one of two shards. Two copies of one
+build differed by 0.9 to 2.1%, and single results jump by more, probably because the builds are compiled separately.
+
+| Change, by itself | Against | CPU time | Kept |
+|---|---|---|---|
+| Fingerprint groups | Start | -10.3, -13.1, -14.3% | Yes |
+| The same, also prefetching their row numbers | Start | -13.7, -13.4, -15.0% | Yes |
+| Prefetch the client rows | Start | +1.8, +4.8, +0.8% | |
+| | Groups | +4.6, +2.1, +4.3% | |
+| Prefetch the heads of the sort key chains | Start | +0.1, +0.4, +1.6% | |
+| Link the chains only when a range read needs them | Start | -1.5, -1.8, +1.0% | |
+| | Groups | -2.2, -0.9, -2.3% | |
+| No sort key log (wrong for scans; bounds any cheaper log) | Start | -9.5, -9.7, -8.3% | |
+| No Bloom filter | Start | +0.2, -0.6, +2.6% | |
+| Check that each write has its fragment without a branch | Start | -2.5, -2.5, -2.7% | |
+| List the shard's fragments, so that emitting them has no branch per write either | Groups | -6.1, -5.5, -4.9% | Yes |
+| Copy a short sort key as two words | Groups | +11.8, -2.7, 0.0% | |
+| Count commits once per entry | Groups | +7.0, +3.7, +0.9% | |
+| Prefetch the rows and nodes that an entry will append | Groups | +3.4, +3.0, +2.7% | |
+| Prefetch the whole entry | Groups | +6.0, +6.7, +3.5% | |
+| Reach the newest generation through a field | Groups | +3.5, +3.6, +2.5% | |
+| **All kept changes** | Start | **-16.6, -18.1, -18.4%** | |
+
+With almost no payload the kept changes took 393 to 411 ns (-17.3 to -17.5%), which is 2.4 to 2.5M transactions/s where
+the old code reached 2.0 to 2.1M.
+
+The guess was that cache misses decide, and it was mostly wrong: only one of five kinds of prefetch may have gained
+anything. The largest item of the profile, 18%, was the probe loop over slots that had already been prefetched. Its exit
+depends on whether a random slot is empty, so mispredicted branches are the likely cost (reasoned; no hardware counters
+were read), and both kept changes remove such branches. A group holds eight one-byte fingerprints in a word and is rarely
+full, so an absent key takes one load and the same path almost every time. The fingerprints of a generation are 128 KiB
+instead of 512, the size of the Bloom filter that they also replace.
+
+The price is more false positives than the filter had, about 1.6% in a full generation (computed). Looking up 20,000
+absent keys in 80 generations takes 29 to 31 ms instead of 18 to 21, and four keys 16 to 22 us instead of 13 to 20. That
+affects only snapshots that are seconds old, while the gain applies to every transaction.
+
+Lazy chains were dropped because their gain is within the noise, and the first old range read would link up to five
+million nodes in one pause. Keeping a reference to the section instead of copying sort keys was not built: it gains at most
+9% and keeps whole entries, values included, on the heap. A smaller conflict section was not built either. Omitting
+the reads that are also writes would save 8 bytes per read, but no lookup.
 
 ## What the tests found
 
@@ -65,5 +112,5 @@ has the Bloom filters that shortened this.
 
 ## Not tried
 
-Reusing evicted arrays instead of zeroing new ones; one chain node for several writes of a record to one partition;
+One chain node for several writes of a record to one partition;
 deciding an entry one table at a time; a run on an idle machine.

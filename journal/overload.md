@@ -75,6 +75,6 @@ Thread CPU time of the classes alone, three alternating runs each.
 | Insert one write | 34-51 ns | 54-59 ns |
 | Scan page over a million deleted records | 7.6-9.0 ms | 0.15-0.55 ms |
 
-A full generation now has a Bloom filter of 128 KiB. It has no false negatives, so no verdict changes. Building it on first
+A full generation got a Bloom filter of 128 KiB ([since replaced](conflict-table.md#second-round)). It has no false negatives, so no verdict changes. Building it on first
 use would spare the inserts, but a rare large transaction would then pay for all generations at once. A scan page ends
 after 8,192 skipped records and names the sort key at which to continue.

@@ -91,6 +91,68 @@ What each technique gains by itself:
 - Loading the cache line after each home slot as well showed no difference beyond the noise. It stays because a probe
   that crosses a line is otherwise a dependent miss (reasoned).
 
+## Second round
+
+Under `onsale`, store writes were 21% of a reader's CPU. `ReplayBenchmark 2 2000 true` replays into a store as one of two
+shards, at 1,050 to 1,290 ns per transaction, of which the store is about half. Builds alternated in one process as in
+[conflict-table.md](conflict-table.md#second-round), on a machine with a load average of 25 to 85. The first five rows come
+from shorter runs, whose noise is about 5%.
+
+| Change, by itself | CPU time of replay and store | Kept |
+|---|---|---|
+| `sun.misc.Unsafe` instead of `MemorySegment`, so no bounds or liveness checks | -6.2, -3.7, -5.6% | No: it is deprecated for removal |
+| Hash the overwritten value in place instead of copying it for the digest | -1.3, +4.0, -1.8% | |
+| Take the key's hashes from the conflict section instead of hashing again | 0.0, +4.5, -2.8% | |
+| Batches of 256 writes instead of 64 | -1.5, +5.7, -4.9% | |
+| Prefetch 192 bytes of a record instead of 128 | +0.6, +6.4, -3.2% | |
+| Copy values of up to 256 bytes word by word | +3.2, +6.0, +6.4% | |
+| Reuse the block that the prefetch found instead of probing again | -6.1, -5.1, -5.9% | Yes |
+
+The second probe reads only cached lines, so its cost is probably its unpredictable length. The replay changes of the
+same round took 7.1 to 8.8% off this benchmark before the last row.
+
+**Scattered records.** The first measurements loaded each partition in order, which also lays its records out in order,
+and that hid a dependent cache miss per row in scans and checkpoints. A leaf's records are now prefetched 16 at a time.
+`RecordStoreBenchmark 2000000`, three simultaneous pairs:
+
+| | Before | After |
+|---|---|---|
+| Scan of 500 rows that were inserted at random | 174, 177, 176 us | 60, 60, 61 us |
+| Scan of one such row | 3.8, 4.0, 3.6 us | 3.5, 3.8, 3.8 us |
+| Scan of 500 rows that were inserted in order | 33, 25, 33 us | 36, 45, 29 us |
+| Checkpoint traversal, per record | 471, 447, 578 ns | 451, 506, 444 ns |
+
+Rows in order may have become somewhat slower; the runs are too noisy to tell.
+
+## A parallel apply, against two shards
+
+A throw-away benchmark decided each entry of 128 transactions on one thread, split its mutations by partition hash between
+two stores, applied one half on a second thread, and waited for it, because reads are answered between entries. The modes
+alternated every 500 entries. Nanoseconds per transaction, three runs, on the same busy machine:
+
+| | Elapsed, median entry | CPU, all threads |
+|---|---|---|
+| One thread | 1,803-1,901 | 1,882-2,021 |
+| Two threads that spin | 1,634-1,650 | 3,482-5,291 |
+| Two threads that park | 2,238-2,629 | 2,695-3,328 |
+| Two shards (one measured, CPU doubled) | 1,250-1,335 | 2,698-2,878 |
+
+Spinning gains 9 to 13% for a whole core, and parking loses, although less on a machine with idle cores (reasoned). Two
+shards gain 30%, although each repeats the verdicts, and they also split reads, sockets and checkpoints, which the second
+thread does not. Overlapping the next entry's verdicts with the writes was not tried. The reader stays single-threaded.
+
+## The memory limit
+
+A shard that outgrew its readers' memory made them exit at every start, and nothing refused writes. Aborting transactions
+in replay was rejected: readers differ in memory and in when they purge tombstones, so their verdicts would differ. Instead
+a reader reports that it is above its limit, and gateways refuse new puts into its buckets before the log. Resubmissions
+pass, because only the log knows their outcome. The report takes up to one 20 ms poll, which the margin covers.
+
+The limit counts allocated blocks. Mapped pages would bound memory more exactly, but random deletes almost never empty a
+page, so deleting would not end the refusal. One full replica is enough to refuse, because the alternative is to lose it;
+its report expires after 5 s of silence, so a dead reader blocks nothing. The default, 70% of memory minus 2 GiB, is
+reasoned from the heap, the undo log and the socket buffers, and was not tested against the kernel's limit.
+
 ## A bug that the model test missed
 
 Random operations against sorted maps passed at once. A test that inserts 30,000 keys in descending order did not: a

@@ -52,7 +52,7 @@ class OnlineOperationsTest {
         try {
           addStripeAndShard(cluster, supervisor);
           // Only the sequencer is certain to be a member: a spare replaces a slow restart.
- removeNode(cluster, supervisor, cluster.fetchStatus().get("sequencer").asString());
+          removeNode(cluster, supervisor, cluster.fetchStatus().get("sequencer").asString());
         } finally {
           isFinished.set(true);
         }

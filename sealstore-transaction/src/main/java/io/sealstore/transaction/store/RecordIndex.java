@@ -27,6 +27,12 @@ final class RecordIndex {
   private final KeySlice purgedKey = new KeySlice();
   private final LongList addresses = new LongList();
 
+  /**
+   * Per locator of the last prefetch, the first block with its tag, or {@code NULL}. Freeing any
+   * block empties the list, so every element is a block of an index.
+   */
+  private final LongList prefetchedBlocks = new LongList();
+
   RecordIndex(SlabAllocator allocator, StoreSettings settings) {
     this.allocator = allocator;
     this.partitionIndex = new HashIndex(allocator, settings.hashTableBits());
@@ -70,10 +76,12 @@ final class RecordIndex {
       addresses.add(selectIndex(locator).getHomeSlot(locator));
     }
     addresses.prefetchSlots();
+    prefetchedBlocks.size = 0;
     addresses.size = 0;
     for (int index = 0; index < locators.size; index++) {
       long locator = locators.values[index];
       long slot = selectIndex(locator).findFirstSlot(locator);
+      prefetchedBlocks.add(slot == NULL ? NULL : getBlock(slot));
       if (slot != NULL) {
         addresses.add(getBlock(slot));
       }
@@ -85,6 +93,18 @@ final class RecordIndex {
   long findRecord(KeySlice key) {
     long slot = findRecordSlot(key);
     return slot == NULL ? NULL : getBlock(slot);
+  }
+
+  /**
+   * As {@link #findRecord}, but faster if {@code key} had {@code prefetchIndex} in the last
+   * prefetch.
+   */
+  long findPrefetchedRecord(KeySlice key, int prefetchIndex) {
+    long block =
+        prefetchIndex < prefetchedBlocks.size ? prefetchedBlocks.values[prefetchIndex] : NULL;
+    return block != NULL && !isPartitionHeader(block) && key.matchesRecord(block, key.size)
+        ? block
+        : findRecord(key);
   }
 
   /** Returns a key whose hash or partition hash is {@code hash}, or null if no block has one. */
@@ -209,6 +229,7 @@ final class RecordIndex {
   }
 
   private void freeBlock(long block) {
+    prefetchedBlocks.size = 0;
     allocator.freeBlock(block, Records.getSizeBytes(block));
   }
 }

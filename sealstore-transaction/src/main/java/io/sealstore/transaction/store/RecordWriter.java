@@ -70,7 +70,7 @@ final class RecordWriter {
     index.prefetchRecords(locators);
     for (int writeIndex = 0; writeIndex < locators.size; writeIndex++) {
       Write write = writes[writeIndex];
-      long record = index.findRecord(write.key);
+      long record = index.findPrefetchedRecord(write.key, writeIndex);
       if (write.operation == Operation.DELETE) {
         applyDelete(write, record);
       } else {
