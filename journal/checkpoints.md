@@ -73,3 +73,10 @@ taking the tables from a checkpoint other than the one with the lowest start (6)
   resolves that.
 - A bit that flips in the replay tables is noticed only once it changes a verdict. A writer that reaches no other reader
   checks its records but not its verdicts.
+
+## Bulk loads
+
+The independent audit saw both replicas of a shard write checkpoints at once after a load of 40M records. The threshold
+followed the last checkpoint, which was small, so the log was always "far too long" and the second replica took over.
+The threshold now follows the current size of the records too. A load that only inserts writes no checkpoint at all: its
+log is no larger than a checkpoint would be. The effect on the load rate was not measured by itself.

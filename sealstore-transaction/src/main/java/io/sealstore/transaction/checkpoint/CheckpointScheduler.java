@@ -111,9 +111,9 @@ final class CheckpointScheduler {
     appender.recordAppliedOffset(getAppliedOffset());
     CheckpointCatalog.Checkpoint last = catalog.getOldestCheckpoint(buckets);
     long growthBytes = state.replayer().getLogBytes() - last.header().startLogBytes();
-    intervalBytes =
-        Math.max(settings.minLogBytes(), LOG_BYTES_PER_CHECKPOINT_BYTE * catalog.getTotalBytes());
-    intervalBytes /= diskPressure.isLow() ? LOW_DISK_INTERVAL_DIVISOR : 1;
+    if (writer == null) {
+      intervalBytes = computeIntervalBytes(state);
+    }
     // A full log stops growing, so any batch that a checkpoint would allow to trim is reason
     // enough.
     isRequested =
@@ -132,6 +132,17 @@ final class CheckpointScheduler {
       appender.cancelAppends();
       writer = null;
     }
+  }
+
+  /**
+   * During a bulk load the records outgrow the last checkpoint, and a new one would save nothing.
+   */
+  private long computeIntervalBytes(CheckpointedState state) {
+    long recordBytes =
+        state.store().getDataBytes() * BucketRange.BUCKET_COUNT / (buckets.to() - buckets.from());
+    long sizeBytes = Math.max(catalog.getTotalBytes(), recordBytes);
+    return Math.max(settings.minLogBytes(), LOG_BYTES_PER_CHECKPOINT_BYTE * sizeBytes)
+        / (diskPressure.isLow() ? LOW_DISK_INTERVAL_DIVISOR : 1);
   }
 
   /** A replica that writes too slowly keeps its turn only until the log is far too long. */
