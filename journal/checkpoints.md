@@ -37,7 +37,7 @@ log, so that it ends within half an interval, and writes 16 MiB/s when the log i
 
 ## A checkpoint of a damaged state
 
-A review found that the digest comparison did not protect checkpoints, and two tests confirmed it. A reader that lacked
+A review by a model found that the digest comparison did not protect checkpoints, and two tests confirmed it. A reader that lacked
 a record completed a checkpoint within the second between two comparisons. Worse, a flipped bit in a record that is
 never overwritten changes no digest, because digests are computed from the writes. In both cases the trim then removed
 the only correct copy, and every reader that restored took over the damage.

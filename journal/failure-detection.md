@@ -67,6 +67,9 @@ With 1,003 nodes in 330 stripes, the harness needs 0.32 s of CPU per second of i
 failover, for all nodes together on one thread of a shared, busy machine. With 106 nodes it needs 0.036 s per second,
 so the idle cost is linear. Each layout server plans the whole placement on every tick; that has not been optimized.
 
-## Not detected
+## A case that this design missed
 
 A sequencer that reaches the layout servers and storage, but no gateway, has no outstanding offsets and looks idle.
+Gateways and readers therefore report how long they have not heard from it, and it is replaced when all gateways, or all
+readers of a shard, report 500 ms. Probes were also reduced to one a second to save idle CPU time, so the 600 ms in the
+first table can be up to a second longer.

@@ -4,7 +4,7 @@ A pid file can name a process that has exited, or a pid that has been reused, so
 line. A launch passes through three executables (`env`, `bash`, `java`), and Linux reports an empty command line during
 each exec.
 
-The first version checked twice, 50 ms apart, and only when it started nodes. A review found that a process that is
+The first version checked twice, 50 ms apart, and only when it started nodes. A review by a model found that a process that is
 descheduled inside an exec outlasts any fixed delay, and that `local stop` did not check twice at all and would leave
 such a node running. Neither failure had been observed.
 

@@ -22,13 +22,14 @@ Not tried: the systemd unit, separate machines, macOS, and the recovery table's 
 
 | What happened | Cause | Fix |
 |---|---|---|
-| Under `LANG=C`, `put seat Zürich --value größe` succeeded but stored replacement characters, and a UTF-8 shell could not find the record. | The JVM decodes arguments by the locale. Keys of equal length that differ only outside ASCII named one record. | The launcher sets a UTF-8 locale. An argument that is not UTF-8 is refused. |
+| Under `LANG=C`, `put seat Zürich --value größe` succeeded but stored replacement characters, and a UTF-8 shell could not find the record. | The JVM decodes arguments by the locale. Keys that differ only in their non-ASCII bytes named one record. | The launcher sets a UTF-8 locale. An argument that is not UTF-8 is refused. |
 | After the README's `put`, `bench onsale` ended with "Index -67 out of bounds". | The audit decoded every record of the table `seat` as its own. | It skips other keys. One of its own seats with a foreign value is reported as missing. |
 | `bootstrap` and `backup` with too weak an identity printed nothing for 60 s. `drain` of a reader with the read-only identity printed "Drained". | Their retry loops treat a denial like an outage, and a reader is in no layout, so that drain had nothing to wait for. | Administrative commands check the certificate's access first. |
 | `bootstrap` before the nodes ran was silent for 60 s. So was `local start` after its data had been deleted, as the page on restore advised, until it was interrupted. | A wait gave its reason only at the timeout. | Every wait prints its reason each 10 s, and the page gives the steps for a local cluster. |
 | `status` did not show an incomplete restore (known before the trial). | Only the readers knew. | Heartbeats carry it, so `status` and the status page name it, and `available` is false. |
 | `put --value-file /dev/zero` ran out of memory after 17 s, and `--value-file -` was a missing file. | The size was checked before reading, and a device has none. | The read is bounded, and `-` is standard input. |
 | `export --to -` created a file named `-`. | Only `import` knew that name. | It is refused: a pipe could not tell a complete export from a partial one. |
+| A signal during `export` would leave its partial file (seen in the code, not in the trial). | A `finally` block does not run then. | The file is deleted at exit. |
 | `sealstore` and `sealstore help put` were usage errors. | | Both print the help. |
 | A missing input file was `java.nio.file.NoSuchFileException: nofile`, and a wrong authority "General OpenSslEngine problem". | Library messages were passed on. | The messages name the path, or `ca.crt`. |
 | The client's page named no packages and never showed where options go. `value()` of a duplicate threw. | | The page shows all three. |

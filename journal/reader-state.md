@@ -172,7 +172,7 @@ has taken about 1.3 million commits, and otherwise fails with `SNAPSHOT_TOO_OLD`
 times the undo log and an eighth of the rows each, which covers the peak. Letting an export grow the undo log was
 rejected, because a slow client could then exhaust a reader's memory.
 
-A review found that the renewal reaches only the replica that serves the page. After 60 s the other replica had
+A review by a model found that the renewal reaches only the replica that serves the page. After 60 s the other replica had
 discarded the snapshot, and the first page that the gateway sent there ended the export, even at a low write rate. The
 gateway now tries every serving replica before it reports `SNAPSHOT_TOO_OLD`.
 

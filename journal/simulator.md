@@ -69,7 +69,7 @@ None gave a wrong answer. Each has a scripted test that fails without its fix.
   until a later epoch is fully replicated. In that run the one intact layout server did not report the refusal, which
   only the restarted ones evaluate, and its status advised waiting.
 
-### Independent review of these three changes
+### Review of these three changes by another model
 
 - **5008: weaker than before, and replaced.** The failure was false, but the new check passed as soon as one poll in 60 s
   showed any problem, and a cluster that needed over 3 s to heal skipped all healing checks. The check now waits until the

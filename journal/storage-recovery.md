@@ -56,7 +56,7 @@ creating a log file. The test disk kept all or none of the unsynced names, which
 subset was not enough: the cases seeded `java.util.Random` with consecutive small numbers, whose first draws are alike.
 With `SplittableRandom`, three cases fail under that mutation.
 
-## Two crash loops that a review found
+## Two crash loops that a review by a model found
 
 Neither could occur in the simulator, whose reads never fail and whose index files are smaller than its reserve.
 

@@ -74,7 +74,7 @@ local node gets, and G1 was not tried then; it has since replaced ZGC (`garbage-
 
 ## A bound for all connections together
 
-A review found that only single connections were bounded: 24 MiB for a partial frame and 64 MiB of unsent output. By
+A review by a model found that only single connections were bounded: 24 MiB for a partial frame and 64 MiB of unsent output. By
 arithmetic, 64 clients that stop reading fill the 4 GiB of direct memory, and the next allocation then fails in whichever
 role sends. This was not reproduced at full size; the tests use limits of 1 and 16 MiB.
 
