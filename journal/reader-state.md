@@ -106,7 +106,7 @@ from shorter runs, whose noise is about 5%.
 | Batches of 256 writes instead of 64 | -1.5, +5.7, -4.9% | |
 | Prefetch 192 bytes of a record instead of 128 | +0.6, +6.4, -3.2% | |
 | Copy values of up to 256 bytes word by word | +3.2, +6.0, +6.4% | |
-| Reuse the block that the prefetch found instead of probing again | -6.1, -5.1, -5.9% | Yes |
+| Reuse the block that the prefetch found instead of probing again | -6.1, -5.1, -5.9, -3.5% | Yes |
 
 The second probe reads only cached lines, so its cost is probably its unpredictable length. The replay changes of the
 same round took 7.1 to 8.8% off this benchmark before the last row.

@@ -133,7 +133,7 @@ final class SealstoreOperations implements Store.Client {
       case NotAppliedException failure -> {
         switch (failure.getReason()) {
           case OUT_OF_BOUNDS -> operation.handleResult(Result.DECLINED, 0);
-          case OVERLOADED, DISK_FULL, MEMORY_FULL -> operation.handleResult(Result.REJECTED, 0);
+          case OVERLOADED, DISK_FULL -> operation.handleResult(Result.REJECTED, 0);
           case TIMEOUT, CONFLICT, SNAPSHOT_TOO_OLD -> operation.handleResult(Result.TIMED_OUT, 0);
           default -> operation.handleError(failure);
         }
