@@ -33,9 +33,6 @@ public final class EntryFetcher {
   private static final long MAX_TIMEOUT_NANOS = MILLISECONDS.toNanos(2000);
   private static final long ROUND_DELAY_NANOS = MILLISECONDS.toNanos(20);
 
-  /** Bounds the requests of one fetch whose late replies are still accepted. */
-  private static final int MAX_OPEN_REQUESTS = 16;
-
   /**
    * What to fetch.
    *
@@ -65,8 +62,9 @@ public final class EntryFetcher {
     private final Listener listener;
     private final String avoidedNodeId;
     private final Queue<String> candidateNodeIds = new ArrayDeque<>();
-    private final Queue<Long> requestIds = new ArrayDeque<>();
+    private final Map<String, Request> requestsByNodeId = new LinkedHashMap<>();
     private long currentRequestId;
+    private long sendCount;
     private boolean isDone;
 
     private Fetch(Query query, String avoidedNodeId, Listener listener) {
@@ -78,11 +76,27 @@ public final class EntryFetcher {
     /** Ends this fetch with no call of its listener. */
     public void cancel() {
       isDone = true;
-      requestIds.forEach(requests::remove);
+      requestsByNodeId.values().forEach(request -> requests.remove(request.requestId));
     }
   }
 
-  private record Request(long requestId, Fetch fetch, String nodeId, long sendNanos) {}
+  /**
+   * One fetch's request to one node. Each round resends it with the same id, so a reply counts
+   * however late it is: the only node with the entry may need many rounds to answer.
+   */
+  private static final class Request {
+    final long requestId;
+    final Fetch fetch;
+    final String nodeId;
+    long sendNanos;
+    int unansweredCount;
+
+    Request(long requestId, Fetch fetch, String nodeId) {
+      this.requestId = requestId;
+      this.fetch = fetch;
+      this.nodeId = nodeId;
+    }
+  }
 
   private final NodeContext context;
   private final Environment environment;
@@ -128,49 +142,50 @@ public final class EntryFetcher {
 
   private void sendRequest(Fetch fetch) {
     Query query = fetch.query;
-    var request =
-        new Request(
-            environment.createRequestId(),
-            fetch,
+    Request request =
+        fetch.requestsByNodeId.computeIfAbsent(
             fetch.candidateNodeIds.remove(),
-            environment.getNanoTime());
-    if (fetch.requestIds.size() == MAX_OPEN_REQUESTS) {
-      requests.remove(fetch.requestIds.remove());
-    }
-    fetch.requestIds.add(request.requestId());
-    fetch.currentRequestId = request.requestId();
-    requests.put(request.requestId(), request);
+            nodeId -> new Request(environment.createRequestId(), fetch, nodeId));
+    request.sendNanos = environment.getNanoTime();
+    request.unansweredCount++;
+    fetch.currentRequestId = request.requestId;
+    long sendCount = ++fetch.sendCount;
+    requests.put(request.requestId, request);
     environment
-        .getPeer(request.nodeId())
-        .send(new ReadEntries(request.requestId(), query.epoch(), query.offsets(), query.tags()));
-    environment.schedule(timeout.getTimeoutNanos(), () -> handleTimeout(request));
+        .getPeer(request.nodeId)
+        .send(new ReadEntries(request.requestId, query.epoch(), query.offsets(), query.tags()));
+    environment.schedule(timeout.getTimeoutNanos(), () -> handleTimeout(request, sendCount));
   }
 
-  private void handleTimeout(Request request) {
-    if (isCurrent(request)) {
-      unresponsivePeers.add(environment.getPeer(request.nodeId()));
-      tryNextNode(request.fetch());
+  private void handleTimeout(Request request, long sendCount) {
+    if (isCurrent(request) && request.fetch.sendCount == sendCount) {
+      unresponsivePeers.add(environment.getPeer(request.nodeId));
+      tryNextNode(request.fetch);
       timeout.backOff();
     }
   }
 
   private void handleDisconnect(Peer peer) {
     for (Request request : List.copyOf(requests.values())) {
-      if (isCurrent(request) && environment.getPeer(request.nodeId()).equals(peer)) {
+      if (isCurrent(request) && environment.getPeer(request.nodeId).equals(peer)) {
         unresponsivePeers.add(peer);
-        tryNextNode(request.fetch());
+        tryNextNode(request.fetch);
       }
     }
   }
 
   private void handleStoredEntries(Peer sender, StoredEntries reply) {
     unresponsivePeers.remove(sender);
-    Request request = requests.remove(reply.requestId());
+    Request request = requests.get(reply.requestId());
     if (request == null) {
       return;
     }
-    timeout.recordLatency(environment.getNanoTime() - request.sendNanos());
-    Fetch fetch = request.fetch();
+    // Karn's algorithm: the latency is unknown if the reply can belong to several sends.
+    if (request.unansweredCount == 1) {
+      timeout.recordLatency(environment.getNanoTime() - request.sendNanos);
+    }
+    request.unansweredCount = Math.max(0, request.unansweredCount - 1);
+    Fetch fetch = request.fetch;
     long[] offsets = fetch.query.offsets();
     // Only a reply with the first entry counts, so that one missing entry cannot be skipped
     // forever.
@@ -182,7 +197,7 @@ public final class EntryFetcher {
         }
       }
       fetch.cancel();
-      fetch.listener.handleEntries(request.nodeId(), entries);
+      fetch.listener.handleEntries(request.nodeId, entries);
     } else if (offsets[0] < reply.trimOffset()) {
       fetch.cancel();
       fetch.listener.handleTrimmed(reply.trimOffset());
@@ -202,6 +217,6 @@ public final class EntryFetcher {
   }
 
   private static boolean isCurrent(Request request) {
-    return !request.fetch().isDone && request.fetch().currentRequestId == request.requestId();
+    return !request.fetch.isDone && request.fetch.currentRequestId == request.requestId;
   }
 }

@@ -124,6 +124,20 @@ class LogClientTest {
   }
 
   @Test
+  void acceptsReplyOfSlowReplicaAfterAnyNumberOfRetries() {
+    startTailer();
+    sequencer.sendMessage(client, new Release(1, 1, 2, NO_OFFSETS, 1));
+    network.advanceTime(60_000);
+    List<ReadEntries> requests = replica.takeMessages(ReadEntries.class);
+    assertThat(requests).hasSizeGreaterThan(20);
+
+    replica.sendMessage(
+        client, new StoredEntries(requests.getFirst().requestId(), 1, List.of(new byte[] {7})));
+
+    assertThat(events).containsExactly("epoch=1 offset=1 entry=7");
+  }
+
+  @Test
   void reportsTrimInsteadOfSkippingOffsets() {
     startTailer();
     sequencer.sendMessage(client, new Release(1, 1, 9, NO_OFFSETS, 5));
