@@ -3,6 +3,12 @@ package io.sealstore.simulator;
 import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
+import io.sealstore.protocol.message.LogMessage.Trim;
+import io.sealstore.simulator.fault.LastingFaults;
+import io.sealstore.simulator.runtime.MessageRule;
+import io.sealstore.simulator.runtime.SimulatedNetwork;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -22,6 +28,52 @@ class RegressionScenarioTest {
       cluster.waitUntil(() -> cluster.getLayout().epoch() == 2, Duration.ofSeconds(1));
 
       assertThat(cluster.getSequencer().getId()).isNotEqualTo(sequencerId);
+    }
+  }
+
+  @Test
+  void waitsForUnreachableReplicaOnlyIfAnotherHasRestarted() {
+    try (var cluster = SimulatedCluster.startCluster(/* seed= */ 1, SPEC)) {
+      var faults = new LastingFaults(cluster);
+      List<SimulatedNode> replicas = cluster.getReplicas(0);
+      SimulatedNode damagedReplica = replicas.get(1);
+      Runnable repair = faults.startFault(LastingFaults.Kind.NO_INBOUND, replicas.getFirst());
+      damagedReplica.getDirectory().flipBit(name -> name.endsWith(".log"));
+      assertThat(faults.isRecoveryBlocked()).isFalse();
+
+      damagedReplica.kill();
+      damagedReplica.start();
+      cluster.runFor(Duration.ofSeconds(5));
+
+      assertThat(faults.isRecoveryBlocked()).isTrue();
+      assertThat(cluster.getLayout().epoch()).isEqualTo(1);
+      assertThat(cluster.fetchStatus().orElseThrow().problems())
+          .anyMatch(problem -> problem.cause().contains("Stripe 0 has no recovery quorum"));
+      repair.run();
+      new ConvergenceCheck(cluster).waitUntilConverged();
+    }
+  }
+
+  /** Only another shard has a checkpoint, so the restore needs no entry, and thus no layout. */
+  @Test
+  void sendsTrimOnlyToStorageBeforeReaderKnowsLayout() {
+    try (var cluster = SimulatedCluster.startCluster(/* seed= */ 1, ClusterSpec.of(1, 1, 2, 0))) {
+      SimulatedNode reader = cluster.getNode("reader-0");
+      reader.kill();
+      cluster.getNode("reader-2").kill();
+      cluster.getOperator().sendRequest("reader-1", CheckpointRequest::new);
+      cluster.runFor(Duration.ofSeconds(5));
+      SimulatedNetwork network = cluster.getNetwork();
+      network.blockLinks(cluster.getSpec().topology().getNodeIds(Role.LAYOUT), List.of("reader-0"));
+      MessageRule heldTrims =
+          network.holdMessages(
+              sent -> sent.message() instanceof Trim && sent.senderId().equals(reader.getId()));
+
+      reader.start();
+      cluster.waitUntil(() -> !heldTrims.getHeldMessages().isEmpty(), RECOVERY_TIMEOUT);
+
+      assertThat(heldTrims.getHeldMessages())
+          .allMatch(sent -> cluster.getNode(sent.receiverId()).hasRole(Role.STORAGE));
     }
   }
 
