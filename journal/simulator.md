@@ -59,6 +59,20 @@ None gave a wrong answer. Each has a scripted test that fails without its fix.
    empty. The next start listed it in the state file, and crashed before it wrote the file's index. The start after
    that took the file as truncated and dropped the start record. Two replicas with that history exceed f=1, although
    no disk had lost anything. Start-up now deletes a file that is shorter than its header instead of listing it.
+4. **A reader ended its incarnation** (about one seed in 500). It had restored from an anchor before it knew any layout,
+   and sent `Trim` to the sequencer of the empty layout, whose node id is empty. It now sends it only to storage until it
+   knows a layout (d3f7792). The first attempt at a test never reached the path: a reader that loads a checkpoint must
+   replay up to the manifest before it trims, which needs a layout. The anchor must hold only other shards' checkpoints.
+5. **Readers and repairs never obtained entries that a replica kept sending** (seed 36966 of d3f7792). The symptom, no
+   serving reader and a stripe "being repaired" for good, suggested a lost entry. The trace showed none. Two replicas had
+   acknowledged offset 45 and its successors, one of them lost its files, and the other returned them to the end of the
+   run. After a power loss of all nodes, four readers and two repairs asked that node about 450 times a second, and its
+   disk served 140. Its queue of 64 reads stayed full, so a reply took 450 ms. The six other nodes answered "absent" at
+   once, which kept the fetcher's shared timeout at 25 ms. A fetch remembered only its last 16 requests, about 120 ms,
+   so it discarded every useful reply, and its retries kept the queue full. A larger bound would only move the livelock
+   to a slower disk, and a timeout per node would not cover a latency above its maximum (both reasoned). A fetch now has
+   one request id per node and resends it, so a reply counts however late it is, and the node count bounds the memory.
+   With only this change, the seed passes. The retries still waste reads on such a node while a fetch waits.
 
 ## Mistakes in the simulator
 
@@ -87,6 +101,25 @@ None gave a wrong answer. Each has a scripted test that fails without its fix.
 - **102846: sound.** No oracle changed; the injector only stays within f. It does inject less: a run without a later epoch
   keeps the loss charged. The case that it now avoids is two lost disks of one layout, and the status shows the unfinished
   epoch change between the two losses (reasoned from the code, not replayed). The wrong advice was a real bug, fixed above.
+
+### Undetected damage during lasting faults
+
+Seed 34622 of d3f7792 failed on liveness, but the cluster did what it documents. With f=1, two bits flipped in a log file
+of node-5 at 3.445 s. The healing checks passed without noticing. At 3.544 s a lasting fault cut node-3 off. At 3.767 s,
+before the silence timeout of 260 ms had passed, node-5 found the damage in the running epoch and restarted (rule 3).
+Stripe 1 had one unreachable, one restarted and one intact member, which is the availability limit of rule 4, and the
+status said so. The simulator had assumed that a healed cluster has no fault left.
+
+Omitting lasting faults after any damage would have checked less than the promise. Instead, the injector tests every 10 s
+for exactly that limit, from its own knowledge and not from the status: a group has a disabled member, a member that
+restarted with a damaged disk, and at most f others. Only then does it end the lasting faults early, and commits must still
+resume within the same 60 s. A member with a full disk can answer a seal, so it does not count as disabled.
+
+### Review of two later changes
+
+The stricter refusal check above, and the `VerdictOracle`'s acceptance of `UNKNOWN` and `SNAPSHOT_TOO_OLD` for positions in
+the future, were reviewed by someone other than their authors. Both were found as strict for every position that a correct
+client can send.
 
 ## Speed
 
