@@ -73,3 +73,21 @@ A sequencer that reaches the layout servers and storage, but no gateway, has no 
 Gateways and readers therefore report how long they have not heard from it, and it is replaced when all gateways, or all
 readers of a shard, report 500 ms. Probes were also reduced to one a second to save idle CPU time, so the 600 ms in the
 first table can be up to a second longer.
+
+## Where a failover's time goes
+
+Gaps of 250-260 ms after a killed sequencer were measured on an oversubscribed machine. On a quiet 32-core virtual machine
+they are [69-107 ms](../docs/fault-testing.md#what-a-fault-costs), with no change to the failover. Three kills on the busy
+machine, with gaps of 90, 103 and 115 ms, divide as follows by the nodes' logs.
+
+| Step | Time |
+|---|---|
+| SIGKILL until the process has exited | 25-35 ms |
+| SIGKILL until a controller starts, so detection adds almost nothing | 27-31 ms |
+| Promise, seal, copy and accept | 49-74 ms; 17-27 ms when a layout server rejoins |
+| The rest, until a commit is acknowledged | about 10 ms |
+
+The third step was not divided further, and nothing was changed, because the gap is a third of its target.
+
+The benchmark at first paused a gateway 6 s after restarting it. Its connections had not returned, so the fault cost 6 ms
+and measured nothing. Gateway faults now lie 39 s apart.

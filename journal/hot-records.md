@@ -39,7 +39,7 @@ sequencer were considered and not built: they need state per key and a new reply
 A blind write could fail with `CONFLICT` when it had only one attempt. The client now sends the same record again, with
 its origin as its age.
 
-## Targets not established
+## Targets not established on the busy machine
 
 | Target | Measured | |
 |---|---|---|
@@ -47,4 +47,19 @@ its origin as its age.
 | `inventory` at 100,000 commits/s | 50,000-76,000 at 24-26 us of server CPU each, with 2,048 clients; 7,800 on a cold cluster; 117,000 in the quietest run, which sold out halfway | Every audit passed. A sold-out purchase still takes a log record. |
 | `browse` read-only p99 of 10 ms | 13-182 ms at 7,000-12,000 read-only transactions/s | Every snapshot check passed. |
 
-These need a quiet machine. Paid bookings stay from run to run, so compare runs on fresh clusters.
+Paid bookings stay from run to run, so compare runs on fresh clusters.
+
+## On a quiet 32-core virtual machine
+
+[The manual](../docs/contention-and-overload.md#measuring-it) has the figures. Two targets remain open.
+
+- From 800 to 8,000 contenders, commits/s went from 72,600 to 56,700, 62,000 to 67,300, 79,000 to 68,300 and 73,200 to
+  64,500. The keys are busier, but lost attempts rise from 2.3 to 6 per commit and the read-to-commit time from about 2.1
+  to 2.6 ms. A backoff that grows fourfold per step gave 4.1 lost attempts and 62,900 commits/s, but 21,200 with 800
+  clients. That was one run, on six server CPUs, and showed no gain, so the backoff stays.
+- The cold p99 over 6 s was 17, 18 and 42 ms in `onsale`, 5 and 8 ms in `contended` with about as many commits, and 21, 9
+  and 10 ms without hot traffic. The order was always `onsale`, cold only, `contended`, so warm-up and checkpoints may explain
+  more than hot records do; they were not separated. The third `contended` run refused 30,000 transactions/s at 70,000
+  commits/s. Its cause is unknown, and the client's smaller window under overload is not ruled out.
+
+A closed loop of `browse` is no measure of capacity: each commit starts ten more transactions, and 207,000/s were refused.

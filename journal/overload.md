@@ -78,3 +78,38 @@ Thread CPU time of the classes alone, three alternating runs each.
 A full generation got a Bloom filter of 128 KiB ([since replaced](conflict-table.md#second-round)). It has no false negatives, so no verdict changes. Building it on first
 use would spare the inserts, but a rare large transaction would then pay for all generations at once. A scan page ends
 after 8,192 skipped records and names the sort key at which to continue.
+
+## On a quiet machine the client collapsed
+
+The rest of this page is from a quiet 32-core virtual machine: `scripts/load-benchmark overload --server-cpus 4`, with ten
+CPUs for the generator and a second cluster on other CPUs. The first run, with four generator threads, committed 24% of
+the capacity, and refusals took up to 5.6 s. The gateways' memory did not move, so the queue was elsewhere.
+
+The guess was the cost of an exception per refusal. The generator's collector log, from a repetition on the busy machine,
+showed another cause: most of each young generation survived, the heap reached 4.7 GB, and pauses reached 2.6 s. A
+CPU-bound gateway refuses little, so everything beyond the window backed off for a second before it failed. Each pause
+then added to that backlog.
+
+1. **An ordered queue in place of the backoff.** It is sent as the window opens. If it grows for three intervals of 50 ms
+   while the gateway answers, it is refused, and so is whatever finds the window full afterwards. A failover has no
+   answers and then a shrinking queue, so it is not taken for overload.
+2. **A smaller window.** Refusals were now prompt, but each gateway held up to 11,000 requests and refused up to 39,000/s,
+   and the sequencer filled 20-50 holes a second. With a window of 256 there were no gateway refusals and one hole.
+3. **Smaller only under overload.** A fixed 256 would limit a distant client to 256 transactions per round trip (reasoned).
+   The window is now what was admitted in 20 ms plus twice the least delay seen, so it grows when it is itself the limit.
+   That delay is never forgotten, so a path that later becomes slower by over 20 ms can prolong an overload.
+
+| Variant, eight generator threads | Commits in the burst, of capacity | Commit p99 after its first second | Refusal p99 likewise | Objective met after |
+|---|---|---|---|---|
+| backoff | 53%, 84%, 119%, and one run stopped at its time limit | 0.2-4.8 s | 0.03-5.8 s | 3 s once; twice not in 5 s, once with 190 unknown outcomes |
+| ordered queue | 63%, 91% | 224-508 ms | 28-206 ms | 3 s, 1 s |
+| and a fixed window of 256 | 141% | 37-90 ms | 27-31 ms | 1 s |
+| and a window by Little's law (the product) | 147%, 150%, 155% | 57-84 ms | 41-50 ms | 1 s each |
+
+The last three runs of the first row alternated with the last row. More than 100% means that the closed loop understates
+the capacity: commits also rose throughout most bursts, probably because four CPUs had not finished compiling.
+
+The backlog of a paused sequencer caused about 900 refusals with the backoff, and none in one run with the queue. Two
+other runs had several faults and 3,600 and 34,000 refusals, none of them visible in the sequencer's seconds. Killing one of two
+gateways at 120,000 commits/s caused lasting refusals with the backoff, and none in three runs with the queue at 78,000 to
+102,000, which is not the same load. A slow gateway keeps its clients; moving them was not built.
