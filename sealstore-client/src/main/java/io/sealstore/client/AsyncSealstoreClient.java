@@ -60,7 +60,7 @@ public interface AsyncSealstoreClient {
 
   /**
    * See {@link SealstoreClient#scanTable(TransactionOptions, String, Consumer)}. The next page is
-   * requested when the stage that {@code pageHandler} returned completes.
+   * delivered when the stage that {@code pageHandler} returned completes.
    */
   CompletableFuture<Position> scanTable(
       TransactionOptions options,

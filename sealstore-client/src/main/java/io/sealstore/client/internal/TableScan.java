@@ -18,102 +18,137 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
- * Reads a whole table at one snapshot, one page at a time. It visits the shards round-robin,
- * because each page renews the retention of the snapshot at the reader that serves it.
+ * Reads a whole table at one snapshot. It reads several shards at once, and visits all of them
+ * round-robin, because each page renews the retention of the snapshot at the reader that serves it.
  */
-final class TableScan extends Request {
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Cursor(int shard, byte[] resumeToken) {}
+final class TableScan {
+  /** Bounds the pages that are requested or waiting for the handler. */
+  private static final int MAX_ACTIVE_CURSORS = 8;
 
-  private static final byte[] START_TOKEN = {};
-
+  private final Session session;
   private final TransactionOptions options;
   private final String table;
   private final Function<List<VersionedRecord>, CompletionStage<?>> pageHandler;
   private final SnapshotPolicy snapshotPolicy;
-  private final Queue<Cursor> cursors = new ArrayDeque<>();
+  private final Queue<Cursor> idleCursors = new ArrayDeque<>();
   private final CompletableFuture<Position> result = new CompletableFuture<>();
+
+  /** Each page is delivered after the handler has finished the one before it. */
+  private CompletableFuture<?> lastDelivery = CompletableFuture.completedFuture(true);
+
   private long snapshot = NO_POSITION;
   private int shardCount;
+  private int activeCursorCount;
 
   TableScan(
       Session session,
       TransactionOptions options,
       String table,
       Function<List<VersionedRecord>, CompletionStage<?>> pageHandler) {
-    super(session, options.priority(), session.computeDeadlineNanos(options));
+    this.session = session;
     this.options = options;
     this.table = Key.ofScannedTable(table).getTable(); // Key validates the name.
     this.pageHandler = pageHandler;
     this.snapshotPolicy = new SnapshotPolicy(session, options);
     snapshotPolicy.avoidValidation();
-    cursors.add(new Cursor(0, START_TOKEN));
+    idleCursors.add(new Cursor(0));
   }
 
   CompletableFuture<Position> startScan() {
-    session.core.dispatchTask(this::requestPage, result);
+    session.core.dispatchTask(this::requestPages, result);
     return result;
   }
 
-  @Override
-  ClientMessage createMessage(long requestId) {
-    SnapshotSelector selector =
-        snapshot == NO_POSITION
-            ? snapshotPolicy.createSelector()
-            : SnapshotSelector.ofExact(snapshot);
-    Cursor cursor = cursors.element();
-    return new TableScanRequest(
-        requestId, priority, selector, table, cursor.shard(), shardCount, cursor.resumeToken());
+  private void requestPages() {
+    while (!result.isDone() && !idleCursors.isEmpty() && activeCursorCount < MAX_ACTIVE_CURSORS) {
+      Cursor cursor = idleCursors.remove();
+      activeCursorCount++;
+      cursor.deadlineNanos = session.computeDeadlineNanos(options);
+      session.core.dispatcher.submitRequest(cursor);
+    }
+    if (activeCursorCount == 0) {
+      result.complete(new Position(snapshot));
+    }
   }
 
-  @Override
-  void handleReply(ClientMessage message) {
-    var reply = (TableScanReply) message;
+  private void handlePage(Cursor cursor, TableScanReply reply) {
     if (snapshot == NO_POSITION) {
       snapshot = reply.snapshot();
       snapshotPolicy.acceptSnapshot(snapshot);
       shardCount = reply.shardCount();
       for (int shard = 1; shard < shardCount; shard++) {
-        cursors.add(new Cursor(shard, START_TOKEN));
+        idleCursors.add(new Cursor(shard));
       }
     }
-    int shard = cursors.remove().shard();
-    if (reply.resumeToken().length > 0) {
-      cursors.add(new Cursor(shard, reply.resumeToken()));
-    }
+    cursor.resumeToken = reply.resumeToken();
     if (reply.rows().isEmpty()) {
-      requestPage();
-    } else {
-      deliverPage(
-          reply.rows().stream()
-              .map(row -> new VersionedRecord(row.key(), row.value(), row.version()))
-              .toList());
+      finishPage(cursor);
+      return;
     }
+    List<VersionedRecord> page =
+        reply.rows().stream()
+            .map(row -> new VersionedRecord(row.key(), row.value(), row.version()))
+            .toList();
+    enqueueDelivery(() ->
+        pageHandler
+            .apply(page)
+            .thenRun(() -> session.core.dispatchTask(() -> finishPage(cursor), result)));
   }
 
-  @Override
-  void handleFailure(Reason reason, String detail) {
-    result.completeExceptionally(new NotAppliedException(reason, null, detail));
-  }
-
-  private void deliverPage(List<VersionedRecord> page) {
+  /** Runs {@code delivery} on the event loop, unless an earlier one has failed. */
+  private void enqueueDelivery(Supplier<CompletionStage<?>> delivery) {
+    lastDelivery =
+        lastDelivery.thenComposeAsync(
+            previous ->
+                result.isDone()
+                    ? CompletableFuture.completedFuture(true)
+                    : delivery.get().thenApply(value -> true),
+            task -> session.core.dispatchTask(task, result));
     var unused =
-        CompletableFuture.completedFuture(page)
-            .thenCompose(records ->
-                pageHandler
-                    .apply(records)
-                    .thenRun(() -> session.core.dispatchTask(this::requestPage, result)))
-            .handle((value, error) -> error != null && result.completeExceptionally(error));
+        lastDelivery.handle((value, error) -> error != null && result.completeExceptionally(error));
   }
 
-  private void requestPage() {
-    if (cursors.isEmpty()) {
-      result.complete(new Position(snapshot));
-    } else {
-      deadlineNanos = session.computeDeadlineNanos(options);
-      session.core.dispatcher.submitRequest(this);
+  private void finishPage(Cursor cursor) {
+    activeCursorCount--;
+    if (cursor.resumeToken.length > 0) {
+      idleCursors.add(cursor);
+    }
+    requestPages();
+  }
+
+  /** The request for the next page of one shard. */
+  private final class Cursor extends Request {
+    private final int shard;
+    private byte[] resumeToken = {};
+
+    Cursor(int shard) {
+      super(TableScan.this.session, options.priority(), /* deadlineNanos= */ 0);
+      this.shard = shard;
+    }
+
+    @Override
+    ClientMessage createMessage(long requestId) {
+      SnapshotSelector selector =
+          snapshot == NO_POSITION
+              ? snapshotPolicy.createSelector()
+              : SnapshotSelector.ofExact(snapshot);
+      return new TableScanRequest(
+          requestId, priority, selector, table, shard, shardCount, resumeToken);
+    }
+
+    @Override
+    void handleReply(ClientMessage message) {
+      handlePage(this, (TableScanReply) message);
+    }
+
+    /** The scan fails in turn, so that the handler is not running when its result completes. */
+    @Override
+    void handleFailure(Reason reason, String detail) {
+      enqueueDelivery(
+          () -> CompletableFuture.failedFuture(new NotAppliedException(reason, null, detail)));
     }
   }
 }
