@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
+import io.sealstore.client.ReadMode;
+import io.sealstore.client.TransactionOptions;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import java.util.ArrayList;
@@ -17,6 +19,7 @@ class ThrottleTest {
   private final Throttle throttle = new Throttle();
   private final SplittableRandom random = new SplittableRandom(1);
   private long nowMillis;
+  private int failureCount;
 
   @Test
   void sendsLittleMoreThanGatewayAdmits() {
@@ -50,6 +53,48 @@ class ThrottleTest {
     cluster.advanceTime(100);
     cluster.receiveRequest(ReadRequest.class);
     assertThat(cluster.hasRequests()).isFalse();
+  }
+
+  @Test
+  void refusesNothingWhileBacklogOfStallDrains() {
+    var cluster = new ScriptedCluster();
+
+    runLoad(cluster, 140, /* answersPerMilli= */ 0);
+    runLoad(cluster, 600, /* answersPerMilli= */ 130);
+
+    assertThat(failureCount).isZero();
+    assertThat(cluster.hasRequests()).isFalse();
+  }
+
+  @Test
+  void refusesPromptlyAndShrinksWindowWhileBacklogGrows() {
+    var cluster = new ScriptedCluster();
+
+    runLoad(cluster, 500, /* answersPerMilli= */ 10);
+
+    assertThat(failureCount).isGreaterThan(40_000);
+    int unansweredCount = 0;
+    for (; cluster.hasRequests(); unansweredCount++) {
+      cluster.receiveRequest(ReadRequest.class);
+    }
+    assertThat(unansweredCount).isBetween(200, 700);
+  }
+
+  private void runLoad(ScriptedCluster cluster, int durationMillis, int answersPerMilli) {
+    TransactionOptions options = TransactionOptions.DEFAULT.withReadMode(ReadMode.BARRIER);
+    for (int step = 0; step < durationMillis; step++) {
+      for (int count = 0; count < OFFERED_PER_MILLI; count++) {
+        var unused =
+            cluster
+                .client
+                .runTransaction(options, tx -> tx.get(Key.of("t", "p")))
+                .whenComplete((result, error) -> failureCount += error == null ? 0 : 1);
+      }
+      for (int count = 0; count < answersPerMilli && cluster.hasRequests(); count++) {
+        cluster.answerRead(0, ScriptedCluster.createValue("v"));
+      }
+      cluster.advanceTime(1);
+    }
   }
 
   private int countSentRequests(int durationMillis, int admittedPerMilli) {
