@@ -12,6 +12,7 @@ import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.ScanPage;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.ScanReply;
 import io.sealstore.protocol.message.ClientMessage.ScanRequest;
 import io.sealstore.protocol.message.ClientMessage.TableScanReply;
@@ -86,6 +87,34 @@ class ScanTest {
     assertThat(answerPage(cluster, 0, "x", "", row).selector())
         .isEqualTo(SnapshotSelector.ofExact(SNAPSHOT));
     assertThat(getValue(result).value()).isEqualTo(SNAPSHOT);
+  }
+
+  @Test
+  void readsShardsConcurrentlyButDeliversPagesAndFailureInTurn() {
+    var cluster = new ScriptedCluster();
+    List<CompletableFuture<Boolean>> stages = new ArrayList<>();
+    var result =
+        cluster.client.scanTable(
+            DEFAULT,
+            "t",
+            page -> {
+              stages.add(new CompletableFuture<>());
+              return stages.get(stages.size() - 1);
+            });
+    var row = new TableRow(Key.of("t", "a"), 1, new byte[0]);
+    answerPage(cluster, 0, "", "x", row);
+    stages.get(0).complete(true);
+
+    answerPage(cluster, 1, "", "y", row);
+    answerPage(cluster, 0, "x", "z", row);
+    assertThat(stages).hasSize(2);
+    stages.get(1).complete(true);
+    assertThat(stages).hasSize(3);
+
+    cluster.refuseRequest(TableScanRequest.class, Refusal.Reason.SNAPSHOT_TOO_OLD);
+    assertThat(result).isNotDone();
+    stages.get(2).complete(true);
+    assertThat(result).isCompletedExceptionally();
   }
 
   @Test
