@@ -66,7 +66,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   private final long originNanos = System.nanoTime();
   private final Map<String, Peer> peersByNodeId = new HashMap<>();
 
-  private final Queue<SocketPeer> unflushedPeers = new ArrayDeque<>();
+  private final SocketFlusher flusher = new SocketFlusher(this);
   private final Queue<Runnable> deferredEvents = new ArrayDeque<>();
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
   private final Runnable flushTask = this::finishBatch;
@@ -170,7 +170,9 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   public Peer getPeer(String nodeId) {
     Peer peer = peersByNodeId.get(nodeId);
     if (peer == null) {
-      peer = createPeer(nodeId);
+      var outboundPeer = new OutboundPeer(this, nodeId);
+      outboundPeer.mayLinger = false;
+      peer = outboundPeer;
       peersByNodeId.put(nodeId, peer);
     }
     return peer;
@@ -241,7 +243,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
 
   /** Called between two messages from a socket. */
   void flushIfBatchIsFull() {
-    if (++batchMessageCount >= FULL_BATCH_MESSAGES_PER_PEER * Math.max(1, unflushedPeers.size())) {
+    if (++batchMessageCount >= FULL_BATCH_MESSAGES_PER_PEER * Math.max(1, flusher.getPeerCount())) {
       flushBatch();
     }
   }
@@ -257,7 +259,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   }
 
   void requestPeerFlush(SocketPeer peer) {
-    unflushedPeers.add(peer);
+    flusher.addPeer(peer);
     scheduleFlush();
   }
 
@@ -313,9 +315,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
       }
       runEvent(environment::flush);
     } while (!deferredEvents.isEmpty() && ++roundCount < MAX_FLUSH_ROUNDS);
-    while (!unflushedPeers.isEmpty()) {
-      unflushedPeers.remove().flushOutput();
-    }
+    flusher.flushPeers();
   }
 
   private void finishBatch() {
