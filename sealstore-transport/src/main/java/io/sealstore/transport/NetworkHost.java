@@ -66,7 +66,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   private final long originNanos = System.nanoTime();
   private final Map<String, Peer> peersByNodeId = new HashMap<>();
 
-  private final SocketFlusher flusher = new SocketFlusher(this);
+  private final Queue<SocketPeer> unflushedPeers = new ArrayDeque<>();
   private final Queue<Runnable> deferredEvents = new ArrayDeque<>();
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
   private final Runnable flushTask = this::finishBatch;
@@ -170,9 +170,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   public Peer getPeer(String nodeId) {
     Peer peer = peersByNodeId.get(nodeId);
     if (peer == null) {
-      var outboundPeer = new OutboundPeer(this, nodeId);
-      outboundPeer.mayLinger = false;
-      peer = outboundPeer;
+      peer = createPeer(nodeId);
       peersByNodeId.put(nodeId, peer);
     }
     return peer;
@@ -243,7 +241,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
 
   /** Called between two messages from a socket. */
   void flushIfBatchIsFull() {
-    if (++batchMessageCount >= FULL_BATCH_MESSAGES_PER_PEER * Math.max(1, flusher.getPeerCount())) {
+    if (++batchMessageCount >= FULL_BATCH_MESSAGES_PER_PEER * Math.max(1, unflushedPeers.size())) {
       flushBatch();
     }
   }
@@ -259,7 +257,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   }
 
   void requestPeerFlush(SocketPeer peer) {
-    flusher.addPeer(peer);
+    unflushedPeers.add(peer);
     scheduleFlush();
   }
 
@@ -315,7 +313,9 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
       }
       runEvent(environment::flush);
     } while (!deferredEvents.isEmpty() && ++roundCount < MAX_FLUSH_ROUNDS);
-    flusher.flushPeers();
+    while (!unflushedPeers.isEmpty()) {
+      unflushedPeers.remove().flushOutput();
+    }
   }
 
   private void finishBatch() {

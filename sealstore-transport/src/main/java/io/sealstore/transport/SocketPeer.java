@@ -30,11 +30,6 @@ abstract class SocketPeer implements Peer {
   private static final int FULL_BUFFER_BYTES = 128 << 10;
 
   final NetworkHost host;
-
-  /** False between nodes, where each delay would add to that of every commit in a batch. */
-  boolean mayLinger = true;
-
-  long lastFlushNanos;
   private @Nullable Channel channel;
   private boolean isConnected;
   private @Nullable ByteBuf output;
