@@ -21,6 +21,12 @@ final class FileAllocator {
   /** Filling pauses this many times as long as a chunk took, so it yields to a busy log. */
   private static final int PAUSE_FACTOR = 3;
 
+  /**
+   * Above this rate, zeros would take more from the disk's bandwidth than they save: groups are
+   * large, and a journal commit is a small part of their fsync.
+   */
+  private static final double MAX_FILLED_BYTES_PER_SECOND = 16 << 20;
+
   /** A durable, listed log file without records, and the size at which it counts as full. */
   record EmptyFile(LogFile file, long capacityBytes) {}
 
@@ -37,6 +43,8 @@ final class FileAllocator {
   private long nextFileNumber;
   private @Nullable EmptyFile nextFile;
   private boolean isFilling;
+  private boolean isLogBusy;
+  private long lastTakeNanos;
 
   FileAllocator(
       NodeContext context,
@@ -73,6 +81,9 @@ final class FileAllocator {
       return null;
     }
     nextFile = null;
+    double elapsedSeconds = (environment.getNanoTime() - lastTakeNanos) / 1e9;
+    isLogBusy = file.capacityBytes() > MAX_FILLED_BYTES_PER_SECOND * elapsedSeconds;
+    lastTakeNanos = environment.getNanoTime();
     prepareFile(Math.min(2 * file.capacityBytes(), settings.maxFileBytes()), () -> {});
     return file;
   }
@@ -117,8 +128,7 @@ final class FileAllocator {
 
   private void fillChunk(EmptyFile file, long position) {
     int size = (int) Math.min(zeros.length, file.capacityBytes() - position);
-
-    if (!file.equals(nextFile) || size <= 0 || !space.hasAmpleSpace()) {
+    if (!file.equals(nextFile) || size <= 0 || isLogBusy || !space.hasAmpleSpace()) {
       return;
     }
     isFilling = true;
