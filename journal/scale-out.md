@@ -137,4 +137,4 @@ eight shards at once, and the audit of 40M records on the 64 machines takes 65 s
 4. Stagger the shards' checkpoints, and start them earlier on small disks.
 5. Repeat the pacing comparison in runs of minutes, and the whole measurement on a network that costs no CPU.
 
-Not run: ten minutes of load, the other faults under load, and 1,000 machines.
+Not run: a scaling curve within the latency objective, ten minutes of load, the other faults under load, and 1,000 machines.
