@@ -20,3 +20,16 @@ tenants, so the last column gives the seconds that the virtual CPUs waited for t
 
 Only the third run had a quiet host. The same code varies by 5x with the host's load, which is far more than any single
 change since has gained. So a comparison means something only if its runs alternate and the waits are similar.
+
+## Against the baseline
+
+The same command on both, alternating, with a 15 s warm-up, 12 s runs and a second busy cluster on the same machine and
+disk. The later version is `fc04532`, which still filled log files with zeros under load.
+
+| | Commits/s | Cold p99, ms | Server CPU per commit, us |
+|---|---|---|---|
+| Baseline | 107,961; 101,710; 138,909 | 33; 85; 25 | 55; 54; 42 |
+| `fc04532` | 76,067; 179,405; 105,166 | 168; 15; 74 | 47; 32; 37 |
+
+CPU per commit fell by about 30%, but the median throughput did not rise: in the slow runs both clusters stalled
+together, which led to the change in `storage-fsync.md`. The baseline has not been run against that change.

@@ -57,3 +57,11 @@ how long a reply waits behind others, not because a gain is proven.
 - Pinning each event loop to a CPU left the user time per commit unchanged: 6-7 us in a gateway and 8.4 us in the two
   readers together.
 - With the log on tmpfs, throughput was 82k against 80k commits/s, so the disk was not the limit.
+
+## Lingering
+
+With 256 connections in an open loop, most writes carried one message, and a gateway spent 55% of its time in `send` and
+`recv`. Commit `fc04532` lets a busy client connection collect messages for 1 ms; `e4064cb` removes it. At 140,000
+visits/s on 14 CPUs, alternating, the server CPU per commit was 78, 68 and 67 us without it and 66, 64 and 64 us with it.
+The median latency was 15, 16 and 13 ms against 23, 12 and 17 ms. That is too little for a second flush policy: a
+saturated loop batches by itself.

@@ -60,3 +60,21 @@ cores. Ranges of three runs.
 A single write takes up to twice the bare fsync of the same minutes; it includes two thread wake-ups on a busy machine.
 The 1 KB and 16 KB reads have four requests outstanding. With one, 16 KB entries were read at only 620-690 MB/s (in the
 shorter runs with trims), so a catching-up reader should pipeline. Reads from a cold page cache were not measured.
+
+## Zeros under load
+
+With two clusters on one disk, both often slowed down at the same moment, with idle CPUs and a p99 of 70-280 ms. The
+guess is the disk's bandwidth, half of which went to zeros until the first trim; the device itself was not measured. Now
+a file is not filled while the log grows faster than 16 MiB/s. One cluster on 14 CPUs, `onsale` at scale 0.1, alternating:
+
+| | Commits/s | Server CPU per commit, us | Load of 4M records, s |
+|---|---|---|---|
+| Always filled | 172k, 190k, 182k | 36, 33, 33 | 8.3, 7.5, 7.0 |
+| Not while busy | 179k, 198k, 213k | 33, 31, 28 | 6.8, 6.3, 5.9 |
+
+## Nodes that share a disk
+
+A 5-minute run at 40M records and 350,000 visits/s put three replicas on one file system with 80 GB free, less than they
+need. It filled completely, and at the end of the run nothing committed and requests were refused as `OVERLOADED`, not
+as `DISK_FULL`. The node logs were not kept, so the cause is inferred: each node reserves room for one checkpoint, and all
+three count the same free bytes. This is not fixed.

@@ -76,4 +76,7 @@ machines. If it fails there, the compiler's share is the next target.
 | TLS | 226, 212, 164 | 7.1, 8.5, 8.2 |
 
 The CPU ranges overlap; the median latency was higher with TLS in every pair. At this rate batches are small and the
-compiler is still at work, so this is no estimate of the cost at saturation, which has not been measured.
+compiler is still at work, so this is no estimate of the cost at saturation.
+
+At saturation, on 14 CPUs with the default cluster, scale 0.1 and 2,048 clients on 8 connections, alternating: 179k,
+198k and 213k commits/s without TLS, and 140k, 151k and 168k with it. Server CPU per commit rose from 28-33 to 37-44 us.
