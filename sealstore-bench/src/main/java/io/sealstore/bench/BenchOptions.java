@@ -62,4 +62,9 @@ public record BenchOptions(
           "warmUp=" + warmUp + " is negative or duration=" + duration + " is below one second");
     }
   }
+
+  /** The rate rises during the first half of the warm-up, while the JVMs compile their code. */
+  double getWarmUpFactor(int second) {
+    return Math.min(1, 2.0 * (second + 1) / warmUp.toSeconds());
+  }
 }

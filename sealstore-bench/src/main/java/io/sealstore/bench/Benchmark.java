@@ -18,6 +18,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.IntToDoubleFunction;
 
 /** One generator's part in a run: load, connect, warm up, measure, drain and audit. */
 public final class Benchmark {
@@ -71,13 +72,14 @@ public final class Benchmark {
     long warmUpStartNanos = System.nanoTime();
     double visitsPerClientSecond = options.visitsPerSecond() / options.clientCount();
     drivers.values().forEach(driver -> driver.startVisits(visitsPerClientSecond));
-    observeSeconds("warm-up", warmUpStartNanos, options.warmUp(), BenchOptions.Burst.NONE);
+    observeSeconds("warm-up", warmUpStartNanos, options.warmUp(), options::getWarmUpFactor);
 
     long startNanos = warmUpStartNanos + SECONDS.toNanos(options.warmUp().toSeconds());
     takeMinCommitCount();
     measureUsage();
     progress.accept("measurement started");
-    List<byte[]> seconds = observeSeconds("run", startNanos, options.duration(), options.burst());
+    List<byte[]> seconds =
+        observeSeconds("run", startNanos, options.duration(), options.burst()::getFactor);
     long endNanos = System.nanoTime();
     long minCommitCount = takeMinCommitCount();
     Store.Usage usage = measureUsage();
@@ -146,11 +148,11 @@ public final class Benchmark {
 
   /** Returns the encoded statistics of each second. */
   private List<byte[]> observeSeconds(
-      String phase, long startNanos, Duration duration, BenchOptions.Burst burst)
+      String phase, long startNanos, Duration duration, IntToDoubleFunction rateFactors)
       throws InterruptedException {
     List<byte[]> seconds = new ArrayList<>();
     for (int second = 1; second <= duration.toSeconds(); second++) {
-      double rateFactor = burst.getFactor(second - 1);
+      double rateFactor = rateFactors.applyAsDouble(second - 1);
       drivers.values().forEach(driver -> driver.setRateFactor(rateFactor));
       NANOSECONDS.sleep(startNanos + SECONDS.toNanos(second) - System.nanoTime());
       Statistics statistics = takeStatistics();

@@ -21,8 +21,17 @@ public final class Driver {
   private static final long ARRIVAL_TICK_NANOS = MICROSECONDS.toNanos(200);
   private static final long BACKOFF_NANOS = MILLISECONDS.toNanos(10);
 
-  /** Bounds the generator's memory when the store stalls. Further arrivals count as timeouts. */
-  private static final int MAX_OPEN_VISITS = 250_000;
+  /**
+   * Bounds the live objects that each garbage collection copies. Further arrivals need no memory:
+   * they start late, with their latency counted from the scheduled arrival.
+   */
+  static final int MAX_OPEN_VISITS = 40_000;
+
+  /** An arrival that could not start for this long counts as a timeout. */
+  private static final long MAX_START_DELAY_NANOS = SECONDS.toNanos(10);
+
+  /** Lets the event loop serve its sockets while it starts the arrivals of a pause. */
+  private static final int MAX_VISITS_PER_TICK = 2048;
 
   private final ScheduledExecutorService eventLoop;
   private final RandomGenerator random;
@@ -37,6 +46,7 @@ public final class Driver {
   private double meanArrivalGapNanos;
   private double rateFactor = 1;
   private double nextArrivalNanos;
+  private long stopNanos = Long.MAX_VALUE;
   private boolean isStopping;
   private int openVisitCount;
   private long transactionCount;
@@ -74,7 +84,7 @@ public final class Driver {
     statistics.recordVisit();
     if (isStopping) {
       completeIfDrained();
-    } else if (meanArrivalGapNanos == 0) {
+    } else if (!isOpenLoop()) {
       startVisit(visitor, nowNanos);
     }
   }
@@ -111,11 +121,14 @@ public final class Driver {
     });
   }
 
-  /** Starts no further visit. The result completes when the open ones have ended. */
+  /** Schedules no further visit. The result completes when all earlier ones have ended. */
   CompletableFuture<Boolean> stopVisits() {
     eventLoop.execute(() -> {
-      isStopping = true;
-      completeIfDrained();
+      stopNanos = System.nanoTime() - originNanos;
+      isStopping = !isOpenLoop() || nextArrivalNanos > stopNanos;
+      if (isStopping) {
+        completeIfDrained();
+      }
     });
     return completion;
   }
@@ -133,6 +146,10 @@ public final class Driver {
   /** Returns the milliseconds since the origin in which a commit was acknowledged. */
   BitSet copyCommitMillis() {
     return callOnEventLoop(() -> (BitSet) commitMillis.clone()).join();
+  }
+
+  boolean isOpenLoop() {
+    return meanArrivalGapNanos > 0;
   }
 
   void countTransaction(LatencyClass latencyClass) {
@@ -157,22 +174,35 @@ public final class Driver {
   }
 
   private void startDueVisits() {
-    if (isStopping) {
-      return;
+    long elapsedNanos = Math.min(System.nanoTime() - originNanos, stopNanos);
+    expireArrivals(elapsedNanos - MAX_START_DELAY_NANOS);
+    for (int count = Math.min(MAX_VISITS_PER_TICK, MAX_OPEN_VISITS - openVisitCount);
+        count > 0 && nextArrivalNanos <= elapsedNanos;
+        count--) {
+      startVisit(
+          visitors.get(random.nextInt(visitors.size())), originNanos + (long) nextArrivalNanos);
+      drawNextArrival();
     }
-    long elapsedNanos = System.nanoTime() - originNanos;
-    while (nextArrivalNanos <= elapsedNanos) {
-      if (openVisitCount < MAX_OPEN_VISITS) {
-        startVisit(
-            visitors.get(random.nextInt(visitors.size())), originNanos + (long) nextArrivalNanos);
-      } else {
-        statistics.recordResult(Result.TIMED_OUT, 0, 0);
-        statistics.recordLatency(LatencyClass.COLD, Long.MAX_VALUE);
-      }
-      nextArrivalNanos += meanArrivalGapNanos / rateFactor * random.nextExponential();
+    if (nextArrivalNanos > stopNanos) {
+      isStopping = true;
+      completeIfDrained();
+      return;
     }
     long delayNanos = Math.max(ARRIVAL_TICK_NANOS, (long) nextArrivalNanos - elapsedNanos);
     var _ = eventLoop.schedule(() -> runGuarded(this::startDueVisits), delayNanos, NANOSECONDS);
+  }
+
+  /** Records a timeout for each arrival before {@code endNanos}, which counts from the origin. */
+  private void expireArrivals(long endNanos) {
+    while (nextArrivalNanos < endNanos) {
+      statistics.recordResult(Result.TIMED_OUT, 0, 0);
+      statistics.recordLatency(LatencyClass.COLD, Long.MAX_VALUE);
+      drawNextArrival();
+    }
+  }
+
+  private void drawNextArrival() {
+    nextArrivalNanos += meanArrivalGapNanos / rateFactor * random.nextExponential();
   }
 
   private void startVisit(Visitor visitor, long arrivalNanos) {

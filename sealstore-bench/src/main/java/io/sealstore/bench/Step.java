@@ -64,7 +64,7 @@ public abstract class Step implements Store.Operation {
       return;
     }
     statistics.recordLatency(latencyClass, isAnswered ? nowNanos - startNanos : Long.MAX_VALUE);
-    if (isAnswered) {
+    if (isAnswered || driver.isOpenLoop()) {
       finishStep(result, nowNanos);
     } else {
       driver.runAfterBackoff(() -> finishStep(result, System.nanoTime()));

@@ -8,11 +8,9 @@ import io.sealstore.bench.Step;
 import io.sealstore.bench.Workload;
 import io.sealstore.bench.store.Store;
 import io.sealstore.bench.store.Store.Result;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +38,7 @@ final class Booker implements Workload.Visitor {
   private final Driver driver;
   private final Session session;
   private final LongSupplier holdIds;
-  private final Queue<Booking> paidBookings = new ArrayDeque<>();
+  private final BookingQueue paidBookings = new BookingQueue(MAX_PAID_BOOKINGS + 1);
   private final List<Expectation> uncertainBookings = new ArrayList<>();
 
   Booker(Stadium stadium, Session session, LongSupplier holdIds) {
@@ -69,8 +67,8 @@ final class Booker implements Workload.Visitor {
   /** Returns the bookings that may exist once all visits have ended. */
   List<Expectation> listExpectations() {
     List<Expectation> expectations = new ArrayList<>(uncertainBookings);
-    paidBookings.forEach(
-        booking -> expectations.add(new Expectation(booking.holdId(), Set.of(Status.PAID))));
+    paidBookings.forEachHoldId(
+        holdId -> expectations.add(new Expectation(holdId, Set.of(Status.PAID))));
     return expectations;
   }
 
@@ -145,9 +143,10 @@ final class Booker implements Workload.Visitor {
         return new Transition(booking, to, pays ? Status.PAID : Status.FREE, isHot, listener);
       }
       if (to == Status.PAID) {
-        paidBookings.add(booking);
-        if (paidBookings.size() > MAX_PAID_BOOKINGS) {
-          return new Transition(paidBookings.remove(), Status.PAID, Status.FREE, false, listener);
+        paidBookings.addBooking(booking);
+        if (paidBookings.getSize() > MAX_PAID_BOOKINGS) {
+          return new Transition(
+              paidBookings.removeOldest(), Status.PAID, Status.FREE, false, listener);
         }
       }
       return null;

@@ -19,6 +19,8 @@ final class Stadium {
   /** The hot seats are the first seats of event 0, the most popular one. */
   static final int HOT_SEAT_COUNT = 200;
 
+  static final int MAX_SEATS_PER_VISIT = 6;
+
   private static final int EVENTS_AT_SCALE_1 = 600;
   private static final int VENUE_COUNT = 40;
   private static final int SEATS_PER_ROW = 25;
