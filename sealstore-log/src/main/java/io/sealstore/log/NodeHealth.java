@@ -1,6 +1,7 @@
 package io.sealstore.log;
 
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.log.DiskSpace;
 import io.sealstore.protocol.log.Health;
 
 /** What the roles of one node report to the controllers in its heartbeats. */
@@ -29,14 +30,17 @@ public final class NodeHealth {
   /** Storage: whether the node refuses writes for lack of disk space. */
   public boolean isDiskFull;
 
-  /** Storage: whether the log should be trimmed before the disk becomes full. */
-  public boolean isDiskLow;
+  /** Storage: how much log the node holds and can hold. */
+  public DiskSpace disk = DiskSpace.UNKNOWN;
 
   /** Storage: lower offsets are trimmed. */
   public long trimOffset;
 
   /** Reader: the last offset that it has applied. */
   public long appliedOffset;
+
+  /** Reader: the expected size of all shards' next checkpoints. */
+  public long checkpointBytes;
 
   /** Reader: whether it answers reads. */
   public boolean isReaderServing;
@@ -69,9 +73,10 @@ public final class NodeHealth {
         repairedEpoch,
         missingOffset,
         isDiskFull,
-        isDiskLow,
+        disk,
         trimOffset,
         appliedOffset,
+        checkpointBytes,
         isReaderServing,
         isMemoryFull,
         hasIncompleteRestore,

@@ -131,6 +131,11 @@ public final class MemoryDirectory implements Directory {
   }
 
   @Override
+  public long getFileSystemId() {
+    return 1;
+  }
+
+  @Override
   public long getFreeBytes() {
     return Math.max(0, capacityBytes - getUsedBytes());
   }

@@ -8,15 +8,33 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
 import io.sealstore.client.NotAppliedException;
+import io.sealstore.log.storage.StorageSettings;
+import io.sealstore.log.storage.file.FileSettings;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.message.LayoutMessage.DiskBudget;
 import io.sealstore.server.NodeSettings;
+import io.sealstore.simulator.disk.SimulatedDirectory;
+import io.sealstore.simulator.runtime.Simulation;
 import io.sealstore.transaction.checkpoint.CheckpointSettings;
 import io.sealstore.transaction.reader.ReaderSettings;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FullDiskScenarioTest {
   /** Between the space below which only checkpoints are stored and the space that they need. */
   private static final long RESERVE_ONLY_BYTES = 120 << 10;
+
+  private static final int RECORD_COUNT = 500;
+  private static final int RECORD_BYTES = 4000;
+
+  /** The log grows by one checkpoint in 6 s. At 40M records and 200 MB/s that takes 22 s. */
+  private static final Duration COMMIT_INTERVAL = Duration.ofMillis(10);
+
+  /** The minimum free space, the reserve file and the two open log files of a node. */
+  private static final long FIXED_NODE_BYTES = 400 << 10;
 
   @Test
   void refusesCommitsPromptlyServesReadsAndResumes() {
@@ -50,7 +68,8 @@ class FullDiskScenarioTest {
   @Test
   void trimsBeforeDiskIsFull() {
     try (var cluster =
-        SimulatedCluster.startCluster(2, createSpecWithCheckpointInterval(1 << 20))) {
+        SimulatedCluster.startCluster(
+            2, withCheckpointInterval(ClusterSpec.of(1, 1, 1, 0), 1 << 20))) {
       cluster.getReplicas(0).forEach(node -> node.getDirectory().limitFreeBytes(900 << 10));
       var client = new ScenarioClient(cluster);
 
@@ -65,7 +84,8 @@ class FullDiskScenarioTest {
   @Test
   void trimsFullDiskWithoutOperator() {
     try (var cluster =
-        SimulatedCluster.startCluster(3, createSpecWithCheckpointInterval(1 << 30))) {
+        SimulatedCluster.startCluster(
+            3, withCheckpointInterval(ClusterSpec.of(1, 1, 1, 0), 1 << 30))) {
       var client = new ScenarioClient(cluster);
       for (int index = 0; index < 500; index++) {
         client.commitRecord(index % 4, 1000);
@@ -102,13 +122,90 @@ class FullDiskScenarioTest {
     }
   }
 
-  private static ClusterSpec createSpecWithCheckpointInterval(long minLogBytes) {
-    ClusterSpec spec = ClusterSpec.of(1, 1, 1, 0);
+  /** With 5.6 checkpoints of space per replica, as for 40M records on 75 GB, and with less. */
+  @ParameterizedTest(name = "{0} stripes, {1} shards")
+  @CsvSource({"1, 1, 5.6", "1, 2, 5.6", "1, 4, 4.5", "3, 4, 6"})
+  void refusesNoCommitOnSharedFileSystem(
+      int stripeCount, int shardCount, double checkpointsPerCopy) {
+    ClusterSpec spec =
+        withCheckpointInterval(ClusterSpec.of(1, stripeCount, shardCount, 0), 64 << 10);
+    try (var cluster = startOnSharedFileSystem(spec, checkpointsPerCopy, /* hasBudget= */ true)) {
+      var client = new ScenarioClient(cluster);
+
+      for (int index = 0; index < 8 * RECORD_COUNT; index++) {
+        client.commitRecord(index % RECORD_COUNT, RECORD_BYTES);
+        cluster.runFor(COMMIT_INTERVAL);
+      }
+
+      assertThat(cluster.getNodes(Role.STORAGE))
+          .allMatch(node -> node.getCounter("storage_space_refusals") == 0);
+      assertThat(cluster.getLayout().epoch()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void keepsRoomForCheckpointOfEveryReplicaOnSharedFileSystem() {
+    ClusterSpec spec = withCheckpointInterval(ClusterSpec.of(1, 1, 1, 0), 64 << 10);
+    try (var cluster = startOnSharedFileSystem(spec, 3.5, /* hasBudget= */ false)) {
+      var client = new ScenarioClient(cluster);
+
+      assertThatThrownBy(
+              () -> {
+                for (int index = 0; index < 4 * RECORD_COUNT; index++) {
+                  client.commitRecord(index % RECORD_COUNT, RECORD_BYTES);
+                  cluster.runFor(COMMIT_INTERVAL);
+                }
+              })
+          .cause()
+          .isInstanceOfSatisfying(
+              NotAppliedException.class,
+              failure ->
+                  assertThat(failure.getReason()).isEqualTo(NotAppliedException.Reason.DISK_FULL));
+
+      cluster.waitUntil(
+          () -> cluster.getReplicas(0).stream().noneMatch(node -> node.getHealth().isDiskFull()),
+          Duration.ofSeconds(5));
+      cluster.runFor(Duration.ofSeconds(1));
+      client.commitRecord(0, RECORD_BYTES);
+    }
+  }
+
+  private static SimulatedCluster startOnSharedFileSystem(
+      ClusterSpec spec,
+      double checkpointsPerCopy,
+      boolean hasBudget) { // Header and padding take a fifth of the simulator's usual files, unlike
+    // those of a real node.
+    var files = new FileSettings(8 << 10, 128 << 10, 16 << 10, 64 << 10, 24 << 10);
+    var storage =
+        new StorageSettings(
+            files, 1 << 20, 64 << 10, 64 << 10, 128 << 10, 1 << 20, 4 << 20, 64 << 10);
+    NodeSettings settings = spec.settings();
+    var cluster =
+        new SimulatedCluster(
+            new Simulation(5),
+            spec.withSettings(
+                new NodeSettings(
+                    settings.layout(), storage, settings.reader(), settings.gateway())));
+    List<SimulatedDirectory> directories =
+        cluster.getNodes(Role.STORAGE).stream().map(SimulatedNode::getDirectory).toList();
+    long logBytes = (long) (3 * checkpointsPerCopy * RECORD_COUNT * RECORD_BYTES);
+    SimulatedDirectory.shareFileSystem(
+        directories, logBytes + directories.size() * FIXED_NODE_BYTES);
+    if (!hasBudget) {
+      // The readers then plan as if the disks were unlimited.
+      cluster.holdMessages(DiskBudget.class);
+    }
+    cluster.startNodes();
+    cluster.waitUntilServing();
+    return cluster;
+  }
+
+  private static ClusterSpec withCheckpointInterval(ClusterSpec spec, long minLogBytes) {
     NodeSettings settings = spec.settings();
     ReaderSettings reader = settings.reader();
     var checkpoints =
         new CheckpointSettings(
-            minLogBytes, 2 << 10, 128 << 10, MILLISECONDS.toNanos(100), SECONDS.toNanos(5));
+            minLogBytes, 16 << 10, 32 << 10, MILLISECONDS.toNanos(100), SECONDS.toNanos(5));
     return spec.withSettings(
         new NodeSettings(
             settings.layout(),

@@ -21,4 +21,7 @@ public interface Directory {
 
   /** Returns how many more bytes the file system can hold. */
   long getFreeBytes() throws IOException;
+
+  /** Returns a number that is equal for directories on the same file system of the same host. */
+  long getFileSystemId() throws IOException;
 }

@@ -12,7 +12,7 @@ import io.sealstore.protocol.runtime.Peer;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Tells readers and gateways that replicas lack disk space, for as long as they do. */
+/** Tells readers and gateways that a stripe is full, for as long as it is. */
 final class DiskPressureReporter {
   private final ClusterView cluster;
   private final NodeMonitor monitor;
@@ -33,19 +33,19 @@ final class DiskPressureReporter {
         || !monitor.isUp(heartbeat.node())) {
       return;
     }
-    boolean isLow = false;
+
     List<String> fullNodeIds = new ArrayList<>();
     for (Group stripe : cluster.getLayout().stripes()) {
       for (Member replica : stripe.members()) {
         Health health =
             monitor.isUp(replica) ? monitor.getHealth(replica.nodeId()) : Health.UNKNOWN;
-        isLow |= health.isDiskLow();
+
         if (health.isDiskFull() && !planner.hasDiskSpace(stripe)) {
           fullNodeIds.add(replica.nodeId());
         }
       }
     }
-    if (isLow || !fullNodeIds.isEmpty()) {
+    if (!fullNodeIds.isEmpty()) {
       sender.send(new DiskPressure(fullNodeIds));
     }
   }

@@ -28,6 +28,7 @@ public final class LayoutServer {
         new CandidateSelector(cluster, monitor, detector, stallDetector, cutOffDetector, history);
     var planner = new Planner(cluster, monitor, detector, stallDetector, cutOffDetector, selector);
     new DiskPressureReporter(environment, cluster, monitor, planner);
+    new DiskBudgetReporter(environment, cluster, monitor);
     var epochLog = new EpochLog(context);
     var controller =
         new Controller(

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.log.disk.Disk.Queue;
 import io.sealstore.log.storage.StorageFixture.Node;
+import io.sealstore.protocol.message.LayoutMessage.DiskReserve;
 import io.sealstore.protocol.message.LogMessage.Anchor;
 import io.sealstore.protocol.message.LogMessage.AnchorRequest;
 import io.sealstore.protocol.message.LogMessage.Trim;
@@ -87,6 +88,7 @@ class TrimTest {
   @Test
   void acceptsCheckpointOnFullDiskAndResumesAfterTrim() {
     node.disk.capacityBytes = 1_000_000;
+    node.deliver(new DiskReserve(/* checkpointBytes= */ 250_000, /* shareCount= */ 1));
     node.writeEntries(1, 1, 1001);
     assertThat(node.health.isDiskFull).isTrue();
     assertThat(node.takeAcknowledgedOffsets()).hasSizeBetween(400, 600);

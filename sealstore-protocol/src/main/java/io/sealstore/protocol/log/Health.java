@@ -14,9 +14,10 @@ import io.sealstore.protocol.BucketRange;
  * @param missingOffset storage: the first offset of its stripe that it lacks, or 0 if it is
  *     repaired
  * @param isDiskFull storage: whether it refuses writes for lack of disk space
- * @param isDiskLow storage: whether the log should be trimmed before the disk becomes full
+ * @param disk storage: how much log it holds and can hold
  * @param trimOffset storage: lower offsets are trimmed
  * @param appliedOffset reader: the last applied offset
+ * @param checkpointBytes reader: the expected size of all shards' next checkpoints
  * @param isReaderServing reader: whether it answers reads
  * @param isMemoryFull reader: whether its records exceed its memory limit
  * @param hasIncompleteRestore reader: whether the restore of a backup has begun and not finished
@@ -34,9 +35,10 @@ public record Health(
     long repairedEpoch,
     long missingOffset,
     boolean isDiskFull,
-    boolean isDiskLow,
+    DiskSpace disk,
     long trimOffset,
     long appliedOffset,
+    long checkpointBytes,
     boolean isReaderServing,
     boolean isMemoryFull,
     boolean hasIncompleteRestore,
@@ -54,7 +56,8 @@ public record Health(
           0,
           0,
           false,
-          false,
+          DiskSpace.UNKNOWN,
+          0,
           0,
           0,
           false,

@@ -124,10 +124,35 @@ public sealed interface LayoutMessage extends Message {
   record Preempted(long epoch, Ballot promisedBallot) implements LayoutMessage {}
 
   /**
-   * Answers the heartbeats of readers and gateways while a replica is low on disk space.
+   * Answers the heartbeats of readers and gateways while a stripe is full.
    *
-   * @param fullNodeIds the full replicas of the stripes that cannot store a batch, if any
+   * @param fullNodeIds the full replicas of the stripes that cannot store a batch
    */
   @WireId(140)
   record DiskPressure(List<String> fullNodeIds) implements LayoutMessage {}
+
+  /**
+   * Answers some heartbeats of storage nodes.
+   *
+   * @param checkpointBytes one stripe's part of the next checkpoints of all shards
+   * @param shareCount the number of replicas on the node's file system, the node included
+   */
+  @WireId(158)
+  record DiskReserve(long checkpointBytes, int shareCount) implements LayoutMessage {}
+
+  /**
+   * Answers some heartbeats of readers.
+   *
+   * @param capacityBytes the size of the whole log at which the first replica becomes full
+   * @param headroomBytes how much the log can grow until then
+   */
+  @WireId(159)
+  record DiskBudget(long capacityBytes, long headroomBytes) implements LayoutMessage {
+    public static final DiskBudget UNLIMITED = new DiskBudget(Long.MAX_VALUE, Long.MAX_VALUE);
+
+    /** Returns whether less than {@code share} of the capacity is left. */
+    public boolean hasHeadroomBelow(double share) {
+      return headroomBytes < share * capacityBytes;
+    }
+  }
 }

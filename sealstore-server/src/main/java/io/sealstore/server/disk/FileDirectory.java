@@ -1,5 +1,6 @@
 package io.sealstore.server.disk;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
@@ -21,6 +23,9 @@ import java.util.stream.Stream;
 public final class FileDirectory implements Directory {
   /** The JDK copies a heap buffer through a native one of the same size, which it then caches. */
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
+
+  private static final Path BOOT_ID_PATH = Path.of("/proc/sys/kernel/random/boot_id");
+  private static final Path HOST_NAME_PATH = Path.of("/proc/sys/kernel/hostname");
 
   private final Path path;
   private final Set<DiskFile> openFiles = ConcurrentHashMap.newKeySet();
@@ -64,6 +69,16 @@ public final class FileDirectory implements Directory {
   public long getFreeBytes() {
     // Unlike Files.getFileStore, this does not parse the mount table on every call.
     return path.toFile().getUsableSpace();
+  }
+
+  /** Machines that are cloned from a running one share its boot id, but not its host name. */
+  @Override
+  public long getFileSystemId() throws IOException {
+    String identity =
+        Files.readString(BOOT_ID_PATH)
+            + Files.readString(HOST_NAME_PATH)
+            + Files.getAttribute(path, "unix:dev");
+    return UUID.nameUUIDFromBytes(identity.getBytes(UTF_8)).getLeastSignificantBits();
   }
 
   /** Closes the files that tasks have left open. */

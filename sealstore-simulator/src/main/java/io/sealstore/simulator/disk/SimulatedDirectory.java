@@ -23,6 +23,8 @@ public final class SimulatedDirectory implements Directory {
   private final Map<String, SimulatedFile> files = new TreeMap<>();
   private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
   private final List<Consumer<Map<String, SimulatedFile>>> unsyncedChanges = new ArrayList<>();
+  private List<SimulatedDirectory> fileSystem = List.of(this);
+  private long fileSystemId;
   private long capacityBytes = UNLIMITED_BYTES;
   private int operationsUntilCrash;
   private @Nullable Runnable crashAction;
@@ -31,6 +33,7 @@ public final class SimulatedDirectory implements Directory {
 
   public SimulatedDirectory(Simulation simulation) {
     this.simulation = simulation;
+    this.fileSystemId = simulation.getRandom().nextLong();
   }
 
   @Override
@@ -80,6 +83,20 @@ public final class SimulatedDirectory implements Directory {
   @Override
   public long getFreeBytes() {
     return Math.max(0, capacityBytes - getUsedBytes());
+  }
+
+  @Override
+  public long getFileSystemId() {
+    return fileSystemId;
+  }
+
+  /** Puts {@code directories} on one file system of {@code capacityBytes}. */
+  public static void shareFileSystem(List<SimulatedDirectory> directories, long capacityBytes) {
+    for (SimulatedDirectory directory : directories) {
+      directory.fileSystem = directories;
+      directory.fileSystemId = directories.getFirst().fileSystemId;
+      directory.capacityBytes = capacityBytes;
+    }
   }
 
   /** Returns whether a fault has ever changed or lost data that was reported as durable. */
@@ -190,8 +207,10 @@ public final class SimulatedDirectory implements Directory {
 
   private long getUsedBytes() {
     long usedBytes = 0;
-    for (SimulatedFile file : files.values()) {
-      usedBytes += file.getSize();
+    for (SimulatedDirectory directory : fileSystem) {
+      for (SimulatedFile file : directory.files.values()) {
+        usedBytes += file.getSize();
+      }
     }
     return usedBytes;
   }

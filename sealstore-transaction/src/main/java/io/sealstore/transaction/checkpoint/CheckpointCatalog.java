@@ -94,6 +94,18 @@ final class CheckpointCatalog {
     return listSources(buckets).stream().map(Source::checkpoint).min(RANK).orElseThrow();
   }
 
+  /** Returns the lowest {@link ManifestHeader#startLogBytes} among the buckets of each shard. */
+  long[] listStartLogBytes(int shardCount) {
+    long[] startLogBytesByShard = new long[shardCount];
+    Arrays.fill(startLogBytesByShard, Long.MAX_VALUE);
+    for (int bucket = 0; bucket < bestByBucket.length; bucket++) {
+      int shard = BucketRange.getShard(bucket, shardCount);
+      startLogBytesByShard[shard] =
+          Math.min(startLogBytesByShard[shard], bestByBucket[bucket].header().startLogBytes());
+    }
+    return startLogBytesByShard;
+  }
+
   /** Returns the first offset that a restore of {@code buckets} has to replay. */
   long getReplayOffset(BucketRange buckets) {
     return getOldestCheckpoint(buckets).getStartOffset() + 1;

@@ -1,30 +1,29 @@
 package io.sealstore.transaction.checkpoint;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.log.NodeContext;
+import io.sealstore.log.NodeHealth;
 import io.sealstore.log.OnDemandTimer;
 import io.sealstore.log.client.DiskPressureTracker;
 import io.sealstore.log.client.LogTailer;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.message.LayoutMessage.DiskBudget;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkHeader;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when this replica writes a checkpoint of its shard, and at what pace. Replicas take turns
- * by their order in the topology and see each other's chunks in the log, so they need no election.
- * If two write at once, the checkpoint with the higher start wins.
+ * Decides when this replica writes a checkpoint of its shard. Replicas take turns by their order in
+ * the topology and see each other's chunks in the log, so they need no election. If two write at
+ * once, the one with fewer chunks stops.
  */
 final class CheckpointScheduler {
-  /** The log grows by this multiple of all shards' checkpoints between two starts. */
-  private static final int LOG_BYTES_PER_CHECKPOINT_BYTE = 2;
-
-  /** While a disk is low on space, the interval between checkpoints is this many times shorter. */
-  private static final int LOW_DISK_INTERVAL_DIVISOR = 4;
+  /** With less of the disks' capacity left, the plan has failed, and the cycle is halved. */
+  private static final double MIN_HEADROOM_SHARE = 0.12;
 
   /** A replica that lags by more offsets would write a checkpoint that is already old. */
   private static final int MAX_LAG = 4096;
@@ -32,6 +31,7 @@ final class CheckpointScheduler {
   private static final long STEP_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
 
   private final Environment environment;
+  private final NodeHealth health;
   private final CheckpointSettings settings;
   private final BucketRange buckets;
   private final CheckpointCatalog catalog;
@@ -39,6 +39,7 @@ final class CheckpointScheduler {
   private final DiskPressureTracker diskPressure;
   private final StateAuditor auditor;
   private final ConfirmingAppender appender;
+  private final int shardCount;
   private final int replicaIndex;
   private final OnDemandTimer stepTimer;
   private final Metrics.Counter startCounter;
@@ -47,10 +48,22 @@ final class CheckpointScheduler {
   private final Metrics.Counter writtenBytesCounter;
   private @Nullable CheckpointWriter writer;
 
-  private long writerStartNanos;
+  private @Nullable CheckpointPacer pacer;
+
+  /** The start of the checkpoint that the writer replaces. */
+  private long replacedStartOffset;
+
   private long requestOffset;
-  private long intervalBytes;
+  private CheckpointCycle cycle = new CheckpointCycle(1, 1);
   private boolean isRequested;
+
+  /** A replica that writes too slowly keeps its turn only until the log is far too long. */
+  private boolean isOverdue;
+
+  /** The checkpoint of this shard that another replica was last seen writing. */
+  private long otherStartOffset;
+
+  private int otherChunkCount;
 
   /** When this replica starts a checkpoint that is due, unless another writes a chunk first. */
   private long turnNanos;
@@ -64,6 +77,7 @@ final class CheckpointScheduler {
       DiskPressureTracker diskPressure,
       StateAuditor auditor) {
     this.environment = context.environment();
+    this.health = context.health();
     this.settings = settings;
     this.buckets = buckets;
     this.catalog = catalog;
@@ -71,6 +85,7 @@ final class CheckpointScheduler {
     this.diskPressure = diskPressure;
     this.auditor = auditor;
     this.appender = new ConfirmingAppender(context);
+    this.shardCount = context.topology().shardCount();
     this.replicaIndex = findReplicaIndex(context.topology(), environment.getSelf().nodeId());
     this.stepTimer = new OnDemandTimer(environment, this::runStep);
     Metrics metrics = environment.getMetrics();
@@ -80,6 +95,10 @@ final class CheckpointScheduler {
     this.abandonCounter =
         metrics.getCounter("checkpoint_abandons", "Checkpoints given up before their manifest");
     this.writtenBytesCounter = metrics.getCounter("checkpoint_written_bytes", "Size of chunks");
+    metrics.setGauge(
+        "checkpoint_interval_bytes",
+        "Growth of the log between two checkpoints",
+        () -> cycle.intervalBytes());
     resetTurn();
   }
 
@@ -87,11 +106,20 @@ final class CheckpointScheduler {
     requestOffset = Math.max(requestOffset, offset);
   }
 
-  void handleChunk(long epoch, long offset, BucketRange chunkBuckets) {
-    appender.handleEntry(epoch, offset);
-    if (chunkBuckets.equals(buckets)) {
-      resetTurn();
-      turnNanos += settings.takeoverDelayNanos();
+  void handleChunk(long epoch, long offset, ChunkHeader header) {
+    boolean isOwnChunk = appender.handleEntry(epoch, offset);
+    if (!header.buckets().equals(buckets)) {
+      return;
+    }
+    resetTurn();
+    turnNanos += settings.takeoverDelayNanos();
+    if (!isOwnChunk) {
+      otherChunkCount = header.startOffset() == otherStartOffset ? otherChunkCount + 1 : 1;
+      otherStartOffset = header.startOffset();
+      // The disks reserve space for one checkpoint, not two.
+      if (writer != null && !isOverdue && otherChunkCount > writer.getReleasedChunkCount()) {
+        stopWriting();
+      }
     }
   }
 
@@ -111,17 +139,23 @@ final class CheckpointScheduler {
     appender.recordAppliedOffset(getAppliedOffset());
     CheckpointCatalog.Checkpoint last = catalog.getOldestCheckpoint(buckets);
     long growthBytes = state.replayer().getLogBytes() - last.header().startLogBytes();
-    if (writer == null) {
-      intervalBytes = computeIntervalBytes(state);
-    }
+    health.checkpointBytes = Math.max(catalog.getTotalBytes(), shardCount * state.estimateBytes());
+    cycle = planCycle();
+    int shard = BucketRange.getShard(buckets.from(), shardCount);
+    long dueLogBytes = cycle.computeDueLogBytes(shard, catalog.listStartLogBytes(shardCount));
+    // A cycle that has become longer is no reason to waste the chunks that are written.
+    boolean isDue =
+        state.replayer().getLogBytes() >= dueLogBytes
+            || (writer != null && last.getStartOffset() == replacedStartOffset);
+    isOverdue = growthBytes >= (3 + replicaIndex) * createCycle(Long.MAX_VALUE).intervalBytes();
     // A full log stops growing, so any batch that a checkpoint would allow to trim is reason
     // enough.
     isRequested =
         requestOffset > last.getStartOffset() || (diskPressure.isFull() && growthBytes > 0);
-    if (!isRequested && growthBytes < intervalBytes) {
+    if (!isRequested && !isDue) {
       stopWriting();
       resetTurn();
-    } else if (writer == null && tailer.getLag() <= MAX_LAG && isTurn(growthBytes)) {
+    } else if (writer == null && tailer.getLag() <= MAX_LAG && isTurn()) {
       startWriting(state);
     }
   }
@@ -131,24 +165,25 @@ final class CheckpointScheduler {
       abandonCounter.add(catalog.getReplayOffset(buckets) == writer.getStartOffset() + 1 ? 0 : 1);
       appender.cancelAppends();
       writer = null;
+      pacer = null;
     }
   }
 
-  /**
-   * During a bulk load the records outgrow the last checkpoint, and a new one would save nothing.
-   */
-  private long computeIntervalBytes(CheckpointedState state) {
-    long recordBytes =
-        state.store().getDataBytes() * BucketRange.BUCKET_COUNT / (buckets.to() - buckets.from());
-    long sizeBytes = Math.max(catalog.getTotalBytes(), recordBytes);
-    return Math.max(settings.minLogBytes(), LOG_BYTES_PER_CHECKPOINT_BYTE * sizeBytes)
-        / (diskPressure.isLow() ? LOW_DISK_INTERVAL_DIVISOR : 1);
+  private CheckpointCycle planCycle() {
+    DiskBudget budget = diskPressure.getBudget();
+    CheckpointCycle planned = createCycle(budget.capacityBytes());
+    return budget.hasHeadroomBelow(MIN_HEADROOM_SHARE)
+        ? new CheckpointCycle(planned.intervalBytes() / 2, planned.windowBytes() / 2)
+        : planned;
   }
 
-  /** A replica that writes too slowly keeps its turn only until the log is far too long. */
-  private boolean isTurn(long growthBytes) {
-    return environment.getNanoTime() - turnNanos >= 0
-        || growthBytes / intervalBytes >= 3 + replicaIndex;
+  private CheckpointCycle createCycle(long capacityBytes) {
+    return CheckpointCycle.create(
+        settings.minLogBytes(), health.checkpointBytes, shardCount, capacityBytes);
+  }
+
+  private boolean isTurn() {
+    return isOverdue || environment.getNanoTime() - turnNanos >= 0;
   }
 
   private void resetTurn() {
@@ -156,11 +191,10 @@ final class CheckpointScheduler {
   }
 
   private void startWriting(CheckpointedState state) {
-    writer =
-        new CheckpointWriter(
-            appender, auditor, settings.chunkBytes(), buckets, getAppliedOffset(), state);
+    writer = new CheckpointWriter(appender, auditor, buckets, getAppliedOffset(), state);
 
-    writerStartNanos = environment.getNanoTime();
+    pacer = new CheckpointPacer(settings, writer, environment.getNanoTime());
+    replacedStartOffset = catalog.getOldestCheckpoint(buckets).getStartOffset();
     startCounter.increment();
     takeoverCounter.add(replicaIndex > 0 ? 1 : 0);
     stepTimer.arm(0);
@@ -168,25 +202,18 @@ final class CheckpointScheduler {
 
   private void runStep() {
     CheckpointWriter current = writer;
-    if (current == null) {
+    if (current == null || pacer == null) {
       return;
     }
-    long writtenBytes = current.getWrittenBytes();
-    if (isRequested || writtenBytes <= computeAllowedBytes(current)) {
-      current.runStep();
+    if (current.hasMoreChunks()) {
+      long writtenBytes = current.getWrittenBytes();
+      pacer.addCredit(environment.getNanoTime(), cycle.windowBytes());
+      pacer.writeChunks(isRequested);
       writtenBytesCounter.add(current.getWrittenBytes() - writtenBytes);
+    } else {
+      current.continueCompletion();
     }
     stepTimer.arm(STEP_INTERVAL_NANOS);
-  }
-
-  /** Finishes within half an interval, but never writes faster than the log grows. */
-  private double computeAllowedBytes(CheckpointWriter current) {
-    double bytesPerLogByte = Math.min(1, 2.0 * current.getEstimatedBytes() / intervalBytes);
-    double elapsedSeconds =
-        (double) (environment.getNanoTime() - writerStartNanos) / SECONDS.toNanos(1);
-    return Math.max(
-        current.getLogGrowthBytes() * bytesPerLogByte,
-        elapsedSeconds * settings.minBytesPerSecond());
   }
 
   private long getAppliedOffset() {

@@ -5,8 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 /**
  * When and how fast checkpoints are written. None of this affects a verdict.
  *
- * @param minLogBytes the least growth of the log between the starts of two checkpoints
- * @param chunkBytes the size at which a chunk is complete
+ * @param minLogBytes the least growth of the log between the starts of two checkpoints, unless the
+ *     disks are too small for it
+ * @param chunkBytes the highest target size of a chunk
  * @param minBytesPerSecond the pace of a checkpoint while the log is idle
  * @param takeoverDelayNanos how long each replica waits for chunks of the one before it
  * @param minTrimDelayNanos how long the log below a new checkpoint is kept for lagging readers
@@ -18,6 +19,5 @@ public record CheckpointSettings(
     long takeoverDelayNanos,
     long minTrimDelayNanos) {
   public static final CheckpointSettings DEFAULT =
-      new CheckpointSettings(
-          256 << 20, 256 << 10, 16 << 20, SECONDS.toNanos(2), SECONDS.toNanos(5));
+      new CheckpointSettings(256 << 20, 256 << 10, 1 << 20, SECONDS.toNanos(2), SECONDS.toNanos(5));
 }

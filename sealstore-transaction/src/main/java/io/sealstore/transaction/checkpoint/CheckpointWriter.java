@@ -10,16 +10,15 @@ import java.nio.ByteBuffer;
 import org.agrona.collections.LongArrayList;
 
 /**
- * Writes one checkpoint, a chunk per step: the replay tables exactly as of the start, each record
- * as it is when the cursor reaches it, and the manifest once every chunk is released and the state
- * has passed its audit (rule 11).
+ * Writes one checkpoint, chunk by chunk: the replay tables exactly as of the start, each record as
+ * it is when the cursor reaches it, and the manifest once every chunk is released and the state has
+ * passed its audit (rule 11).
  */
 final class CheckpointWriter {
-  private static final int MAX_PENDING_CHUNKS = 16;
 
   private final ConfirmingAppender appender;
   private final StateAuditor auditor;
-  private final int chunkBytes;
+
   private final ChunkHeader header;
   private final Replayer replayer;
   private final long startLogBytes;
@@ -38,19 +37,18 @@ final class CheckpointWriter {
   CheckpointWriter(
       ConfirmingAppender appender,
       StateAuditor auditor,
-      int chunkBytes,
       BucketRange buckets,
       long startOffset,
       CheckpointedState state) {
     this.appender = appender;
     this.auditor = auditor;
-    this.chunkBytes = chunkBytes;
+
     this.header = new ChunkHeader(buckets, startOffset);
     this.replayer = state.replayer();
     this.startLogBytes = replayer.getLogBytes();
     this.tables = replayer.takeSnapshot();
-    this.records = new RecordChunks(state.store().openVerifyingCursor(), chunkBytes);
-    this.estimatedBytes = tables.getRowBytes() + state.store().getDataBytes();
+    this.records = new RecordChunks(state.store().openVerifyingCursor());
+    this.estimatedBytes = state.estimateBytes();
   }
 
   long getStartOffset() {
@@ -70,20 +68,36 @@ final class CheckpointWriter {
     return writtenBytes;
   }
 
-  /** Appends at most one entry. The audit may reload the reader, which stops this writer. */
-  void runStep() {
-    if (appender.getPendingCount() >= MAX_PENDING_CHUNKS) {
-      return;
-    }
+  int getReleasedChunkCount() {
+    return chunkOffsets.size() - appender.getPendingCount();
+  }
+
+  int getPendingCount() {
+    return appender.getPendingCount();
+  }
+
+  boolean hasMoreChunks() {
+    return tables.hasNextPart() || records.hasMoreRecords();
+  }
+
+  /** Appends at most one chunk, of about {@code targetBytes}. */
+  void writeChunk(int targetBytes) {
     if (tables.hasNextPart()) {
       tableChunkCount++;
-      appendChunk(CheckpointEntries.encodeTableChunk(header, tables.exportNextPart(chunkBytes)));
-    } else if (records.hasMoreRecords()) {
-      ByteBuffer fragments = records.copyNextRecords();
+      appendChunk(CheckpointEntries.encodeTableChunk(header, tables.exportNextPart(targetBytes)));
+    } else {
+      ByteBuffer fragments = records.copyNextRecords(targetBytes);
       if (fragments.hasRemaining()) {
         appendChunk(CheckpointEntries.encodeRecordChunk(header, fragments));
       }
-    } else if (!isAuditStarted) {
+    }
+  }
+
+  /**
+   * Advances what follows the last chunk. The audit may reload the reader, which stops this writer.
+   */
+  void continueCompletion() {
+    if (!isAuditStarted) {
       startAudit();
     } else if (isConfirmed && appender.getPendingCount() == 0 && !isManifestAppended) {
       isManifestAppended = true;

@@ -95,8 +95,7 @@ public final class Checkpoints {
     switch (EntryKind.of(entry)) {
       case BATCH -> throw new IllegalArgumentException("offset=" + offset + " holds a batch");
       case CHECKPOINT_CHUNK ->
-          scheduler.handleChunk(
-              epoch, offset, CheckpointEntries.decodeChunkHeader(entry).buckets());
+          scheduler.handleChunk(epoch, offset, CheckpointEntries.decodeChunkHeader(entry));
       case CHECKPOINT_MANIFEST -> {
         catalog.addManifest(epoch, offset, entry);
         scheduler.handleManifest(

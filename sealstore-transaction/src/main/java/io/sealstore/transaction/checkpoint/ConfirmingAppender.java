@@ -71,17 +71,18 @@ final class ConfirmingAppender {
     return appends.size();
   }
 
-  /** A position has one candidate entry (rule 1), so an entry at a granted position is ours. */
-  void handleEntry(long epoch, long offset) {
+  /** Returns whether the entry is a pending one. A position has one candidate entry (rule 1). */
+  boolean handleEntry(long epoch, long offset) {
     for (int index = 0; index < appends.size(); index++) {
       PendingAppend append = appends.get(index);
       if (append.epoch == epoch && append.offset == offset) {
         appends.remove(index);
         appender.completeAppend(append);
         append.listener.handleReleased(epoch, offset);
-        return;
+        return true;
       }
     }
+    return false;
   }
 
   void recordAppliedOffset(long offset) {

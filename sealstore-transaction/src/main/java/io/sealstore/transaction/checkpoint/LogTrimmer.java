@@ -26,6 +26,9 @@ final class LogTrimmer {
   /** The delay grows by the time to restore one shard at 200 MB/s. */
   private static final long DELAY_NANOS_PER_BYTE = 5;
 
+  /** With less of the disks' capacity left, the trim is not delayed. */
+  private static final double MIN_HEADROOM_SHARE = 0.25;
+
   private record DelayedTrim(long trimOffset, long deadlineNanos) {}
 
   private final NodeContext context;
@@ -77,7 +80,7 @@ final class LogTrimmer {
     while (!delayedTrims.isEmpty() && nowNanos - delayedTrims.element().deadlineNanos() >= 0) {
       trimOffset = Math.max(trimOffset, delayedTrims.remove().trimOffset());
     }
-    if (diskPressure.isLow()) {
+    if (diskPressure.isFull() || diskPressure.getBudget().hasHeadroomBelow(MIN_HEADROOM_SHARE)) {
       trimOffset = Math.max(trimOffset, safeOffset);
     } else if (safeOffset > requestOffset) {
       trimOffset = Math.max(trimOffset, requestOffset + 1);

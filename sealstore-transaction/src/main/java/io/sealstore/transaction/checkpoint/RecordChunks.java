@@ -25,15 +25,19 @@ final class RecordChunks {
   private static final int BYTES_PER_VISIT = 96;
 
   private final VerifyingCursor cursor;
-  private final int chunkBytes;
+
   private ByteBuffer fragments = Entries.wrap(new byte[0]);
+  private int chunkBytes;
   private int fragmentBucket;
   private int fragmentOffset;
   private boolean hasMoreRecords = true;
 
-  RecordChunks(VerifyingCursor cursor, int chunkBytes) {
+  RecordChunks(VerifyingCursor cursor) {
     this.cursor = cursor;
-    this.chunkBytes = chunkBytes;
+  }
+
+  static long estimateBytes(RecordStore store) {
+    return store.getDataBytes() + KEY_OFFSET * store.getRecordCount();
   }
 
   static void restoreRecords(byte[] chunk, RecordStore store) {
@@ -61,7 +65,8 @@ final class RecordChunks {
   }
 
   /** Returns the fragments of the next chunk, possibly none, in a buffer that is reused. */
-  ByteBuffer copyNextRecords() {
+  ByteBuffer copyNextRecords(int targetBytes) {
+    chunkBytes = targetBytes;
     fragments.clear();
     fragmentBucket = NO_BUCKET;
     hasMoreRecords = cursor.visitRecords(1 + chunkBytes / BYTES_PER_VISIT, this::addRecord);

@@ -65,6 +65,14 @@ final class Generations<G extends Generation> {
     return oldestFirst;
   }
 
+  long getExportBytes() {
+    long sizeBytes = 0;
+    for (G generation : newestFirst) {
+      sizeBytes += generation.getExportBytes();
+    }
+    return sizeBytes;
+  }
+
   /** Returns an empty generation. Reusing the evicted one spares the collector from copying it. */
   private G evictOldest() {
     G oldest = newestFirst.removeLast();

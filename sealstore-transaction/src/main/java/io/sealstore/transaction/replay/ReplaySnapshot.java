@@ -42,7 +42,6 @@ public final class ReplaySnapshot {
   private Iterator<Map.Entry<Key, Long>> counters = List.<Map.Entry<Key, Long>>of().iterator();
   private @Nullable Summary summary;
   private int rowCursor;
-  private long rowBytes;
 
   ReplaySnapshot(
       ReplayFormat format,
@@ -56,16 +55,10 @@ public final class ReplaySnapshot {
       evictedPositions[index] = tables.get(index).getEvictedPosition();
       for (Generation generation : tables.get(index).takeSnapshot()) {
         generations.add(new PendingGeneration(index, generation));
-        rowBytes += generation.getExportBytes();
       }
     }
     this.summary = new Summary(format, batchOffset, logBytes, digest, evictedPositions);
     this.counterSegments = counterTable.takeSnapshot().iterator();
-  }
-
-  /** Returns the size of the conflict and client tables. */
-  public long getRowBytes() {
-    return rowBytes;
   }
 
   public boolean hasNextPart() {

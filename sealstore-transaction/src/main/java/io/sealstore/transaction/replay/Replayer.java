@@ -167,6 +167,11 @@ public final class Replayer {
     return logBytes;
   }
 
+  /** Returns the size of the conflict and client tables in a snapshot. */
+  public long getRowBytes() {
+    return listTables().stream().mapToLong(Generations::getExportBytes).sum();
+  }
+
   /** Returns the current state, which later batches do not change (rule 11). */
   public ReplaySnapshot takeSnapshot() {
     return new ReplaySnapshot(format, batchOffset, logBytes, digest, listTables(), counters);

@@ -26,9 +26,10 @@ final class FileCatalog {
   private final FileSettings settings;
   private final StateStore state;
   private final List<FinishedFile> files;
-  private final Deque<LogFile> recyclableFiles = new ArrayDeque<>();
+  private final Deque<FinishedFile> recyclableFiles = new ArrayDeque<>();
   private final Counter deletionCount;
   private long storedBytes;
+  private long trimmedBytes;
   private int recentFileCount;
 
   FileCatalog(
@@ -49,6 +50,11 @@ final class FileCatalog {
 
   long getStoredBytes() {
     return storedBytes;
+  }
+
+  /** Returns the size of the trimmed files that are neither reused nor deleted yet. */
+  long getTrimmedBytes() {
+    return trimmedBytes;
   }
 
   /** Takes over {@code file}, whose records are all durable, from the writer. */
@@ -77,7 +83,12 @@ final class FileCatalog {
   }
 
   @Nullable LogFile takeRecyclableFile() {
-    return recyclableFiles.poll();
+    FinishedFile file = recyclableFiles.poll();
+    if (file == null) {
+      return null;
+    }
+    trimmedBytes -= file.sizeBytes();
+    return file.file();
   }
 
   /** Retires the files whose records are all below the durable trim offset. */
@@ -92,6 +103,7 @@ final class FileCatalog {
     Set<LogFile> unlistedFiles = new HashSet<>();
     for (FinishedFile file : trimmedFiles) {
       storedBytes -= file.sizeBytes();
+      trimmedBytes += file.sizeBytes();
       unlistedFiles.add(file.file());
     }
     // A listed file that is missing counts as lost, and a queued read may still refer to a file.
@@ -111,15 +123,16 @@ final class FileCatalog {
   private void releaseFiles(List<FinishedFile> trimmedFiles) {
     for (FinishedFile file : trimmedFiles) {
       if (file.sizeBytes() >= settings.maxFileBytes() / 2) {
-        recyclableFiles.add(file.file());
+        recyclableFiles.add(file);
       } else {
-        deleteFile(file.file());
+        deleteFile(file);
       }
     }
     deleteRecyclableFiles(recentFileCount);
   }
 
-  private void deleteFile(LogFile file) {
+  private void deleteFile(FinishedFile trimmedFile) {
+    LogFile file = trimmedFile.file();
     disk.submit(
         Disk.Queue.BACKGROUND,
         directory -> {
@@ -127,6 +140,9 @@ final class FileCatalog {
           directory.deleteFile(file.getIndexName());
           return file;
         },
-        _ -> deletionCount.increment());
+        _ -> {
+          deletionCount.increment();
+          trimmedBytes -= trimmedFile.sizeBytes();
+        });
   }
 }

@@ -85,7 +85,7 @@ public final class LocalLog {
               new LogWriter(context.environment(), disk, settings, index, allocator, catalog);
           onOpen.accept(new LocalLog(context, disk, index, state, catalog, space, writer));
         };
-    space.pollRepeatedly(() -> allocator.start(startWriter));
+    space.start(() -> allocator.start(startWriter));
   }
 
   public EntryIndex getIndex() {

@@ -6,6 +6,8 @@ import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.DiskFile;
+import io.sealstore.protocol.log.DiskSpace;
+import io.sealstore.protocol.message.LayoutMessage.DiskReserve;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.slf4j.Logger;
@@ -13,15 +15,19 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Decides which writes the free space allows. Only a checkpoint and its trim shrink the log, so
- * ordinary entries are refused while a checkpoint still fits. A reserve file keeps seal and trim
- * working when another program fills the file system.
+ * ordinary entries are refused while a checkpoint still fits. Replicas on one file system divide
+ * its free space evenly. A reserve file keeps seal and trim working when another program fills the
+ * file system.
  */
 final class SpaceMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(SpaceMonitor.class);
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
-  /** Without a trim, the disk is low when the log has 40% of its space, and full at 67%. */
-  private static final int LOW_SPACE_FACTOR = 3;
+  /** Covers the framing of chunks, an error of the estimate, and the commits in flight. */
+  private static final double CHECKPOINT_RESERVE_FACTOR = 1.125;
+
+  /** The least share of the node's space that is reserved, also while no reader reports a size. */
+  private static final double MIN_RESERVE_SHARE = 0.2;
 
   private static final String RESERVE_FILE_NAME = "storage.reserve";
 
@@ -29,7 +35,12 @@ final class SpaceMonitor {
   private final Disk disk;
   private final FileSettings settings;
   private final FileCatalog catalog;
+  private DiskReserve reserve = new DiskReserve(0, 1);
+  private long fileSystemId;
+
+  /** This node's share of the free space. */
   private long freeBytes;
+
   private long bytesUsedDuringPoll;
   private boolean hasReserveFile;
 
@@ -41,7 +52,15 @@ final class SpaceMonitor {
     context
         .environment()
         .getMetrics()
-        .setGauge("storage_free_bytes", "Free space of the file system", () -> freeBytes);
+        .setGauge("storage_free_bytes", "This node's share of the free space", () -> freeBytes);
+    context
+        .environment()
+        .getMetrics()
+        .setGauge(
+            "storage_capacity_bytes",
+            "Size of the log at which the disk is full",
+            () -> context.health().disk.capacityBytes());
+    context.environment().addMessageHandler(DiskReserve.class, (_, report) -> reserve = report);
   }
 
   /** Returns the free space, after deleting the reserve file if almost none is left. */
@@ -54,8 +73,18 @@ final class SpaceMonitor {
     return freeBytes;
   }
 
-  /** Polls the free space, and runs {@code onFirstResult} once it is known. */
-  void pollRepeatedly(Runnable onFirstResult) {
+  /** Starts to poll the free space, and runs {@code onFirstResult} once it is known. */
+  void start(Runnable onFirstResult) {
+    disk.submit(
+        Disk.Queue.BACKGROUND,
+        Directory::getFileSystemId,
+        id -> {
+          fileSystemId = id;
+          pollRepeatedly(onFirstResult);
+        });
+  }
+
+  private void pollRepeatedly(Runnable onFirstResult) {
     bytesUsedDuringPoll = 0;
     boolean hadReserveFile = hasReserveFile;
     disk.submit(
@@ -90,13 +119,13 @@ final class SpaceMonitor {
   void recordUsage(long sizeBytes) {
     freeBytes -= sizeBytes;
     bytesUsedDuringPoll += sizeBytes;
-    if (!isDiskFull() && freeBytes < getRequiredBytes()) {
+    if (!isDiskFull() && getUsableBytes() < getRequiredBytes()) {
       context.health().isDiskFull = true;
 
       LOG.error(
           "The disk is full: freeBytes={} is below requiredBytes={}. Only checkpoint entries are"
               + " accepted until a trim or the operator frees space",
-          freeBytes,
+          getUsableBytes(),
           getRequiredBytes());
     }
   }
@@ -120,21 +149,33 @@ final class SpaceMonitor {
 
   private void handleMeasurement(long measuredBytes) {
     hasReserveFile = canCreateReserveFile(measuredBytes);
-    freeBytes = measuredBytes - bytesUsedDuringPoll;
+    freeBytes = measuredBytes / reserve.shareCount() - bytesUsedDuringPoll;
     // The margin keeps the health from changing with every poll.
-    if (isDiskFull() && freeBytes >= getRequiredBytes() + settings.minFreeBytes()) {
+    if (isDiskFull() && getUsableBytes() >= getRequiredBytes() + settings.minFreeBytes()) {
       context.health().isDiskFull = false;
       LOG.info("The disk has space again: freeBytes={}", freeBytes);
     }
     recordUsage(0);
-    context.health().isDiskLow = freeBytes < LOW_SPACE_FACTOR * getRequiredBytes();
+    long capacityBytes = Math.max(0, getTotalBytes() - getRequiredBytes());
+    context.health().disk = new DiskSpace(fileSystemId, catalog.getStoredBytes(), capacityBytes);
     if (!hasAmpleSpace()) {
       catalog.deleteRecyclableFiles(0);
     }
   }
 
-  /** Leaves room for a checkpoint of half the size of the stored log. */
+  /** Leaves room for the checkpoints of all shards, which the next trim may need. */
   private long getRequiredBytes() {
-    return 2 * settings.minFreeBytes() + catalog.getStoredBytes() / 2;
+    double checkpointBytes = CHECKPOINT_RESERVE_FACTOR * reserve.checkpointBytes();
+    return 2 * settings.minFreeBytes()
+        + (long) Math.max(checkpointBytes, MIN_RESERVE_SHARE * getTotalBytes());
+  }
+
+  /** Omits the file that is being written and the next one. */
+  private long getTotalBytes() {
+    return catalog.getStoredBytes() + getUsableBytes();
+  }
+
+  private long getUsableBytes() {
+    return freeBytes + catalog.getTrimmedBytes();
   }
 }

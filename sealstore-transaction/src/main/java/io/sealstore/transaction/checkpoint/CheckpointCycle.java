@@ -1,0 +1,77 @@
+package io.sealstore.transaction.checkpoint;
+
+import java.util.Arrays;
+
+/**
+ * The schedule of all shards' checkpoints, measured in bytes of batches, so that checkpoint traffic
+ * is a constant share of the log at any load. journal/disk-space.md derives the constants.
+ *
+ * @param intervalBytes the growth of the log between two starts of the same shard
+ * @param windowBytes the growth of the log during which one checkpoint is written
+ */
+record CheckpointCycle(long intervalBytes, long windowBytes) {
+  private static final int LOG_BYTES_PER_CHECKPOINT_BYTE = 2;
+
+  /** A restart replays at most this much, unless the checkpoints themselves are about as large. */
+  private static final double MAX_REPLAY_BYTES = 10e9;
+
+  /** The rest of the disks' capacity covers the framing of entries and late checkpoints. */
+  private static final double PLANNED_CAPACITY_SHARE = 0.8;
+
+  /** Shorter windows would concentrate the work of many shards on one reader at a time. */
+  private static final int MAX_WINDOWS_PER_INTERVAL = 4;
+
+  /** A small disk shortens the interval to no less than {@code minLogBytes} divided by this. */
+  private static final int MAX_INTERVAL_DIVISOR = 16;
+
+  /** An earlier start would write checkpoints during a bulk load, where they free nothing. */
+  private static final double MIN_STAGGERED_INTERVAL_SHARE = 0.6;
+
+  /**
+   * Returns the longest cycle that the disks and the time of a restart allow.
+   *
+   * @param checkpointBytes the size of all shards' checkpoints
+   * @param capacityBytes the size of the log at which commits are refused
+   */
+  static CheckpointCycle create(
+      long minLogBytes, long checkpointBytes, int shardCount, long capacityBytes) {
+    double windowShare = 1.0 / Math.clamp(shardCount, 2, MAX_WINDOWS_PER_INTERVAL);
+    // Just before a manifest, the log holds an interval and a window of batches, and the chunks
+    // that were written meanwhile.
+    double peakIntervals = 1 + windowShare;
+    double peakCheckpointBytes = checkpointBytes * (1 + Math.max(windowShare, 1.0 / shardCount));
+    double preferredBytes =
+        Math.clamp(
+            MAX_REPLAY_BYTES / peakIntervals,
+            (double) Math.max(minLogBytes, checkpointBytes),
+            (double) Math.max(minLogBytes, LOG_BYTES_PER_CHECKPOINT_BYTE * checkpointBytes));
+    double fittingBytes =
+        (PLANNED_CAPACITY_SHARE * capacityBytes - peakCheckpointBytes) / peakIntervals;
+    double minimumBytes = Math.max(minLogBytes / MAX_INTERVAL_DIVISOR, checkpointBytes / 2);
+    double intervalBytes = Math.clamp(fittingBytes, minimumBytes, preferredBytes);
+    return new CheckpointCycle((long) intervalBytes, (long) (windowShare * intervalBytes));
+  }
+
+  /**
+   * Returns the size of the log at which {@code shard} is due. It starts early enough that each
+   * shard with a newer checkpoint can follow at an even distance and still keep its own interval.
+   *
+   * @param startLogBytesByShard the size of the log at the start of each shard's last checkpoint
+   */
+  long computeDueLogBytes(int shard, long[] startLogBytesByShard) {
+    long ownBytes = startLogBytesByShard[shard];
+    long[] sortedBytes = startLogBytesByShard.clone();
+    Arrays.sort(sortedBytes);
+    int rank = 0;
+    for (int other = 0; other < sortedBytes.length; other++) {
+      long otherBytes = startLogBytesByShard[other];
+      rank += otherBytes < ownBytes || (otherBytes == ownBytes && other < shard) ? 1 : 0;
+    }
+    long dueBytes = Long.MAX_VALUE;
+    for (int later = rank; later < sortedBytes.length; later++) {
+      long leadBytes = (later - rank) * intervalBytes / sortedBytes.length;
+      dueBytes = Math.min(dueBytes, sortedBytes[later] + intervalBytes - leadBytes);
+    }
+    return Math.max(dueBytes, ownBytes + (long) (MIN_STAGGERED_INTERVAL_SHARE * intervalBytes));
+  }
+}

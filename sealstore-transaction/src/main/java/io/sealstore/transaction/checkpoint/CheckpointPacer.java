@@ -1,0 +1,77 @@
+package io.sealstore.transaction.checkpoint;
+
+/**
+ * Spreads one checkpoint evenly over a window of the log. Each later commit waits for a chunk, so a
+ * chunk holds only what has been earned since the last one: slow logs get small chunks.
+ */
+final class CheckpointPacer {
+  private static final int MAX_CHUNK_SIZE_RATIO = 8;
+
+  /** Bounds the manifest, which lists every chunk. */
+  private static final int PREFERRED_MAX_CHUNK_COUNT = 1 << 15;
+
+  /** Bounds the burst after a stall. What it cuts off is spread over the rest of the window. */
+  private static final int MAX_CREDIT_CHUNKS = 2;
+
+  /** Bounds the pace of a late checkpoint, as a multiple of the even pace. */
+  private static final double MAX_SPEEDUP = 3;
+
+  /** Each later commit waits for the unreleased chunks, so an unpaced checkpoint keeps few. */
+  private static final int MAX_UNPACED_PENDING_CHUNKS = 4;
+
+  private static final int MAX_PENDING_CHUNKS = 64;
+
+  private final CheckpointSettings settings;
+  private final CheckpointWriter writer;
+  private final int minChunkBytes;
+
+  private long creditedNanos;
+  private long creditedLogBytes;
+  private double creditBytes;
+
+  CheckpointPacer(CheckpointSettings settings, CheckpointWriter writer, long nowNanos) {
+    this.settings = settings;
+    this.writer = writer;
+    this.minChunkBytes =
+        Math.clamp(
+            writer.getEstimatedBytes() / PREFERRED_MAX_CHUNK_COUNT,
+            settings.chunkBytes() / MAX_CHUNK_SIZE_RATIO,
+            settings.chunkBytes());
+    this.creditedNanos = nowNanos;
+    // The first chunk tells the other replicas at once that the checkpoint has a writer.
+    this.creditBytes = minChunkBytes;
+  }
+
+  /** Earns credit for the time and the batches since the last call. */
+  void addCredit(long nowNanos, long windowBytes) {
+    long growthBytes = writer.getLogGrowthBytes();
+    double evenPace = (double) writer.getEstimatedBytes() / Math.max(1, windowBytes);
+    double requiredPace =
+        (double) (writer.getEstimatedBytes() - writer.getWrittenBytes())
+            / Math.max(1, windowBytes - creditedLogBytes);
+    double pace = Math.clamp(requiredPace, evenPace, MAX_SPEEDUP * evenPace);
+    double idleBytes = (nowNanos - creditedNanos) / 1e9 * settings.minBytesPerSecond();
+    creditBytes += Math.max(idleBytes, pace * (growthBytes - creditedLogBytes));
+    creditBytes = Math.min(creditBytes, MAX_CREDIT_CHUNKS * settings.chunkBytes());
+    creditedNanos = nowNanos;
+    creditedLogBytes = growthBytes;
+  }
+
+  /** Writes what the credit allows, or, if {@code isUnpaced}, what the log accepts. */
+  void writeChunks(boolean isUnpaced) {
+    if (isUnpaced && writer.getPendingCount() < MAX_UNPACED_PENDING_CHUNKS) {
+      creditBytes = Math.max(creditBytes, settings.chunkBytes());
+    }
+    for (int count = 0; count < MAX_CREDIT_CHUNKS && canWriteChunk(); count++) {
+      long writtenBytes = writer.getWrittenBytes();
+      writer.writeChunk((int) Math.min(creditBytes, settings.chunkBytes()));
+      creditBytes -= writer.getWrittenBytes() - writtenBytes;
+    }
+  }
+
+  private boolean canWriteChunk() {
+    return creditBytes >= minChunkBytes
+        && writer.hasMoreChunks()
+        && writer.getPendingCount() < MAX_PENDING_CHUNKS;
+  }
+}
