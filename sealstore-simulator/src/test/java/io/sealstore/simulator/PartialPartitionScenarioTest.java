@@ -2,11 +2,16 @@ package io.sealstore.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.Layout;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PartialPartitionScenarioTest {
@@ -61,6 +66,52 @@ class PartialPartitionScenarioTest {
       assertThat(cluster.getLayout().epoch()).isEqualTo(2);
       assertThat(cluster.isFullyReplicated()).isTrue();
     }
+  }
+
+  /** Three servers and a spare. The sequencer is on server 0, and each digit is a server. */
+  @ParameterizedTest
+  @CsvSource({
+    "01, 01, 01, 0",
+    "02, 01, 02, 0",
+    "01, 12, 12, 0",
+    "12, 12, 12, 0",
+    "03, 01, 01, 0",
+    "01, 01, 1, 1",
+    "02, 12, 2, 1",
+    "01, 1, 2, 1"
+  })
+  void settlesAfterLinkBetweenTwoServersIsCut(
+      String cutHosts, String readerHosts, String gatewayHosts, int expectedChangeCount) {
+    List<Topology.Node> nodes = new ArrayList<>();
+    addNodes(nodes, "012", Role.LAYOUT, Role.SEQUENCER);
+    addNodes(nodes, "0123", Role.STORAGE);
+    addNodes(nodes, readerHosts, Role.READER);
+    addNodes(nodes, gatewayHosts, Role.GATEWAY);
+    var spec =
+        new ClusterSpec(
+            new Topology("simulated", 1, 1, 1, nodes),
+            SPEC.settings(),
+            SPEC.networkLatencyNanos(),
+            SPEC.diskLatencyNanos());
+    try (var cluster = SimulatedCluster.startCluster(5, spec)) {
+      var client = new ScenarioClient(cluster);
+      cutLinks(cluster, cutHosts.charAt(0) + "-", cutHosts.charAt(1) + "-");
+      for (int index = 0; index < 100; index++) {
+        client.commitRecord(index, 10);
+        cluster.runFor(Duration.ofMillis(100));
+      }
+
+      assertThat(cluster.getLayout().epoch()).isEqualTo(1 + expectedChangeCount);
+      assertThat(cluster.getReplicas(0)).hasSize(3);
+    }
+  }
+
+  private static void addNodes(List<Topology.Node> nodes, String hosts, Role... roles) {
+    hosts
+        .chars()
+        .mapToObj(Character::toString)
+        .forEach(
+            host -> nodes.add(new Topology.Node(host + "-" + roles[0], List.of(roles), host, 0)));
   }
 
   private static boolean isMember(Layout layout, String nodeId) {

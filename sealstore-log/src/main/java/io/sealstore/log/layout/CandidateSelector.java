@@ -21,7 +21,6 @@ final class CandidateSelector {
   private final NodeMonitor monitor;
   private final FailureDetector detector;
   private final StallDetector stallDetector;
-  private final CutOffDetector cutOffDetector;
   private final MemberHistory history;
   private final Map<String, Member> drainedMembers = new HashMap<>();
 
@@ -33,13 +32,11 @@ final class CandidateSelector {
       NodeMonitor monitor,
       FailureDetector detector,
       StallDetector stallDetector,
-      CutOffDetector cutOffDetector,
       MemberHistory history) {
     this.cluster = cluster;
     this.monitor = monitor;
     this.detector = detector;
     this.stallDetector = stallDetector;
-    this.cutOffDetector = cutOffDetector;
     this.history = history;
   }
 
@@ -117,8 +114,7 @@ final class CandidateSelector {
 
   /** A stall that is no outage comes from full disks, and another sequencer would not help. */
   private boolean shouldStay(Role role, boolean isOutage) {
-    boolean isStalled =
-        isOutage && (stallDetector.isStalled() || cutOffDetector.isSequencerCutOff());
+    boolean isStalled = isOutage && (stallDetector.isStalled() || detector.isSequencerCutOff());
     return role != Role.SEQUENCER || (!isStalled && !isHandOverPending());
   }
 
@@ -130,7 +126,7 @@ final class CandidateSelector {
 
   private boolean shouldJoin(String nodeId, Role role, boolean hasRestarted, boolean isOutage) {
     if (role == Role.SEQUENCER) {
-      return !hasRestarted && !history.isQuarantined(nodeId);
+      return !hasRestarted && !history.isQuarantined(nodeId) && !detector.isSuspectedByAny(nodeId);
     }
     return (isOutage || !history.isQuarantined(nodeId))
         && (hasRestarted || role != Role.STORAGE || !monitor.getHealth(nodeId).isDiskFull());

@@ -15,6 +15,7 @@ import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import io.sealstore.protocol.message.LogMessage.StoredEntries;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -178,7 +179,10 @@ final class Controller {
             Membership.of(store.getState().acceptedLayout())));
   }
 
-  /** The first live layout server starts at once. After a failure, a controller goes last. */
+  /**
+   * The first live layout server starts at once. One that misses live nodes goes later, because it
+   * would leave them out of the next layout. After a failure, a controller goes last.
+   */
   private long getTurnDelayNanos() {
     List<String> serverIds = cluster.getLayout().layoutServers().getNodeIds();
     if (backoffStepCount > 0) {
@@ -190,6 +194,7 @@ final class Controller {
         isBootstrapRequested
             ? 0
             : serverIds.stream()
+                .sorted(Comparator.comparingLong(detector::countUnreachableNodes))
                 .takeWhile(nodeId -> !nodeId.equals(selfId))
                 .filter(monitor::isUp)
                 .count();

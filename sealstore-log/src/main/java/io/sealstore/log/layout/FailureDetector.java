@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,11 +24,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class FailureDetector {
   private record Report(
-      long receivedNanos, long epoch, Set<String> nodeIds, String reason, List<Problem> refusals) {}
+      long receivedNanos,
+      long epoch,
+      Set<String> nodeIds,
+      boolean isSequencerCutOff,
+      String reason,
+      List<Problem> refusals) {}
 
   private final Environment environment;
   private final ClusterView cluster;
   private final NodeMonitor monitor;
+  private final CutOffDetector cutOffDetector;
   private final LayoutSettings settings;
   private final String selfId;
 
@@ -37,10 +44,15 @@ final class FailureDetector {
   private long sentNanos;
 
   FailureDetector(
-      Environment environment, ClusterView cluster, NodeMonitor monitor, LayoutSettings settings) {
+      Environment environment,
+      ClusterView cluster,
+      NodeMonitor monitor,
+      CutOffDetector cutOffDetector,
+      LayoutSettings settings) {
     this.environment = environment;
     this.cluster = cluster;
     this.monitor = monitor;
+    this.cutOffDetector = cutOffDetector;
     this.settings = settings;
     selfId = environment.getSelf().nodeId();
 
@@ -72,6 +84,7 @@ final class FailureDetector {
             selfId,
             layout.epoch(),
             nodeIds.stream().filter(monitor::isSuspected).toList(),
+            cutOffDetector.isSequencerCutOff(),
             reconfigurationReason,
             refusals);
     long nowNanos = environment.getNanoTime();
@@ -90,17 +103,25 @@ final class FailureDetector {
   }
 
   boolean hasFailed(String nodeId) {
+    return countReports(report -> report.nodeIds().contains(nodeId))
+        >= cluster.getLayout().getQuorumSize();
+  }
+
+  boolean isSuspectedByAny(String nodeId) {
+    return countReports(report -> report.nodeIds().contains(nodeId)) > 0;
+  }
+
+  /** One server is not enough, because it may hear only the clients on its side of a cut link. */
+  boolean isSequencerCutOff() {
     Layout layout = cluster.getLayout();
-    int suspicionCount = 0;
-    for (Member observer : layout.layoutServers().members()) {
-      Report report = reports.get(observer.nodeId());
-      if (report != null
-          && report.nodeIds().contains(nodeId)
-          && isCurrent(observer.nodeId(), report)) {
-        suspicionCount++;
-      }
-    }
-    return suspicionCount >= layout.getQuorumSize();
+    return countReports(report -> report.isSequencerCutOff() && report.epoch() == layout.epoch())
+        >= layout.getQuorumSize();
+  }
+
+  /** Returns how many nodes that have not failed the server {@code observerId} suspects. */
+  long countUnreachableNodes(String observerId) {
+    Report report = reports.get(observerId);
+    return report == null ? 0 : report.nodeIds().stream().filter(id -> !hasFailed(id)).count();
   }
 
   /** Returns whether the incarnation {@code member} has failed or was succeeded by another. */
@@ -116,6 +137,17 @@ final class FailureDetector {
   /** A spare, or a server whose turn never comes, learns of a refusal only this way. */
   Optional<Problem> findPeerRefusal() {
     return streamPeerReports().flatMap(report -> report.refusals().stream()).findFirst();
+  }
+
+  private int countReports(Predicate<Report> condition) {
+    int count = 0;
+    for (Member observer : cluster.getLayout().layoutServers().members()) {
+      Report report = reports.get(observer.nodeId());
+      if (report != null && condition.test(report) && isCurrent(observer.nodeId(), report)) {
+        count++;
+      }
+    }
+    return count;
   }
 
   private Stream<Report> streamPeerReports() {
@@ -139,6 +171,7 @@ final class FailureDetector {
     Report previous = reports.put(suspicions.observerId(), report);
     if (previous == null
         || !previous.nodeIds().equals(report.nodeIds())
+        || previous.isSequencerCutOff() != report.isSequencerCutOff()
         || !previous.reason().equals(report.reason())) {
       changeListener.run();
     }
@@ -149,6 +182,7 @@ final class FailureDetector {
         environment.getNanoTime(),
         suspicions.epoch(),
         new HashSet<>(suspicions.nodeIds()),
+        suspicions.isSequencerCutOff(),
         suspicions.reconfigurationReason(),
         suspicions.refusals());
   }

@@ -19,14 +19,13 @@ public final class LayoutServer {
 
     var clock = new ObserverClock(environment, settings);
     var monitor = new NodeMonitor(environment, cluster, clock, settings);
-    var detector = new FailureDetector(environment, cluster, monitor, settings);
+    var cutOffDetector = new CutOffDetector(context, cluster, monitor, clock, settings);
+    var detector = new FailureDetector(environment, cluster, monitor, cutOffDetector, settings);
     var stallDetector = new StallDetector(context, clock, settings);
 
-    var cutOffDetector = new CutOffDetector(context, cluster, monitor, clock, settings);
     var history = new MemberHistory(context, settings);
-    var selector =
-        new CandidateSelector(cluster, monitor, detector, stallDetector, cutOffDetector, history);
-    var planner = new Planner(cluster, monitor, detector, stallDetector, cutOffDetector, selector);
+    var selector = new CandidateSelector(cluster, monitor, detector, stallDetector, history);
+    var planner = new Planner(cluster, monitor, detector, stallDetector, selector);
     new DiskPressureReporter(environment, cluster, monitor, planner);
     new DiskBudgetReporter(environment, cluster, monitor);
     var epochLog = new EpochLog(context);

@@ -38,7 +38,6 @@ final class Planner {
   private final NodeMonitor monitor;
   private final FailureDetector detector;
   private final StallDetector stallDetector;
-  private final CutOffDetector cutOffDetector;
   private final CandidateSelector selector;
 
   Planner(
@@ -46,13 +45,11 @@ final class Planner {
       NodeMonitor monitor,
       FailureDetector detector,
       StallDetector stallDetector,
-      CutOffDetector cutOffDetector,
       CandidateSelector selector) {
     this.cluster = cluster;
     this.monitor = monitor;
     this.detector = detector;
     this.stallDetector = stallDetector;
-    this.cutOffDetector = cutOffDetector;
     this.selector = selector;
   }
 
@@ -167,7 +164,7 @@ final class Planner {
         }
       }
     }
-    if (cutOffDetector.isSequencerCutOff()) {
+    if (detector.isSequencerCutOff()) {
       return Optional.of(
           "sequencer " + layout.sequencer().nodeId() + " is cut off from its clients");
     }

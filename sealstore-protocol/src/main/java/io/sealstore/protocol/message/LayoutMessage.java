@@ -76,6 +76,7 @@ public sealed interface LayoutMessage extends Message {
   /**
    * The nodes that one layout server suspects, sent to the others.
    *
+   * @param isSequencerCutOff whether the gateways or readers that it hears miss the sequencer
    * @param reconfigurationReason why its controller is ending {@code epoch}, or empty if it is idle
    * @param refusals the evidence of lost disks that it has found in {@code epoch}, if any
    */
@@ -84,6 +85,7 @@ public sealed interface LayoutMessage extends Message {
       String observerId,
       long epoch,
       List<String> nodeIds,
+      boolean isSequencerCutOff,
       String reconfigurationReason,
       List<Problem> refusals)
       implements LayoutMessage {}
