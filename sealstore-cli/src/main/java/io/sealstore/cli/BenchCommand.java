@@ -81,9 +81,16 @@ final class BenchCommand implements Callable<Integer> {
       description = "Of holds: barrier (default) or optimistic.")
   ReadMode readMode = ReadMode.BARRIER;
 
+  @Option(names = "--preferred-gateway", paramLabel = "ID", description = "Of all connections.")
+  @Nullable String preferredGatewayId;
+
   @Override
   public Integer call() throws InterruptedException {
-    return runBenchmark(config.loadClientConfig(Access.READ_WRITE), output);
+    ClientConfig clientConfig = config.loadClientConfig(Access.READ_WRITE);
+    if (preferredGatewayId != null) {
+      clientConfig = clientConfig.withPreferredGateway(preferredGatewayId);
+    }
+    return runBenchmark(clientConfig, output);
   }
 
   /** Runs this benchmark, prints its report and returns the exit code. */

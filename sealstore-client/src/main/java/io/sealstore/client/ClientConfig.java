@@ -3,10 +3,12 @@ package io.sealstore.client;
 import io.sealstore.client.config.Address;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
+import io.sealstore.protocol.Role;
 import io.sealstore.transport.ClusterAddresses;
 import io.sealstore.transport.security.Access;
 import io.sealstore.transport.security.Credentials;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,9 +18,14 @@ import org.jspecify.annotations.Nullable;
  * @param clusterFile the file that relative paths in {@code cluster} refer to
  * @param identityName selects the file {@code identityName.pem} in the credentials directory
  * @param isInsecureAllowed whether a cluster without TLS may have addresses other than loopback
+ * @param preferredGatewayId the gateway of all connections while it is healthy, or null
  */
 public record ClientConfig(
-    ClusterConfig cluster, Path clusterFile, String identityName, boolean isInsecureAllowed) {
+    ClusterConfig cluster,
+    Path clusterFile,
+    String identityName,
+    boolean isInsecureAllowed,
+    @Nullable String preferredGatewayId) {
   /** Rejects an {@code identityName} that no credentials can have. */
   public ClientConfig {
     ClusterConfig.checkIdentifier("identity", identityName);
@@ -30,23 +37,39 @@ public record ClientConfig(
    */
   public static ClientConfig load(Path clusterFile) {
     return new ClientConfig(
-        ClusterConfig.load(clusterFile), clusterFile, Access.READ_WRITE.toString(), false);
+        ClusterConfig.load(clusterFile), clusterFile, Access.READ_WRITE.toString(), false, null);
   }
 
   /** Returns a copy with the present contents of the cluster file. */
   public ClientConfig reloadCluster() {
     return new ClientConfig(
-        ClusterConfig.load(clusterFile), clusterFile, identityName, isInsecureAllowed);
+        ClusterConfig.load(clusterFile),
+        clusterFile,
+        identityName,
+        isInsecureAllowed,
+        preferredGatewayId);
   }
 
   /** Returns a copy that authenticates as {@code name}. */
   public ClientConfig withIdentity(String name) {
-    return new ClientConfig(cluster, clusterFile, name, isInsecureAllowed);
+    return new ClientConfig(cluster, clusterFile, name, isInsecureAllowed, preferredGatewayId);
   }
 
   /** Returns a copy that does, or does not, connect without TLS to other machines. */
   public ClientConfig withInsecureAllowed(boolean isAllowed) {
-    return new ClientConfig(cluster, clusterFile, identityName, isAllowed);
+    return new ClientConfig(cluster, clusterFile, identityName, isAllowed, preferredGatewayId);
+  }
+
+  /**
+   * Returns a copy whose connections start at the gateway {@code nodeId}, and return to it after a
+   * failover, instead of spreading over all gateways.
+   */
+  public ClientConfig withPreferredGateway(String nodeId) {
+    List<String> gatewayIds = cluster.toTopology().getNodeIds(Role.GATEWAY);
+    if (!gatewayIds.contains(nodeId)) {
+      throw new IllegalArgumentException("node=" + nodeId + " is not among gateways=" + gatewayIds);
+    }
+    return new ClientConfig(cluster, clusterFile, identityName, isInsecureAllowed, nodeId);
   }
 
   /**

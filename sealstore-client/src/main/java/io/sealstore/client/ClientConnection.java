@@ -27,8 +27,7 @@ public final class ClientConnection {
   public static ClientConnection openOnEventLoop(
       EventLoop eventLoop, ClientConfig config, ClusterAddresses addresses, String gatewayId) {
     List<String> gatewayIds = config.cluster().toTopology().getNodeIds(Role.GATEWAY);
-    return new ClientThread(eventLoop, addresses, gatewayIds)
-        .createConnection(gatewayIds.indexOf(gatewayId));
+    return new ClientThread(eventLoop, addresses, gatewayIds).createConnection(0, gatewayId);
   }
 
   /**

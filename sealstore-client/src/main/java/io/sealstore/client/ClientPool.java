@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** Event-loop threads that any number of connections and asynchronous clients share. */
 public final class ClientPool implements AutoCloseable {
@@ -16,12 +17,14 @@ public final class ClientPool implements AutoCloseable {
   private final List<ClientThread> threads = new ArrayList<>();
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final int firstGatewayIndex;
+  private final @Nullable String preferredGatewayId;
   private final ClusterFileWatcher watcher;
 
   private ClientPool(ClientConfig config, int threadCount) {
     ClusterAddresses addresses = config.toClusterAddresses();
     List<String> gatewayIds = config.cluster().toTopology().getNodeIds(Role.GATEWAY);
     firstGatewayIndex = ThreadLocalRandom.current().nextInt(gatewayIds.size());
+    preferredGatewayId = config.preferredGatewayId();
     group = EventLoops.createGroup("sealstore-client", threadCount);
     group.forEach(loop -> threads.add(new ClientThread((EventLoop) loop, addresses, gatewayIds)));
     watcher =
@@ -39,13 +42,13 @@ public final class ClientPool implements AutoCloseable {
 
   /**
    * Returns a new connection. Connections are assigned round-robin to the threads and, from a
-   * random start, to the gateways.
+   * random start, to the gateways, unless one is preferred.
    */
   public ClientConnection createConnection() {
     int index = connectionCount.getAndIncrement();
     return threads
         .get(Math.floorMod(index, threads.size()))
-        .createConnection(firstGatewayIndex + index);
+        .createConnection(firstGatewayIndex + index, preferredGatewayId);
   }
 
   /**

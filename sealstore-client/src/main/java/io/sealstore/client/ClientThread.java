@@ -9,6 +9,7 @@ import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.transport.ClusterAddresses;
 import io.sealstore.transport.NetworkHost;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,8 +34,8 @@ final class ClientThread implements ClientHost {
             });
   }
 
-  ClientConnection createConnection(int gatewayIndex) {
-    return new ClientConnection(core.createConnection(gatewayIndex), eventLoop);
+  ClientConnection createConnection(int gatewayIndex, @Nullable String preferredGatewayId) {
+    return new ClientConnection(core.createConnection(gatewayIndex, preferredGatewayId), eventLoop);
   }
 
   void updateCluster(ClusterConfig cluster) {

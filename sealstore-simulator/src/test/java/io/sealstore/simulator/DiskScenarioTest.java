@@ -128,6 +128,9 @@ class DiskScenarioTest extends LoadedScenario {
   @Test
   void namesEntryWhoseDisksAreLostOneEpochAfterAnother() {
     workload.stopOperations();
+    // The one disk that returns must hold the whole log, so nothing may be in flight at its
+    // removal.
+    cluster.runFor(Duration.ofSeconds(2));
     MessageRule heldRepairs =
         holdMessages(StoredEntries.class, sent -> sent.receiverId().startsWith("storage-"));
     Map<SimulatedNode, SimulatedDirectory> directories = new LinkedHashMap<>();

@@ -317,7 +317,8 @@ class ClientApiTest {
             "another", actual.tolerance(), actual.stripes(), actual.shards(), null, actual.nodes());
     SealstoreClient other =
         SealstoreClient.connect(
-            new ClientConfig(wrongCluster, config.clusterFile(), config.identityName(), false));
+            new ClientConfig(
+                wrongCluster, config.clusterFile(), config.identityName(), false, null));
     assertThatThrownBy(
             () -> other.runReadOnly(DEFAULT.withTimeout(Duration.ofSeconds(2)), tx -> tx.get(key)))
         .hasMessageContaining("clusterId");

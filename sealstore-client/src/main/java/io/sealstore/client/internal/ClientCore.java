@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.protocol.message.ClientMessage.Pong;
+import io.sealstore.protocol.message.ClientMessage.Redirect;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import java.util.LinkedHashMap;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The entry point of the client's state machine: the state that all connections and clients of one
@@ -41,6 +43,7 @@ public final class ClientCore {
     this.counters = new ClientCounters(environment.getMetrics());
     this.dispatcher = new RequestDispatcher(environment, counters);
     environment.addMessageHandler(Pong.class, this::handlePong);
+    environment.addMessageHandler(Redirect.class, this::handleRedirect);
     environment.addDisconnectHandler(this::handleDisconnect);
     environment.addShutdownHandler(this::closeConnections);
   }
@@ -50,7 +53,12 @@ public final class ClientCore {
    * thread may call this.
    */
   public GatewayConnection createConnection(int gatewayIndex) {
-    return new GatewayConnection(this, gatewayIndex);
+    return createConnection(gatewayIndex, null);
+  }
+
+  /** Returns a connection whose gateway is {@code preferredGatewayId} while that is configured. */
+  public GatewayConnection createConnection(int gatewayIndex, @Nullable String preferredGatewayId) {
+    return new GatewayConnection(this, gatewayIndex, preferredGatewayId);
   }
 
   /** Replaces the gateways. The connections then spread over them, as after a failover. */
@@ -89,6 +97,15 @@ public final class ClientCore {
     GatewayConnection connection = connectionsByPeer.get(sender);
     if (connection != null) {
       connection.handlePong(sender, pong);
+    }
+  }
+
+  private void handleRedirect(Peer sender, Redirect redirect) {
+    GatewayConnection connection = connectionsByPeer.get(sender);
+    if (connection != null
+        && connection.isCurrent(sender)
+        && gatewayIds.contains(redirect.gatewayId())) {
+      connection.handleRedirect(redirect.gatewayId());
     }
   }
 

@@ -6,7 +6,7 @@ import io.sealstore.protocol.runtime.Metrics.Counter;
 /** Counts the rare paths of a {@link ClientCore}. */
 final class ClientCounters {
   final Counter failovers;
-  final Counter gatewayReturns;
+  final Counter gatewayMoves;
   final Counter pingTimeouts;
   final Counter resentRequests;
   final Counter refusals;
@@ -18,9 +18,8 @@ final class ClientCounters {
 
   ClientCounters(Metrics metrics) {
     failovers = metrics.getCounter("client_failovers", "Connections that left their gateway");
-    gatewayReturns =
-        metrics.getCounter(
-            "client_gateway_returns", "Connections that moved to their assigned gateway");
+    gatewayMoves =
+        metrics.getCounter("client_gateway_moves", "Connections that returned or were redirected");
     pingTimeouts = metrics.getCounter("client_ping_timeouts", "Pings that got no answer");
     resentRequests = metrics.getCounter("client_resent_requests", "Unanswered requests sent again");
     refusals = metrics.getCounter("client_refusals", "Refusals received");

@@ -42,16 +42,21 @@ public final class GatewayConnection {
 
   private static final int MAX_RETURN_SHIFT = 6;
 
-  /** How long a peer stays open for its replies: the pong, or those sent before a return. */
+  /** How long a peer stays open for its replies: the pong, or those sent before a move. */
   private static final long RETIRED_PEER_NANOS = SECONDS.toNanos(3);
+
+  /** A gateway to which this connection moves if its pong shows spare capacity. */
+  private record Candidate(String gatewayId, Peer peer) {}
 
   final ClientCore core;
   private final int homeIndex;
   final Throttle throttle = new Throttle();
+  private final @Nullable String preferredGatewayId;
   private int gatewayIndex;
   private @Nullable Peer peer;
   private String gatewayId = "";
-  private @Nullable Peer homePeer;
+  private @Nullable Candidate candidate;
+  private long nextRedirectNanos = Long.MIN_VALUE;
   private long returnNanos;
   private long lastReturnNanos;
   private int returnCount;
@@ -71,10 +76,10 @@ public final class GatewayConnection {
   private long pingId = NO_PING;
   private long pingTick;
 
-  GatewayConnection(ClientCore core, int gatewayIndex) {
+  GatewayConnection(ClientCore core, int homeIndex, @Nullable String preferredGatewayId) {
     this.core = core;
-    this.gatewayIndex = gatewayIndex;
-    this.homeIndex = gatewayIndex;
+    this.homeIndex = homeIndex;
+    this.preferredGatewayId = preferredGatewayId;
   }
 
   /** Returns a client with its own id and read-your-writes position. Any thread may call this. */
@@ -85,20 +90,21 @@ public final class GatewayConnection {
   /** Returns the current gateway, or null during the backoff after a failure. */
   @Nullable Peer getPeer(long nowNanos) {
     if (peer == null && nowNanos >= reconnectNanos) {
-      gatewayId = core.getGatewayId(gatewayIndex);
+      gatewayId = generation == 0 ? getHomeId() : core.getGatewayId(gatewayIndex);
       peer = core.host.createPeer(gatewayId);
       core.connectionsByPeer.put(peer, this);
       connectTick = core.dispatcher.getTick();
       scheduleReturn(nowNanos);
     } else if (peer != null && nowNanos >= returnNanos) {
       scheduleReturn(nowNanos);
-      pingHomeGateway();
+      // Without returns, a rolling restart would leave the last gateway without connections.
+      pingCandidate(getHomeId());
     }
     return peer;
   }
 
-  boolean isCurrent(Peer candidate) {
-    return candidate.equals(peer);
+  boolean isCurrent(Peer other) {
+    return other.equals(peer);
   }
 
   /** Returns a number that changes whenever the requests in flight are lost. */
@@ -148,16 +154,24 @@ public final class GatewayConnection {
   }
 
   void handlePong(Peer sender, Pong pong) {
-    if (sender.equals(homePeer)) {
-      homePeer = null;
-      if (pong.isHealthy() && peer != null) {
-        returnHome(peer, sender);
+    if (candidate != null && sender.equals(candidate.peer())) {
+      if (pong.hasSpareCapacity() && peer != null) {
+        moveToCandidate(peer, candidate);
       }
+      candidate = null;
     } else if (pong.requestId() == pingId) {
       recordReply(core.dispatcher.getTick(), false);
       if (!pong.isHealthy()) {
         leaveUnhealthyGateway();
       }
+    }
+  }
+
+  /** The interval bounds the connections that gateways can cause by redirecting to each other. */
+  void handleRedirect(String targetId) {
+    if (core.environment.getNanoTime() >= nextRedirectNanos) {
+      nextRedirectNanos = core.environment.getNanoTime() + RETURN_INTERVAL_NANOS / 2;
+      pingCandidate(targetId);
     }
   }
 
@@ -174,7 +188,8 @@ public final class GatewayConnection {
     core.counters.failovers.increment();
     core.connectionsByPeer.remove(peer);
     peer = null;
-    homePeer = null;
+    candidate = null;
+    throttle.endOverload();
     lastFailure = cause;
     pingId = NO_PING;
     wasHandshakeSlow = false;
@@ -187,6 +202,12 @@ public final class GatewayConnection {
     }
     long maxBackoffNanos = MIN_BACKOFF_NANOS << Math.min(failureCount++, MAX_BACKOFF_SHIFT);
     reconnectNanos = core.environment.getNanoTime() + random.nextLong(maxBackoffNanos);
+  }
+
+  private String getHomeId() {
+    return preferredGatewayId != null && core.gatewayIds.contains(preferredGatewayId)
+        ? preferredGatewayId
+        : core.getGatewayId(homeIndex);
   }
 
   /** Doubles only with handshake timeouts, because other stalls say nothing about handshakes. */
@@ -205,27 +226,30 @@ public final class GatewayConnection {
         nowNanos + core.environment.getRandom().nextLong(intervalNanos, 2 * intervalNanos);
   }
 
-  /** Without returns, a rolling restart would leave the last gateway without connections. */
-  private void pingHomeGateway() {
-    String homeId = core.getGatewayId(homeIndex);
-    if (!homeId.equals(gatewayId)) {
-      Peer candidate = core.host.createPeer(homeId);
-      homePeer = candidate;
-      core.connectionsByPeer.put(candidate, this);
-      candidate.send(new Ping(core.environment.createRequestId()));
-      retirePeer(candidate);
+  private void pingCandidate(String candidateId) {
+    if (!candidateId.equals(gatewayId)) {
+      Peer candidatePeer = core.host.createPeer(candidateId);
+      candidate = new Candidate(candidateId, candidatePeer);
+      core.connectionsByPeer.put(candidatePeer, this);
+      candidatePeer.send(new Ping(core.environment.createRequestId()));
+      retirePeer(candidatePeer);
     }
   }
 
   /** The generation stays, because the requests in flight are still answered on the old peer. */
-  private void returnHome(Peer oldPeer, Peer newPeer) {
-    core.counters.gatewayReturns.increment();
+  private void moveToCandidate(Peer oldPeer, Candidate target) {
+    core.counters.gatewayMoves.increment();
     retirePeer(oldPeer);
-    peer = newPeer;
-    gatewayId = core.getGatewayId(homeIndex);
+    peer = target.peer();
+    gatewayId = target.gatewayId();
     pingId = NO_PING;
-    returnCount++;
-    lastReturnNanos = core.environment.getNanoTime();
+    throttle.endOverload();
+    long nowNanos = core.environment.getNanoTime();
+    if (gatewayId.equals(getHomeId())) {
+      returnCount++;
+      lastReturnNanos = nowNanos;
+    }
+    scheduleReturn(nowNanos);
   }
 
   private void retirePeer(Peer retiredPeer) {

@@ -283,7 +283,9 @@ final class RequestDispatcher {
     }
     if (request.recipient != null && recentNanos < request.deadlineNanos) {
       GatewayConnection connection = request.session.connection;
-      if (request.connectionGeneration == connection.getGeneration()) {
+      // The recipient can be a gateway that the connection has moved from.
+      if (request.connectionGeneration == connection.getGeneration()
+          && connection.core.connectionsByPeer.containsKey(request.recipient)) {
         if (tick - request.sendTick
             < RESEND_TICKS << Math.min(request.resendCount, MAX_RESEND_SHIFT)) {
           connection.checkHealth(tick, request.sendTick);

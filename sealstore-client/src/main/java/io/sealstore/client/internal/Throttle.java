@@ -73,6 +73,16 @@ final class Throttle {
     return sendProbability == 1 || random.nextDouble() < sendProbability;
   }
 
+  /** Forgets what was learned about a gateway that the connection has left. */
+  void endOverload() {
+    sendProbability = 1;
+    overloadEndNanos = Long.MIN_VALUE;
+    growthIntervalCount = 0;
+    windowCount = MAX_UNANSWERED_COUNT;
+    answerCount = 0;
+    admissionCount = 0;
+  }
+
   /** Returns whether further requests must wait in the client. */
   boolean isWindowFull() {
     return unansweredCount >= windowCount;

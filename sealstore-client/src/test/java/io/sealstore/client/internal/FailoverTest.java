@@ -17,6 +17,7 @@ import io.sealstore.protocol.message.ClientMessage.Ping;
 import io.sealstore.protocol.message.ClientMessage.Pong;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
+import io.sealstore.protocol.message.ClientMessage.Redirect;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -75,7 +76,7 @@ class FailoverTest {
   void returnsToUnhealthyGatewayWithinOneSecondIfNextHandshakeStalls() {
     var result = startRead("a");
     cluster.receiveRequest(ReadRequest.class);
-    cluster.sendReply(new Pong(cluster.receiveRequest(Ping.class).requestId(), false));
+    cluster.sendReply(new Pong(cluster.receiveRequest(Ping.class).requestId(), false, false, 0));
     cluster.isHandshakePending = true;
     cluster.receiveRequest(ReadRequest.class);
     assertThat(cluster.getLastGatewayId()).isEqualTo("g1");
@@ -90,11 +91,39 @@ class FailoverTest {
   void leavesUnhealthyGateway() {
     var result = startRead("a");
     cluster.receiveRequest(ReadRequest.class);
-    cluster.sendReply(new Pong(cluster.receiveRequest(Ping.class).requestId(), false));
+    cluster.sendReply(new Pong(cluster.receiveRequest(Ping.class).requestId(), false, false, 0));
     cluster.answerRead(SNAPSHOT, createValue("v"));
 
     assertThat(result).isCompleted();
     assertThat(cluster.getLastGatewayId()).isEqualTo("g1");
+  }
+
+  @Test
+  void followsRedirectOnlyToGatewayWithSpareCapacityAndAtLimitedRate() {
+    assertThat(redirectConnection("g1", /* hasSpareCapacity= */ false)).isEqualTo("g0");
+    cluster.sendReply(new Redirect(0, "g1"));
+    assertThat(cluster.hasRequests()).isFalse();
+    cluster.advanceTime(3000);
+    assertThat(redirectConnection("g1", /* hasSpareCapacity= */ true)).isEqualTo("g1");
+  }
+
+  @Test
+  void startsAtPreferredGatewayAndReturnsToIt() {
+    var client = cluster.connection.core.createConnection(0, "g1").createClient();
+    var first = client.beginTransaction(DEFAULT).get(Key.of("seat", "a"));
+    cluster.receiveRequest(ReadRequest.class);
+    assertThat(cluster.getLastGatewayId()).isEqualTo("g1");
+    cluster.disconnectGateway();
+    cluster.answerRead(SNAPSHOT, createValue("v"));
+    assertThat(first).isCompleted();
+    assertThat(cluster.getLastGatewayId()).isEqualTo("g0");
+
+    cluster.advanceTime(10_000);
+    var second = client.beginTransaction(DEFAULT).get(Key.of("seat", "a"));
+    cluster.receiveRequest(Ping.class);
+    assertThat(cluster.getLastGatewayId()).isEqualTo("g1");
+    cluster.answerRead(SNAPSHOT, createValue("v"));
+    assertThat(second).isCompleted();
   }
 
   @Test
@@ -115,7 +144,7 @@ class FailoverTest {
     ReadRequest first = cluster.receiveRequest(ReadRequest.class);
     ClientMessage next = cluster.receiveRequest(Ping.class);
     while (next instanceof Ping) {
-      cluster.sendReply(new Pong(next.requestId(), true));
+      cluster.sendReply(new Pong(next.requestId(), true, true, 0));
       next = cluster.receiveRequest(ClientMessage.class);
     }
     cluster.sendReply(new ReadReply(first.requestId(), SNAPSHOT, List.of(createValue("late"))));
@@ -176,6 +205,19 @@ class FailoverTest {
     for (int index = 0; index < results.size(); index++) {
       assertThat(getValue(results.get(index))).contains(encodeText(Integer.toString(index)));
     }
+  }
+
+  /** Returns the gateway that receives the next read. */
+  private String redirectConnection(String gatewayId, boolean hasSpareCapacity) {
+    var first = startRead("before");
+    cluster.answerRead(SNAPSHOT, createValue("v"));
+    cluster.sendReply(new Redirect(0, gatewayId));
+    Ping ping = cluster.receiveRequest(Ping.class);
+    cluster.sendReply(new Pong(ping.requestId(), true, hasSpareCapacity, 0));
+    var second = startRead("after");
+    cluster.answerRead(SNAPSHOT, createValue("v"));
+    assertThat(List.of(first, second)).allMatch(CompletableFuture::isDone);
+    return cluster.getLastGatewayId();
   }
 
   private CompletableFuture<Optional<byte[]>> startRead(String partitionKey) {

@@ -157,9 +157,16 @@ public sealed interface ClientMessage extends Message {
   @WireId(10)
   record Ping(long requestId) implements ClientMessage {}
 
-  /** If not {@code isHealthy}, requests are stalled at this gateway and another may do better. */
+  /**
+   * The state of a gateway.
+   *
+   * @param isHealthy if false, requests are stalled at this gateway and another may do better
+   * @param hasSpareCapacity whether it is healthy, refuses nothing, and keeps its own clients
+   * @param delayNanos its recent queueing delay
+   */
   @WireId(11)
-  record Pong(long requestId, boolean isHealthy) implements ClientMessage {}
+  record Pong(long requestId, boolean isHealthy, boolean hasSpareCapacity, long delayNanos)
+      implements ClientMessage {}
 
   /**
    * Reads the next records of {@code table} in {@code shard}. Each request renews the retention of
@@ -231,4 +238,8 @@ public sealed interface ClientMessage extends Message {
   @WireId(16)
   record VerdictReply(long requestId, long snapshot, long firstOffset, VerdictRange range)
       implements ClientMessage {}
+
+  /** Advises a client to move to {@code gatewayId}. It answers no request. */
+  @WireId(20)
+  record Redirect(long requestId, String gatewayId) implements ClientMessage {}
 }

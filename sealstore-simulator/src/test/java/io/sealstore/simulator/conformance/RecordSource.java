@@ -55,7 +55,7 @@ final class RecordSource {
             drawReads(),
             drawKeys(KEYS.stream()).map(key -> Mutation.ofPut(key, new byte[1])).toList(),
             drawKeys(Stream.of(COUNTER))
-                .map(key -> new CounterUpdate(key, random.nextBoolean() ? 1 : -1, 0))
+                .map(key -> new CounterUpdate(key, random.nextInt(3) == 0 ? 1 : -1, 0))
                 .toList());
     sentRecords.add(record);
     return record;

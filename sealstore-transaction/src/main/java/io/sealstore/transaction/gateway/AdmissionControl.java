@@ -7,7 +7,8 @@ import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.transaction.Priority;
-import java.util.HashMap;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +29,7 @@ final class AdmissionControl {
   private final long maxInFlightBytes;
   private final LongSupplier stallNanos;
   private final ConcurrencyLimit concurrency = new ConcurrencyLimit();
-  private final Map<Peer, ClientSession> sessions = new HashMap<>();
+  private final Map<Peer, ClientSession> sessions = new LinkedHashMap<>();
   private final Counter refusalCount;
   private final Counter shedCount;
   private final LatencySampler readLatency;
@@ -80,6 +81,15 @@ final class AdmissionControl {
 
   boolean hasRequestsInFlight() {
     return inFlightCount > 0;
+  }
+
+  /** Returns whether requests have recently been refused for their queueing delay. */
+  boolean isOverloaded() {
+    return concurrency.getLimit() != ConcurrencyLimit.UNLIMITED;
+  }
+
+  Collection<ClientSession> getSessions() {
+    return sessions.values();
   }
 
   ClientSession getSession(Peer client) {

@@ -24,6 +24,7 @@ final class ClientSession {
   final Peer client;
   long inFlightBytes;
   int inFlightCount;
+  long nextRedirectNanos = Long.MIN_VALUE;
   private final Queue<WaitingRead> waitingReads = new ArrayDeque<>(0);
   private long lastCommitRequestId = Long.MIN_VALUE;
   private long meanReplyBytes = INITIAL_REPLY_BYTES;

@@ -10,7 +10,6 @@ import io.sealstore.log.client.ReadBarrier;
 import io.sealstore.protocol.message.ClientMessage.ChangeRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.Ping;
-import io.sealstore.protocol.message.ClientMessage.Pong;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.ScanRequest;
@@ -44,6 +43,7 @@ public final class Gateway {
   private final ChangeFeedService feed;
   private final CommitBatcher batcher;
   private final ConditionChecker conditionChecker;
+  private final ClientRedirector redirector;
 
   public Gateway(NodeContext context, GatewaySettings settings) {
     Environment environment = context.environment();
@@ -65,6 +65,7 @@ public final class Gateway {
     this.batcher = new CommitBatcher(context, settings, readers, diskPressure);
     this.admission =
         new AdmissionControl(environment, settings.maxInFlightBytes(), this::getLogStallNanos);
+    this.redirector = new ClientRedirector(context, admission);
     this.conditionChecker = new ConditionChecker(router, batcher);
     environment
         .getMetrics()
@@ -213,7 +214,7 @@ public final class Gateway {
   }
 
   private void handlePing(Peer client, Ping ping) {
-    client.send(new Pong(ping.requestId(), isHealthy()));
+    client.send(redirector.createPong(ping.requestId(), isHealthy()));
   }
 
   private boolean isHealthy() {
