@@ -37,6 +37,8 @@ public final class SimulatedCluster implements AutoCloseable {
   /** Longer than the longest quarantine and backoff together. */
   public static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(60);
 
+  public static final String OPERATOR_ID = "operator";
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   private final Simulation simulation;
@@ -66,7 +68,7 @@ public final class SimulatedCluster implements AutoCloseable {
           node.id(),
           new SimulatedNode(simulation, spec, network.addHost(node.id()), this::observeLayout));
     }
-    this.operator = new Operator(simulation, network.addHost("operator"));
+    this.operator = new Operator(simulation, network.addHost(OPERATOR_ID));
   }
 
   /** Returns a bootstrapped cluster. The system property {@code trace=true} prints its trace. */

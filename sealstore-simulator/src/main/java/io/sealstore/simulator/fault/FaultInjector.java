@@ -64,6 +64,7 @@ public final class FaultInjector {
   private final SimulatedCluster cluster;
   private final Simulation simulation;
   private final NetworkFaults networkFaults;
+  private final BarrierFaults barrierFaults;
   private final DiskFaults diskFaults;
   private final List<FaultKind> kinds = new ArrayList<>();
   private final List<Runnable> pendingRepairs = new ArrayList<>();
@@ -76,6 +77,7 @@ public final class FaultInjector {
     this.cluster = cluster;
     this.simulation = cluster.getSimulation();
     this.networkFaults = new NetworkFaults(simulation, cluster.getNetwork());
+    this.barrierFaults = new BarrierFaults(cluster, networkFaults);
     this.diskFaults = new DiskFaults(cluster, exceedsTolerance);
     this.meanGapNanos = MILLISECONDS.toNanos(simulation.drawLogUniform(80, 700));
     this.maxDurationMillis = simulation.drawElement(List.of(200, 800, 2500));
@@ -136,18 +138,6 @@ public final class FaultInjector {
       return cluster.getSequencer().getId();
     }
     return simulation.drawElement(cluster.getNetwork().getHostIds());
-  }
-
-  private List<String> drawSequencerSide() {
-    List<String> side = new ArrayList<>(cluster.getNetwork().getHostIds());
-    cluster.getNodes().forEach(node -> side.remove(node.getId()));
-    side.removeIf(_ -> simulation.drawBoolean(0.5));
-    side.add(simulation.drawElement(cluster.getNodes(Role.GATEWAY)).getId());
-    side.add(simulation.drawElement(cluster.getNodes(Role.READER)).getId());
-    if (cluster.getLayout().isBootstrapped()) {
-      side.add(cluster.getSequencer().getId());
-    }
-    return side;
   }
 
   private void aimFault(Transmission sent) {
@@ -224,7 +214,8 @@ public final class FaultInjector {
       case CONNECTION_RESET -> applyToProcess(host, SimulatedProcess::resetConnections);
       case ISOLATION -> networkFaults.isolateHost(host.getId());
       case SPLIT -> networkFaults.splitNetwork();
-      case SEQUENCER_SPLIT -> networkFaults.splitNetwork(drawSequencerSide());
+      case SEQUENCER_SPLIT -> barrierFaults.splitOffSequencer();
+      case DELAYED_BARRIER -> barrierFaults.delayBarriers();
       case ONE_WAY_PARTITION -> networkFaults.cutOneWay(host.getId());
       case PARTIAL_PARTITION -> networkFaults.cutPartially(host.getId());
       case FLAPPING -> networkFaults.startFlapping(host.getId());

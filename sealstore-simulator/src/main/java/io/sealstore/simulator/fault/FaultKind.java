@@ -13,6 +13,8 @@ public enum FaultKind {
    * Leaves the sequencer with a gateway, a reader and some clients, which must read nothing stale.
    */
   SEQUENCER_SPLIT,
+  /** Delays the barrier replies of a gateway, and the releases even more. */
+  DELAYED_BARRIER,
   ONE_WAY_PARTITION,
   PARTIAL_PARTITION,
   FLAPPING,

@@ -1,6 +1,7 @@
 package io.sealstore.simulator.oracle;
 
 import static io.sealstore.simulator.runtime.Property.DURABILITY;
+import static io.sealstore.simulator.runtime.Property.REAL_TIME_ORDER;
 import static io.sealstore.simulator.runtime.Property.SAME_PREFIX;
 
 import io.sealstore.Position;
@@ -14,6 +15,7 @@ import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.message.ReaderMessage.ShardRead;
 import io.sealstore.protocol.message.ReaderMessage.Verdicts;
 import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.StateDigests;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.Verdict;
@@ -30,6 +32,7 @@ public final class ReplyOracle {
   private final LogOracle log;
   private final VerdictOracle verdicts;
   private final Map<Long, ReadRequest> reads = new HashMap<>();
+  private final Map<Long, Long> barrierOffsets = new HashMap<>();
   private final Map<Long, TransactionId> commits = new HashMap<>();
   private final Map<ShardOffset, Long> recordDigests = new HashMap<>();
 
@@ -40,7 +43,7 @@ public final class ReplyOracle {
 
   public void observeMessage(Message message) {
     switch (message) {
-      case ReadRequest request -> reads.put(request.requestId(), request);
+      case ReadRequest request -> observeRead(request);
       case ShardRead read -> reads.put(read.request().requestId(), read.request());
       case ReadReply reply -> checkValues(reply);
       case CommitRequest request -> {
@@ -58,7 +61,20 @@ public final class ReplyOracle {
     }
   }
 
+  private void observeRead(ReadRequest request) {
+    reads.put(request.requestId(), request);
+    if (request.selector().mode() == SnapshotSelector.Mode.FRESH) {
+      barrierOffsets.put(request.requestId(), log.getEndOffset() - 1);
+    }
+  }
+
   private void checkValues(ReadReply reply) {
+    long barrierOffset = barrierOffsets.getOrDefault(reply.requestId(), 0L);
+    REAL_TIME_ORDER.check(
+        Position.getOffset(reply.snapshot()) >= barrierOffset,
+        "%s lacks offset=%s, which was released before the request (rule 7)",
+        reply,
+        barrierOffset);
     ReadRequest request = Objects.requireNonNull(reads.get(reply.requestId()));
     SAME_PREFIX.check(
         Position.getOffset(reply.snapshot()) < log.getEndOffset(),
