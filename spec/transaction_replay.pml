@@ -159,7 +159,7 @@ inline evict_write_generation(conflictTable) {
 }
 
 /*
- * A generation has one row for each distinct hash, and can fill up between two writes of one record.
+ * A generation has one row for each write, and can fill up between two writes of one record.
  * The counter is written first.
  */
 inline insert_writes(conflictTable, keys, position) {
@@ -172,8 +172,7 @@ inline insert_writes(conflictTable, keys, position) {
         evict_write_generation(conflictTable)
       :: else
       fi;
-      conflictTable.generations[NEWEST].rowCount = conflictTable.generations[NEWEST].rowCount +
-        (conflictTable.generations[NEWEST].positionByHash[HASH(keyIndex)] == 0);
+      conflictTable.generations[NEWEST].rowCount = conflictTable.generations[NEWEST].rowCount + 1;
       conflictTable.generations[NEWEST].positionByHash[HASH(keyIndex)] = position;
       if
       :: keyIndex != COUNTER_KEY -> conflictTable.generations[NEWEST].positionBySortKey[keyIndex] = position

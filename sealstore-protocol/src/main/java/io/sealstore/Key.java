@@ -16,6 +16,10 @@ public final class Key implements Comparable<Key> {
   /** An encoded key starts with the table's size (one byte) and the partition key's (two bytes). */
   private static final int HEADER_BYTES = 3;
 
+  /** A counter's table name has one byte more. */
+  private static final int MAX_PREFIX_BYTES =
+      HEADER_BYTES + Limits.MAX_TABLE_BYTES + 1 + Limits.MAX_PARTITION_KEY_BYTES;
+
   /** First byte of the tables that hold Sealstore's own records. */
   private static final byte SYSTEM_TABLE_PREFIX = '$';
 
@@ -103,6 +107,13 @@ public final class Key implements Comparable<Key> {
   public static int readPrefixSize(byte[] bytes, int keyOffset) {
     int partitionKeyBytes = (bytes[keyOffset + 1] & 0xFF) << 8 | (bytes[keyOffset + 2] & 0xFF);
     return HEADER_BYTES + bytes[keyOffset] + partitionKeyBytes;
+  }
+
+  /** Rejects a result of {@link #readPrefixSize} that no key has. */
+  public static void checkPrefixSize(int prefixSize) {
+    if (prefixSize <= HEADER_BYTES || prefixSize > MAX_PREFIX_BYTES) {
+      throw new IllegalArgumentException("prefixSize=" + prefixSize + " of a key is invalid");
+    }
   }
 
   /** Internal. Returns a weak hash of the table of the encoded key at {@code keyOffset}. */

@@ -94,7 +94,7 @@ public final class VerdictOracle {
     byte[] entry = decision.entry();
     long offset = decision.offset();
     if (entry != null && EntryKind.of(entry) == EntryKind.BATCH) {
-      proposer.applyBatch(offset, entry, (_, _, _, _, _, _) -> {});
+      proposer.applyBatch(offset, entry, (_, _, _, _, _, _, _) -> {});
       List<Outcome> outcomes = proposer.collectOutcomes();
       outcomesByOffset.put(offset, outcomes);
       batch.decodeEntry(entry);
@@ -170,7 +170,7 @@ public final class VerdictOracle {
     ConflictSection section = batch.getSection();
     long snapshot = record.getSnapshot();
     for (int index = record.getReadStart(); index < record.getReadEnd(); index++) {
-      if (model.isWrittenAfter(section.getReadHashes()[index], snapshot)) {
+      if (model.isWrittenAfter(section.getHashes()[index], snapshot)) {
         return true;
       }
     }

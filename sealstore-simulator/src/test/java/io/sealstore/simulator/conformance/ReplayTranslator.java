@@ -99,9 +99,9 @@ final class ReplayTranslator {
 
   private String formatRecord(ConflictSection section, RecordView record) {
     long[] reads =
-        Arrays.copyOfRange(section.getReadHashes(), record.getReadStart(), record.getReadEnd());
+        Arrays.copyOfRange(section.getHashes(), record.getReadStart(), record.getReadEnd());
     long[] writes =
-        Arrays.copyOfRange(section.getWriteHashes(), record.getWriteStart(), record.getWriteEnd());
+        Arrays.copyOfRange(section.getHashes(), record.getWriteStart(), record.getWriteEnd());
     return String.join(
         "; ",
         "current.slot = " + record.getSlot(),

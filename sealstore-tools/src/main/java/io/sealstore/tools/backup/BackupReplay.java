@@ -138,9 +138,10 @@ public final class BackupReplay {
       int index, long lastPosition, long firstOffset, Replayer replayer, RecordStore store)
       throws IOException {
     MutationSink sink =
-        (position, bytes, keyOffset, keySize, valueOffset, valueSize) -> {
+        (position, bytes, prefixOffset, sortKeyOffset, sortKeySize, valueOffset, valueSize) -> {
           if (position <= lastPosition) {
-            store.applyMutation(position, bytes, keyOffset, keySize, valueOffset, valueSize);
+            store.applyMutation(
+                position, bytes, prefixOffset, sortKeyOffset, sortKeySize, valueOffset, valueSize);
           }
         };
     LogSegment segment = manifest.segments().get(index);

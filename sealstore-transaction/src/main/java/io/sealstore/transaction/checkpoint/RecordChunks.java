@@ -1,25 +1,32 @@
 package io.sealstore.transaction.checkpoint;
 
+import io.sealstore.Key;
 import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.log.FragmentCursor;
 import io.sealstore.transaction.format.Bytes;
 import io.sealstore.transaction.store.RecordStore;
 import io.sealstore.transaction.store.VerifyingCursor;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * Copies records from a store into chunks and back. A chunk has one fragment per bucket, so a
  * reader with different shard boundaries fetches only its own records.
  *
  * <pre>
- * fragment = (i64 version, i32 valueSize, u16 keySize, key, value)*
+ * fragment = (i64 version, i32 valueSize, u16 prefixSize, u16 sortKeySize, prefix, sortKey,
+ *             value)*
  * </pre>
+ *
+ * A {@code prefixSize} of 0 stands for the prefix of the previous record of the fragment.
  */
 final class RecordChunks {
   private static final int VALUE_SIZE_OFFSET = 8;
-  private static final int KEY_SIZE_OFFSET = 12;
-  private static final int KEY_OFFSET = 14;
+  private static final int PREFIX_SIZE_OFFSET = 12;
+  private static final int SORT_KEY_SIZE_OFFSET = 14;
+  private static final int KEY_OFFSET = 16;
   private static final int NO_BUCKET = -1;
+  private static final int NO_PREFIX = -1;
 
   /** Bounds the time of a step among tiny or deleted records. */
   private static final int BYTES_PER_VISIT = 96;
@@ -30,6 +37,8 @@ final class RecordChunks {
   private int chunkBytes;
   private int fragmentBucket;
   private int fragmentOffset;
+  private int lastPrefixOffset;
+  private int lastPrefixSize;
   private boolean hasMoreRecords = true;
 
   RecordChunks(VerifyingCursor cursor) {
@@ -43,13 +52,18 @@ final class RecordChunks {
   static void restoreRecords(byte[] chunk, RecordStore store) {
     for (var fragment = new FragmentCursor(chunk); fragment.advance(); ) {
       int offset = fragment.getOffset();
+      int prefixOffset = NO_PREFIX;
       while (offset < fragment.getOffset() + fragment.getSize()) {
         int valueSize = Bytes.getInt(chunk, offset + VALUE_SIZE_OFFSET);
-        int keySize = Bytes.getUnsignedShort(chunk, offset + KEY_SIZE_OFFSET);
-        int keyOffset = offset + KEY_OFFSET;
+        int prefixSize = Bytes.getUnsignedShort(chunk, offset + PREFIX_SIZE_OFFSET);
+        int sortKeySize = Bytes.getUnsignedShort(chunk, offset + SORT_KEY_SIZE_OFFSET);
+        prefixOffset = prefixSize > 0 ? offset + KEY_OFFSET : prefixOffset;
+        int sortKeyOffset = offset + KEY_OFFSET + prefixSize;
+        int valueOffset = sortKeyOffset + sortKeySize;
         long version = Bytes.getLong(chunk, offset);
-        store.restoreRecord(chunk, keyOffset, keySize, keyOffset + keySize, valueSize, version);
-        offset = keyOffset + keySize + valueSize;
+        store.restoreRecord(
+            chunk, prefixOffset, sortKeyOffset, sortKeySize, valueOffset, valueSize, version);
+        offset = valueOffset + valueSize;
       }
     }
     store.flushWrites();
@@ -83,12 +97,28 @@ final class RecordChunks {
       Entries.beginFragment(fragments, CheckpointEntries.getRecordTag(bucket), 0);
       fragmentBucket = bucket;
       fragmentOffset = fragments.position();
+      lastPrefixOffset = 0;
+      lastPrefixSize = 0;
+    }
+    int prefixSize = Key.readPrefixSize(keyAndValue, 0);
+    int sharedSize = prefixSize;
+    if (!Arrays.equals(
+        keyAndValue,
+        0,
+        prefixSize,
+        fragments.array(),
+        lastPrefixOffset,
+        lastPrefixOffset + lastPrefixSize)) {
+      sharedSize = 0;
+      lastPrefixOffset = fragments.position() + KEY_OFFSET;
+      lastPrefixSize = prefixSize;
     }
     fragments
         .putLong(version)
         .putInt(valueSize)
-        .putShort((short) keySize)
-        .put(keyAndValue, 0, keySize + valueSize)
+        .putShort((short) (prefixSize - sharedSize))
+        .putShort((short) (keySize - prefixSize))
+        .put(keyAndValue, sharedSize, keySize + valueSize - sharedSize)
         .putInt(fragmentOffset - Integer.BYTES, fragments.position() - fragmentOffset);
     return fragments.position() < chunkBytes;
   }

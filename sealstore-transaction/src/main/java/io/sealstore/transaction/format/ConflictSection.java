@@ -1,14 +1,18 @@
 package io.sealstore.transaction.format;
 
 import static io.sealstore.transaction.format.ConflictSectionWriter.FIXED_RECORD_BYTES;
+import static io.sealstore.transaction.format.ConflictSectionWriter.FLAGS_OFFSET;
+import static io.sealstore.transaction.format.ConflictSectionWriter.HASH_COUNT_OFFSET;
 import static io.sealstore.transaction.format.ConflictSectionWriter.HAS_COUNTERS;
 import static io.sealstore.transaction.format.ConflictSectionWriter.HAS_ORIGIN_POSITION;
 import static io.sealstore.transaction.format.ConflictSectionWriter.HAS_RANGES;
+import static io.sealstore.transaction.format.ConflictSectionWriter.READ_END_OFFSET;
+import static io.sealstore.transaction.format.ConflictSectionWriter.RUN_COUNT_OFFSET;
+import static io.sealstore.transaction.format.ConflictSectionWriter.WRITE_START_OFFSET;
 
 import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.Position;
-import io.sealstore.protocol.KeyHashes;
 import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.RangeRead;
@@ -20,29 +24,40 @@ import java.util.List;
 
 /**
  * A reusable decoder of the format of {@link ConflictSectionWriter}. It validates a whole section
- * before any of it is used, and allocates only for range reads and counter updates. Reads and
- * writes are numbered across the records of the section.
+ * before any of it is used, and allocates only for range reads and counter updates. Key hashes,
+ * runs and non-empty sort key lists are each numbered across the records of the section.
  */
 public final class ConflictSection {
-  private static final int WRITE_PREFIX_BYTES = Long.BYTES + Short.BYTES;
   private static final int SLOT_OFFSET = 8;
   private static final int SEQUENCE_OFFSET = 12;
   private static final int SNAPSHOT_OFFSET = 20;
-  private static final int READ_COUNT_OFFSET = 28;
-  private static final int WRITE_COUNT_OFFSET = 30;
-  private static final int FLAGS_OFFSET = 32;
   private static final int INITIAL_KEY_CAPACITY = 64;
 
   /** The fields of one record, valid until the next section is decoded. */
   public final class RecordView {
     private int recordOffset;
+    private int endOffset;
+    private int flags;
     private long originPosition;
     private int readStart;
     private int readEnd;
     private int writeStart;
     private int writeEnd;
+    private int runStart;
+    private int runEnd;
+    private int listStart;
+    private int listEnd;
     private List<RangeRead> ranges = List.of();
     private List<CounterUpdate> counterUpdates = List.of();
+
+    /** Returns the offset of this record, which refers to nothing outside its own bytes. */
+    public int getOffset() {
+      return recordOffset;
+    }
+
+    public int getEndOffset() {
+      return endOffset;
+    }
 
     public long getClientId() {
       return Bytes.getLong(bytes, recordOffset);
@@ -84,6 +99,22 @@ public final class ConflictSection {
       return writeEnd;
     }
 
+    public int getRunStart() {
+      return runStart;
+    }
+
+    public int getRunEnd() {
+      return runEnd;
+    }
+
+    public int getListStart() {
+      return listStart;
+    }
+
+    public int getListEnd() {
+      return listEnd;
+    }
+
     public List<RangeRead> getRanges() {
       return ranges;
     }
@@ -92,20 +123,25 @@ public final class ConflictSection {
       return counterUpdates;
     }
 
+    public boolean hasCounterUpdates() {
+      return flags != 0 && !counterUpdates.isEmpty();
+    }
+
     public boolean isCancellation() {
-      return writeStart == writeEnd && counterUpdates.isEmpty();
+      return writeStart == writeEnd && !hasCounterUpdates();
     }
   }
 
-  private final List<RecordView> records = new ArrayList<>();
+  private RecordView[] records = {};
   private byte[] bytes = {};
   private int cursor;
   private int recordCount;
-  private int readCount;
-  private int writeCount;
-  private long[] readHashes = new long[INITIAL_KEY_CAPACITY];
-  private long[] writeHashes = new long[INITIAL_KEY_CAPACITY];
-  private int[] writeOffsets = new int[INITIAL_KEY_CAPACITY];
+  private int hashCount;
+  private int runCount;
+  private int listCount;
+  private long[] hashes = new long[INITIAL_KEY_CAPACITY];
+  private int[] runOffsets = new int[INITIAL_KEY_CAPACITY];
+  private int[] listOffsets = new int[INITIAL_KEY_CAPACITY];
 
   /**
    * Decodes the section that starts at {@code offset} of {@code input} and returns its end offset.
@@ -115,17 +151,20 @@ public final class ConflictSection {
   int decodeSection(byte[] input, int offset) {
     bytes = input;
     cursor = offset;
-    readCount = 0;
-    writeCount = 0;
+    hashCount = 0;
+    runCount = 0;
+    listCount = 0;
     try {
       recordCount = readUnsignedShort();
       Limits.checkLimit("recordCount", recordCount, Position.MAX_RECORDS_PER_ENTRY);
-      while (records.size() < recordCount) {
-        records.add(new RecordView());
+      if (records.length < recordCount) {
+        records = new RecordView[2 * recordCount];
+        Arrays.setAll(records, _ -> new RecordView());
       }
       for (int index = 0; index < recordCount; index++) {
-        decodeRecord(records.get(index));
+        decodeRecord(records[index]);
       }
+      Limits.checkLimit("sectionEnd", cursor, input.length);
     } catch (IndexOutOfBoundsException | IllegalArgumentException e) {
       throw new MalformedDataException(
           "invalid conflict section at byteOffset=" + cursor + ": " + e.getMessage(), e);
@@ -138,80 +177,112 @@ public final class ConflictSection {
   }
 
   public RecordView getRecord(int index) {
-    return records.get(index);
+    return records[index];
   }
 
-  public int getWriteCount() {
-    return writeCount;
+  public int getHashCount() {
+    return hashCount;
   }
 
-  /** Returns the key hashes of all reads. The array is reused and longer than their count. */
-  public long[] getReadHashes() {
-    return readHashes;
+  /** Returns the key hashes of all records. The array is reused and longer than their count. */
+  public long[] getHashes() {
+    return hashes;
   }
 
-  /** Returns the key hashes of all writes. The array is reused and longer than their count. */
-  public long[] getWriteHashes() {
-    return writeHashes;
-  }
-
-  public long getPartitionHash(int writeIndex) {
-    return Bytes.getLong(bytes, writeOffsets[writeIndex]);
-  }
-
-  /** Returns the array that holds the sort keys of the writes. */
+  /** Returns the array that holds the section. */
   public byte[] getBytes() {
     return bytes;
   }
 
-  public int getSortKeyOffset(int writeIndex) {
-    return writeOffsets[writeIndex] + WRITE_PREFIX_BYTES;
+  /** Returns the offset of a non-empty list, whose sort keys are not validated. */
+  public int getListOffset(int listIndex) {
+    return listOffsets[listIndex];
   }
 
-  public int getSortKeySize(int writeIndex) {
-    return Bytes.getUnsignedShort(bytes, writeOffsets[writeIndex] + Long.BYTES);
+  int getRunCount() {
+    return runCount;
+  }
+
+  int getBucket(int runIndex) {
+    return Bytes.getUnsignedShort(bytes, runOffsets[runIndex]);
+  }
+
+  int getRunListOffset(int runIndex) {
+    return runOffsets[runIndex] + Short.BYTES;
   }
 
   private void decodeRecord(RecordView record) {
     int recordOffset = cursor;
     int flags = bytes[recordOffset + FLAGS_OFFSET];
-    Limits.checkLimit("flags", flags & 0xFF, HAS_ORIGIN_POSITION | HAS_RANGES | HAS_COUNTERS);
     record.recordOffset = recordOffset;
     cursor += FIXED_RECORD_BYTES;
-    record.readStart = readCount;
-    decodeReads(Bytes.getUnsignedShort(bytes, recordOffset + READ_COUNT_OFFSET));
-    record.readEnd = readCount;
-    record.writeStart = writeCount;
-    decodeWrites(Bytes.getUnsignedShort(bytes, recordOffset + WRITE_COUNT_OFFSET));
-    record.writeEnd = writeCount;
-    record.originPosition = (flags & HAS_ORIGIN_POSITION) != 0 ? readLong() : record.getSnapshot();
+    decodeHashes(record);
+    decodeRuns(record);
+    record.originPosition = record.getSnapshot();
+    if ((flags | record.flags) != 0) {
+      decodeOptionalFields(record, flags);
+    }
+    record.endOffset = cursor;
+  }
+
+  private void decodeHashes(RecordView record) {
+    int count = Bytes.getUnsignedShort(bytes, record.recordOffset + HASH_COUNT_OFFSET);
+    int readEnd = Bytes.getUnsignedShort(bytes, record.recordOffset + READ_END_OFFSET);
+    int writeStart = Bytes.getUnsignedShort(bytes, record.recordOffset + WRITE_START_OFFSET);
+    Limits.checkLimit("readEnd", readEnd, count);
+    Limits.checkLimit("writeStart", writeStart, readEnd);
+    int end = hashCount + count;
+    if (end > hashes.length) {
+      hashes = Arrays.copyOf(hashes, 2 * end);
+    }
+    record.readStart = hashCount;
+    record.readEnd = hashCount + readEnd;
+    record.writeStart = hashCount + writeStart;
+    record.writeEnd = end;
+    int offset = cursor;
+    for (int index = hashCount; index != end; index++, offset += Long.BYTES) {
+      hashes[index] = Bytes.getLong(bytes, offset);
+    }
+    cursor = offset;
+    hashCount = end;
+  }
+
+  /** Has no branch on whether a list is empty, which the CPU could not predict. */
+  private void decodeRuns(RecordView record) {
+    int end = runCount + Bytes.getUnsignedShort(bytes, record.recordOffset + RUN_COUNT_OFFSET);
+    if (end > runOffsets.length) {
+      runOffsets = Arrays.copyOf(runOffsets, 2 * end);
+      listOffsets = Arrays.copyOf(listOffsets, 2 * end);
+    }
+    int offset = cursor;
+    int listEnd = listCount;
+    for (int index = runCount; index != end; index++) {
+      int bodySize = Bytes.getUnsignedShort(bytes, offset + Short.BYTES);
+      SortKeyLists.checkBodySize(bodySize);
+      runOffsets[index] = offset;
+      listOffsets[listEnd] = offset + Short.BYTES;
+      listEnd += -bodySize >>> (Integer.SIZE - 1);
+      offset += 2 * Short.BYTES + bodySize;
+    }
+    record.runStart = runCount;
+    record.runEnd = end;
+    record.listStart = listCount;
+    record.listEnd = listEnd;
+    cursor = offset;
+    runCount = end;
+    listCount = listEnd;
+  }
+
+  private void decodeOptionalFields(RecordView record, int flags) {
+    Limits.checkLimit("flags", flags & 0xFF, HAS_ORIGIN_POSITION | HAS_RANGES | HAS_COUNTERS);
+    // The lists of a reused view are empty while its flags are 0, even after an exception.
+    record.flags |= flags;
+    if ((flags & HAS_ORIGIN_POSITION) != 0) {
+      record.originPosition = readLong();
+    }
     record.ranges = (flags & HAS_RANGES) != 0 ? decodeRanges() : List.of();
     record.counterUpdates = (flags & HAS_COUNTERS) != 0 ? decodeCounterUpdates() : List.of();
-  }
-
-  private void decodeReads(int count) {
-    if (readCount + count > readHashes.length) {
-      readHashes = Arrays.copyOf(readHashes, 2 * (readCount + count));
-    }
-    for (int index = 0; index < count; index++) {
-      readHashes[readCount++] = readLong();
-    }
-  }
-
-  private void decodeWrites(int count) {
-    if (writeCount + count > writeHashes.length) {
-      writeHashes = Arrays.copyOf(writeHashes, 2 * (writeCount + count));
-      writeOffsets = Arrays.copyOf(writeOffsets, writeHashes.length);
-    }
-    for (int index = 0; index < count; index++) {
-      writeOffsets[writeCount] = cursor;
-      long partitionHash = readLong();
-      int sortKeySize = readUnsignedShort();
-      Limits.checkLimit("sortKeyBytes", sortKeySize, Limits.MAX_SORT_KEY_BYTES);
-      Limits.checkLimit("sortKeyEnd", (long) cursor + sortKeySize, bytes.length);
-      writeHashes[writeCount++] = KeyHashes.hashKey(partitionHash, bytes, cursor, sortKeySize);
-      cursor += sortKeySize;
-    }
+    record.flags = flags;
   }
 
   private List<RangeRead> decodeRanges() {

@@ -3,11 +3,14 @@ package io.sealstore.transaction.format;
 import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.Position;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.RangeRead;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -15,44 +18,87 @@ import java.util.List;
  *
  * <pre>
  * section = u16 recordCount, record*
- * record  = i64 clientId, i32 slot, i64 sequence, i64 snapshot, u16 readCount, u16 writeCount,
- *           u8 flags, i64 readHash*, write*,
+ * record  = i64 clientId, i32 slot, i64 sequence, i64 snapshot, u16 hashCount, u16 readEnd,
+ *           u16 writeStart, u16 runCount, u8 flags, i64 keyHash*, run*,
  *           [i64 originPosition], [u16 rangeCount, range*], [u16 counterCount, counter*]
- * write   = i64 partitionHash, bytes sortKey
+ * run     = u16 bucket, sortKeyList
  * range   = i64 partitionHash, bytes from, bytes to
  * counter = i64 delta, i64 minimum, bytes key
  * bytes   = u16 size, u8*
  * </pre>
+ *
+ * The hashes before {@code readEnd} are read and those from {@code writeStart} on are written, so a
+ * key that is both can be listed once. A run holds consecutive mutations of one partition, see
+ * {@link SortKeyLists}.
  */
 final class ConflictSectionWriter {
   static final int HAS_ORIGIN_POSITION = 1;
   static final int HAS_RANGES = 2;
   static final int HAS_COUNTERS = 4;
-  static final int FIXED_RECORD_BYTES = 33;
+  static final int HASH_COUNT_OFFSET = 28;
+  static final int READ_END_OFFSET = 30;
+  static final int WRITE_START_OFFSET = 32;
+  static final int RUN_COUNT_OFFSET = 34;
+  static final int FLAGS_OFFSET = 36;
+  static final int FIXED_RECORD_BYTES = 37;
+
+  /** Only this many reads and writes are matched with each other, which takes quadratic time. */
+  private static final int MAX_MATCHED_COUNT = Long.SIZE;
 
   private ConflictSectionWriter() {}
 
-  static int computeSizeBytes(List<TransactionRecord> records) {
+  /** Returns a buffer whose remaining bytes are the section of {@code records}. */
+  static ByteBuffer encodeSection(List<TransactionRecord> records) {
     Limits.checkLimit("recordCount", records.size(), Position.MAX_RECORDS_PER_ENTRY);
-    int sizeBytes = Short.BYTES;
+    int maxBytes = Short.BYTES;
     for (TransactionRecord record : records) {
-      sizeBytes += computeSizeBytes(record);
+      maxBytes += computeMaxBytes(record);
     }
-    return sizeBytes;
-  }
-
-  static void writeSection(ByteBuffer output, List<TransactionRecord> records) {
-    output.putShort((short) records.size());
+    ByteBuffer output = Entries.wrap(new byte[maxBytes]).putShort((short) records.size());
     for (TransactionRecord record : records) {
       writeRecord(output, record);
     }
+    return output.flip();
   }
 
-  private static int computeSizeBytes(TransactionRecord record) {
+  /** Returns the index after the run that starts at {@code start}. */
+  static int findRunEnd(List<Mutation> mutations, int start) {
+    Key first = mutations.get(start).key();
+    int listBytes = SortKeyLists.FIRST_KEY_OFFSET + Short.BYTES + first.getSortKeySize();
+    int end = start + 1;
+    for (; end < mutations.size() && first.getSortKeySize() > 0; end++) {
+      Key key = mutations.get(end).key();
+      listBytes += Short.BYTES + key.getSortKeySize();
+      if (!isInSamePartition(first, key)
+          || key.getSortKeySize() == 0
+          || listBytes > SortKeyLists.MAX_BYTES) {
+        break;
+      }
+    }
+    return end;
+  }
+
+  private static boolean isInSamePartition(Key left, Key right) {
+    return left.getPartitionHash() == right.getPartitionHash()
+        && Arrays.equals(
+            left.getEncoded(),
+            0,
+            left.getSortKeyOffset(),
+            right.getEncoded(),
+            0,
+            right.getSortKeyOffset());
+  }
+
+  /** Returns the size of {@code record} if no key is matched and each mutation is a run. */
+  private static int computeMaxBytes(TransactionRecord record) {
     int flags = getFlags(record);
     int sizeBytes = FIXED_RECORD_BYTES + record.reads().keyHashes().length * Long.BYTES;
     for (Mutation mutation : record.mutations()) {
-      sizeBytes += Long.BYTES + Short.BYTES + mutation.key().getSortKeySize();
+      sizeBytes +=
+          Long.BYTES
+              + 2 * Short.BYTES
+              + SortKeyLists.FIRST_KEY_OFFSET
+              + mutation.key().getSortKeySize();
     }
     if ((flags & HAS_ORIGIN_POSITION) != 0) {
       sizeBytes += Long.BYTES;
@@ -75,24 +121,24 @@ final class ConflictSectionWriter {
 
   private static void writeRecord(ByteBuffer output, TransactionRecord record) {
     int flags = getFlags(record);
+    int recordOffset = output.position();
     output
         .putLong(record.id().clientId())
         .putInt(record.id().slot())
         .putLong(record.id().sequence())
         .putLong(record.snapshot())
-        .putShort((short) record.reads().keyHashes().length)
-        .putShort((short) record.mutations().size())
-        .put((byte) flags);
-    for (long hash : record.reads().keyHashes()) {
-      output.putLong(hash);
-    }
-    for (Mutation mutation : record.mutations()) {
-      Key key = mutation.key();
-      output
-          .putLong(key.getPartitionHash())
-          .putShort((short) key.getSortKeySize())
-          .put(key.getEncoded(), key.getSortKeyOffset(), key.getSortKeySize());
-    }
+        .position(recordOffset + FIXED_RECORD_BYTES);
+    int readCount = record.reads().keyHashes().length;
+    int matchCount = writeHashes(output, record.reads().keyHashes(), record.mutations());
+    int runCount = writeRuns(output, record.mutations());
+    output
+        .putShort(
+            recordOffset + HASH_COUNT_OFFSET,
+            (short) (readCount + record.mutations().size() - matchCount))
+        .putShort(recordOffset + READ_END_OFFSET, (short) readCount)
+        .putShort(recordOffset + WRITE_START_OFFSET, (short) (readCount - matchCount))
+        .putShort(recordOffset + RUN_COUNT_OFFSET, (short) runCount)
+        .put(recordOffset + FLAGS_OFFSET, (byte) flags);
     if ((flags & HAS_ORIGIN_POSITION) != 0) {
       output.putLong(record.originPosition());
     }
@@ -110,6 +156,59 @@ final class ConflictSectionWriter {
             output.putLong(update.delta()).putLong(update.minimum()), update.key().getEncoded());
       }
     }
+  }
+
+  /** Returns the number of hashes that stand for both a read and a write. */
+  private static int writeHashes(ByteBuffer output, long[] readHashes, List<Mutation> mutations) {
+    long matchedReads = 0;
+    long matchedWrites = 0;
+    for (int write = 0; write < Math.min(mutations.size(), MAX_MATCHED_COUNT); write++) {
+      long hash = mutations.get(write).key().getHash();
+      for (int read = 0; read < Math.min(readHashes.length, MAX_MATCHED_COUNT); read++) {
+        if (readHashes[read] == hash && !hasBit(matchedReads, read)) {
+          matchedReads |= 1L << read;
+          matchedWrites |= 1L << write;
+          break;
+        }
+      }
+    }
+    for (int read = 0; read < readHashes.length; read++) {
+      if (!hasBit(matchedReads, read)) {
+        output.putLong(readHashes[read]);
+      }
+    }
+    for (long bits = matchedReads; bits != 0; bits &= bits - 1) {
+      output.putLong(readHashes[Long.numberOfTrailingZeros(bits)]);
+    }
+    for (int write = 0; write < mutations.size(); write++) {
+      if (!hasBit(matchedWrites, write)) {
+        output.putLong(mutations.get(write).key().getHash());
+      }
+    }
+    return Long.bitCount(matchedReads);
+  }
+
+  private static boolean hasBit(long bits, int index) {
+    return index < Long.SIZE && (bits >>> index & 1) != 0;
+  }
+
+  /** Returns the number of runs. */
+  private static int writeRuns(ByteBuffer output, List<Mutation> mutations) {
+    int runCount = 0;
+    for (int start = 0, end; start < mutations.size(); start = end, runCount++) {
+      end = findRunEnd(mutations, start);
+      Key first = mutations.get(start).key();
+      output.putShort((short) BucketRange.getBucket(first.getPartitionHash())).putShort((short) 0);
+      if (first.getSortKeySize() > 0) {
+        int bodyOffset = output.position();
+        output.putLong(first.getPartitionHash());
+        for (int index = start; index < end; index++) {
+          SortKeyLists.writeSortKey(output, mutations.get(index).key());
+        }
+        output.putShort(bodyOffset - Short.BYTES, (short) (output.position() - bodyOffset));
+      }
+    }
+    return runCount;
   }
 
   private static void writeBytes(ByteBuffer output, byte[] bytes) {

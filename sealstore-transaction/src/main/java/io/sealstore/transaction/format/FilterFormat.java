@@ -44,10 +44,10 @@ public final class FilterFormat {
     for (Submission submission : submissions) {
       records.add(submission.transaction());
     }
-    int sectionBytes = ConflictSectionWriter.computeSizeBytes(records);
+    ByteBuffer section = ConflictSectionWriter.encodeSection(records);
     ByteBuffer output =
-        Entries.wrap(new byte[1 + sectionBytes + submissions.size() * SUBMISSION_BYTES]);
-    ConflictSectionWriter.writeSection(output.put(EntryKind.FORMAT_VERSION), records);
+        Entries.wrap(new byte[1 + section.remaining() + submissions.size() * SUBMISSION_BYTES]);
+    output.put(EntryKind.FORMAT_VERSION).put(section);
     for (Submission submission : submissions) {
       output
           .put((byte) (submission.isResubmission() ? 1 : 0))

@@ -1,12 +1,46 @@
 package io.sealstore.transaction.format;
 
+import io.sealstore.Key;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /** Receives committed mutations, in ascending order of position. */
 @FunctionalInterface
 public interface MutationSink {
   /** The {@code valueSize} of a delete. */
   int DELETE = -1;
 
-  /** The encoded key and the value are parts of {@code bytes}, which must not be changed. */
+  /**
+   * The encoded key's {@linkplain Key#readPrefixSize prefix}, its sort key and the value are parts
+   * of {@code bytes}, which must not be changed.
+   */
   void applyMutation(
-      long position, byte[] bytes, int keyOffset, int keySize, int valueOffset, int valueSize);
+      long position,
+      byte[] bytes,
+      int prefixOffset,
+      int sortKeyOffset,
+      int sortKeySize,
+      int valueOffset,
+      int valueSize);
+
+  /** Applies a mutation that is not part of an entry. A null {@code value} deletes. */
+  default void applyMutation(long position, Key key, byte @Nullable [] value) {
+    int keySize = key.getEncoded().length;
+    byte[] bytes = Arrays.copyOf(key.getEncoded(), keySize + (value == null ? 0 : value.length));
+    if (value != null) {
+      System.arraycopy(value, 0, bytes, keySize, value.length);
+    }
+    int valueSize = value == null ? DELETE : value.length;
+    applyMutation(
+        position, bytes, 0, key.getSortKeyOffset(), key.getSortKeySize(), keySize, valueSize);
+  }
+
+  /** Returns a copy of the key of a mutation. */
+  static Key copyKey(byte[] bytes, int prefixOffset, int sortKeyOffset, int sortKeySize) {
+    int prefixSize = Key.readPrefixSize(bytes, prefixOffset);
+    byte[] encoded = new byte[prefixSize + sortKeySize];
+    System.arraycopy(bytes, prefixOffset, encoded, 0, prefixSize);
+    System.arraycopy(bytes, sortKeyOffset, encoded, prefixSize, sortKeySize);
+    return Key.wrapEncoded(encoded);
+  }
 }

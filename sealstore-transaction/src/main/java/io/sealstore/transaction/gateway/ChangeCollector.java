@@ -78,9 +78,15 @@ final class ChangeCollector {
   }
 
   private void addMutation(
-      long position, byte[] bytes, int keyOffset, int keySize, int valueOffset, int valueSize) {
-    if (isSelected(position, bytes, keyOffset)) {
-      Key key = Key.wrapEncoded(Arrays.copyOfRange(bytes, keyOffset, keyOffset + keySize));
+      long position,
+      byte[] bytes,
+      int prefixOffset,
+      int sortKeyOffset,
+      int sortKeySize,
+      int valueOffset,
+      int valueSize) {
+    if (isSelected(position, bytes, prefixOffset)) {
+      Key key = MutationSink.copyKey(bytes, prefixOffset, sortKeyOffset, sortKeySize);
       byte[] value = Arrays.copyOfRange(bytes, valueOffset, valueOffset + Math.max(0, valueSize));
       addRow(new ChangeRow(position, key, valueSize == MutationSink.DELETE, value));
     }

@@ -39,12 +39,12 @@ final class ClientTable {
 
   /** Loads the rows of a whole section first, so that their cache misses overlap. */
   void prefetchRows(ConflictSection section) {
-    if (rows.getCount() > 0) {
-      HashGeneration newest = rows.getGeneration(0);
+    HashGeneration newest = rows.getNewest();
+    if (newest != null) {
       long sum = 0;
       for (int index = 0; index < section.getRecordCount(); index++) {
         RecordView record = section.getRecord(index);
-        sum += newest.loadHomeSlot(getKey(record.getClientId(), record.getSlot()));
+        sum += newest.loadHead(getKey(record.getClientId(), record.getSlot()));
       }
       prefetchSum = sum;
     }
@@ -62,11 +62,18 @@ final class ClientTable {
       return createUnknownOutcome(position);
     }
     long key = getKey(record.getClientId(), record.getSlot());
-    HashGeneration generation = findGeneration(key, originPosition);
-    if (generation == null) {
+    HashGeneration generation = rows.getNewest();
+    int row =
+        generation == null || generation.highestPosition <= originPosition
+            ? HashGeneration.NO_ROW
+            : generation.findRow(key);
+    if (row == HashGeneration.NO_ROW && originPosition < rows.getOlderPosition()) {
+      generation = findGeneration(key, originPosition);
+      row = generation == null ? HashGeneration.NO_ROW : generation.findRow(key);
+    }
+    if (generation == null || row == HashGeneration.NO_ROW) {
       return originPosition < rows.getEvictedPosition() ? createUnknownOutcome(position) : null;
     }
-    int row = generation.findRow(key);
     long sequence = generation.getValue(row, SEQUENCE_COLUMN);
     if (sequence < record.getSequence()) {
       return null;
@@ -93,7 +100,11 @@ final class ClientTable {
   void insertRow(
       RecordView record, long position, Verdict verdict, long outcomePosition, long causeHash) {
     HashGeneration generation = rows.prepareInsert(position);
-    int row = generation.putRow(getKey(record.getClientId(), record.getSlot()));
+    long key = getKey(record.getClientId(), record.getSlot());
+    int row = generation.findRow(key);
+    if (row == HashGeneration.NO_ROW) {
+      row = generation.addRow(key);
+    }
     generation.setValue(row, OUTCOME_COLUMN, outcomePosition << VERDICT_BITS | verdict.ordinal());
     generation.setValue(row, SEQUENCE_COLUMN, record.getSequence());
     generation.setValue(row, CAUSE_HASH_COLUMN, causeHash);

@@ -135,7 +135,7 @@ public final class ConflictFilter implements GrantFilter {
     Outcome outcome =
         table.findConflict(
             record.getSnapshot(),
-            section.getReadHashes(),
+            section.getHashes(),
             record.getReadStart(),
             record.getReadEnd(),
             record.getRanges());

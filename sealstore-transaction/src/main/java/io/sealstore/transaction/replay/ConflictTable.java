@@ -7,6 +7,7 @@ import io.sealstore.protocol.transaction.RangeRead;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.format.ConflictSection;
 import io.sealstore.transaction.format.ConflictSection.RecordView;
+import io.sealstore.transaction.format.SortKeyLists;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,12 +47,12 @@ final class ConflictTable {
 
   /** Loads the rows of a whole section first, so that their cache misses overlap. */
   void prefetchRows(ConflictSection section) {
-    if (writes.getCount() > 0) {
-      HashGeneration newest = writes.getGeneration(0);
-      long[] hashes = section.getWriteHashes();
-      long sum = 0;
-      for (int index = 0; index < section.getWriteCount(); index++) {
-        sum += newest.loadHomeSlot(hashes[index]);
+    HashGeneration newest = writes.getNewest();
+    if (newest != null) {
+      long[] hashes = section.getHashes();
+      int sum = 0;
+      for (int index = 0; index < section.getHashCount(); index++) {
+        sum += newest.loadHead(hashes[index]);
       }
       prefetchSum = sum;
     }
@@ -71,6 +72,21 @@ final class ConflictTable {
    */
   @Nullable Outcome findConflict(
       long snapshot, long[] hashes, int start, int end, List<RangeRead> ranges) {
+    HashGeneration newest = writes.getNewest();
+    if (newest != null && snapshot >= writes.getOlderPosition() && ranges.isEmpty()) {
+      int index = start;
+      while (index != end && newest.findRow(hashes[index], snapshot) == HashGeneration.NO_ROW) {
+        index++;
+      }
+      if (index == end) {
+        return null;
+      }
+    }
+    return searchGenerations(snapshot, hashes, start, end, ranges);
+  }
+
+  private @Nullable Outcome searchGenerations(
+      long snapshot, long[] hashes, int start, int end, List<RangeRead> ranges) {
     // The latest conflict is reported, so that a retry that waits for it sees all of them.
     long latestPosition = snapshot;
     long causeHash = 0;
@@ -78,8 +94,8 @@ final class ConflictTable {
     for (int age = 0; start < end && writes.hasRowsAbove(age, latestPosition); age++) {
       HashGeneration generation = writes.getGeneration(age);
       for (int index = start; index < end; index++) {
-        long position = findPosition(generation, hashes[index]);
-        if (position > latestPosition) {
+        long position = findPosition(generation, hashes[index], latestPosition);
+        if (position != NO_WRITE) {
           latestPosition = position;
           causeHash = hashes[index];
         }
@@ -100,56 +116,41 @@ final class ConflictTable {
   }
 
   void insertWrites(ConflictSection section, RecordView record, long position) {
-    for (int index = record.getWriteStart(); index < record.getWriteEnd(); index++) {
-      insertWrite(
-          position,
-          section.getWriteHashes()[index],
-          section.getPartitionHash(index),
-          section.getBytes(),
-          section.getSortKeyOffset(index),
-          section.getSortKeySize(index));
+    insertHashes(section.getHashes(), record.getWriteStart(), record.getWriteEnd(), position);
+    for (int index = record.getListStart(); index != record.getListEnd(); index++) {
+      sortKeys
+          .prepareInsert(position)
+          .appendList(position, section.getBytes(), section.getListOffset(index));
     }
   }
 
   void insertWrite(Key key, long position) {
-    insertWrite(
-        position,
-        key.getHash(),
-        key.getPartitionHash(),
-        key.getEncoded(),
-        key.getSortKeyOffset(),
-        key.getSortKeySize());
+    insertHashes(new long[] {key.getHash()}, 0, 1, position);
+    if (key.getSortKeySize() > 0) {
+      sortKeys.prepareInsert(position).appendList(position, SortKeyLists.encodeKey(key), 0);
+    }
   }
 
-  private void insertWrite(
-      long position,
-      long hash,
-      long partitionHash,
-      byte[] bytes,
-      int sortKeyOffset,
-      int sortKeySize) {
-    HashGeneration generation = writes.prepareInsert(position);
-    generation.setValue(generation.putRow(hash), POSITION_COLUMN, position);
-    if (sortKeySize > 0) {
-      sortKeys
-          .prepareInsert(position)
-          .appendSortKey(position, partitionHash, bytes, sortKeyOffset, sortKeySize);
+  /** Every write gets a row, which costs less than looking for an earlier row of its key. */
+  private void insertHashes(long[] hashes, int start, int end, long position) {
+    for (int index = start; index != end; ) {
+      index = writes.prepareInsert(position).addRows(hashes, index, end, position);
     }
   }
 
   /** Returns the position of the last write of {@code hash} if it is above {@code snapshot}. */
   private long findWrite(long hash, long snapshot) {
     for (int age = 0; writes.hasRowsAbove(age, snapshot); age++) {
-      long position = findPosition(writes.getGeneration(age), hash);
+      long position = findPosition(writes.getGeneration(age), hash, snapshot);
       if (position != NO_WRITE) {
-        return position > snapshot ? position : NO_WRITE;
+        return position;
       }
     }
     return NO_WRITE;
   }
 
-  private static long findPosition(HashGeneration generation, long hash) {
-    int row = generation.findRow(hash);
+  private static long findPosition(HashGeneration generation, long hash, long snapshot) {
+    int row = generation.findRow(hash, snapshot);
     return row == HashGeneration.NO_ROW ? NO_WRITE : generation.getValue(row, POSITION_COLUMN);
   }
 
@@ -167,11 +168,16 @@ final class ConflictTable {
       SortKeyGeneration generation = sortKeys.getGeneration(age);
       int node = generation.getNewestNode(read.partitionHash());
       for (; node != SortKeyGeneration.NO_NODE; node = generation.getPreviousNode(node)) {
-        if (generation.getPosition(node) <= snapshot || --remainingRangeSteps < 0) {
+        if (generation.getPosition(node) <= snapshot) {
           return NO_WRITE;
         }
-        if (generation.isInRange(node, read)) {
+        int stepCount = generation.searchNode(node, read);
+        if (stepCount == SortKeyGeneration.IN_RANGE) {
           return generation.getPosition(node);
+        }
+        remainingRangeSteps -= stepCount;
+        if (remainingRangeSteps < 0) {
+          return NO_WRITE;
         }
       }
     }

@@ -11,6 +11,7 @@ final class Generations<G extends Generation> {
   private final Supplier<G> factory;
   private final List<G> newestFirst = new ArrayList<>();
   private @Nullable G newest;
+  private long olderPosition;
   private long evictedPosition;
 
   Generations(int maxGenerationCount, Supplier<G> factory) {
@@ -18,18 +19,24 @@ final class Generations<G extends Generation> {
     this.factory = factory;
   }
 
-  int getCount() {
-    return newestFirst.size();
-  }
-
   /** Returns the generation of {@code age}, which is 0 for the newest. */
   G getGeneration(int age) {
     return newestFirst.get(age);
   }
 
+  /** Returns the generation of age 0, or null if there is none. */
+  @Nullable G getNewest() {
+    return newest;
+  }
+
   /** Returns whether the generation of {@code age} exists and has rows above {@code position}. */
   boolean hasRowsAbove(int age, long position) {
     return age < newestFirst.size() && newestFirst.get(age).highestPosition > position;
+  }
+
+  /** Returns the highest position of any row that is not in the newest generation, or 0. */
+  long getOlderPosition() {
+    return olderPosition;
   }
 
   /** Returns the highest position of any evicted row, or 0. */
@@ -41,7 +48,7 @@ final class Generations<G extends Generation> {
     evictedPosition = position;
   }
 
-  /** Returns the generation to which the caller must add one row at {@code position}. */
+  /** Returns the generation to which the caller must add rows at {@code position}. */
   G prepareInsert(long position) {
     G generation = newest == null || newest.isFull() ? addGeneration() : newest;
     generation.highestPosition = position;
@@ -49,6 +56,7 @@ final class Generations<G extends Generation> {
   }
 
   G addGeneration() {
+    olderPosition = newest == null ? 0 : newest.highestPosition;
     G generation = newestFirst.size() == maxGenerationCount ? evictOldest() : factory.get();
     newestFirst.addFirst(generation);
     newest = generation;

@@ -2,73 +2,105 @@ package io.sealstore.transaction.replay;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * An exact table of rows that consist of a key and further values. Rows are stored in the order of
- * their insertion. The index has groups of eight slots, whose one-byte fingerprints share a word.
- * Looking up an absent key usually reads one word and takes no unpredictable branch.
+ * their insertion, and chained by hash from the newest to the oldest. The head of a chain includes
+ * a Bloom filter of its keys, so neither adding a row nor looking up an absent key usually takes an
+ * unpredictable branch or more than one random access.
  */
 final class HashGeneration extends Generation {
   static final int NO_ROW = -1;
   static final int MAX_ROW_COUNT = 1 << Character.SIZE;
 
   private static final long KEY_MULTIPLIER = 0x9E3779B97F4A7C15L;
-  private static final int GROUP_SIZE = Long.BYTES;
-  private static final long ONE_PER_BYTE = 0x0101010101010101L;
-  private static final long LOW_BITS_PER_BYTE = 0x7F7F7F7F7F7F7F7FL;
+  private static final int ROW_NUMBER_MASK = MAX_ROW_COUNT - 1;
+  private static final int FILTER_MASK_COUNT = 512;
+
+  /** Words with three bits set in their upper half. */
+  private static final int[] FILTER_MASKS =
+      IntStream.range(0, MAX_ROW_COUNT)
+          .filter(bits -> Integer.bitCount(bits) == 3)
+          .limit(FILTER_MASK_COUNT)
+          .map(bits -> bits << Character.SIZE)
+          .toArray();
 
   private final int rowWidth;
   private final long[] cells;
 
-  /**
-   * Per group, its fingerprints, which are not 0 and fill the word from its lowest byte. A full
-   * group overflows into the next. At most half of all slots are used.
-   */
-  private final long[] groups;
+  /** Per chain, its filter in the upper half and the number of its newest row in the lower. */
+  private final int[] heads;
 
-  /** Per slot, the number of its row. It is valid only if the slot has a fingerprint. */
-  private final char[] rowNumbers;
+  /** Per row, the number of the previous row of its chain. Every chain ends at row 0. */
+  private final char[] links;
 
   private int rowCount;
 
   HashGeneration(int rowWidth, int maxRowCount) {
-    this(
-        rowWidth,
-        new long[maxRowCount * rowWidth],
-        Math.ceilDiv(Integer.highestOneBit(4 * maxRowCount - 1), GROUP_SIZE));
+    this(rowWidth, new long[maxRowCount * rowWidth], maxRowCount);
   }
 
-  private HashGeneration(int rowWidth, long[] cells, int groupCount) {
+  private HashGeneration(int rowWidth, long[] cells, int indexedRowCount) {
     this.rowWidth = rowWidth;
     this.cells = cells;
-    this.groups = new long[groupCount];
-    this.rowNumbers = new char[groupCount * GROUP_SIZE];
+    this.heads = new int[Integer.highestOneBit(indexedRowCount)];
+    this.links = new char[indexedRowCount];
   }
 
-  /** Returns the row of {@code key}, or {@link #NO_ROW}. */
+  /** Returns the newest row of {@code key}, or {@link #NO_ROW}. */
   int findRow(long key) {
-    long pattern = getFingerprint(key) * ONE_PER_BYTE;
-    for (int group = getHomeGroup(key); ; group = getNextGroup(group)) {
-      long fingerprints = groups[group];
-      for (long matches = markZeroBytes(fingerprints ^ pattern);
-          matches != 0;
-          matches &= matches - 1) {
-        int slot = group * GROUP_SIZE + Long.numberOfTrailingZeros(matches) / Byte.SIZE;
-        int row = rowNumbers[slot] * rowWidth;
-        if (cells[row] == key) {
-          return row;
-        }
+    return findRow(key, Long.MIN_VALUE);
+  }
+
+  /**
+   * As {@link #findRow(long)}, among the rows whose first value exceeds {@code bound}. That value
+   * must not decrease from one row to the next.
+   */
+  int findRow(long key, long bound) {
+    int head = heads[getChain(key)];
+    if ((~head & getFilterMask(key)) != 0) {
+      return NO_ROW;
+    }
+    for (int number = head & ROW_NUMBER_MASK; ; number = links[number]) {
+      int row = number * rowWidth;
+      if (cells[row + 1] <= bound) {
+        return NO_ROW;
       }
-      if (hasFreeSlot(fingerprints)) {
+      if (cells[row] == key) {
+        return row;
+      }
+      if (number == 0) {
         return NO_ROW;
       }
     }
   }
 
-  /** Returns the row of {@code key}, which is added if it is absent. */
-  int putRow(long key) {
-    int row = findRow(key);
-    return row != NO_ROW ? row : addRow(key);
+  /** Adds a row, which hides any older row of {@code key}, and returns it. */
+  int addRow(long key) {
+    linkRow(key, rowCount);
+    int row = rowCount++ * rowWidth;
+    cells[row] = key;
+    return row;
+  }
+
+  /**
+   * Adds rows for as many of {@code keys[start, end)} as fit, with the first value {@code value}.
+   *
+   * @return the index of the first key that was not added
+   */
+  int addRows(long[] keys, int start, int end, long value) {
+    int addedEnd = Math.min(end, start + links.length - rowCount);
+    int number = rowCount;
+    for (int index = start; index != addedEnd; index++) {
+      long key = keys[index];
+      linkRow(key, number);
+      int row = number++ * rowWidth;
+      cells[row] = key;
+      cells[row + 1] = value;
+    }
+    rowCount = number;
+    return addedEnd;
   }
 
   /** Returns the value at {@code column} of {@code row}. The first value is at column 1. */
@@ -80,20 +112,19 @@ final class HashGeneration extends Generation {
     cells[row + column] = value;
   }
 
-  /** Loads the fingerprints and row numbers at which the search for {@code key} starts. */
-  long loadHomeSlot(long key) {
-    int group = getHomeGroup(key);
-    return groups[group] + rowNumbers[group * GROUP_SIZE];
+  /** Loads the head at which the search for {@code key} starts. */
+  int loadHead(long key) {
+    return heads[getChain(key)];
   }
 
   @Override
   boolean isFull() {
-    return rowCount * rowWidth == cells.length;
+    return rowCount == links.length;
   }
 
   @Override
   void clearRows() {
-    Arrays.fill(groups, 0);
+    Arrays.fill(heads, 0);
     rowCount = 0;
   }
 
@@ -118,7 +149,7 @@ final class HashGeneration extends Generation {
   @Override
   void importRows(ByteBuffer input) {
     while (input.hasRemaining()) {
-      int row = putRow(input.getLong());
+      int row = addRow(input.getLong());
       for (int column = 1; column < rowWidth; column++) {
         cells[row + column] = input.getLong();
       }
@@ -130,39 +161,18 @@ final class HashGeneration extends Generation {
     return rowCount * rowWidth * Long.BYTES;
   }
 
-  private int addRow(long key) {
-    int group = getHomeGroup(key);
-    while (!hasFreeSlot(groups[group])) {
-      group = getNextGroup(group);
-    }
-    int usedCount = GROUP_SIZE - (Long.numberOfLeadingZeros(groups[group]) >>> 3);
-    groups[group] |= getFingerprint(key) << (usedCount * Byte.SIZE);
-    rowNumbers[group * GROUP_SIZE + usedCount] = (char) rowCount;
-    int row = rowCount++ * rowWidth;
-    cells[row] = key;
-    return row;
+  private void linkRow(long key, int number) {
+    int chain = getChain(key);
+    int head = heads[chain];
+    links[number] = (char) head;
+    heads[chain] = (head & ~ROW_NUMBER_MASK) | getFilterMask(key) | number;
   }
 
-  private int getHomeGroup(long key) {
-    return (int) ((key * KEY_MULTIPLIER) >>> Integer.SIZE) & (groups.length - 1);
+  private int getChain(long key) {
+    return (int) ((key * KEY_MULTIPLIER) >>> (Long.SIZE - Character.SIZE)) & (heads.length - 1);
   }
 
-  private int getNextGroup(int group) {
-    return (group + 1) & (groups.length - 1);
-  }
-
-  /** Returns a value from 1 to 255. */
-  private static long getFingerprint(long key) {
-    long highestByte = (key * KEY_MULTIPLIER) >>> (Long.SIZE - Byte.SIZE);
-    return Math.max(1, (int) highestByte);
-  }
-
-  private static boolean hasFreeSlot(long fingerprints) {
-    return fingerprints >>> (Long.SIZE - Byte.SIZE) == 0;
-  }
-
-  /** Returns a word with the highest bit of exactly those bytes that are 0 in {@code word}. */
-  private static long markZeroBytes(long word) {
-    return ~(((word & LOW_BITS_PER_BYTE) + LOW_BITS_PER_BYTE) | word | LOW_BITS_PER_BYTE);
+  private static int getFilterMask(long key) {
+    return FILTER_MASKS[(int) ((key * KEY_MULTIPLIER) >>> Integer.SIZE) & (FILTER_MASK_COUNT - 1)];
   }
 }

@@ -7,7 +7,7 @@ import io.sealstore.Limits;
  * uses {@link #DEFAULT}, and only tests use smaller ones.
  *
  * @param generationCount the generations that each table keeps, including the current one
- * @param writesPerGeneration the distinct key hashes in a generation of the conflict table
+ * @param writesPerGeneration the writes in a generation of the conflict table
  * @param sortKeyBytesPerGeneration the size at which a generation of sort keys is full
  * @param clientsPerGeneration the distinct slots in a generation of the client table
  * @param maxRangeSteps the recent sort keys that the range reads of one record may visit
@@ -22,7 +22,7 @@ public record ReplayFormat(
     int maxCounterCount) {
   /** The current indexes fit a 1 MiB cache, and the conflict table holds five million writes. */
   public static final ReplayFormat DEFAULT =
-      new ReplayFormat(80, 1 << 16, 2_000_000, 1 << 15, 1 << 16, Limits.MAX_COUNTER_COUNT);
+      new ReplayFormat(80, 1 << 16, 1_200_000, 1 << 15, 1 << 16, Limits.MAX_COUNTER_COUNT);
 
   public ReplayFormat {
     checkMinimum("generationCount", generationCount, 2);

@@ -99,6 +99,7 @@ public final class Replayer {
       updateDigest(position, outcome);
     }
     recordCounter.add(outcomes.size());
+    getCounter(Verdict.COMMITTED).add(outcomes.size() - skippedCount);
     return outcomes.size();
   }
 
@@ -205,7 +206,7 @@ public final class Replayer {
       return earlier;
     }
     Outcome abort = checkRecord(record, position);
-    if (abort == null && !record.getCounterUpdates().isEmpty()) {
+    if (abort == null && record.hasCounterUpdates()) {
       abort = applyCounterUpdates(record, position, sink);
     }
     if (abort != null) {
@@ -216,7 +217,6 @@ public final class Replayer {
     conflicts.insertWrites(section, record, position);
     clients.insertRow(record, position, Verdict.COMMITTED, position, 0);
     batch.emitMutations(record, position, sink);
-    getCounter(Verdict.COMMITTED).increment();
     return null;
   }
 
@@ -231,7 +231,7 @@ public final class Replayer {
     Outcome failure =
         checkReads(
             record.getSnapshot(),
-            section.getReadHashes(),
+            section.getHashes(),
             record.getReadStart(),
             record.getReadEnd(),
             record.getRanges());
@@ -260,16 +260,12 @@ public final class Replayer {
   }
 
   private void writeCounter(Key key, long value, long position, MutationSink sink) {
-    byte[] encodedKey = key.getEncoded();
     counters.setValue(key, value);
     counterValues.addLong(value);
     conflicts.insertWrite(key, position);
     if (buckets.contains(BucketRange.getBucket(key.getPartitionHash()))) {
-      int keySize = encodedKey.length;
-      byte[] bytes =
-          ByteBuffer.allocate(keySize + Long.BYTES).put(encodedKey).putLong(value).array();
-      int valueSize = value == 0 ? MutationSink.DELETE : Long.BYTES;
-      sink.applyMutation(position, bytes, 0, keySize, keySize, valueSize);
+      byte[] bytes = ByteBuffer.allocate(Long.BYTES).putLong(value).array();
+      sink.applyMutation(position, key, value == 0 ? null : bytes);
     }
   }
 

@@ -3,6 +3,7 @@ package io.sealstore.transaction.replay;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.sealstore.protocol.KeyHashes;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.transaction.Contention;
@@ -12,6 +13,7 @@ import io.sealstore.protocol.transaction.RangeRead;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.format.ConflictSection;
 import io.sealstore.transaction.format.ConflictSection.RecordView;
+import io.sealstore.transaction.format.SortKeyLists;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -82,9 +84,16 @@ final class Reservations {
     for (int index = record.getWriteStart();
         index < record.getWriteEnd() && refusal == null;
         index++) {
-      refusal =
-          checkWrite(
-              section.getWriteHashes()[index], section.getPartitionHash(index), record, claimant);
+      long hash = section.getHashes()[index];
+      // The partition hash is right for an empty sort key. The lists name those of the other keys.
+      refusal = checkWrite(hash, KeyHashes.recoverPartitionHash(hash), record, claimant);
+    }
+    for (int index = record.getListStart();
+        index < record.getListEnd() && refusal == null;
+        index++) {
+      long partitionHash =
+          SortKeyLists.getPartitionHash(section.getBytes(), section.getListOffset(index));
+      refusal = checkWrite(partitionHash, partitionHash, record, claimant);
     }
     for (CounterUpdate update : record.getCounterUpdates()) {
       if (refusal == null) {
@@ -171,7 +180,7 @@ final class Reservations {
     int index = record.getReadEnd() - record.getReadStart();
     long[] hashes =
         Arrays.copyOfRange(
-            section.getReadHashes(),
+            section.getHashes(),
             record.getReadStart(),
             record.getReadEnd() + record.getRanges().size());
     for (RangeRead read : record.getRanges()) {

@@ -1,31 +1,31 @@
 package io.sealstore.transaction.replay;
 
-import io.sealstore.Limits;
 import io.sealstore.protocol.transaction.RangeRead;
 import io.sealstore.transaction.format.Bytes;
+import io.sealstore.transaction.format.SortKeyLists;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * Written sort keys in log order, chained by partition hash from the newest to the oldest. Several
- * partitions may share a chain.
+ * Written {@linkplain SortKeyLists sort key lists} in log order, chained by partition hash from the
+ * newest to the oldest. Several partitions may share a chain.
  *
  * <pre>
- * node = i32 previousNode, i64 position, i64 partitionHash, i32 sortKeySize, sortKey
+ * node = i32 previousNode, i64 position, sortKeyList
  * </pre>
  */
 final class SortKeyGeneration extends Generation {
   /** Ends a chain. No node starts here. */
   static final int NO_NODE = 0;
 
+  static final int IN_RANGE = -1;
+
   private static final int FIRST_NODE = 1;
   private static final int POSITION_OFFSET = 4;
-  private static final int PARTITION_HASH_OFFSET = 12;
-  private static final int SIZE_OFFSET = 20;
-  private static final int SORT_KEY_OFFSET = 24;
+  private static final int LIST_OFFSET = 12;
   private static final int BYTES_PER_CHAIN = 128;
 
-  private static final int MAX_NODE_BYTES = SORT_KEY_OFFSET + Limits.MAX_SORT_KEY_BYTES;
+  private static final int MAX_NODE_BYTES = LIST_OFFSET + SortKeyLists.MAX_BYTES;
 
   private final int maxBytes;
   private final byte[] nodes;
@@ -45,15 +45,15 @@ final class SortKeyGeneration extends Generation {
     this.chainHeads = chainHeads;
   }
 
-  void appendSortKey(long position, long partitionHash, byte[] bytes, int offset, int size) {
-    int chain = getChain(partitionHash);
-    Bytes.putInt(nodes, endOffset, chainHeads[chain]);
-    Bytes.putLong(nodes, endOffset + POSITION_OFFSET, position);
-    Bytes.putLong(nodes, endOffset + PARTITION_HASH_OFFSET, partitionHash);
-    Bytes.putInt(nodes, endOffset + SIZE_OFFSET, size);
-    System.arraycopy(bytes, offset, nodes, endOffset + SORT_KEY_OFFSET, size);
-    chainHeads[chain] = endOffset;
-    endOffset += SORT_KEY_OFFSET + size;
+  void appendList(long position, byte[] bytes, int listOffset) {
+    int chain = getChain(SortKeyLists.getPartitionHash(bytes, listOffset));
+    int listBytes = SortKeyLists.getEndOffset(bytes, listOffset) - listOffset;
+    int node = endOffset;
+    Bytes.putInt(nodes, node, chainHeads[chain]);
+    Bytes.putLong(nodes, node + POSITION_OFFSET, position);
+    System.arraycopy(bytes, listOffset, nodes, node + LIST_OFFSET, listBytes);
+    chainHeads[chain] = node;
+    endOffset = node + LIST_OFFSET + listBytes;
   }
 
   int getNewestNode(long partitionHash) {
@@ -68,9 +68,26 @@ final class SortKeyGeneration extends Generation {
     return Bytes.getLong(nodes, node + POSITION_OFFSET);
   }
 
-  boolean isInRange(int node, RangeRead read) {
-    return Bytes.getLong(nodes, node + PARTITION_HASH_OFFSET) == read.partitionHash()
-        && read.range().contains(nodes, node + SORT_KEY_OFFSET, getSortKeySize(node));
+  /**
+   * Returns {@link #IN_RANGE} if {@code node} has a key of {@code read}, or else the steps taken.
+   */
+  int searchNode(int node, RangeRead read) {
+    if (SortKeyLists.getPartitionHash(nodes, node + LIST_OFFSET) != read.partitionHash()) {
+      return 1;
+    }
+    int keyCount = 0;
+    int end = getEndOffset(node);
+    for (int key = node + LIST_OFFSET + SortKeyLists.FIRST_KEY_OFFSET;
+        key + Short.BYTES <= end;
+        keyCount++) {
+      // Only the shard that stores a list has validated the sizes in it.
+      int keyEnd = Math.min(end, SortKeyLists.getEndOffset(nodes, key));
+      if (read.range().contains(nodes, key + Short.BYTES, keyEnd - key - Short.BYTES)) {
+        return IN_RANGE;
+      }
+      key = keyEnd;
+    }
+    return keyCount;
   }
 
   @Override
@@ -98,7 +115,7 @@ final class SortKeyGeneration extends Generation {
     int startNode = FIRST_NODE + cursor;
     int node = startNode;
     while (node < endOffset && node - startNode < maxBytes) {
-      node += SORT_KEY_OFFSET + getSortKeySize(node);
+      node = getEndOffset(node);
     }
     output.put(nodes, startNode, node - startNode);
     return node == endOffset ? -1 : node - FIRST_NODE;
@@ -107,17 +124,15 @@ final class SortKeyGeneration extends Generation {
   @Override
   void importRows(ByteBuffer input) {
     // The chains are built again, so that no link or size of the input is trusted.
-    byte[] sortKey = new byte[Limits.MAX_SORT_KEY_BYTES];
     while (input.hasRemaining()) {
       int node = input.position();
-      int size = input.getInt(node + SIZE_OFFSET);
-      input.position(node + SORT_KEY_OFFSET).get(sortKey, 0, size);
-      appendSortKey(
+      int bodySize = input.getChar(node + LIST_OFFSET);
+      SortKeyLists.checkBodySize(bodySize);
+      input.position(node + LIST_OFFSET + Short.BYTES + bodySize);
+      appendList(
           input.getLong(node + POSITION_OFFSET),
-          input.getLong(node + PARTITION_HASH_OFFSET),
-          sortKey,
-          0,
-          size);
+          input.array(),
+          input.arrayOffset() + node + LIST_OFFSET);
     }
   }
 
@@ -126,8 +141,8 @@ final class SortKeyGeneration extends Generation {
     return endOffset - FIRST_NODE;
   }
 
-  private int getSortKeySize(int node) {
-    return Bytes.getInt(nodes, node + SIZE_OFFSET);
+  private int getEndOffset(int node) {
+    return SortKeyLists.getEndOffset(nodes, node + LIST_OFFSET);
   }
 
   private int getChain(long partitionHash) {

@@ -4,17 +4,17 @@ import io.sealstore.Key;
 import io.sealstore.protocol.KeyHashes;
 import java.util.Arrays;
 
-/** A reusable view of an encoded key in a byte array, with its hashes. */
+/**
+ * A reusable view of the prefix and the sort key of an encoded key in an array, with its hashes.
+ */
 final class KeySlice {
   static final byte[] NO_BYTES = {};
 
   byte[] bytes = NO_BYTES;
-  int offset;
-  int size;
-
-  /** The size of the part that precedes the sort key. */
+  int prefixOffset;
   int prefixSize;
-
+  int sortKeyOffset;
+  int sortKeySize;
   long partitionHash;
 
   /** The partition's hash for a key without a sort key, and otherwise the key's. */
@@ -25,27 +25,44 @@ final class KeySlice {
     int prefixSize = partition.getSortKeyOffset();
     byte[] bytes = Arrays.copyOf(partition.getEncoded(), prefixSize + sortKey.length);
     System.arraycopy(sortKey, 0, bytes, prefixSize, sortKey.length);
-    return new KeySlice().wrapBytes(bytes, 0, bytes.length);
+    return new KeySlice().wrapEncoded(bytes, bytes.length);
   }
 
-  KeySlice wrapBytes(byte[] source, int keyOffset, int keySize) {
+  /** Views the first {@code keySize} bytes of {@code source}. */
+  KeySlice wrapEncoded(byte[] source, int keySize) {
+    wrapPrefix(source, 0);
+    return setSortKey(prefixSize, keySize - prefixSize);
+  }
+
+  /** Views another partition. {@link #setSortKey} must follow. */
+  void wrapPrefix(byte[] source, int offset) {
     bytes = source;
-    offset = keyOffset;
-    size = keySize;
-    prefixSize = Key.readPrefixSize(source, keyOffset);
-    partitionHash = KeyHashes.hashPartition(source, keyOffset, prefixSize);
-    indexHash =
-        hasSortKey()
-            ? KeyHashes.hashKey(partitionHash, source, offset + prefixSize, size - prefixSize)
-            : partitionHash;
+    prefixOffset = offset;
+    prefixSize = Key.readPrefixSize(source, offset);
+    partitionHash = KeyHashes.hashPartition(source, offset, prefixSize);
+  }
+
+  /** As {@link #wrapPrefix}, without hashing the prefix again. */
+  void sharePrefix(KeySlice other) {
+    bytes = other.bytes;
+    prefixOffset = other.prefixOffset;
+    prefixSize = other.prefixSize;
+    partitionHash = other.partitionHash;
+  }
+
+  KeySlice setSortKey(int offset, int size) {
+    sortKeyOffset = offset;
+    sortKeySize = size;
+    indexHash = size > 0 ? KeyHashes.hashKey(partitionHash, bytes, offset, size) : partitionHash;
     return this;
   }
 
   KeySlice wrapKey(Key key) {
     bytes = key.getEncoded();
-    offset = 0;
-    size = bytes.length;
+    prefixOffset = 0;
     prefixSize = key.getSortKeyOffset();
+    sortKeyOffset = prefixSize;
+    sortKeySize = key.getSortKeySize();
     partitionHash = key.getPartitionHash();
     indexHash = hasSortKey() ? key.getHash() : partitionHash;
     return this;
@@ -53,29 +70,74 @@ final class KeySlice {
 
   /** Views a heap copy of the key of {@code record}. */
   KeySlice wrapRecord(long record) {
-    byte[] key = Records.copyKey(record, 0);
-    return wrapBytes(key, 0, key.length);
+    byte[] key = Records.copyEncodedKey(record);
+    return wrapEncoded(key, key.length);
   }
 
   boolean hasSortKey() {
-    return size > prefixSize;
+    return sortKeySize > 0;
   }
 
-  /** Returns whether the key of {@code record} is the first {@code keySize} bytes of this key. */
-  boolean matchesRecord(long record, int keySize) {
-    return Records.getKeySize(record) == keySize
-        && NativeMemory.compareBytes(bytes, offset, Records.getKeyAddress(record), keySize) == 0;
+  int getSize() {
+    return prefixSize + sortKeySize;
+  }
+
+  /** Returns whether {@code record}, which is not a partition header, has this key. */
+  boolean matchesRecord(long record) {
+    if (!Records.hasSortKey(record)) {
+      return !hasSortKey() && matchesPrefix(record);
+    }
+    return Records.getSortKeySize(record) == sortKeySize
+        && NativeMemory.compareBytes(
+                bytes, sortKeyOffset, Records.getSortKeyAddress(record), sortKeySize)
+            == 0
+        && matchesPrefix(Records.getPartitionHeader(record));
+  }
+
+  /** Returns whether {@code block}, which has no sort key, belongs to this key's partition. */
+  boolean matchesPrefix(long block) {
+    return Records.getKeySize(block) == prefixSize
+        && NativeMemory.compareBytes(bytes, prefixOffset, Records.getKeyAddress(block), prefixSize)
+            == 0;
   }
 
   /** Compares this key with that of {@code record}, which is in the same partition. */
   int compareSortKey(long record) {
-    int recordKeySize = Records.getKeySize(record);
+    int recordSize = Records.hasSortKey(record) ? Records.getSortKeySize(record) : 0;
     int order =
         NativeMemory.compareBytes(
             bytes,
-            offset + prefixSize,
-            Records.getKeyAddress(record) + prefixSize,
-            Math.min(size, recordKeySize) - prefixSize);
-    return order != 0 ? order : size - recordKeySize;
+            sortKeyOffset,
+            Records.getSortKeyAddress(record),
+            Math.min(sortKeySize, recordSize));
+    return order != 0 ? order : sortKeySize - recordSize;
+  }
+
+  /** Compares partitions by hash, and then by prefix. */
+  int comparePartition(KeySlice other) {
+    int order = Long.compareUnsigned(partitionHash, other.partitionHash);
+    return order != 0
+        ? order
+        : Arrays.compareUnsigned(
+            bytes,
+            prefixOffset,
+            prefixOffset + prefixSize,
+            other.bytes,
+            other.prefixOffset,
+            other.prefixOffset + other.prefixSize);
+  }
+
+  /** Compares keys by {@linkplain #comparePartition partition}, and then by sort key. */
+  int compareKey(KeySlice other) {
+    int order = comparePartition(other);
+    return order != 0
+        ? order
+        : Arrays.compareUnsigned(
+            bytes,
+            sortKeyOffset,
+            sortKeyOffset + sortKeySize,
+            other.bytes,
+            other.sortKeyOffset,
+            other.sortKeyOffset + other.sortKeySize);
   }
 }

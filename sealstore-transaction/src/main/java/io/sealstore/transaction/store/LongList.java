@@ -32,6 +32,16 @@ final class LongList {
     loadedBits = bits;
   }
 
+  /** Loads the partition header of each record that has one. The records should be cached. */
+  void prefetchPrefixes() {
+    long bits = 0;
+    for (int index = 0; index < size; index++) {
+      long block = Records.getPrefixBlock(values[index]);
+      bits ^= getLong(block) ^ getLong(block + 48);
+    }
+    loadedBits = bits;
+  }
+
   /** Loads the cache lines of the first 128 bytes of the block at each address. */
   void prefetchBlocks() {
     long bits = 0;

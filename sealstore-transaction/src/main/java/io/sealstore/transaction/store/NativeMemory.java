@@ -1,6 +1,7 @@
 package io.sealstore.transaction.store;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_CHAR_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -78,6 +79,17 @@ final class NativeMemory {
 
   static void setInt(long address, int value) {
     ALL.set(JAVA_INT_UNALIGNED, address, value);
+  }
+
+  /** Reads an address of {@link #ADDRESS_BITS} bits. */
+  static long getAddress(long address) {
+    return Integer.toUnsignedLong(getInt(address))
+        | (long) ALL.get(JAVA_CHAR_UNALIGNED, address + Integer.BYTES) << Integer.SIZE;
+  }
+
+  static void setAddress(long address, long value) {
+    setInt(address, (int) value);
+    ALL.set(JAVA_CHAR_UNALIGNED, address + Integer.BYTES, (char) (value >>> Integer.SIZE));
   }
 
   static void clearBytes(long address, long sizeBytes) {

@@ -66,7 +66,7 @@ final class PartitionScan {
     if (version == NULL) {
       if (++skippedCount == MAX_SKIPPED_COUNT) {
         hasMore = true;
-        lastSortKey = Records.copyKey(record, from.prefixSize);
+        lastSortKey = Records.copySortKey(record);
       }
       return !hasMore;
     }
@@ -74,7 +74,7 @@ final class PartitionScan {
       hasMore = true;
       return false;
     }
-    byte[] sortKey = Records.copyKey(record, from.prefixSize);
+    byte[] sortKey = Records.copySortKey(record);
     byte[] value = Records.copyValue(version);
     rows.add(new Row(sortKey, Records.getVersion(version), value));
     lastSortKey = sortKey;

@@ -24,7 +24,7 @@ public final class RecordCursor {
   private static final int HEAD_BATCH_SIZE = 32;
 
   private static final Comparator<Head> HEAD_ORDER =
-      Comparator.comparing(Head::key, RecordCursor::comparePartitions)
+      Comparator.comparing(Head::key, KeySlice::comparePartition)
           .thenComparing(head -> RecordIndex.isPartitionHeader(head.block()));
 
   private final RecordStore store;
@@ -96,9 +96,7 @@ public final class RecordCursor {
     if (order != 0 || lastKey == null) {
       return order < 0;
     }
-    return Arrays.compareUnsigned(
-            key.bytes, key.offset, key.offset + key.size, lastKey.bytes, 0, lastKey.size)
-        <= 0;
+    return key.compareKey(lastKey) <= 0;
   }
 
   private void readResumeToken(byte[] token, BucketRange buckets) {
@@ -167,7 +165,7 @@ public final class RecordCursor {
   }
 
   private boolean visitHead(Head head, RecordVisitor visitor) {
-    int order = lastKey == null ? 1 : comparePartitions(head.key(), lastKey);
+    int order = lastKey == null ? 1 : head.key().comparePartition(lastKey);
     int bucket = BucketRange.getBucket(head.key().partitionHash);
     if (!RecordIndex.isPartitionHeader(head.block())) {
       return order <= 0 || visitRecord(head.block(), bucket, visitor);
@@ -191,12 +189,12 @@ public final class RecordCursor {
     boolean shouldContinue = --remainingVisitCount > 0;
     long version = store.getUndoLog().findVersion(record, snapshot);
     if (version != NULL) {
-      int keySize = Records.getKeySize(record);
+      int keySize = Records.getEncodedKeySize(record);
       int valueSize = Records.getValueSize(version);
       if (buffer.length < keySize + valueSize) {
         buffer = new byte[SlabAllocator.roundUpSize(keySize + valueSize)];
       }
-      NativeMemory.copyToArray(Records.getKeyAddress(record), buffer, 0, keySize);
+      Records.copyEncodedKey(record, buffer);
       NativeMemory.copyToArray(Records.getValueAddress(version), buffer, keySize, valueSize);
       shouldContinue &=
           visitor.visitRecord(bucket, buffer, keySize, valueSize, Records.getVersion(version));
@@ -206,13 +204,5 @@ public final class RecordCursor {
       nextHash = lastKey.partitionHash;
     }
     return shouldContinue;
-  }
-
-  /** Both keys must start at index 0 of their arrays. */
-  private static int comparePartitions(KeySlice left, KeySlice right) {
-    int order = Long.compareUnsigned(left.partitionHash, right.partitionHash);
-    return order != 0
-        ? order
-        : Arrays.compareUnsigned(left.bytes, 0, left.prefixSize, right.bytes, 0, right.prefixSize);
   }
 }

@@ -87,6 +87,7 @@ final class RecordIndex {
       }
     }
     addresses.prefetchBlocks();
+    addresses.prefetchPrefixes();
   }
 
   /** Returns the record or tombstone of {@code key}, or {@code NULL}. */
@@ -102,7 +103,7 @@ final class RecordIndex {
   long findPrefetchedRecord(KeySlice key, int prefetchIndex) {
     long block =
         prefetchIndex < prefetchedBlocks.size ? prefetchedBlocks.values[prefetchIndex] : NULL;
-    return block != NULL && !isPartitionHeader(block) && key.matchesRecord(block, key.size)
+    return block != NULL && !isPartitionHeader(block) && key.matchesRecord(block)
         ? block
         : findRecord(key);
   }
@@ -116,7 +117,7 @@ final class RecordIndex {
     };
     for (long firstSlot : firstSlots) {
       for (long slot = firstSlot; slot != NULL; slot = findNextSlot(slot)) {
-        Key key = Key.wrapEncoded(Records.copyKey(getBlock(slot), 0));
+        Key key = Key.wrapEncoded(Records.copyEncodedKey(getBlock(slot)));
         if (key.getHash() == hash || key.getPartitionHash() == hash) {
           return key;
         }
@@ -131,23 +132,30 @@ final class RecordIndex {
     return slot == NULL ? NULL : getRoot(getBlock(slot));
   }
 
+  /** Writes {@code key}, which is absent, into {@code record} and inserts it. */
   void insertRecord(KeySlice key, long record) {
-    tableBuckets.addKey(key);
-    selectIndex(getLocator(key)).insertBlock(key.indexHash, record);
+    long header = NULL;
     if (key.hasSortKey()) {
       long slot = findHeaderSlot(key);
-      long header = slot == NULL ? insertHeader(key) : getBlock(slot);
+      header = slot == NULL ? insertHeader(key) : getBlock(slot);
+      Records.writeKey(record, key, header);
       setRoot(header, orderedIndex.insertRecord(getRoot(header), key, record));
+    } else {
+      tableBuckets.addKey(key);
+      Records.writeKey(record, key, header);
     }
+    selectIndex(getLocator(key)).insertBlock(key.indexHash, record);
   }
 
-  /** Replaces the block of {@code key} with {@code record} and frees it. */
+  /** Writes {@code key} into {@code record}, which replaces its block, and frees that block. */
   void replaceRecord(KeySlice key, long record) {
     long slot = findRecordSlot(key);
     long oldRecord = getBlock(slot);
+    long header = key.hasSortKey() ? Records.getPartitionHeader(oldRecord) : NULL;
+    Records.writeKey(record, key, header);
     HashIndex.setBlock(slot, record);
     if (key.hasSortKey()) {
-      OrderedIndex.replaceRecord(findRoot(key), key, record);
+      OrderedIndex.replaceRecord(getRoot(header), key, record);
     }
     freeBlock(oldRecord);
   }
@@ -178,18 +186,19 @@ final class RecordIndex {
 
   private long findRecordSlot(KeySlice key) {
     long firstSlot = selectIndex(getLocator(key)).findFirstSlot(key.indexHash);
-    return findMatch(firstSlot, key, key.size, /* isHeader= */ false);
+    return findMatch(firstSlot, key, /* isHeader= */ false);
   }
 
   private long findHeaderSlot(KeySlice key) {
     long firstSlot = partitionIndex.findFirstSlot(key.partitionHash);
-    return findMatch(firstSlot, key, key.prefixSize, /* isHeader= */ true);
+    return findMatch(firstSlot, key, /* isHeader= */ true);
   }
 
-  private static long findMatch(long firstSlot, KeySlice key, int keySize, boolean isHeader) {
+  private static long findMatch(long firstSlot, KeySlice key, boolean isHeader) {
     for (long slot = firstSlot; slot != NULL; slot = findNextSlot(slot)) {
       long block = getBlock(slot);
-      if (isPartitionHeader(block) == isHeader && key.matchesRecord(block, keySize)) {
+      if (isPartitionHeader(block) == isHeader
+          && (isHeader ? key.matchesPrefix(block) : key.matchesRecord(block))) {
         return slot;
       }
     }
@@ -197,6 +206,7 @@ final class RecordIndex {
   }
 
   private long insertHeader(KeySlice key) {
+    tableBuckets.addKey(key);
     long header = allocator.allocateBlock(Records.HEADER_BYTES + key.prefixSize + Long.BYTES);
     Records.writeHeader(
         header,
@@ -206,7 +216,7 @@ final class RecordIndex {
         key.prefixSize,
         Long.BYTES);
     NativeMemory.copyFromArray(
-        key.bytes, key.offset, Records.getKeyAddress(header), key.prefixSize);
+        key.bytes, key.prefixOffset, Records.getKeyAddress(header), key.prefixSize);
     setRoot(header, NULL);
     partitionIndex.insertBlock(key.partitionHash, header);
     return header;

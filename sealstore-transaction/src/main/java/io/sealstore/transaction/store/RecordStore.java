@@ -18,15 +18,13 @@ import org.jspecify.annotations.Nullable;
  * record in place and moves the old version to a bounded undo log. Every snapshot at or above the
  * {@linkplain #getHorizon horizon} is readable, and a read below it throws.
  *
- * <p>A write takes an {@linkplain Key#getEncoded encoded key} and a value as parts of an array,
- * which must not change until {@link #flushWrites} or a read. The positions of puts and deletes
- * must not decrease, but they may be below the versions of restored records.
+ * <p>A write takes a key's prefix, its sort key and a value as parts of an array, which must not
+ * change until {@link #flushWrites} or a read. The positions of puts and deletes must not decrease,
+ * but they may be below the versions of restored records.
  */
 public final class RecordStore implements MutationSink, AutoCloseable {
   /** What a row counts towards a reply's size beyond its key and value. */
   public static final int ROW_OVERHEAD_BYTES = 32;
-
-  private static final int MAX_ENCODED_KEY_BYTES = 4095;
 
   /** Bounds the pause of one {@link #discardSnapshotsBelow}. */
   private static final int MAX_DISCARDED_SEGMENT_COUNT = 16;
@@ -59,16 +57,30 @@ public final class RecordStore implements MutationSink, AutoCloseable {
 
   @Override
   public void applyMutation(
-      long position, byte[] bytes, int keyOffset, int keySize, int valueOffset, int valueSize) {
+      long position,
+      byte[] bytes,
+      int prefixOffset,
+      int sortKeyOffset,
+      int sortKeySize,
+      int valueOffset,
+      int valueSize) {
     if (position < lastPosition) {
       throw new IllegalArgumentException(
           "position=" + position + " is below lastPosition=" + lastPosition);
     }
     lastPosition = position;
     if (valueSize == DELETE) {
-      addWrite(Operation.DELETE, bytes, keyOffset, keySize, 0, 0, position);
+      addWrite(Operation.DELETE, bytes, prefixOffset, sortKeyOffset, sortKeySize, 0, 0, position);
     } else {
-      addWrite(Operation.PUT, bytes, keyOffset, keySize, valueOffset, valueSize, position);
+      addWrite(
+          Operation.PUT,
+          bytes,
+          prefixOffset,
+          sortKeyOffset,
+          sortKeySize,
+          valueOffset,
+          valueSize,
+          position);
     }
   }
 
@@ -77,11 +89,25 @@ public final class RecordStore implements MutationSink, AutoCloseable {
    * #discardSnapshotsBelow discards} the snapshots below the highest restored version.
    */
   public void restoreRecord(
-      byte[] source, int keyOffset, int keySize, int valueOffset, int valueSize, long version) {
+      byte[] source,
+      int prefixOffset,
+      int sortKeyOffset,
+      int sortKeySize,
+      int valueOffset,
+      int valueSize,
+      long version) {
     if (version <= 0) {
       throw new IllegalArgumentException("version=" + version + " is not positive");
     }
-    addWrite(Operation.RESTORE, source, keyOffset, keySize, valueOffset, valueSize, version);
+    addWrite(
+        Operation.RESTORE,
+        source,
+        prefixOffset,
+        sortKeyOffset,
+        sortKeySize,
+        valueOffset,
+        valueSize,
+        version);
   }
 
   /** Applies the buffered writes. */
@@ -224,18 +250,26 @@ public final class RecordStore implements MutationSink, AutoCloseable {
   private void addWrite(
       Operation operation,
       byte[] source,
-      int keyOffset,
-      int keySize,
+      int prefixOffset,
+      int sortKeyOffset,
+      int sortKeySize,
       int valueOffset,
       int valueSize,
       long position) {
     checkOpen();
-    Limits.checkLimit("keySize", keySize, MAX_ENCODED_KEY_BYTES);
-    Limits.checkLimit("prefixSize", Key.readPrefixSize(source, keyOffset), keySize);
+    Limits.checkLimit("sortKeySize", sortKeySize, Limits.MAX_SORT_KEY_BYTES);
     Limits.checkLimit("valueSize", valueSize, Limits.MAX_VALUE_BYTES);
-    Objects.checkFromIndexSize(keyOffset, keySize, source.length);
+    Objects.checkFromIndexSize(sortKeyOffset, sortKeySize, source.length);
     Objects.checkFromIndexSize(valueOffset, valueSize, source.length);
-    writer.addWrite(operation, source, keyOffset, keySize, valueOffset, valueSize, position);
+    writer.addWrite(
+        operation,
+        source,
+        prefixOffset,
+        sortKeyOffset,
+        sortKeySize,
+        valueOffset,
+        valueSize,
+        position);
   }
 
   private void checkOpen() {

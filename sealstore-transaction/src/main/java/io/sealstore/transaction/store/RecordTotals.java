@@ -62,6 +62,6 @@ final class RecordTotals {
       cursor.recordWrite(key, digestDelta);
     }
     recordCount += sign;
-    dataBytes += sign * (key.size + valueSize);
+    dataBytes += sign * (key.getSize() + valueSize);
   }
 }

@@ -2,7 +2,9 @@ package io.sealstore.transaction.store;
 
 import static io.sealstore.transaction.store.NativeMemory.NULL;
 
+import io.sealstore.Key;
 import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * Buffers writes and applies them in order, a batch at a time so that their cache misses overlap.
@@ -43,16 +45,27 @@ final class RecordWriter {
     Arrays.setAll(writes, _ -> new Write());
   }
 
+  @SuppressWarnings("ReferenceEquality") // The same offset of the same array is the same prefix.
   void addWrite(
       Operation operation,
       byte[] source,
-      int keyOffset,
-      int keySize,
+      int prefixOffset,
+      int sortKeyOffset,
+      int sortKeySize,
       int valueOffset,
       int valueSize,
       long position) {
     Write write = writes[locators.size];
-    write.key.wrapBytes(source, keyOffset, keySize);
+    KeySlice previousKey = writes[Math.max(0, locators.size - 1)].key;
+    if (previousKey.prefixOffset == prefixOffset && previousKey.bytes == source) {
+      write.key.sharePrefix(previousKey);
+    } else {
+      int prefixSize = Key.readPrefixSize(source, prefixOffset);
+      Key.checkPrefixSize(prefixSize);
+      Objects.checkFromIndexSize(prefixOffset, prefixSize, source.length);
+      write.key.wrapPrefix(source, prefixOffset);
+    }
+    write.key.setSortKey(sortKeyOffset, sortKeySize);
     write.operation = operation;
     write.valueOffset = valueOffset;
     write.valueSize = valueSize;
@@ -89,18 +102,18 @@ final class RecordWriter {
     totals.removeRecord(write.key, record);
     int undoReference = undoLog.saveVersion(record, write.position);
     undoLog.addTombstone(RecordIndex.getLocator(write.key));
-    Records.writeHeader(
+    Records.updateHeader(
         record,
         write.position,
         undoReference,
         /* isTombstone= */ true,
-        write.key.size,
         Records.getValueSize(record));
   }
 
   private void applyPut(Write write, long oldRecord) {
     KeySlice key = write.key;
-    int sizeBytes = Records.HEADER_BYTES + key.size + write.valueSize;
+    int keySize = Records.computeKeySize(key);
+    int sizeBytes = Records.HEADER_BYTES + keySize + write.valueSize;
     int undoReference = Records.NO_UNDO;
     boolean isInPlace = false;
     if (oldRecord != NULL) {
@@ -115,19 +128,25 @@ final class RecordWriter {
               == SlabAllocator.roundUpSize(Records.getSizeBytes(oldRecord));
     }
     long record = isInPlace ? oldRecord : allocator.allocateBlock(sizeBytes);
-    long keyAddress = Records.getKeyAddress(record);
-    Records.writeHeader(
-        record, write.position, undoReference, /* isTombstone= */ false, key.size, write.valueSize);
-    NativeMemory.copyFromArray(
-        key.bytes, write.valueOffset, keyAddress + key.size, write.valueSize);
-    totals.addRecord(key, write.position, write.valueOffset, write.valueSize);
-    if (!isInPlace) {
-      NativeMemory.copyFromArray(key.bytes, key.offset, keyAddress, key.size);
+    if (isInPlace) {
+      Records.updateHeader(
+          record, write.position, undoReference, /* isTombstone= */ false, write.valueSize);
+    } else {
+      Records.writeHeader(
+          record,
+          write.position,
+          undoReference,
+          /* isTombstone= */ false,
+          keySize,
+          write.valueSize);
       if (oldRecord == NULL) {
         index.insertRecord(key, record);
       } else {
         index.replaceRecord(key, record);
       }
     }
+    NativeMemory.copyFromArray(
+        key.bytes, write.valueOffset, Records.getKeyAddress(record) + keySize, write.valueSize);
+    totals.addRecord(key, write.position, write.valueOffset, write.valueSize);
   }
 }

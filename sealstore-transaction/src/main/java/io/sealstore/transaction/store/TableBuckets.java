@@ -15,7 +15,7 @@ final class TableBuckets {
   private final BitSet bits = new BitSet(SET_COUNT * BucketRange.BUCKET_COUNT);
 
   void addKey(KeySlice key) {
-    bits.set(getFirstBit(key.bytes, key.offset) + BucketRange.getBucket(key.partitionHash));
+    bits.set(getFirstBit(key.bytes, key.prefixOffset) + BucketRange.getBucket(key.partitionHash));
   }
 
   /** Returns the lowest bucket of {@code table} from {@code bucket} on, or the bucket count. */

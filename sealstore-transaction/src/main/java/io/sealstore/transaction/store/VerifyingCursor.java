@@ -22,7 +22,7 @@ public final class VerifyingCursor {
     return cursor.visitRecords(
         maxVisitCount,
         (bucket, bytes, keySize, valueSize, version) -> {
-          visitedKey.wrapBytes(bytes, 0, keySize);
+          visitedKey.wrapEncoded(bytes, keySize);
           unvisitedDigest -=
               RecordTotals.hashRecord(visitedKey, version, bytes, keySize, valueSize);
           return visitor.visitRecord(bucket, bytes, keySize, valueSize, version);

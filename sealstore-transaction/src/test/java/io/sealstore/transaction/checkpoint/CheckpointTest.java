@@ -13,7 +13,6 @@ import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.transaction.reader.ReaderSettings;
 import io.sealstore.transaction.replay.RandomRecords;
 import io.sealstore.transaction.replay.ReplayFormat;
-import io.sealstore.transaction.store.RecordStore;
 import io.sealstore.transaction.store.StoreFaults;
 import io.sealstore.transaction.store.StoreSettings;
 import java.util.List;
@@ -172,10 +171,7 @@ class CheckpointTest {
   void completesNoCheckpointOfStateThatDiffersFromOtherReplica() {
     cluster.startReaders(1, 2);
     appendColdRecord();
-    byte[] key = COLD_KEY.getEncoded();
-    cluster
-        .getStore(FIRST_REPLICA)
-        .applyMutation(Position.pack(1, 1), key, 0, key.length, 0, RecordStore.DELETE);
+    cluster.getStore(FIRST_REPLICA).applyMutation(Position.pack(1, 1), COLD_KEY, null);
 
     assertCheckpointIsCorrectAfterReload();
   }

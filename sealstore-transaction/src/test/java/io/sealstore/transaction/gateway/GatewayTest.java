@@ -210,7 +210,7 @@ class GatewayTest {
 
     var section = new FilterFormat().decodeInput(grantRequests.getLast().filterInput());
     assertThat(section.getRecord(0).getSnapshot()).isEqualTo(SNAPSHOT);
-    assertThat(section.getReadHashes()).startsWith(key.getHash());
+    assertThat(section.getHashes()).startsWith(key.getHash());
   }
 
   /** The value of each key is the key itself. */
@@ -272,7 +272,7 @@ class GatewayTest {
 
   private void sendVerdicts() {
     Write write = writes.getLast();
-    replayer.applyBatch(write.offset(), write.entry(), (_, _, _, _, _, _) -> {});
+    replayer.applyBatch(write.offset(), write.entry(), (_, _, _, _, _, _, _) -> {});
     sendFromLog(new Verdicts(replayer.getBatchId(), write.offset(), replayer.collectOutcomes()));
   }
 

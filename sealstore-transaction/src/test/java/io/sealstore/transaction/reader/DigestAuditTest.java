@@ -10,7 +10,6 @@ import io.sealstore.protocol.transaction.StateDigests;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.transaction.format.BatchEntry;
-import io.sealstore.transaction.store.RecordStore;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -55,7 +54,7 @@ class DigestAuditTest extends ReaderFixture {
     cluster
         .getState(0)
         .getReplayer()
-        .applyBatch(2, encodeCancellation(2), (_, _, _, _, _, _) -> {});
+        .applyBatch(2, encodeCancellation(2), (_, _, _, _, _, _, _) -> {});
     cluster.appendNoOp();
     writeValue(1, KEY);
     cluster.advanceMillis(5000);
@@ -91,11 +90,7 @@ class DigestAuditTest extends ReaderFixture {
 
   private void corruptRecords(int readerIndex) {
     writeValue(1, KEY);
-    byte[] key = KEY.getEncoded();
-    cluster
-        .getState(readerIndex)
-        .getStore()
-        .applyMutation(Position.pack(1, 1), key, 0, key.length, 0, RecordStore.DELETE);
+    cluster.getState(readerIndex).getStore().applyMutation(Position.pack(1, 1), KEY, null);
     writeValue(1, KEY.withSortKey(new byte[1]));
     cluster.advanceMillis(5000);
   }

@@ -5,20 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HashGenerationTest {
-  /** Many small tables make groups overflow and wrap around; a reused one has stale rows. */
+  /** Many small tables have long chains that end at row 0; a reused one has stale rows. */
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 16, 64, HashGeneration.MAX_ROW_COUNT})
   void findsExactlyTheKeysSinceTheLastClear(int maxRowCount) {
     var random = new SplittableRandom(maxRowCount);
-    var generation = new HashGeneration(/* rowWidth= */ 1, maxRowCount);
-    int[] expectedRows = IntStream.range(0, maxRowCount).toArray();
+    var generation = new HashGeneration(/* rowWidth= */ 2, maxRowCount);
+    int[] expectedRows = IntStream.range(0, maxRowCount).map(number -> 2 * number).toArray();
     for (int round = 0; round < Math.max(2, 20_000 / maxRowCount); round++) {
       long[] keys = random.longs(maxRowCount).toArray();
-      assertThat(Arrays.stream(keys).mapToInt(generation::putRow).toArray())
+      assertThat(Arrays.stream(keys).mapToInt(generation::addRow).toArray())
           .isEqualTo(expectedRows);
       assertThat(generation.isFull()).isTrue();
       assertThat(Arrays.stream(keys).mapToInt(generation::findRow).toArray())
@@ -31,5 +32,16 @@ class HashGenerationTest {
       assertThat(Arrays.stream(keys).mapToInt(generation::findRow).max())
           .hasValue(HashGeneration.NO_ROW);
     }
+  }
+
+  @Test
+  void findsTheNewestRowOfAKeyAboveTheBound() {
+    var generation = new HashGeneration(/* rowWidth= */ 2, /* maxRowCount= */ 4);
+    assertThat(generation.addRows(new long[] {7, 8}, 0, 2, /* value= */ 10)).isEqualTo(2);
+    assertThat(generation.addRows(new long[] {7, 9, 8}, 0, 3, /* value= */ 20)).isEqualTo(2);
+
+    assertThat(generation.getValue(generation.findRow(7, /* bound= */ 9), 1)).isEqualTo(20);
+    assertThat(generation.getValue(generation.findRow(8, /* bound= */ 9), 1)).isEqualTo(10);
+    assertThat(generation.findRow(8, /* bound= */ 10)).isEqualTo(HashGeneration.NO_ROW);
   }
 }

@@ -74,10 +74,22 @@ final class ReplayBenchmark {
   }
 
   private void applyMutation(
-      long position, byte[] bytes, int keyOffset, int keySize, int valueOffset, int valueSize) {
+      long position,
+      byte[] bytes,
+      int prefixOffset,
+      int sortKeyOffset,
+      int sortKeySize,
+      int valueOffset,
+      int valueSize) {
     if (store != null) {
       store.applyMutation(
-          passPosition + position, bytes, keyOffset, keySize, valueOffset, valueSize);
+          passPosition + position,
+          bytes,
+          prefixOffset,
+          sortKeyOffset,
+          sortKeySize,
+          valueOffset,
+          valueSize);
     }
   }
 

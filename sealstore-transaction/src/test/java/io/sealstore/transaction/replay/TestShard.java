@@ -34,8 +34,14 @@ final class TestShard implements MutationSink {
 
   @Override
   public void applyMutation(
-      long position, byte[] bytes, int keyOffset, int keySize, int valueOffset, int valueSize) {
-    Key key = Key.wrapEncoded(Arrays.copyOfRange(bytes, keyOffset, keyOffset + keySize));
+      long position,
+      byte[] bytes,
+      int prefixOffset,
+      int sortKeyOffset,
+      int sortKeySize,
+      int valueOffset,
+      int valueSize) {
+    Key key = MutationSink.copyKey(bytes, prefixOffset, sortKeyOffset, sortKeySize);
     if (valueSize == DELETE) {
       records.remove(key);
     } else {

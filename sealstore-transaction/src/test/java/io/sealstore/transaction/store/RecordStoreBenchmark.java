@@ -133,10 +133,12 @@ final class RecordStoreBenchmark {
         hasMore = cursor.visitRecords(ROUND_SIZE, collector);
         long middleNanos = THREADS.getCurrentThreadCpuTime();
         for (int row = 0; row < rowCount[0]; row++) {
+          int prefixSize = Key.readPrefixSize(chunk, row * 192);
           copy.restoreRecord(
               chunk,
               row * 192,
-              keySizes[row],
+              row * 192 + prefixSize,
+              keySizes[row] - prefixSize,
               row * 192 + keySizes[row],
               valueSizes[row],
               versions[row]);
@@ -174,16 +176,24 @@ final class RecordStoreBenchmark {
   private void putAndDelete(List<Input> inputs) {
     for (int index = 0; index < inputs.size(); index += 2) {
       put(inputs.get(index));
-      Input deleted = inputs.get(index + 1);
-      store.applyMutation(
-          Position.pack(offset, 0), deleted.bytes(), 0, deleted.keySize(), 0, RecordStore.DELETE);
+      applyMutation(inputs.get(index + 1), RecordStore.DELETE);
     }
   }
 
   private void put(Input input) {
-    int valueSize = input.bytes().length - input.keySize();
+    applyMutation(input, input.bytes().length - input.keySize());
+  }
+
+  private void applyMutation(Input input, int valueSize) {
+    int prefixSize = Key.readPrefixSize(input.bytes(), 0);
     store.applyMutation(
-        Position.pack(offset, 0), input.bytes(), 0, input.keySize(), input.keySize(), valueSize);
+        Position.pack(offset, 0),
+        input.bytes(),
+        0,
+        prefixSize,
+        input.keySize() - prefixSize,
+        input.keySize(),
+        valueSize);
   }
 
   private void getAll(List<Input> inputs) {

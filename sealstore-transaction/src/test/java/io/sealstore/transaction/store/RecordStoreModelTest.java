@@ -79,7 +79,9 @@ class RecordStoreModelTest {
       RecordVisitor copier =
           (bucket, bytes, keySize, valueSize, version) -> {
             buckets.add(bucket);
-            copy.restoreRecord(bytes.clone(), 0, keySize, keySize, valueSize, version);
+            int prefixSize = Key.readPrefixSize(bytes, 0);
+            copy.restoreRecord(
+                bytes.clone(), 0, prefixSize, keySize - prefixSize, keySize, valueSize, version);
             return random.nextInt(10) > 0;
           };
       for (int shard = 0; shard < 3; shard++) {

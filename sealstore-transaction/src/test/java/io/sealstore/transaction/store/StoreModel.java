@@ -19,13 +19,20 @@ final class StoreModel {
   static void applyWrite(RecordStore store, Key key, byte[] value, long position) {
     int keySize = key.getEncoded().length;
     if (value == null) {
-      store.applyMutation(position, key.getEncoded(), 0, keySize, 0, RecordStore.DELETE);
+      store.applyMutation(position, key, null);
       return;
     }
     byte[] source = new byte[1 + keySize + value.length];
     System.arraycopy(key.getEncoded(), 0, source, 1, keySize);
     System.arraycopy(value, 0, source, 1 + keySize, value.length);
-    store.applyMutation(position, source, 1, keySize, 1 + keySize, value.length);
+    store.applyMutation(
+        position,
+        source,
+        1,
+        1 + key.getSortKeyOffset(),
+        key.getSortKeySize(),
+        1 + keySize,
+        value.length);
   }
 
   static String formatValue(long version, byte[] value) {
