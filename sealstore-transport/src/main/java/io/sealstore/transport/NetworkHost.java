@@ -58,6 +58,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
 
   final InboundPeers inboundPeers;
   final TransportCounters counters;
+  final LoopPacer loopPacer = new LoopPacer();
 
   private final SingleThreadEventLoop eventLoop;
   private final ClusterAddresses cluster;
@@ -322,6 +323,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     flushBatch();
     if (deferredEvents.isEmpty()) {
       isFlushScheduled = false;
+      loopPacer.waitForNextIteration(getNanoTime());
     } else {
       // Unlike a task, a timer runs only after the loop has polled its sockets again.
       schedule(0, () -> eventLoop.executeAfterEventLoopIteration(flushTask));

@@ -35,6 +35,7 @@ abstract class SocketPeer implements Peer {
   private @Nullable ByteBuf output;
   private int nextBufferBytes = MIN_BUFFER_BYTES;
   private boolean isFlushRequested;
+  private long pacerWindowEndNanos;
   private @Nullable FrameReader frameReader;
 
   /** Who the other end is; null before it is known, and on a connection without TLS. */
@@ -162,6 +163,7 @@ abstract class SocketPeer implements Peer {
     isFlushRequested = false;
     writeOutput();
     if (isConnected && channel != null) {
+      pacerWindowEndNanos = host.loopPacer.recordWrite(pacerWindowEndNanos);
       channel.flush();
     }
   }
