@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Polls all readers, and chooses which of them serve each shard and which send verdicts. The shards
+ * Polls the readers, and chooses which of them serve each shard and which send verdicts. The shards
  * are cut wherever the range of a reader starts or ends, so while the shard count changes, readers
  * with old and new ranges serve side by side.
  */
@@ -45,6 +45,7 @@ final class ReaderPool {
   private BucketRange[] shardRanges = {BucketRange.ALL};
   private final short[] shardsByBucket = new short[BucketRange.BUCKET_COUNT];
 
+  private long turn;
   private long newestSnapshot;
   private long snapshotOnePollAgo;
   private long snapshotTwoPollsAgo;
@@ -56,7 +57,7 @@ final class ReaderPool {
     environment.addMessageHandler(ReaderProgress.class, this::handleReaderProgress);
     environment.addDisconnectHandler(this::handleDisconnect);
     environment.addFlushHandler(this::chooseReaders);
-    environment.scheduleRepeatedly(POLL_INTERVAL_NANOS, this::pollReaders);
+    environment.scheduleRepeatedly(POLL_INTERVAL_NANOS, this::checkReaders);
   }
 
   /** The result is valid until the next event. */
@@ -149,6 +150,7 @@ final class ReaderPool {
   private void handleReaderProgress(Peer sender, ReaderProgress progress) {
     RemoteReader reader = readersByPeer.get(sender);
     if (reader != null) {
+      reader.hasNewReport = true;
       reader.isServing = progress.isServing();
       reader.isMemoryFull = progress.isMemoryFull();
       reader.snapshot = progress.snapshot(); // A reader that restores moves backwards.
@@ -232,20 +234,43 @@ final class ReaderPool {
         || (reader.getHealth() == other.getHealth() && reader.callCount < other.callCount);
   }
 
-  private void pollReaders() {
+  private void checkReaders() {
     for (RemoteReader reader : readers) {
-      reader.isLagging = reader.snapshot < snapshotTwoPollsAgo;
-      reader.unansweredPollCount++;
+      // Without a new report, an old snapshot shows only that the reader was not asked.
+      reader.isLagging =
+          reader.snapshot < snapshotTwoPollsAgo && (reader.hasNewReport || reader.isLagging);
+      reader.hasNewReport = false;
     }
     snapshotTwoPollsAgo = snapshotOnePollAgo;
     snapshotOnePollAgo = newestSnapshot;
     // The sort is stable, so the sources change only when a healthier reader exists.
     readers.sort(Comparator.comparing(RemoteReader::getHealth));
+    pollReaders();
+    chooseReaders();
+  }
+
+  /**
+   * Polling every reader each time would cost gateways times readers. So apart from new and suspect
+   * readers and the verdict sources, they take turns: one of all, and one of the unhealthy ones.
+   */
+  private void pollReaders() {
+    long unhealthyCount =
+        readers.stream().filter(reader -> reader.getHealth() != Health.CURRENT).count();
+    turn++;
     for (int index = 0; index < readers.size(); index++) {
       RemoteReader reader = readers.get(index);
-      reader.sendsVerdicts = index < VERDICT_SOURCE_COUNT;
-      reader.peer.send(new PollReader(environment.getSelf().incarnation(), reader.sendsVerdicts));
+      boolean isSource = index < VERDICT_SOURCE_COUNT;
+      if (isSource
+          || reader.sendsVerdicts
+          || reader.isNew
+          || reader.isSuspect(snapshotTwoPollsAgo)
+          || index == turn % readers.size()
+          || (unhealthyCount > 0 && index == readers.size() - 1 - turn % unhealthyCount)) {
+        reader.isNew = false;
+        reader.sendsVerdicts = isSource;
+        reader.unansweredPollCount++;
+        reader.peer.send(new PollReader(environment.getSelf().incarnation(), isSource));
+      }
     }
-    chooseReaders();
   }
 }

@@ -24,10 +24,12 @@ final class RemoteReader {
   final Peer peer;
   BucketRange buckets = BucketRange.NONE;
   long snapshot;
+  boolean isNew = true;
   boolean isServing;
   boolean isLagging;
   boolean isMemoryFull;
   boolean sendsVerdicts;
+  boolean hasNewReport;
   int unansweredPollCount;
   int callCount;
 
@@ -44,6 +46,15 @@ final class RemoteReader {
       return Health.SILENT;
     }
     return isLagging ? Health.LAGGING : Health.CURRENT;
+  }
+
+  /**
+   * Returns whether this reader may be failing: a poll is unanswered, or a request is outstanding
+   * and no reply has shown a snapshot above {@code recentSnapshot}.
+   */
+  boolean isSuspect(long recentSnapshot) {
+    return unansweredPollCount <= MAX_UNANSWERED_POLLS
+        && (unansweredPollCount > 0 || (callCount > 0 && snapshot <= recentSnapshot));
   }
 
   boolean refusesPuts() {
