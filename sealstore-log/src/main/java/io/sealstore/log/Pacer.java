@@ -1,24 +1,38 @@
 package io.sealstore.log;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
+import io.sealstore.protocol.Role;
 import io.sealstore.protocol.runtime.Environment;
 
 /**
- * Spaces out the batches that a flush handler sends. A message costs far more CPU than a record, so
- * a busy sender waits briefly for a larger batch, while an idle one does not wait at all.
+ * Spaces out the batches that a gateway sends to the sequencer. A message costs far more CPU than a
+ * record, so a busy sender waits briefly for a larger batch, while an idle one does not wait at
+ * all.
+ *
+ * <p>Time is also divided into slots of at most one batch each. They grow with the gateway count,
+ * which bounds the sequencer's packet rate in a cluster of any size. All pacers of a node have the
+ * same slots, so their batches share packets. See journal/scale-out.md.
  */
 public final class Pacer {
   /** A smaller batch shows that there is little to wait for, and shortens the next interval. */
   private static final int FULL_INTERVAL_ITEMS = 8;
 
+  private static final long SLOT_NANOS_PER_GATEWAY = MICROSECONDS.toNanos(170);
+  private static final int MAX_GATEWAY_COUNT_WITHOUT_SLOTS = 6;
+
   private final Environment environment;
   private final long intervalNanos;
   private final OnDemandTimer wakeUpTimer;
+  private long slotNanos;
   private long nextBatchNanos;
 
-  public Pacer(Environment environment, long intervalNanos) {
-    this.environment = environment;
+  public Pacer(NodeContext context, long intervalNanos) {
+    this.environment = context.environment();
     this.intervalNanos = intervalNanos;
     this.wakeUpTimer = new OnDemandTimer(environment, () -> {});
+    updateSlot(context);
+    context.topologies().addListener(() -> updateSlot(context));
   }
 
   /**
@@ -31,9 +45,16 @@ public final class Pacer {
       wakeUpTimer.arm(nextBatchNanos - nowNanos);
       return false;
     }
-    nextBatchNanos =
-        nowNanos
-            + intervalNanos * Math.min(itemCount - 1, FULL_INTERVAL_ITEMS) / FULL_INTERVAL_ITEMS;
+    long delayNanos =
+        intervalNanos * Math.min(itemCount - 1, FULL_INTERVAL_ITEMS) / FULL_INTERVAL_ITEMS;
+    long nextSlotNanos = slotNanos == 0 ? 0 : (nowNanos / slotNanos + 1) * slotNanos;
+    nextBatchNanos = Math.max(nowNanos + delayNanos, nextSlotNanos);
     return true;
+  }
+
+  private void updateSlot(NodeContext context) {
+    int gatewayCount = context.topology().getNodeIds(Role.GATEWAY).size();
+    slotNanos =
+        gatewayCount <= MAX_GATEWAY_COUNT_WITHOUT_SLOTS ? 0 : gatewayCount * SLOT_NANOS_PER_GATEWAY;
   }
 }

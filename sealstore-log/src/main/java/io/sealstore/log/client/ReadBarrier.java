@@ -15,31 +15,40 @@ import io.sealstore.protocol.message.LogMessage.WatermarkRequest;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds an offset that covers every commit acknowledged before a call (rule 7). One round serves
- * all the callers that arrived before it started, and never one that arrived later.
+ * Finds an offset that covers every commit acknowledged before a call (rule 7). A round serves the
+ * callers that arrived before it started, and never one that arrived later. Rounds overlap, so the
+ * first to finish also serves the callers of all earlier ones.
  */
 public final class ReadBarrier {
+  private static final int MAX_ROUND_COUNT = 4;
+
+  /** After this time without a result, every replica is asked instead of only f+1. */
+  private static final long HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(10);
+
   private static final long RESEND_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final int ALL_REPLICAS = -1;
 
   private static final class Round {
     final long requestId;
-    final Layout layout;
-    final Group stripe;
+    final long startNanos;
     final List<LongConsumer> callbacks;
+    long resendNanos;
     long watermark;
     int confirmationMask;
 
-    Round(long requestId, Layout layout, Group stripe, List<LongConsumer> callbacks) {
+    Round(long requestId, long startNanos, List<LongConsumer> callbacks) {
       this.requestId = requestId;
-      this.layout = layout;
-      this.stripe = stripe;
+      this.startNanos = startNanos;
       this.callbacks = callbacks;
+      this.resendNanos = startNanos + HEDGE_DELAY_NANOS;
     }
   }
 
@@ -48,21 +57,26 @@ public final class ReadBarrier {
   private final Pacer pacer;
   private final OnDemandTimer resendTimer;
   private final Counter roundCount;
+
+  /** Oldest first, and all of the current layout. */
+  private final Deque<Round> rounds = new ArrayDeque<>();
+
   private List<LongConsumer> waitingCallbacks = new ArrayList<>();
-  private @Nullable Round round;
-  private long roundStartNanos;
+
+  /** The replicas that confirmed the last round first. */
+  private int preferredReplicaMask = ALL_REPLICAS;
 
   /** Starts rounds at least {@code roundIntervalNanos} apart. */
   public ReadBarrier(NodeContext context, long roundIntervalNanos) {
     this.context = context;
     this.environment = context.environment();
-    this.pacer = new Pacer(environment, roundIntervalNanos);
+    this.pacer = new Pacer(context, roundIntervalNanos);
     this.resendTimer = new OnDemandTimer(environment, this::resendIfStalled);
     this.roundCount = environment.getMetrics().getCounter("barrier_rounds", "Read barrier rounds");
     environment.addMessageHandler(Watermark.class, this::handleWatermark);
     environment.addMessageHandler(Confirm.class, this::handleConfirm);
     environment.addFlushHandler(this::startRoundIfDue);
-    context.layouts().addListener(_ -> abandonRound());
+    context.layouts().addListener(_ -> abandonRounds());
   }
 
   /** Passes the last released offset to {@code callback}, however long that takes. */
@@ -70,64 +84,87 @@ public final class ReadBarrier {
     waitingCallbacks.add(callback);
   }
 
-  /** Returns how long the current round has been running, or 0. */
+  /** Returns how long the oldest round has been running, or 0. */
   public long getRoundAgeNanos() {
-    return round == null ? 0 : environment.getNanoTime() - roundStartNanos;
+    return rounds.isEmpty() ? 0 : environment.getNanoTime() - rounds.getFirst().startNanos;
   }
 
   private void startRoundIfDue() {
-    Layout layout = context.layouts().getLayout();
-    if (round == null
+    if (rounds.size() < MAX_ROUND_COUNT
         && !waitingCallbacks.isEmpty()
-        && layout.isBootstrapped()
+        && context.layouts().getLayout().isBootstrapped()
         && pacer.tryStartBatch(waitingCallbacks.size())) {
-      // Any stripe will do. The incarnation spreads the nodes over them.
-      Group stripe = layout.getStripe(environment.getSelf().incarnation());
-      round = new Round(environment.createRequestId(), layout, stripe, waitingCallbacks);
+      var round =
+          new Round(environment.createRequestId(), environment.getNanoTime(), waitingCallbacks);
       waitingCallbacks = new ArrayList<>();
+      rounds.addLast(round);
       roundCount.increment();
-      roundStartNanos = environment.getNanoTime();
-      sendRequests(round);
+      sendRequests(round, preferredReplicaMask);
+      resendTimer.arm(HEDGE_DELAY_NANOS);
     }
   }
 
-  private void sendRequests(Round current) {
-    long epoch = current.layout.epoch();
+  /** Any stripe will do. The incarnation spreads the nodes over them. */
+  private Group getStripe() {
+    return context.layouts().getLayout().getStripe(environment.getSelf().incarnation());
+  }
+
+  private void sendRequests(Round round, int replicaMask) {
+    Layout layout = context.layouts().getLayout();
     environment
-        .getPeer(current.layout.sequencer().nodeId())
-        .send(new WatermarkRequest(epoch, current.requestId));
-    for (Member replica : current.stripe.members()) {
-      environment.getPeer(replica.nodeId()).send(new ConfirmRequest(epoch, current.requestId));
+        .getPeer(layout.sequencer().nodeId())
+        .send(new WatermarkRequest(layout.epoch(), round.requestId));
+    List<Member> replicas = getStripe().members();
+    for (int index = 0; index < replicas.size(); index++) {
+      if ((replicaMask & 1 << index) != 0) {
+        environment
+            .getPeer(replicas.get(index).nodeId())
+            .send(new ConfirmRequest(layout.epoch(), round.requestId));
+      }
     }
-    resendTimer.arm(RESEND_INTERVAL_NANOS);
   }
 
   private void resendIfStalled() {
-    if (round != null) {
-      if (getRoundAgeNanos() >= RESEND_INTERVAL_NANOS) {
-        sendRequests(round);
-      }
-      resendTimer.arm(RESEND_INTERVAL_NANOS);
+    if (rounds.isEmpty()) {
+      return;
     }
+    long nowNanos = environment.getNanoTime();
+    Round oldest = rounds.getFirst();
+    if (nowNanos >= oldest.resendNanos) {
+      oldest.resendNanos = nowNanos + RESEND_INTERVAL_NANOS;
+      sendRequests(rounds.getLast(), ALL_REPLICAS);
+    }
+    resendTimer.arm(Math.min(HEDGE_DELAY_NANOS, oldest.resendNanos - nowNanos));
   }
 
-  private void abandonRound() {
-    if (round != null) {
-      waitingCallbacks.addAll(0, round.callbacks);
-      round = null;
+  private void abandonRounds() {
+    while (!rounds.isEmpty()) {
+      waitingCallbacks.addAll(0, rounds.removeLast().callbacks);
     }
+    preferredReplicaMask = ALL_REPLICAS;
+  }
+
+  private @Nullable Round findRound(long requestId) {
+    for (Round round : rounds) {
+      if (round.requestId == requestId) {
+        return round;
+      }
+    }
+    return null;
   }
 
   private void handleWatermark(Peer unusedSender, Watermark reply) {
-    if (round != null && round.requestId == reply.requestId()) {
+    Round round = findRound(reply.requestId());
+    if (round != null) {
       round.watermark = reply.watermark();
       finishIfConfirmed(round);
     }
   }
 
   private void handleConfirm(Peer unusedSender, Confirm reply) {
-    if (round != null && round.requestId == reply.requestId()) {
-      int replicaIndex = round.stripe.getIndex(reply.replica());
+    Round round = findRound(reply.requestId());
+    if (round != null && !isConfirmed(round)) {
+      int replicaIndex = getStripe().getIndex(reply.replica());
       if (replicaIndex >= 0) {
         round.confirmationMask |= 1 << replicaIndex;
         finishIfConfirmed(round);
@@ -135,12 +172,18 @@ public final class ReadBarrier {
     }
   }
 
-  private void finishIfConfirmed(Round current) {
-    if (current.watermark >= Layout.FIRST_OFFSET
-        && Integer.bitCount(current.confirmationMask) >= current.layout.getQuorumSize()) {
-      round = null;
-      for (LongConsumer callback : current.callbacks) {
-        callback.accept(current.watermark - 1);
+  private boolean isConfirmed(Round round) {
+    int quorumSize = context.layouts().getLayout().getQuorumSize();
+    return Integer.bitCount(round.confirmationMask) >= quorumSize;
+  }
+
+  private void finishIfConfirmed(Round round) {
+    if (round.watermark >= Layout.FIRST_OFFSET && isConfirmed(round)) {
+      preferredReplicaMask = round.confirmationMask;
+      while (rounds.contains(round)) {
+        for (LongConsumer callback : rounds.removeFirst().callbacks) {
+          callback.accept(round.watermark - 1);
+        }
       }
     }
   }

@@ -54,7 +54,7 @@ final class CommitBatcher {
     this.readers = readers;
     this.diskPressure = diskPressure;
     this.appender = new LogAppender(context);
-    this.pacer = new Pacer(environment, settings.batchIntervalNanos());
+    this.pacer = new Pacer(context, settings.batchIntervalNanos());
     this.batchCount = environment.getMetrics().getCounter("gateway_batches", "Entries written");
     this.filteredCount =
         environment.getMetrics().getCounter("gateway_filtered", "Commits that the filter refused");
