@@ -8,6 +8,7 @@ import io.sealstore.protocol.message.ClientMessage.Pong;
 import io.sealstore.protocol.message.ClientMessage.Redirect;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ public final class ClientCore {
   final ClientCounters counters;
   final RequestDispatcher dispatcher;
   final Map<Peer, GatewayConnection> connectionsByPeer = new LinkedHashMap<>();
+  private final Map<String, AdmissionRate> admissionRatesByGatewayId = new HashMap<>();
   List<String> gatewayIds;
   private long recentPosition = NO_POSITION;
   private long recentPositionNanos;
@@ -64,6 +66,10 @@ public final class ClientCore {
   /** Replaces the gateways. The connections then spread over them, as after a failover. */
   public void setGatewayIds(List<String> newGatewayIds) {
     gatewayIds = List.copyOf(newGatewayIds);
+  }
+
+  AdmissionRate getAdmissionRate(String gatewayId) {
+    return admissionRatesByGatewayId.computeIfAbsent(gatewayId, id -> new AdmissionRate());
   }
 
   String getGatewayId(int gatewayIndex) {

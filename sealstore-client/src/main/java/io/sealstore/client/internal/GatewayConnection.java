@@ -92,6 +92,7 @@ public final class GatewayConnection {
     if (peer == null && nowNanos >= reconnectNanos) {
       gatewayId = generation == 0 ? getHomeId() : core.getGatewayId(gatewayIndex);
       peer = core.host.createPeer(gatewayId);
+      throttle.changeGateway(core.getAdmissionRate(gatewayId));
       core.connectionsByPeer.put(peer, this);
       connectTick = core.dispatcher.getTick();
       scheduleReturn(nowNanos);
@@ -189,7 +190,7 @@ public final class GatewayConnection {
     core.connectionsByPeer.remove(peer);
     peer = null;
     candidate = null;
-    throttle.endOverload();
+    throttle.changeGateway(new AdmissionRate());
     lastFailure = cause;
     pingId = NO_PING;
     wasHandshakeSlow = false;
@@ -243,7 +244,7 @@ public final class GatewayConnection {
     peer = target.peer();
     gatewayId = target.gatewayId();
     pingId = NO_PING;
-    throttle.endOverload();
+    throttle.changeGateway(core.getAdmissionRate(gatewayId));
     long nowNanos = core.environment.getNanoTime();
     if (gatewayId.equals(getHomeId())) {
       returnCount++;

@@ -123,10 +123,10 @@ final class RequestDispatcher {
       return;
     }
     GatewayConnection connection = request.session.connection;
+    Peer peer = connection.getPeer(recentNanos);
     if (request.isThrottleable && holdBackRequest(request, connection.throttle)) {
       return;
     }
-    Peer peer = connection.getPeer(recentNanos);
     if (peer == null || peer.getQueuedBytes() > MAX_QUEUED_BYTES) {
       addRequest(request, recentNanos);
       return;

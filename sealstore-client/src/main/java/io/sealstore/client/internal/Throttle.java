@@ -8,9 +8,8 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Refuses a part of a connection's new transactions locally while its gateway refuses many of them,
- * because even a refusal costs the gateway CPU. It sends somewhat more than the gateway admits, and
- * so notices when the overload ends.
+ * Limits the new transactions of one connection, by its gateway's {@link AdmissionRate} and by a
+ * window.
  *
  * <p>Transactions beyond a window wait here in order, as during a failover. If that queue grows
  * although the gateway answers, they are refused instead. See journal/overload.md.
@@ -25,12 +24,6 @@ final class Throttle {
   private static final int MIN_WINDOW_COUNT = 256;
   private static final long TARGET_QUEUE_NANOS = MILLISECONDS.toNanos(20);
 
-  private static final double REQUESTS_PER_ADMISSION = 1.3;
-  private static final double MIN_SEND_PROBABILITY = 0.02;
-
-  /** Bounds the reaction to a short interval in which the gateway admits nothing. */
-  private static final double MIN_ADJUSTMENT = 0.7;
-
   /** Fewer intervals of growth can follow a failover, before its backlog starts to drain. */
   private static final int OVERLOAD_INTERVAL_COUNT = 3;
 
@@ -43,7 +36,7 @@ final class Throttle {
   private long overloadEndNanos = Long.MIN_VALUE;
   private int windowCount = MAX_UNANSWERED_COUNT;
   private long minDelayNanos = MILLISECONDS.toNanos(250);
-  private double sendProbability = 1;
+  private AdmissionRate admissionRate = new AdmissionRate();
   private long intervalEndNanos;
   private int unansweredCount;
   private int answerCount;
@@ -52,14 +45,6 @@ final class Throttle {
   boolean allowsRequest(long nowNanos, RandomGenerator random) {
     if (nowNanos >= intervalEndNanos
         && (answerCount >= MIN_SAMPLE_COUNT || unansweredCount < MIN_SAMPLE_COUNT)) {
-      // With few requests there is little to save, and few answers would end the throttling.
-      double adjustment =
-          answerCount < MIN_SAMPLE_COUNT
-              ? 2
-              : REQUESTS_PER_ADMISSION * admissionCount / answerCount;
-      boolean wasIdle = unansweredCount == 0 && nowNanos >= intervalEndNanos + 20 * INTERVAL_NANOS;
-      double probability = sendProbability * Math.max(adjustment, MIN_ADJUSTMENT);
-      sendProbability = wasIdle ? 1 : Math.min(Math.max(probability, MIN_SEND_PROBABILITY), 1);
       checkQueueGrowth(nowNanos);
       windowCount = isOverloaded(nowNanos) ? computeWindowCount(nowNanos) : MAX_UNANSWERED_COUNT;
       intervalEndNanos = nowNanos + INTERVAL_NANOS;
@@ -70,12 +55,12 @@ final class Throttle {
       overloadEndNanos = nowNanos + RECOVERY_NANOS;
       return false;
     }
-    return sendProbability == 1 || random.nextDouble() < sendProbability;
+    return admissionRate.allowsRequest(nowNanos, random);
   }
 
-  /** Forgets what was learned about a gateway that the connection has left. */
-  void endOverload() {
-    sendProbability = 1;
+  /** Forgets what was learned about the connection's previous gateway. */
+  void changeGateway(AdmissionRate gatewayRate) {
+    admissionRate = gatewayRate;
     overloadEndNanos = Long.MIN_VALUE;
     growthIntervalCount = 0;
     windowCount = MAX_UNANSWERED_COUNT;
@@ -110,6 +95,7 @@ final class Throttle {
 
   /** Records the gateway's answer to a request that {@link #allowsRequest} has let pass. */
   void recordAnswer(boolean isAdmitted) {
+    admissionRate.recordAnswer(isAdmitted);
     answerCount++;
     admissionCount += isAdmitted ? 1 : 0;
   }
@@ -120,7 +106,7 @@ final class Throttle {
   }
 
   private boolean isOverloaded(long nowNanos) {
-    return sendProbability < 1 || nowNanos < overloadEndNanos;
+    return admissionRate.isThrottling() || nowNanos < overloadEndNanos;
   }
 
   /** Applies Little's law. If the window itself limits the rate, the result is a larger window. */

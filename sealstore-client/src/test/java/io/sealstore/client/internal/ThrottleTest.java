@@ -37,6 +37,30 @@ class ThrottleTest {
   }
 
   @Test
+  void throttlesClientsWithSeparateConnectionsToOneGateway() {
+    var cluster = new ScriptedCluster();
+    int sentCount = 0;
+    for (int step = 0; step < 1000; step++) {
+      for (int count = 0; count < 10; count++) {
+        var unused =
+            cluster
+                .connection
+                .core
+                .createConnection(0)
+                .createClient()
+                .runTransaction(tx -> tx.get(Key.of("t", "p")));
+      }
+      for (; cluster.hasRequests(); sentCount++) {
+        long requestId = cluster.receiveRequest(ReadRequest.class).requestId();
+        cluster.sendReply(new Refusal(requestId, Refusal.Reason.OVERLOADED, ""));
+      }
+      cluster.advanceTime(1);
+    }
+
+    assertThat(sentCount).isLessThan(5000);
+  }
+
+  @Test
   void holdsBackNewTransactionsWhileGatewayIsSilent() {
     var cluster = new ScriptedCluster();
     for (int count = 0; count < 1100; count++) {
