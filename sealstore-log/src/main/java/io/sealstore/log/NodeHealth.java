@@ -9,7 +9,10 @@ public final class NodeHealth {
   /** Layout server: the epoch of the layout on its disk, or -1 until the disk has been read. */
   public long storedEpoch = -1;
 
-  /** Sequencer: the lowest offset that has not been granted. */
+  /** Layout server: whether a write of its state waits for disk space. */
+ public boolean isLayoutDiskFull;
+
+ /** Sequencer: the lowest offset that has not been granted. */
   public long nextOffset;
 
   /** Sequencer: the lowest offset that has not been released. */
@@ -65,8 +68,7 @@ public final class NodeHealth {
 
   public Health createSnapshot() {
     return new Health(
-        storedEpoch,
-        nextOffset,
+        storedEpoch, isLayoutDiskFull, nextOffset,
         watermark,
         isStorageReady,
         sealedEpoch,

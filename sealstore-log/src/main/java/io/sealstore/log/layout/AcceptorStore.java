@@ -1,5 +1,12 @@
 package io.sealstore.log.layout;
 
+import io.sealstore.log.disk.ReserveFile;
+import io.sealstore.log.disk.Directory;
+import java.io.IOException;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.DiskOwner;
@@ -11,9 +18,16 @@ import io.sealstore.protocol.runtime.Peer;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** Keeps the {@link AcceptorState} and the newest known layout on disk, one write at a time. */
+/** Keeps the {@link AcceptorState} and the newest known layout on disk, one write at a time. On a full disk a write waits for space, and so do the votes that depend on it. */
 final class AcceptorStore {
-  private final NodeContext context;
+  private static final Logger LOG = LoggerFactory.getLogger(AcceptorStore.class);
+
+ /** Half of it holds the two layouts of a state, with a thousand nodes each. */
+ private static final ReserveFile RESERVE_FILE = new ReserveFile("layout.reserve", 32 << 10);
+
+ private static final long RETRY_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+
+ private final NodeContext context;
   private final Disk disk;
   private final StateFile<AcceptorState> file;
 
@@ -34,15 +48,7 @@ final class AcceptorStore {
             "layout", AcceptorState.class, AcceptorState.FORMAT_VERSION, DiskOwner.of(context));
     context.layouts().addListener(_ -> storeNewestLayout());
     Member self = context.environment().getSelf();
-    disk.submit(
-        Disk.Queue.LAYOUT,
-        directory -> {
-          AcceptorState stored =
-              file.read(directory).orElse(AcceptorState.EMPTY).withStartRecord(self);
-          file.write(directory, stored);
-          return stored;
-        },
-        this::finishLoading);
+    disk.submit(Disk.Queue.LAYOUT, file::read, stored -> writeState(stored.orElse(AcceptorState.EMPTY).withStartRecord(self), this::finishLoading));
   }
 
   /** Returns whether the file has been read and holds the start record of this incarnation. */
@@ -95,15 +101,28 @@ final class AcceptorStore {
     isDirty = false;
     repliesAfterCurrentWrite.putAll(repliesAfterNextWrite);
     repliesAfterNextWrite.clear();
-    AcceptorState snapshot = state;
-    disk.submit(
-        Disk.Queue.LAYOUT,
-        directory -> {
-          file.write(directory, snapshot);
-          return snapshot;
-        },
-        this::finishWrite);
-  }
+    writeState(state, this::finishWrite); }
+
+ private void writeState(AcceptorState snapshot, Consumer<AcceptorState> onDurable) {
+  disk.submit(Disk.Queue.LAYOUT, directory -> tryWriteFile(directory, snapshot), isWritten -> {
+    if (!isWritten && !context.health().isLayoutDiskFull) {
+      LOG.error("The disk is full. This layout server does not vote until it has freeBytes={}", RESERVE_FILE.sizeBytes() / 2);
+    }
+    context.health().isLayoutDiskFull = !isWritten;
+    if (isWritten) { onDurable.accept(snapshot); } else {
+      context.environment().schedule(RETRY_INTERVAL_NANOS, () -> writeState(snapshot, onDurable));
+    }
+  });
+ }
+
+ /** The write frees the previous file, so the reserve can be taken back for the next one. */
+ private boolean tryWriteFile(Directory directory, AcceptorState snapshot) throws IOException {
+  RESERVE_FILE.releaseIfExhausted(directory);
+  if (directory.getFreeBytes() < RESERVE_FILE.sizeBytes() / 2) { return false; }
+  file.write(directory, snapshot);
+  if (directory.getFreeBytes() >= RESERVE_FILE.sizeBytes()) { RESERVE_FILE.allocateSpace(directory); }
+  return true;
+ }
 
   private void finishWrite(AcceptorState stored) {
     isWriting = false;

@@ -65,7 +65,8 @@ final class StatusReporter {
               "The cluster is not bootstrapped.",
               "Bootstrap a new cluster with 'sealstore bootstrap'. For an existing one, start its layout servers with their original disks."));
     }
-    List<NodeStatus> nodes =
+    addFullLayoutServers(problems);
+ List<NodeStatus> nodes =
         cluster.getTopology().nodes().stream()
             .map(node -> monitor.getNodeStatus(node.id()))
             .toList();
@@ -166,9 +167,7 @@ final class StatusReporter {
 
   private void addFullReaders(List<Problem> problems) {
     List<String> fullIds =
-        cluster.getTopology().getNodeIds(Role.READER).stream()
-            .filter(nodeId -> monitor.isUp(nodeId) && monitor.getHealth(nodeId).isMemoryFull())
-            .toList();
+        selectLiveNodeIds(Role.READER, Health::isMemoryFull);
     if (!fullIds.isEmpty()) {
       problems.add(
           new Problem(
@@ -179,10 +178,17 @@ final class StatusReporter {
     }
   }
 
-  private void addIncompleteRestore(List<Problem> problems) {
-    if (cluster.getTopology().getNodeIds(Role.READER).stream()
-        .filter(monitor::isUp)
-        .anyMatch(nodeId -> monitor.getHealth(nodeId).hasIncompleteRestore())) {
+  private void addFullLayoutServers(List<Problem> problems) {
+ List<String> fullIds = selectLiveNodeIds(Role.LAYOUT, Health::isLayoutDiskFull);
+ if (!fullIds.isEmpty()) { problems.add(new Problem("The disks of layout server nodes=" + fullIds + " are full, so they do not vote.", "Free some space in their data directories. They continue without a restart.")); }
+ }
+
+ private List<String> selectLiveNodeIds(Role role, Predicate<Health> isSelected) {
+  return cluster.getTopology().getNodeIds(role).stream().filter(nodeId -> monitor.isUp(nodeId) && isSelected.test(monitor.getHealth(nodeId))).toList();
+ }
+
+ private void addIncompleteRestore(List<Problem> problems) {
+    if (!selectLiveNodeIds(Role.READER, Health::hasIncompleteRestore).isEmpty()) {
       problems.add(
           new Problem(
               "The cluster holds an incomplete restore, and refuses reads.",

@@ -1,5 +1,6 @@
 package io.sealstore.log.storage;
 
+import java.util.function.LongSupplier;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.storage.file.EntryReader;
 import io.sealstore.log.storage.file.LocalLog;
@@ -21,7 +22,7 @@ final class ReadHandler {
   private final StorageSettings settings;
   private final LocalLog log;
   private final EntryCache cache;
-  private final EntryReader reader;
+  private final EntryReader reader; private final ReadLimiter limiter;
   private final Counter memoryReadCount;
   private final Counter diskReadCount;
   private final Counter dropCount;
@@ -32,11 +33,11 @@ final class ReadHandler {
       Disk disk,
       StorageSettings settings,
       LocalLog log,
-      EntryCache cache) {
+      EntryCache cache, LongSupplier appendedBytes) {
     this.disk = disk;
     this.settings = settings;
     this.log = log;
-    this.cache = cache;
+    this.cache = cache; this.limiter = new ReadLimiter(environment, settings, appendedBytes);
     this.reader = new EntryReader(settings.files());
     Metrics metrics = environment.getMetrics();
     this.memoryReadCount = metrics.getCounter("storage_memory_reads", "Reads without disk I/O");
@@ -50,7 +51,7 @@ final class ReadHandler {
       dropCount.increment();
       return;
     }
-    var plan = new ReadPlan(request, settings, log.getIndex(), cache);
+    var plan = new ReadPlan(request, limiter, log.getIndex(), cache);
     long requestId = request.requestId();
     if (!plan.needsDisk()) {
       memoryReadCount.increment();

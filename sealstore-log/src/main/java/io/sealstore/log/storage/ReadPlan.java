@@ -20,7 +20,7 @@ final class ReadPlan {
   private static final int MAX_ENTRY_COUNT = 8192;
   private static final byte[] ABSENT = new byte[0];
 
-  private final StorageSettings settings;
+  private final int maxReplyBytes; private final int maxReadBytes;
   private final TagRange tags;
 
   /** For each planned offset: the cached entry, {@link #ABSENT}, or null if it is on disk. */
@@ -32,8 +32,8 @@ final class ReadPlan {
   private long cachedBytes;
   private long replyBytes;
 
-  ReadPlan(ReadEntries request, StorageSettings settings, EntryIndex index, EntryCache cache) {
-    this.settings = settings;
+  ReadPlan(ReadEntries request, ReadLimiter limiter, EntryIndex index, EntryCache cache) {
+    this.maxReplyBytes = limiter.getMaxReplyBytes(); this.maxReadBytes = limiter.getMaxReadBytes();
     this.tags = request.tags();
     long diskBytes = 0;
     for (long offset : request.offsets()) {
@@ -50,8 +50,8 @@ final class ReadPlan {
       }
       // A queued plan keeps its cached entries from being collected.
       if (sources.size() == MAX_ENTRY_COUNT
-          || diskBytes >= settings.maxReadBytes()
-          || cachedBytes >= settings.maxReplyBytes()) {
+          || diskBytes >= maxReadBytes
+          || cachedBytes >= maxReplyBytes) {
         break;
       }
     }
@@ -78,7 +78,7 @@ final class ReadPlan {
     for (byte[] cachedEntry : sources) {
       byte[] entry = cachedEntry;
       if (entry == null) {
-        if (cursor.isReadLimitReached(settings.maxReadBytes())) {
+        if (cursor.isReadLimitReached(maxReadBytes)) {
           break;
         }
         EntryLocation location = locations.get(locationIndex++);
@@ -108,6 +108,6 @@ final class ReadPlan {
     byte[] selectedEntry = entry.length == 0 ? entry : Entries.selectFragments(entry, tags);
     replyEntries.add(selectedEntry);
     replyBytes += selectedEntry.length;
-    return replyBytes < settings.maxReplyBytes();
+    return replyBytes < maxReplyBytes;
   }
 }

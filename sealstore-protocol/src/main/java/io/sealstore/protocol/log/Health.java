@@ -6,6 +6,7 @@ import io.sealstore.protocol.BucketRange;
  * What the roles of one node report in a heartbeat. The fields of roles that it lacks are unset.
  *
  * @param storedEpoch layout server: the epoch of the layout on its disk, or -1 until that is read
+ * @param isLayoutDiskFull layout server: whether a write of its state waits for disk space
  * @param nextOffset sequencer: the lowest offset that has not been granted
  * @param watermark sequencer: the lowest offset that has not been released
  * @param isStorageReady storage: whether the disk has been opened
@@ -27,7 +28,7 @@ import io.sealstore.protocol.BucketRange;
  * @param isStopping whether the process is about to exit
  */
 public record Health(
-    long storedEpoch,
+    long storedEpoch, boolean isLayoutDiskFull,
     long nextOffset,
     long watermark,
     boolean isStorageReady,
@@ -47,8 +48,7 @@ public record Health(
     boolean isStopping) {
   /** The health of a node that has sent no heartbeat. */
   public static final Health UNKNOWN =
-      new Health(
-          -1,
+      new Health(-1, false,
           0,
           0,
           false,

@@ -72,7 +72,7 @@ final class LogLoader {
       }
     }
     // Nothing is changed before this point, so the disk of another node is refused intact.
-    SpaceMonitor.releaseReserveIfExhausted(directory, settings);
+    SpaceMonitor.createReserveFile(settings).releaseIfExhausted(directory);
     // Without the start record of an epoch whose records it lost, this disk counts as an old one.
     // More than f such disks then make a recovery refuse instead of deciding no-ops (rule 4).
     StorageState state =

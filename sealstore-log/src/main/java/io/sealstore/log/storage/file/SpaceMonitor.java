@@ -1,5 +1,6 @@
 package io.sealstore.log.storage.file;
 
+import io.sealstore.log.disk.ReserveFile;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.NodeContext;
@@ -29,7 +30,7 @@ final class SpaceMonitor {
   /** The least share of the node's space that is reserved, also while no reader reports a size. */
   private static final double MIN_RESERVE_SHARE = 0.2;
 
-  private static final String RESERVE_FILE_NAME = "storage.reserve";
+  
 
   private final NodeContext context;
   private final Disk disk;
@@ -63,15 +64,7 @@ final class SpaceMonitor {
     context.environment().addMessageHandler(DiskReserve.class, (_, report) -> reserve = report);
   }
 
-  /** Returns the free space, after deleting the reserve file if almost none is left. */
-  static long releaseReserveIfExhausted(Directory directory, FileSettings settings)
-      throws IOException {
-    long freeBytes = directory.getFreeBytes();
-    if (freeBytes < settings.reserveFileBytes()) {
-      directory.deleteFile(RESERVE_FILE_NAME);
-    }
-    return freeBytes;
-  }
+static ReserveFile createReserveFile(FileSettings settings) { return new ReserveFile("storage.reserve", settings.reserveFileBytes()); }
 
   /** Starts to poll the free space, and runs {@code onFirstResult} once it is known. */
   void start(Runnable onFirstResult) {
@@ -131,15 +124,9 @@ final class SpaceMonitor {
   }
 
   private long pollDisk(Directory directory, boolean hadReserveFile) throws IOException {
-    long measuredBytes = releaseReserveIfExhausted(directory, settings);
+    ReserveFile reserveFile = createReserveFile(settings); long measuredBytes = reserveFile.releaseIfExhausted(directory);
     if (!hadReserveFile && canCreateReserveFile(measuredBytes)) {
-      try (DiskFile file = directory.openFile(RESERVE_FILE_NAME)) {
-        if (file.getSize() < settings.reserveFileBytes()) {
-          file.write(ByteBuffer.allocate(settings.reserveFileBytes()), 0);
-          file.sync();
-        }
-      }
-    }
+reserveFile.allocateSpace(directory); }
     return measuredBytes;
   }
 

@@ -1,0 +1,29 @@
+package io.sealstore.log.disk;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/**
+ * A file of zeros whose space a role takes back when another program fills the file system. Its
+ * methods block, so they run in disk tasks.
+ */
+public record ReserveFile(String name, int sizeBytes) {
+  /** Allocates the file unless it is complete. The file system must have room for it. */
+  public void allocateSpace(Directory directory) throws IOException {
+    try (DiskFile file = directory.openFile(name)) {
+      if (file.getSize() < sizeBytes) {
+        file.write(ByteBuffer.allocate(sizeBytes), 0);
+        file.sync();
+      }
+    }
+  }
+
+  /** Deletes the file if less than its size is free. Returns the free space before that. */
+  public long releaseIfExhausted(Directory directory) throws IOException {
+    long freeBytes = directory.getFreeBytes();
+    if (freeBytes < sizeBytes) {
+      directory.deleteFile(name);
+    }
+    return freeBytes;
+  }
+}

@@ -1,0 +1,58 @@
+package io.sealstore.transaction.checkpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CheckpointCycleTest {
+  private static final long MIN_LOG_BYTES = CheckpointSettings.DEFAULT.minLogBytes();
+  private static final long GB = 1_000_000_000;
+
+  @Test
+  void writesHalfAByteOfCheckpointPerLogByteOnLargeDisks() {
+    var cycle = CheckpointCycle.create(MIN_LOG_BYTES, GB, 4, Long.MAX_VALUE);
+
+    assertThat(cycle).isEqualTo(new CheckpointCycle(2 * GB, GB / 2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4, 8})
+  void boundsLogThatRestartReplays(int shardCount) {
+    var cycle = CheckpointCycle.create(MIN_LOG_BYTES, 5 * GB, shardCount, Long.MAX_VALUE);
+
+    assertThat(cycle.intervalBytes() + cycle.windowBytes()).isBetween(9 * GB, 10 * GB);
+  }
+
+  @Test
+  void shortensIntervalForSmallDisksButNotWithoutBound() {
+    assertThat(CheckpointCycle.create(MIN_LOG_BYTES, 4 * GB, 1, 16 * GB).intervalBytes())
+        .isBetween(3 * GB, 4 * GB);
+    assertThat(CheckpointCycle.create(MIN_LOG_BYTES, 4 * GB, 1, 0).intervalBytes())
+        .isEqualTo(2 * GB);
+  }
+
+  @Test
+  void spreadsShardsEvenlyAfterSimultaneousCheckpoints() {
+    var cycle = new CheckpointCycle(800, 200);
+    long[] startLogBytesByShard = new long[8];
+    List<Long> starts = new ArrayList<>();
+
+    for (long logBytes = 0; logBytes < 8 * cycle.intervalBytes(); logBytes++) {
+      for (int shard = 0; shard < startLogBytesByShard.length; shard++) {
+        if (logBytes >= cycle.computeDueLogBytes(shard, startLogBytesByShard)) {
+          assertThat(logBytes - startLogBytesByShard[shard]).isBetween(480L, 800L);
+          startLogBytesByShard[shard] = logBytes;
+          starts.add(logBytes);
+        }
+      }
+    }
+
+    for (int index = starts.size() / 2; index < starts.size(); index++) {
+      assertThat(starts.get(index) - starts.get(index - 1)).isEqualTo(100);
+    }
+  }
+}
