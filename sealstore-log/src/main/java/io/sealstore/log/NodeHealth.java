@@ -10,9 +10,9 @@ public final class NodeHealth {
   public long storedEpoch = -1;
 
   /** Layout server: whether a write of its state waits for disk space. */
- public boolean isLayoutDiskFull;
+  public boolean isLayoutDiskFull;
 
- /** Sequencer: the lowest offset that has not been granted. */
+  /** Sequencer: the lowest offset that has not been granted. */
   public long nextOffset;
 
   /** Sequencer: the lowest offset that has not been released. */
@@ -42,7 +42,7 @@ public final class NodeHealth {
   /** Reader: the last offset that it has applied. */
   public long appliedOffset;
 
-  /** Reader: the expected size of all shards' next checkpoints. */
+  /** Reader: the expected size of its shard's next checkpoint. */
   public long checkpointBytes;
 
   /** Reader: whether it answers reads. */
@@ -68,7 +68,9 @@ public final class NodeHealth {
 
   public Health createSnapshot() {
     return new Health(
-        storedEpoch, isLayoutDiskFull, nextOffset,
+        storedEpoch,
+        isLayoutDiskFull,
+        nextOffset,
         watermark,
         isStorageReady,
         sealedEpoch,

@@ -39,7 +39,8 @@ final class RoleReadiness {
   }
 
   private static boolean isLayoutServerReady(Layout layout, Member self, NodeHealth health) {
-    return health.storedEpoch >= 0 && !health.isLayoutDiskFull
+    return health.storedEpoch >= 0
+        && !health.isLayoutDiskFull
         && layout.layoutServers().hasNode(self.nodeId()) == layout.layoutServers().isNamed(self);
   }
 

@@ -1,7 +1,5 @@
 package io.sealstore.simulator;
 
-import java.util.ArrayList;
-import io.sealstore.protocol.log.Member;
 import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -13,6 +11,7 @@ import io.sealstore.client.NotAppliedException;
 import io.sealstore.log.storage.StorageSettings;
 import io.sealstore.log.storage.file.FileSettings;
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.LayoutMessage.DiskBudget;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.disk.SimulatedDirectory;
@@ -20,6 +19,7 @@ import io.sealstore.simulator.runtime.Simulation;
 import io.sealstore.transaction.checkpoint.CheckpointSettings;
 import io.sealstore.transaction.reader.ReaderSettings;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -125,61 +125,69 @@ class FullDiskScenarioTest {
   }
 
   @Test
- void changesEpochWithLayoutServersOnFullDisks() {
-   try (var cluster = SimulatedCluster.startCluster(7, ClusterSpec.of(1, 1, 1, 0))) {
-     cluster.getNodes(Role.LAYOUT).forEach(node -> node.getDirectory().limitFreeBytes(0));
+  void changesEpochWithLayoutServersOnFullDisks() {
+    try (var cluster = SimulatedCluster.startCluster(7, ClusterSpec.of(1, 1, 1, 0))) {
+      cluster.getNodes(Role.LAYOUT).forEach(node -> node.getDirectory().limitFreeBytes(0));
 
-     cluster.getSequencer().kill();
+      cluster.getSequencer().kill();
 
-     new ScenarioClient(cluster).commitRecord(0, 10);
-     assertThat(cluster.getLayout().epoch()).isEqualTo(2);
-   }
- }
+      new ScenarioClient(cluster).commitRecord(0, 10);
+      assertThat(cluster.getLayout().epoch()).isEqualTo(2);
+    }
+  }
 
- @Test
- void reportsLayoutServerThatStartsOnFullDiskAndWaitsForSpace() {
-   try (var cluster = SimulatedCluster.startCluster(8, ClusterSpec.of(1, 1, 1, 0))) {
-     SimulatedNode node = cluster.getNode("layout-2");
-     node.replaceDirectory(new SimulatedDirectory(cluster.getSimulation()));
-     node.getDirectory().limitFreeBytes(0);
-     node.start();
-     Member incarnation = node.findMember();
-     cluster.runFor(Duration.ofSeconds(3));
+  @Test
+  void reportsLayoutServerThatStartsOnFullDiskAndWaitsForSpace() {
+    try (var cluster = SimulatedCluster.startCluster(8, ClusterSpec.of(1, 1, 1, 0))) {
+      SimulatedNode node = cluster.getNode("layout-2");
+      node.replaceDirectory(new SimulatedDirectory(cluster.getSimulation()));
+      node.getDirectory().limitFreeBytes(0);
+      node.start();
+      Member incarnation = node.findMember();
+      cluster.runFor(Duration.ofSeconds(3));
 
-     assertThat(cluster.fetchStatus().orElseThrow().problems()).anyMatch(problem -> problem.cause().contains("nodes=[layout-2] are full"));
+      assertThat(cluster.fetchStatus().orElseThrow().problems())
+          .anyMatch(problem -> problem.cause().contains("nodes=[layout-2] are full"));
 
-     node.getDirectory().removeSpaceLimit();
-     cluster.pollUntil("the status has no problem", () -> cluster.fetchStatus().filter(status -> status.problems().isEmpty()).isPresent());
-     assertThat(node.findMember()).isEqualTo(incarnation);
-     
-   }
- }
+      node.getDirectory().removeSpaceLimit();
+      cluster.pollUntil(
+          "the status has no problem",
+          () -> cluster.fetchStatus().filter(status -> status.problems().isEmpty()).isPresent());
+      assertThat(node.findMember()).isEqualTo(incarnation);
+    }
+  }
 
- @Test
- void writesCheckpointsOfAllShardsAsEvenShareOfLog() {
-   ClusterSpec spec = withCheckpointInterval(ClusterSpec.of(1, 1, 4, 0), 64 << 10);
-   try (var cluster = startOnSharedFileSystem(spec, 100, /* hasBudget= */ true)) {
-     var client = new ScenarioClient(cluster);
-     int sampleCommitCount = RECORD_COUNT / 5;
-     List<Long> sampleBytes = new ArrayList<>();
-     for (int sample = 0; sample < 50; sample++) {
-       long startBytes = sumCheckpointBytes(cluster);
-       for (int index = 0; index < sampleCommitCount; index++) {
-         client.commitRecord((sample * sampleCommitCount + index) % RECORD_COUNT, RECORD_BYTES);
-       }
-       sampleBytes.add(sumCheckpointBytes(cluster) - startBytes);
-     }
+  @Test
+  void writesCheckpointsOfAllShardsAsEvenShareOfLog() {
+    ClusterSpec spec = withCheckpointInterval(ClusterSpec.of(1, 1, 4, 0), 64 << 10);
+    try (var cluster = startOnSharedFileSystem(spec, 100, /* hasBudget= */ true)) {
+      var client = new ScenarioClient(cluster);
+      int sampleCommitCount = RECORD_COUNT / 5;
+      List<Long> sampleBytes = new ArrayList<>();
+      for (int sample = 0; sample < 50; sample++) {
+        long startBytes = sumCheckpointBytes(cluster);
+        for (int index = 0; index < sampleCommitCount; index++) {
+          client.commitRecord((sample * sampleCommitCount + index) % RECORD_COUNT, RECORD_BYTES);
+        }
+        sampleBytes.add(sumCheckpointBytes(cluster) - startBytes);
+      }
 
-     // The starts take three cycles to spread. Unstaggered shards would alternate between 0 and 2 bytes per log byte.
-     assertThat(sampleBytes.subList(35, 50)).allSatisfy(sizeBytes -> assertThat((double) sizeBytes / (sampleCommitCount * RECORD_BYTES)).isBetween(0.25, 0.75));
-   }
- }
+      // The starts take three cycles to spread. Unstaggered shards would alternate between 0 and 2
+      // bytes per log byte.
+      assertThat(sampleBytes.subList(35, 50))
+          .allSatisfy(sizeBytes ->
+              assertThat((double) sizeBytes / (sampleCommitCount * RECORD_BYTES))
+                  .isBetween(0.25, 0.75));
+    }
+  }
 
- private static long sumCheckpointBytes(SimulatedCluster cluster) {
-   return cluster.getNodes(Role.READER).stream().mapToLong(node -> node.getCounter("checkpoint_written_bytes")).sum();
- }
+  private static long sumCheckpointBytes(SimulatedCluster cluster) {
+    return cluster.getNodes(Role.READER).stream()
+        .mapToLong(node -> node.getCounter("checkpoint_written_bytes"))
+        .sum();
+  }
 
- /** With 5.6 checkpoints of space per replica, as for 40M records on 75 GB, and with less. */
+  /** With 5.6 checkpoints of space per replica, as for 40M records on 75 GB, and with less. */
   @ParameterizedTest(name = "{0} stripes, {1} shards")
   @CsvSource({"1, 1, 5.6", "1, 2, 5.6", "1, 4, 4.5", "3, 4, 6"})
   void refusesNoCommitOnSharedFileSystem(

@@ -1,33 +1,37 @@
 package io.sealstore.log.layout;
 
-import io.sealstore.log.disk.ReserveFile;
-import io.sealstore.log.disk.Directory;
-import java.io.IOException;
-import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.sealstore.log.NodeContext;
+import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.DiskOwner;
+import io.sealstore.log.disk.ReserveFile;
 import io.sealstore.log.disk.StateFile;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Peer;
+import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Keeps the {@link AcceptorState} and the newest known layout on disk, one write at a time. On a full disk a write waits for space, and so do the votes that depend on it. */
+/**
+ * Keeps the {@link AcceptorState} and the newest known layout on disk, one write at a time. On a
+ * full disk a write waits for space, and so do the votes that depend on it.
+ */
 final class AcceptorStore {
   private static final Logger LOG = LoggerFactory.getLogger(AcceptorStore.class);
 
- /** Half of it holds the two layouts of a state, with a thousand nodes each. */
- private static final ReserveFile RESERVE_FILE = new ReserveFile("layout.reserve", 32 << 10);
+  /** Half of it holds the two layouts of a state, with a thousand nodes each. */
+  private static final ReserveFile RESERVE_FILE = new ReserveFile("layout.reserve", 32 << 10);
 
- private static final long RETRY_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+  private static final long RETRY_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
 
- private final NodeContext context;
+  private final NodeContext context;
   private final Disk disk;
   private final StateFile<AcceptorState> file;
 
@@ -48,7 +52,12 @@ final class AcceptorStore {
             "layout", AcceptorState.class, AcceptorState.FORMAT_VERSION, DiskOwner.of(context));
     context.layouts().addListener(_ -> storeNewestLayout());
     Member self = context.environment().getSelf();
-    disk.submit(Disk.Queue.LAYOUT, file::read, stored -> writeState(stored.orElse(AcceptorState.EMPTY).withStartRecord(self), this::finishLoading));
+    disk.submit(
+        Disk.Queue.LAYOUT,
+        file::read,
+        stored ->
+            writeState(
+                stored.orElse(AcceptorState.EMPTY).withStartRecord(self), this::finishLoading));
   }
 
   /** Returns whether the file has been read and holds the start record of this incarnation. */
@@ -101,28 +110,42 @@ final class AcceptorStore {
     isDirty = false;
     repliesAfterCurrentWrite.putAll(repliesAfterNextWrite);
     repliesAfterNextWrite.clear();
-    writeState(state, this::finishWrite); }
+    writeState(state, this::finishWrite);
+  }
 
- private void writeState(AcceptorState snapshot, Consumer<AcceptorState> onDurable) {
-  disk.submit(Disk.Queue.LAYOUT, directory -> tryWriteFile(directory, snapshot), isWritten -> {
-    if (!isWritten && !context.health().isLayoutDiskFull) {
-      LOG.error("The disk is full. This layout server does not vote until it has freeBytes={}", RESERVE_FILE.sizeBytes() / 2);
-    }
-    context.health().isLayoutDiskFull = !isWritten;
-    if (isWritten) { onDurable.accept(snapshot); } else {
-      context.environment().schedule(RETRY_INTERVAL_NANOS, () -> writeState(snapshot, onDurable));
-    }
-  });
- }
+  private void writeState(AcceptorState snapshot, Consumer<AcceptorState> onDurable) {
+    disk.submit(
+        Disk.Queue.LAYOUT,
+        directory -> tryWriteFile(directory, snapshot),
+        isWritten -> {
+          if (!isWritten && !context.health().isLayoutDiskFull) {
+            LOG.error(
+                "The disk is full. This layout server does not vote until it has freeBytes={}",
+                RESERVE_FILE.sizeBytes() / 2);
+          }
+          context.health().isLayoutDiskFull = !isWritten;
+          if (isWritten) {
+            onDurable.accept(snapshot);
+          } else {
+            context
+                .environment()
+                .schedule(RETRY_INTERVAL_NANOS, () -> writeState(snapshot, onDurable));
+          }
+        });
+  }
 
- /** The write frees the previous file, so the reserve can be taken back for the next one. */
- private boolean tryWriteFile(Directory directory, AcceptorState snapshot) throws IOException {
-  RESERVE_FILE.releaseIfExhausted(directory);
-  if (directory.getFreeBytes() < RESERVE_FILE.sizeBytes() / 2) { return false; }
-  file.write(directory, snapshot);
-  if (directory.getFreeBytes() >= RESERVE_FILE.sizeBytes()) { RESERVE_FILE.allocateSpace(directory); }
-  return true;
- }
+  /** The write frees the previous file, so the reserve can be taken back for the next one. */
+  private boolean tryWriteFile(Directory directory, AcceptorState snapshot) throws IOException {
+    RESERVE_FILE.releaseIfExhausted(directory);
+    if (directory.getFreeBytes() < RESERVE_FILE.sizeBytes() / 2) {
+      return false;
+    }
+    file.write(directory, snapshot);
+    if (directory.getFreeBytes() >= RESERVE_FILE.sizeBytes()) {
+      RESERVE_FILE.allocateSpace(directory);
+    }
+    return true;
+  }
 
   private void finishWrite(AcceptorState stored) {
     isWriting = false;

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.DiskSpace;
-import io.sealstore.protocol.log.Health;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.LayoutMessage.DiskBudget;
 import io.sealstore.protocol.message.LayoutMessage.DiskReserve;
@@ -16,6 +15,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Tells storage nodes how much space the next checkpoints need, and readers how much log the disks
@@ -30,7 +30,6 @@ final class DiskBudgetReporter {
   private final Set<String> informedNodeIds = new HashSet<>();
 
   private DiskBudget budget = DiskBudget.UNLIMITED;
-  private long stripeCheckpointBytes;
 
   DiskBudgetReporter(Environment environment, ClusterView cluster, NodeMonitor monitor) {
     this.cluster = cluster;
@@ -53,7 +52,9 @@ final class DiskBudgetReporter {
           replicaIdsByFileSystem.getOrDefault(heartbeat.health().disk().fileSystemId(), Set.of());
       // A spare is judged by the share that it would have in addition to the replicas.
       int shareCount = replicaIds.size() + (replicaIds.contains(node.id()) ? 0 : 1);
-      sender.send(new DiskReserve(stripeCheckpointBytes, shareCount));
+      sender.send(
+          new DiskReserve(
+              budget.checkpointBytes() / cluster.getLayout().stripes().size(), shareCount));
     }
   }
 
@@ -75,15 +76,15 @@ final class DiskBudgetReporter {
             Math.min(headroomBytes, stripeCount * (disk.capacityBytes() - disk.storedBytes()));
       }
     }
-    budget = new DiskBudget(capacityBytes, headroomBytes);
-    stripeCheckpointBytes = findCheckpointBytes() / Math.max(1, stripeCount);
+    budget = new DiskBudget(capacityBytes, headroomBytes, sumCheckpointBytes());
   }
 
-  private long findCheckpointBytes() {
-    return cluster.getTopology().getNodeIds(Role.READER).stream()
-        .map(monitor::getHealth)
-        .mapToLong(Health::checkpointBytes)
-        .max()
-        .orElse(0);
+  private long sumCheckpointBytes() {
+    Map<Integer, Long> bytesByShard = new TreeMap<>();
+    for (Topology.Node reader : cluster.getTopology().getNodes(Role.READER)) {
+      bytesByShard.merge(
+          reader.shard(), monitor.getHealth(reader.id()).checkpointBytes(), Math::max);
+    }
+    return bytesByShard.values().stream().mapToLong(Long::longValue).sum();
   }
 }

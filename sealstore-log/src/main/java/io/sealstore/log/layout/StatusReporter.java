@@ -66,7 +66,7 @@ final class StatusReporter {
               "Bootstrap a new cluster with 'sealstore bootstrap'. For an existing one, start its layout servers with their original disks."));
     }
     addFullLayoutServers(problems);
- List<NodeStatus> nodes =
+    List<NodeStatus> nodes =
         cluster.getTopology().nodes().stream()
             .map(node -> monitor.getNodeStatus(node.id()))
             .toList();
@@ -166,8 +166,7 @@ final class StatusReporter {
   }
 
   private void addFullReaders(List<Problem> problems) {
-    List<String> fullIds =
-        selectLiveNodeIds(Role.READER, Health::isMemoryFull);
+    List<String> fullIds = selectLiveNodeIds(Role.READER, Health::isMemoryFull);
     if (!fullIds.isEmpty()) {
       problems.add(
           new Problem(
@@ -179,15 +178,22 @@ final class StatusReporter {
   }
 
   private void addFullLayoutServers(List<Problem> problems) {
- List<String> fullIds = selectLiveNodeIds(Role.LAYOUT, Health::isLayoutDiskFull);
- if (!fullIds.isEmpty()) { problems.add(new Problem("The disks of layout server nodes=" + fullIds + " are full, so they do not vote.", "Free some space in their data directories. They continue without a restart.")); }
- }
+    List<String> fullIds = selectLiveNodeIds(Role.LAYOUT, Health::isLayoutDiskFull);
+    if (!fullIds.isEmpty()) {
+      problems.add(
+          new Problem(
+              "The disks of layout server nodes=" + fullIds + " are full, so they do not vote.",
+              "Free some space in their data directories. They continue without a restart."));
+    }
+  }
 
- private List<String> selectLiveNodeIds(Role role, Predicate<Health> isSelected) {
-  return cluster.getTopology().getNodeIds(role).stream().filter(nodeId -> monitor.isUp(nodeId) && isSelected.test(monitor.getHealth(nodeId))).toList();
- }
+  private List<String> selectLiveNodeIds(Role role, Predicate<Health> isSelected) {
+    return cluster.getTopology().getNodeIds(role).stream()
+        .filter(nodeId -> monitor.isUp(nodeId) && isSelected.test(monitor.getHealth(nodeId)))
+        .toList();
+  }
 
- private void addIncompleteRestore(List<Problem> problems) {
+  private void addIncompleteRestore(List<Problem> problems) {
     if (!selectLiveNodeIds(Role.READER, Health::hasIncompleteRestore).isEmpty()) {
       problems.add(
           new Problem(

@@ -1,6 +1,5 @@
 package io.sealstore.log.storage;
 
-import java.util.function.LongSupplier;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.storage.file.EntryReader;
 import io.sealstore.log.storage.file.LocalLog;
@@ -10,6 +9,7 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
+import java.util.function.LongSupplier;
 
 /**
  * Answers {@link ReadEntries} for any epoch, as a member or not. An overloaded node drops the
@@ -22,7 +22,8 @@ final class ReadHandler {
   private final StorageSettings settings;
   private final LocalLog log;
   private final EntryCache cache;
-  private final EntryReader reader; private final ReadLimiter limiter;
+  private final EntryReader reader;
+  private final ReadLimiter limiter;
   private final Counter memoryReadCount;
   private final Counter diskReadCount;
   private final Counter dropCount;
@@ -33,11 +34,13 @@ final class ReadHandler {
       Disk disk,
       StorageSettings settings,
       LocalLog log,
-      EntryCache cache, LongSupplier appendedBytes) {
+      EntryCache cache,
+      LongSupplier appendedBytes) {
     this.disk = disk;
     this.settings = settings;
     this.log = log;
-    this.cache = cache; this.limiter = new ReadLimiter(environment, settings, appendedBytes);
+    this.cache = cache;
+    this.limiter = new ReadLimiter(environment, settings, appendedBytes);
     this.reader = new EntryReader(settings.files());
     Metrics metrics = environment.getMetrics();
     this.memoryReadCount = metrics.getCounter("storage_memory_reads", "Reads without disk I/O");

@@ -20,7 +20,8 @@ final class ReadPlan {
   private static final int MAX_ENTRY_COUNT = 8192;
   private static final byte[] ABSENT = new byte[0];
 
-  private final int maxReplyBytes; private final int maxReadBytes;
+  private final int maxReplyBytes;
+  private final int maxReadBytes;
   private final TagRange tags;
 
   /** For each planned offset: the cached entry, {@link #ABSENT}, or null if it is on disk. */
@@ -33,7 +34,8 @@ final class ReadPlan {
   private long replyBytes;
 
   ReadPlan(ReadEntries request, ReadLimiter limiter, EntryIndex index, EntryCache cache) {
-    this.maxReplyBytes = limiter.getMaxReplyBytes(); this.maxReadBytes = limiter.getMaxReadBytes();
+    this.maxReplyBytes = limiter.getMaxReplyBytes();
+    this.maxReadBytes = limiter.getMaxReadBytes();
     this.tags = request.tags();
     long diskBytes = 0;
     for (long offset : request.offsets()) {

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches and stores missing entries. Its rate grows with the append rate, so that it catches up
- * under any load, but it fetches only while its earlier copies are durable. At most one reply per batch is therefore ahead of a new entry, however slow the link or the disk is.
+ * under any load, but it fetches only while its earlier copies are durable. At most one reply per
+ * batch is therefore ahead of a new entry, however slow the link or the disk is.
  */
 final class RepairQueue {
   private static final int MAX_BATCH_COUNT = 2;
@@ -41,7 +42,13 @@ final class RepairQueue {
     public void handleEntries(String sourceNodeId, List<FetchedEntry> entries) {
       fetch = null;
       for (FetchedEntry entry : entries) {
-        storeEntry(query.epoch(), entry); } undurableReplyCount++; log.runWhenDurable(() -> { undurableReplyCount--; startFetches(); });
+        storeEntry(query.epoch(), entry);
+      }
+      undurableReplyCount++;
+      log.runWhenDurable(() -> {
+        undurableReplyCount--;
+        startFetches();
+      });
     }
 
     @Override
@@ -61,7 +68,8 @@ final class RepairQueue {
   private final List<Batch> batches = new ArrayList<>();
   private final Counter repairedCount;
   private final Counter repairedBytes;
-  private int undurableReplyCount; private long budgetBytes;
+  private int undurableReplyCount;
+  private long budgetBytes;
   private long lastRefillNanos;
   private long lastAppendedBytes;
 
@@ -127,7 +135,8 @@ final class RepairQueue {
   }
 
   private boolean isThrottled() {
-    return budgetBytes <= 0 || undurableReplyCount > 0
+    return budgetBytes <= 0
+        || undurableReplyCount > 0
         || log.getBacklogBytes() > settings.maxBacklogBytes() / 8
         || !log.hasSpace(0, /* mayUseReserve= */ false);
   }

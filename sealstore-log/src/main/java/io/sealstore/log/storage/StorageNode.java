@@ -20,7 +20,9 @@ public final class StorageNode {
           var releases = new ReleaseTracker(context, /* isContinuous= */ false);
           var cache = new EntryCache(settings.cacheBytes());
           var writes = new WriteHandler(context, settings, log, cache, publisher);
-          new ReadHandler(context.environment(), disk, settings, log, cache, writes::getReceivedBytes); new SealHandler(context.environment(), settings, log, releases);
+          new ReadHandler(
+              context.environment(), disk, settings, log, cache, writes::getReceivedBytes);
+          new SealHandler(context.environment(), settings, log, releases);
           new TrimHandler(context, log, releases);
           new LogRepairer(context, settings, log, releases, writes::getReceivedBytes);
           new LogScrubber(context, disk, settings, log);

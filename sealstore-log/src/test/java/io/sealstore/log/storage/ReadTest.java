@@ -52,14 +52,19 @@ class ReadTest {
 
   @Test
   void limitsReplyToTenMillisecondsOfAppends() {
- long[] offsets = LongStream.range(1, 101).toArray();
- for (long offset = 1; offset <= 100; offset++) { node.writeEntries(1, offset, offset + 1); fixture.runFor(1); }
+    long[] offsets = LongStream.range(1, 101).toArray();
+    for (long offset = 1; offset <= 100; offset++) {
+      node.writeEntries(1, offset, offset + 1);
+      fixture.runFor(1);
+    }
 
- assertThat(node.readEntries(1, offsets)).hasSize(5);
- }
+    assertThat(node.readEntries(1, offsets)).hasSize(5);
+  }
 
- @Test
- void boundsReplySizeAndBytesRead() { node.writeEntries(1, 1, 101); fixture.runFor(200);
+  @Test
+  void boundsReplySizeAndBytesRead() {
+    node.writeEntries(1, 1, 101);
+    fixture.runFor(200);
     long[] offsets = LongStream.range(1, 101).toArray();
 
     assertThat(node.readEntries(1, offsets)).hasSize(SETTINGS.maxReplyBytes() / ENTRY_BYTES);

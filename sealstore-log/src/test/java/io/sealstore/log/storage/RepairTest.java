@@ -1,11 +1,11 @@
 package io.sealstore.log.storage;
 
-import io.sealstore.log.disk.Disk.Queue;
 import static io.sealstore.log.storage.StorageFixture.SETTINGS;
 import static io.sealstore.log.storage.StorageFixture.createEntry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.log.MemoryDirectory;
+import io.sealstore.log.disk.Disk.Queue;
 import io.sealstore.log.storage.StorageFixture.Node;
 import io.sealstore.log.storage.file.DamagedEntryException;
 import io.sealstore.protocol.log.Segment;
@@ -51,19 +51,20 @@ class RepairTest {
   }
 
   @Test
- void fetchesNothingMoreWhileCopiesAwaitSlowDisk() {
-  fixture.startMember(SETTINGS).writeEntries(1, 1, 2001);
-  fixture.runFor(200);
-  Node spare = fixture.startNode("b");
-  spare.stallQueue(Queue.LOG, 1000);
-  spare.deliver(fixture.createLayout(2, List.of(createSegment(2001)), spare));
+  void fetchesNothingMoreWhileCopiesAwaitSlowDisk() {
+    fixture.startMember(SETTINGS).writeEntries(1, 1, 2001);
+    fixture.runFor(200);
+    Node spare = fixture.startNode("b");
+    spare.stallQueue(Queue.LOG, 1000);
+    spare.deliver(fixture.createLayout(2, List.of(createSegment(2001)), spare));
 
-  fixture.runFor(900);
+    fixture.runFor(900);
 
-  assertThat(spare.getMetric("storage_repaired_bytes_total")).isEqualTo(SETTINGS.maxReplyBytes());
- }
+    assertThat(spare.getMetric("storage_repaired_bytes_total")).isEqualTo(SETTINGS.maxReplyBytes());
+  }
 
- @Test void repairsReleasedEntryWithoutAcknowledgingIt() {
+  @Test
+  void repairsReleasedEntryWithoutAcknowledgingIt() {
     Node source = fixture.startNode("a");
     Node member = fixture.startNode("b");
     source.deliver(fixture.createLayout(1, List.of(), source, member));

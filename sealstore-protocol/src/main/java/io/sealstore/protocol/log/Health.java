@@ -18,7 +18,7 @@ import io.sealstore.protocol.BucketRange;
  * @param disk storage: how much log it holds and can hold
  * @param trimOffset storage: lower offsets are trimmed
  * @param appliedOffset reader: the last applied offset
- * @param checkpointBytes reader: the expected size of all shards' next checkpoints
+ * @param checkpointBytes reader: the expected size of its shard's next checkpoint
  * @param isReaderServing reader: whether it answers reads
  * @param isMemoryFull reader: whether its records exceed its memory limit
  * @param hasIncompleteRestore reader: whether the restore of a backup has begun and not finished
@@ -28,7 +28,8 @@ import io.sealstore.protocol.BucketRange;
  * @param isStopping whether the process is about to exit
  */
 public record Health(
-    long storedEpoch, boolean isLayoutDiskFull,
+    long storedEpoch,
+    boolean isLayoutDiskFull,
     long nextOffset,
     long watermark,
     boolean isStorageReady,
@@ -48,7 +49,9 @@ public record Health(
     boolean isStopping) {
   /** The health of a node that has sent no heartbeat. */
   public static final Health UNKNOWN =
-      new Health(-1, false,
+      new Health(
+          -1,
+          false,
           0,
           0,
           false,

@@ -147,10 +147,12 @@ public sealed interface LayoutMessage extends Message {
    *
    * @param capacityBytes the size of the whole log at which the first replica becomes full
    * @param headroomBytes how much the log can grow until then
+   * @param checkpointBytes the expected size of all shards' next checkpoints
    */
   @WireId(159)
-  record DiskBudget(long capacityBytes, long headroomBytes) implements LayoutMessage {
-    public static final DiskBudget UNLIMITED = new DiskBudget(Long.MAX_VALUE, Long.MAX_VALUE);
+  record DiskBudget(long capacityBytes, long headroomBytes, long checkpointBytes)
+      implements LayoutMessage {
+    public static final DiskBudget UNLIMITED = new DiskBudget(Long.MAX_VALUE, Long.MAX_VALUE, 0);
 
     /** Returns whether less than {@code share} of the capacity is left. */
     public boolean hasHeadroomBelow(double share) {

@@ -139,7 +139,7 @@ final class CheckpointScheduler {
     appender.recordAppliedOffset(getAppliedOffset());
     CheckpointCatalog.Checkpoint last = catalog.getOldestCheckpoint(buckets);
     long growthBytes = state.replayer().getLogBytes() - last.header().startLogBytes();
-    health.checkpointBytes = Math.max(catalog.getTotalBytes(), shardCount * state.estimateBytes());
+    health.checkpointBytes = state.estimateBytes();
     cycle = planCycle();
     int shard = BucketRange.getShard(buckets.from(), shardCount);
     long dueLogBytes = cycle.computeDueLogBytes(shard, catalog.listStartLogBytes(shardCount));
@@ -177,9 +177,14 @@ final class CheckpointScheduler {
         : planned;
   }
 
+  /** During a bulk load the records outgrow the last checkpoints, so the estimates count too. */
   private CheckpointCycle createCycle(long capacityBytes) {
+    long checkpointBytes =
+        Math.max(
+            catalog.getTotalBytes(),
+            Math.max(health.checkpointBytes, diskPressure.getBudget().checkpointBytes()));
     return CheckpointCycle.create(
-        settings.minLogBytes(), health.checkpointBytes, shardCount, capacityBytes);
+        settings.minLogBytes(), checkpointBytes, shardCount, capacityBytes);
   }
 
   private boolean isTurn() {

@@ -1,16 +1,14 @@
 package io.sealstore.log.storage.file;
 
-import io.sealstore.log.disk.ReserveFile;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.Disk;
-import io.sealstore.log.disk.DiskFile;
+import io.sealstore.log.disk.ReserveFile;
 import io.sealstore.protocol.log.DiskSpace;
 import io.sealstore.protocol.message.LayoutMessage.DiskReserve;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,8 +27,6 @@ final class SpaceMonitor {
 
   /** The least share of the node's space that is reserved, also while no reader reports a size. */
   private static final double MIN_RESERVE_SHARE = 0.2;
-
-  
 
   private final NodeContext context;
   private final Disk disk;
@@ -64,7 +60,9 @@ final class SpaceMonitor {
     context.environment().addMessageHandler(DiskReserve.class, (_, report) -> reserve = report);
   }
 
-static ReserveFile createReserveFile(FileSettings settings) { return new ReserveFile("storage.reserve", settings.reserveFileBytes()); }
+  static ReserveFile createReserveFile(FileSettings settings) {
+    return new ReserveFile("storage.reserve", settings.reserveFileBytes());
+  }
 
   /** Starts to poll the free space, and runs {@code onFirstResult} once it is known. */
   void start(Runnable onFirstResult) {
@@ -124,9 +122,11 @@ static ReserveFile createReserveFile(FileSettings settings) { return new Reserve
   }
 
   private long pollDisk(Directory directory, boolean hadReserveFile) throws IOException {
-    ReserveFile reserveFile = createReserveFile(settings); long measuredBytes = reserveFile.releaseIfExhausted(directory);
+    ReserveFile reserveFile = createReserveFile(settings);
+    long measuredBytes = reserveFile.releaseIfExhausted(directory);
     if (!hadReserveFile && canCreateReserveFile(measuredBytes)) {
-reserveFile.allocateSpace(directory); }
+      reserveFile.allocateSpace(directory);
+    }
     return measuredBytes;
   }
 
