@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.log.NodeContext;
+import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.runtime.Environment;
 
 /**
@@ -33,9 +34,12 @@ public final class GracefulStop {
 
   private static void checkWork(NodeContext context, long deadlineNanos, Runnable onFinished) {
     Environment environment = context.environment();
+    Layout layout = context.layouts().getLayout();
+    // The hand-over can leave out a slow member, which must rejoin before this one exits.
     boolean isBusy =
         context.health().hasRequestsInFlight
-            || context.layouts().getLayout().sequencer().equals(environment.getSelf());
+            || layout.sequencer().equals(environment.getSelf())
+            || layout.dependsOn(environment.getSelf());
     // The last interval lets the replies, or the new layout, leave the process.
     environment.schedule(
         POLL_INTERVAL_NANOS,

@@ -55,6 +55,10 @@ public record ClusterSpec(
     return new ClusterSpec(topology, newSettings, networkLatencyNanos, diskLatencyNanos);
   }
 
+  public ClusterSpec withTopology(Topology newTopology) {
+    return new ClusterSpec(newTopology, settings, networkLatencyNanos, diskLatencyNanos);
+  }
+
   private static void addNodes(List<Topology.Node> nodes, Role role, int count, int shardCount) {
     for (int index = 0; index < count; index++) {
       String id = role.name().toLowerCase(Locale.ROOT) + "-" + index;

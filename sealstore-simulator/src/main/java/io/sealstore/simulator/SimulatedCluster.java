@@ -97,9 +97,7 @@ public final class SimulatedCluster implements AutoCloseable {
 
   /** Reloads all nodes. Added ones are not started yet, and removed ones must have been stopped. */
   public void reloadTopology(Topology topology) {
-    spec =
-        new ClusterSpec(
-            topology, spec.settings(), spec.networkLatencyNanos(), spec.diskLatencyNanos());
+    spec = spec.withTopology(topology);
     nodes.keySet().retainAll(topology.nodes().stream().map(Topology.Node::id).toList());
     for (var node : topology.nodes()) {
       nodes.computeIfAbsent(

@@ -19,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -43,6 +45,32 @@ class OnlineOperationsScenarioTest {
         commitUntil(cluster, client, () -> isHealthy(cluster));
         assertThat(cluster.getReplicas(0)).isEqualTo(replicas);
       }
+    }
+  }
+
+  @Test
+  void keepsQuorumWhenHandOverOfStoppingReplicaLeavesOutSlowOne() {
+    List<Topology.Node> nodes =
+        Stream.of("node-0", "node-1", "node-2")
+            .map(id -> new Topology.Node(id, List.of(Role.values()), id, 0))
+            .toList();
+    var spec = ClusterSpec.of(1, 1, 1, 0).withTopology(new Topology("simulated", 1, 1, 1, nodes));
+    try (var cluster = SimulatedCluster.startCluster(7, spec)) {
+      var client = new ScenarioClient(cluster);
+      SimulatedNode stoppingNode = cluster.getSequencer();
+      var lateReplies =
+          cluster
+              .getNetwork()
+              .holdMessages(
+                  sent -> sent.message() instanceof Sealed && sent.senderId().equals("node-2"));
+
+      stoppingNode.stopGracefully();
+      cluster.waitUntil(() -> cluster.getLayout().epoch() == 2, RECOVERY_TIMEOUT);
+      assertThat(cluster.getReplicas(0)).hasSize(2).contains(stoppingNode);
+      lateReplies.releaseMessages();
+      cluster.waitUntil(() -> stoppingNode.findMember() == null, Duration.ofSeconds(1));
+
+      assertThat(client.commitRecord(0, 10)).isLessThan(MAX_COMMIT_DURATION);
     }
   }
 

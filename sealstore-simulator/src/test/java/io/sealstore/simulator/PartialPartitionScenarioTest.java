@@ -87,12 +87,7 @@ class PartialPartitionScenarioTest {
     addNodes(nodes, "0123", Role.STORAGE);
     addNodes(nodes, readerHosts, Role.READER);
     addNodes(nodes, gatewayHosts, Role.GATEWAY);
-    var spec =
-        new ClusterSpec(
-            new Topology("simulated", 1, 1, 1, nodes),
-            SPEC.settings(),
-            SPEC.networkLatencyNanos(),
-            SPEC.diskLatencyNanos());
+    var spec = SPEC.withTopology(new Topology("simulated", 1, 1, 1, nodes));
     try (var cluster = SimulatedCluster.startCluster(5, spec)) {
       var client = new ScenarioClient(cluster);
       cutLinks(cluster, cutHosts.charAt(0) + "-", cutHosts.charAt(1) + "-");

@@ -22,7 +22,7 @@ final class Planner {
   enum Urgency {
     /** No commit can succeed until the next epoch. */
     OUTAGE,
-    /** An operator waits for a node to leave the layout. */
+    /** An operator waits for a node to leave the layout or to stop. */
     DRAIN,
     /** Commits succeed, but with fewer members than possible. */
     REPAIR
@@ -64,20 +64,21 @@ final class Planner {
           .map(membership -> new Plan(Urgency.OUTAGE, outage.get(), membership));
     }
     Membership current = Membership.of(cluster.getLayout());
-    if (!selector.isDrainPending() && current.getMembers().stream().anyMatch(this::isRestarting)) {
+    boolean isOperatorWaiting = isOperatorWaiting();
+    if (!isOperatorWaiting && current.getMembers().stream().anyMatch(this::isRestarting)) {
       return Optional.empty();
     }
     return placeMembers(Urgency.REPAIR)
         .filter(next -> !next.equals(current))
         .map(next ->
             new Plan(
-                selector.isDrainPending() ? Urgency.DRAIN : Urgency.REPAIR,
+                isOperatorWaiting ? Urgency.DRAIN : Urgency.REPAIR,
                 describeChange(current, next),
                 next));
   }
 
   boolean isChangeUrgent() {
-    return selector.isDrainPending() || findOutage().isPresent();
+    return isOperatorWaiting() || findOutage().isPresent();
   }
 
   /** A seal is irreversible, so it starts only if the heartbeats promise every recovery quorum. */
@@ -181,6 +182,14 @@ final class Planner {
                 nodeId -> !monitor.getHealth(nodeId).isDiskFull() && !detector.hasFailed(nodeId))
             .count()
         >= cluster.getLayout().getQuorumSize();
+  }
+
+  /** A stopping node delays its exit while its group has no quorum without it. */
+  private boolean isOperatorWaiting() {
+    Layout layout = cluster.getLayout();
+    return selector.isDrainPending()
+        || Membership.of(layout).getMembers().stream()
+            .anyMatch(member -> isRestarting(member) && monitor.isUp(member) && layout.dependsOn(member));
   }
 
   /** Replacing a member that is about to return would copy its whole stripe to a spare. */

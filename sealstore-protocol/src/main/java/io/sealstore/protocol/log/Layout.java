@@ -1,6 +1,7 @@
 package io.sealstore.protocol.log;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,14 @@ public record Layout(
   }
 
   /** Returns f+1. */
+  /** Returns whether {@code member} is in a degraded group that has no quorum without it. */
+  public boolean dependsOn(Member member) {
+    return tolerance > 0
+        && Stream.concat(Stream.of(layoutServers), stripes.stream())
+            .anyMatch(
+                group -> group.members().size() == getQuorumSize() && group.getIndex(member) >= 0);
+  }
+
   public int getQuorumSize() {
     return tolerance + 1;
   }
