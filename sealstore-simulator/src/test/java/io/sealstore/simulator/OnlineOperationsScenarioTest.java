@@ -9,6 +9,7 @@ import io.sealstore.client.TransactionOptions;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.AdminMessage.DrainReply;
 import io.sealstore.protocol.message.AdminMessage.DrainRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
@@ -138,6 +139,11 @@ class OnlineOperationsScenarioTest {
       for (int index = 0; index < RECORD_COUNT; index++) {
         client.commitRecord(index, 1000);
       }
+      // A restored reader lacks snapshots below the manifest, so no checkpoint may become due later.
+      for (String readerId : List.of("reader-0", "reader-1")) {
+        cluster.getOperator().sendRequest(readerId, CheckpointRequest::new);
+      }
+      cluster.runFor(Duration.ofSeconds(2));
       List<Key> scannedKeys = new ArrayList<>();
       var secondPage = new CompletableFuture<Boolean>();
       var scan =

@@ -3,7 +3,6 @@ package io.sealstore.simulator.conformance;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.LogMessage.Grant;
 import io.sealstore.protocol.message.LogMessage.Release;
-import io.sealstore.protocol.message.LogMessage.Trim;
 import io.sealstore.protocol.message.LogMessage.Watermark;
 import io.sealstore.protocol.message.LogMessage.WatermarkRequest;
 import io.sealstore.protocol.message.LogMessage.Write;
@@ -47,7 +46,6 @@ final class AppendTranslator {
     switch (event.message()) {
       case Grant grant when !event.isSend() -> lastGrants.put(event.actor(), grant);
       case WatermarkRequest request -> epochsByRequestId.put(request.requestId(), request.epoch());
-      case Trim _ -> throw new OutsideModelException("the log is trimmed");
       default -> {
         if (event.isSend()) {
           translateSend(event);

@@ -21,6 +21,8 @@ import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.simulator.SimulatedCluster;
 import io.sealstore.simulator.SimulatedNode;
+import io.sealstore.simulator.disk.SimulatedDirectory;
+import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -71,6 +73,18 @@ class ConformanceTest {
   }
 
   @Test
+  void acceptsTrimBeforeSeal() {
+    assertThat(checkTrace("trim", Scenario.recordTrace(6, 1, 0, ConformanceTest::runTrim)))
+        .containsPattern("handle_Trim.*sealed_trim_offset == [1-9]");
+  }
+
+  @Test
+  void acceptsOldDisk() {
+    assertThat(checkTrace("old-disk", Scenario.recordTrace(7, 1, 0, ConformanceTest::runOldDisk)))
+        .containsPattern("restart_with_backup.*HAS_START_RECORD\\(0, 1\\) == false.*layouts.2");
+  }
+
+  @Test
   void acceptsResubmissionsAndEviction() {
     String steps =
         checkTrace(
@@ -114,7 +128,7 @@ class ConformanceTest {
     Trace trace =
         RECOVERY.withReplacedEvents(event ->
             event.isSend() && event.message() instanceof Acknowledge
-                ? new Event(true, new Member(event.getNodeId(), 1), 0, 0, event.message())
+                ? new Event(true, new Member(event.getNodeId(), 1), 1, 0, event.message())
                 : event);
 
     assertRejected(LogTranslator.translateTrace(trace), "IS_SERVING");
@@ -200,6 +214,30 @@ class ConformanceTest {
     scenario.submitBatches(2);
     scenario.emptyDisk(cluster.getReplicas(0).getFirst());
     scenario.submitBatches(2);
+  }
+
+  private static void runTrim(Scenario scenario) {
+    SimulatedCluster cluster = scenario.cluster;
+    scenario.submitBatches(3);
+    cluster.getOperator().sendRequest("reader-0", CheckpointRequest::new);
+    SimulatedNode replica = cluster.getReplicas(0).getFirst();
+    cluster.waitUntil(() -> replica.getHealth().trimOffset() > 1, RECOVERY_TIMEOUT);
+    scenario.submitBatches(2);
+    cluster.getSequencer().kill();
+    scenario.waitForNextEpoch();
+  }
+
+  /** The backup lacks an epoch change, and so the start record of the epoch that it returns in. */
+  private static void runOldDisk(Scenario scenario) {
+    SimulatedNode replica = scenario.cluster.getReplicas(0).getFirst();
+    scenario.submitBatches(2);
+    scenario.cluster.runFor(Duration.ofMillis(100));
+    SimulatedDirectory backup = scenario.recorder.takeBackup(replica);
+    scenario.submitBatches(2);
+    scenario.cluster.getSequencer().kill();
+    scenario.waitForNextEpoch();
+    scenario.submitBatches(2);
+    replica.replaceDirectory(backup);
   }
 
   private static void runPowerLoss(Scenario scenario) {

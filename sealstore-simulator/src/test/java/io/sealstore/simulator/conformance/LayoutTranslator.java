@@ -153,7 +153,7 @@ final class LayoutTranslator {
   private int enterNode(Event event, long epoch) {
     int node = nodes.getNumber(event.getNodeId());
     ModelNodes.Change change = nodes.observeActor(event);
-    if (change == ModelNodes.Change.EMPTY_DISK && storedEpochs.remove(node) != null) {
+    if (change == ModelNodes.Change.OTHER_DISK && storedEpochs.remove(node) != null) {
       driver.addAction("restart_with_empty_disk", node);
     } else if (change != ModelNodes.Change.NONE) {
       driver.addAction("restart_server", node);

@@ -75,6 +75,9 @@ final class LogTranslator {
   }
 
   private void translateEvent(int index, Event event) {
+    if (trace.backup() != null && trace.backup().eventIndex() == index) {
+      replicas.takeBackup(nodes.getNumber(trace.backup().nodeId()));
+    }
     appends.translateEvent(event, layout.epoch());
     if (!event.isSend()) {
       replicas.observeDelivery(event);
@@ -107,9 +110,8 @@ final class LogTranslator {
     if (change == ModelNodes.Change.RESTART) {
       replicas.storeUnacknowledgedRecords(index, event, layout.epoch());
       driver.addAction("restart_node", node);
-    } else if (change == ModelNodes.Change.EMPTY_DISK) {
-      replicas.forgetRecords(node);
-      driver.addAction("restart_with_empty_disk", node);
+    } else if (change == ModelNodes.Change.OTHER_DISK) {
+      replicas.replaceDisk(node, event);
     }
     return node;
   }
@@ -126,6 +128,7 @@ final class LogTranslator {
     // Later, background repair changes what a node holds, and no controller can use the reply.
     boolean isUndecided = epoch == layout.epoch();
     if (isUndecided) {
+      replicas.trimRecords(node, reply.trimOffset());
       replicas.storeUnacknowledgedRecords(index, event, epoch);
       replicas.storeUnconfirmedCopies(node, epoch, reply);
     }
@@ -181,12 +184,14 @@ final class LogTranslator {
     driver.addAction("propose_layout", CONTROLLER, nodes.getSet(members));
     driver.addExpectation(
         "layouts[%d].first_offset == %d".formatted(epoch, next.startOffset() - 1));
+    driver.addExpectation("sealed_trim_offset == " + (next.trimOffset() - 1));
     for (Member member : members) {
       driver.addExpectation(
           "layouts[%d].named_incarnation[%d] == %d"
               .formatted(epoch, nodes.getNumber(member.nodeId()), nodes.getIncarnation(member)));
     }
-    for (long offset = layout.startOffset(); offset < next.startOffset(); offset++) {
+    long firstOffset = Math.max(layout.startOffset(), next.trimOffset());
+    for (long offset = firstOffset; offset < next.startOffset(); offset++) {
       driver.addExpectation(
           "is_sealed_no_op[%d] == %b"
               .formatted(offset - 1, next.findSegment(offset).isNoOp(offset)));

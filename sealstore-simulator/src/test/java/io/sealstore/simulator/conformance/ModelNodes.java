@@ -18,7 +18,7 @@ final class ModelNodes {
   enum Change {
     NONE,
     RESTART,
-    EMPTY_DISK
+    OTHER_DISK
   }
 
   private final List<String> nodeIds = new ArrayList<>();
@@ -73,6 +73,6 @@ final class ModelNodes {
     if (known.size() == 1) {
       return Change.NONE;
     }
-    return event.diskNumber() == oldDiskNumber ? Change.RESTART : Change.EMPTY_DISK;
+    return event.diskNumber() == oldDiskNumber ? Change.RESTART : Change.OTHER_DISK;
   }
 }

@@ -10,6 +10,8 @@ import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.simulator.conformance.Trace.Occurrence;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,6 +30,8 @@ final class ReplicaTranslator {
   private final Set<StoredRecord> deliveredWrites = new HashSet<>();
   private final Set<StoredRecord> deliveredCopies = new HashSet<>();
   private final Set<List<Long>> endedServices = new HashSet<>();
+  private final Map<Integer, Long> trimOffsets = new HashMap<>();
+  private List<StoredRecord> backupRecords = List.of();
 
   ReplicaTranslator(Trace trace, Driver driver, ModelNodes nodes) {
     this.trace = trace;
@@ -96,10 +100,34 @@ final class ReplicaTranslator {
     driver.addAction("handle_CopyEntry", node, epoch - 1, offset - 1);
   }
 
-  void forgetRecords(int node) {
+  /** A trim has no reply, so it is a step when a seal reply first shows it. */
+  void trimRecords(int node, long trimOffset) {
+    if (trimOffset > trimOffsets.getOrDefault(node, Layout.FIRST_OFFSET)) {
+      trimOffsets.put(node, trimOffset);
+      driver.addAction("handle_Trim", node, trimOffset - 1);
+    }
+  }
+
+  void takeBackup(int node) {
+    backupRecords = storedRecords.stream().filter(record -> record.node() == node).toList();
+    driver.addAction("take_backup", node);
+  }
+
+  /** A new disk is empty, unless it is the trace's backup. */
+  void replaceDisk(int node, Event event) {
+    trimOffsets.remove(node);
     storedRecords.removeIf(record -> record.node() == node);
     deliveredWrites.removeIf(record -> record.node() == node);
     deliveredCopies.removeIf(record -> record.node() == node);
+    Trace.Backup backup = trace.backup();
+    if (backup != null
+        && backup.nodeId().equals(event.getNodeId())
+        && backup.diskNumber() == event.diskNumber()) {
+      storedRecords.addAll(backupRecords);
+      driver.addAction("restart_with_backup", node);
+    } else {
+      driver.addAction("restart_with_empty_disk", node);
+    }
   }
 
   void expectReport(int node, Layout layout, Sealed reply) {

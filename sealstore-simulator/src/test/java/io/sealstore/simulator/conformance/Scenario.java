@@ -42,11 +42,13 @@ final class Scenario {
   private static final int RANDOM_FAULT_COUNT = 5;
 
   final SimulatedCluster cluster;
+  final TraceRecorder recorder;
   private final Simulation simulation;
   private final RecordSource records;
 
   private Scenario(SimulatedCluster cluster) {
     this.cluster = cluster;
+    recorder = new TraceRecorder(cluster);
     simulation = cluster.getSimulation();
     records = new RecordSource(simulation.getRandom());
   }
@@ -54,12 +56,11 @@ final class Scenario {
   static Trace recordTrace(long seed, int stripeCount, int spareCount, Consumer<Scenario> script) {
     try (var cluster = SimulatedCluster.startCluster(seed, createSpec(stripeCount, spareCount))) {
       cluster.waitUntil(cluster::isFullyReplicated, RECOVERY_TIMEOUT);
-      var recorder = new TraceRecorder(cluster);
       var scenario = new Scenario(cluster);
       script.accept(scenario);
       scenario.healCluster();
       scenario.submitBatches(1);
-      return recorder.createTrace();
+      return scenario.recorder.createTrace();
     }
   }
 

@@ -12,9 +12,13 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** What the roles sent and received after bootstrap, and the layouts and log that resulted. */
-record Trace(List<Event> events, List<Layout> layouts, List<Decision> decisions) {
+record Trace(List<Event> events, List<Layout> layouts, List<Decision> decisions, @Nullable Backup backup) {
+  /** A copy of a storage node's disk, taken before {@code eventIndex} while no write was pending. */
+  record Backup(int eventIndex, String nodeId, int diskNumber) {}
+
   /** An event with its index in the trace. */
   record Occurrence<M extends Message>(int index, Event event, M message) {}
 
@@ -31,7 +35,7 @@ record Trace(List<Event> events, List<Layout> layouts, List<Decision> decisions)
   }
 
   Trace withoutEvents(Predicate<Event> selector) {
-    return new Trace(events.stream().filter(selector.negate()).toList(), layouts, decisions);
+    return new Trace(events.stream().filter(selector.negate()).toList(), layouts, decisions, backup);
   }
 
   <M extends Message> Trace withReplacedMessages(Class<M> type, UnaryOperator<M> replacer) {
@@ -42,7 +46,7 @@ record Trace(List<Event> events, List<Layout> layouts, List<Decision> decisions)
   }
 
   Trace withReplacedEvents(UnaryOperator<Event> replacer) {
-    return new Trace(events.stream().map(replacer).toList(), layouts, decisions);
+    return new Trace(events.stream().map(replacer).toList(), layouts, decisions, backup);
   }
 
   static boolean isSameLayout(Layout first, Layout second) {

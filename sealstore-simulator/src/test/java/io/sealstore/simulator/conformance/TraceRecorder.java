@@ -13,6 +13,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Records a {@link Trace} through the simulated network's observers. */
 final class TraceRecorder {
@@ -20,6 +21,7 @@ final class TraceRecorder {
   private final List<Event> events = new ArrayList<>();
   private final IdentityHashMap<Transmission, Integer> transmissionIds = new IdentityHashMap<>();
   private final Map<String, List<SimulatedDirectory>> disksByNodeId = new HashMap<>();
+  private Trace.@Nullable Backup backup;
 
   TraceRecorder(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -37,7 +39,15 @@ final class TraceRecorder {
         LongStream.rangeClosed(1, log.getLayout().epoch()).mapToObj(log::getLayout).toList(),
         LongStream.range(Layout.FIRST_OFFSET, log.getEndOffset())
             .mapToObj(log::getDecision)
-            .toList());
+            .toList(), backup);
+  }
+
+  /** Returns a copy of the disk of {@code node}. A trace can have one. */
+  SimulatedDirectory takeBackup(SimulatedNode node) {
+    List<SimulatedDirectory> disks = disksByNodeId.get(node.getId());
+    backup = new Trace.Backup(events.size(), node.getId(), disks.size());
+    disks.add(node.getDirectory().createCopy());
+    return disks.getLast();
   }
 
   private void recordEvent(boolean isSend, String hostId, Transmission transmission) {
@@ -51,6 +61,6 @@ final class TraceRecorder {
     }
     Member actor = isSend ? transmission.sender() : node.findMember();
     int id = transmissionIds.computeIfAbsent(transmission, _ -> events.size());
-    events.add(new Event(isSend, actor, disks.size() - 1, id, transmission.message()));
+    events.add(new Event(isSend, actor, disks.indexOf(node.getDirectory()), id, transmission.message()));
   }
 }
