@@ -46,6 +46,13 @@ answered one looked like the refusal of the preceding `Prepare`.
 The model cannot name an incarnation that replied and then restarted before the proposal, although the Java can. A
 driver ends there. We expected this to be common; it occurred in none of 1,000 seeds.
 
+### Trims and old disks
+
+A trim has no reply, so it becomes a step when a `Sealed` first reports it. The model's old disk loses any subset of
+records, but a driver has no choices. Reading the subset from the next `Sealed` would compare that reply with itself, so
+the scenario takes a backup while the node is idle and the driver copies the model's disk at the same step. Both traces
+were accepted at the first attempt. Rule 10 and checkpoint contents would need translators for two more models.
+
 ## Mutants
 
 35 patches cover the eleven rules. The first run gave 33 of them to the simulator's 200 quick seeds. A second run, after
@@ -76,6 +83,11 @@ The surprise was rule 7: 200 seeds passed with a read barrier that asks no repli
 sequencer, a gateway and a reader on one side of a partition while another client commits on the other, and we assume
 that random partitions rarely arrange that. The random runs are no evidence for rule 7; the scenarios are. Mutants that
 needed more than 50 seeds moved to a deterministic test.
+
+Random seeds later caught all three rule 7 mutants, by seeds 11, 32 and 11. Three changes were made together. The oracle
+checks each reply of a gateway against what was released before the request, so no second client has to commit. A
+separate process sends the reads, because clients leave a stalled gateway after 750 ms. And the sequencer's side of a
+split now has f replicas and a reader of every shard, while a new fault delays watermarks, and releases even more.
 
 Conformance catches a broken rule at the step that breaks it. The oracles need the further fault that makes it harmful,
 such as the loss of the one disk that holds an entry that was not copied.

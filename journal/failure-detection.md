@@ -74,6 +74,38 @@ Gateways and readers therefore report how long they have not heard from it, and 
 readers of a shard, report 500 ms. Probes were also reduced to one a second to save idle CPU time, so the 600 ms in the
 first table can be up to a second longer.
 
+## One cut link, five epochs
+
+The [audit](independent-audit.md) saw five epoch changes after it cut the link between two of three servers. The
+simulator's link test had passed because it had one role per machine. With the roles placed as by `sealstore init`, 15
+of 54 combinations of link and placement changed the epoch: ten of them five times, and five twice.
+
+1. A layout server asked only the gateways that it heard whether they missed the sequencer. Those were the ones on its own
+   side of the link, so it ended an epoch that was serving.
+2. It could not seal the nodes on the other side, so the next layout left them out, and two more epochs added them back.
+3. The next sequencer in the rotation was at the other end of the same link, and the sequence repeated from there.
+
+Now f+1 servers must find the sequencer cut off. The server that misses the fewest live nodes controls first, and a node
+that any server suspects does not become the sequencer while there is another. In `PartialPartitionScenarioTest` the link
+causes no epoch change, or one if the sequencer loses all gateways or readers. The three changes were not tested apart.
+Relaying seals through a third server would also cover a cluster in which every server misses some node; it was not built.
+
+## A commit without an outcome for 10 s
+
+`OnlineOperationsTest` once lost a commit for 10 s on two starved cores, and its logs were not kept. Repeating it on two
+CPUs beside two to six busy loops did not reproduce that, but the logs showed two things: a restart takes up to 19 s
+there, and processes stall for hundreds of milliseconds. A simulated rolling restart with restarts of 16 s and random
+pauses of up to 200, 400 or 800 ms had the same symptom in 4 of 90 seeds, each with this cause:
+
+1. The stopping node is the sequencer and a replica. Its hand-over seals the stripe.
+2. Another replica answers after the grace period, and is left out. The stopping node stays a member, to avoid a copy.
+3. It exits. The stripe has one live member of two, and no recovery quorum until the node has restarted.
+
+Waiting longer for the late replica does not help when it is suspected, and if it is dead, the smaller group is the one
+that can recover (reasoned). So a stopping node now stays, within its 3 s limit, while a group has no quorum without it,
+and the controller completes that group at once. The symptom then occurred in 0 of 600 seeds. That the original failure
+had this cause is an inference.
+
 ## Where a failover's time goes
 
 Gaps of 250-260 ms after a killed sequencer were measured on an oversubscribed machine. On a quiet 32-core virtual machine

@@ -13,6 +13,7 @@ import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.AdminMessage.DrainReply;
 import io.sealstore.protocol.message.AdminMessage.DrainRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import io.sealstore.protocol.message.LogMessage.Release;
 import io.sealstore.simulator.workload.Workload;
 import java.time.Duration;
@@ -21,7 +22,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
-import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -139,7 +139,8 @@ class OnlineOperationsScenarioTest {
       for (int index = 0; index < RECORD_COUNT; index++) {
         client.commitRecord(index, 1000);
       }
-      // A restored reader lacks snapshots below the manifest, so no checkpoint may become due later.
+      // A restored reader lacks snapshots below the manifest, so no checkpoint may become due
+      // later.
       for (String readerId : List.of("reader-0", "reader-1")) {
         cluster.getOperator().sendRequest(readerId, CheckpointRequest::new);
       }

@@ -189,7 +189,8 @@ final class Planner {
     Layout layout = cluster.getLayout();
     return selector.isDrainPending()
         || Membership.of(layout).getMembers().stream()
-            .anyMatch(member -> isRestarting(member) && monitor.isUp(member) && layout.dependsOn(member));
+            .anyMatch(
+                member -> isRestarting(member) && monitor.isUp(member) && layout.dependsOn(member));
   }
 
   /** Replacing a member that is about to return would copy its whole stripe to a spare. */

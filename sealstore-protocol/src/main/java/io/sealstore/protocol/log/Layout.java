@@ -47,7 +47,6 @@ public record Layout(
     return epoch > 0;
   }
 
-  /** Returns f+1. */
   /** Returns whether {@code member} is in a degraded group that has no quorum without it. */
   public boolean dependsOn(Member member) {
     return tolerance > 0
@@ -56,6 +55,7 @@ public record Layout(
                 group -> group.members().size() == getQuorumSize() && group.getIndex(member) >= 0);
   }
 
+  /** Returns f+1. */
   public int getQuorumSize() {
     return tolerance + 1;
   }

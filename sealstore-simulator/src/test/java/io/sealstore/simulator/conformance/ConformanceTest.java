@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.LayoutMessage.Accepted;
 import io.sealstore.protocol.message.LayoutMessage.Copied;
 import io.sealstore.protocol.message.LayoutMessage.LayoutQuery;
@@ -22,7 +23,6 @@ import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.simulator.SimulatedCluster;
 import io.sealstore.simulator.SimulatedNode;
 import io.sealstore.simulator.disk.SimulatedDirectory;
-import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

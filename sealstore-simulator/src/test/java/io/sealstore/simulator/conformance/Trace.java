@@ -15,8 +15,11 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What the roles sent and received after bootstrap, and the layouts and log that resulted. */
-record Trace(List<Event> events, List<Layout> layouts, List<Decision> decisions, @Nullable Backup backup) {
-  /** A copy of a storage node's disk, taken before {@code eventIndex} while no write was pending. */
+record Trace(
+    List<Event> events, List<Layout> layouts, List<Decision> decisions, @Nullable Backup backup) {
+  /**
+   * A copy of a storage node's disk, taken before {@code eventIndex} while no write was pending.
+   */
   record Backup(int eventIndex, String nodeId, int diskNumber) {}
 
   /** An event with its index in the trace. */
@@ -35,7 +38,8 @@ record Trace(List<Event> events, List<Layout> layouts, List<Decision> decisions,
   }
 
   Trace withoutEvents(Predicate<Event> selector) {
-    return new Trace(events.stream().filter(selector.negate()).toList(), layouts, decisions, backup);
+    return new Trace(
+        events.stream().filter(selector.negate()).toList(), layouts, decisions, backup);
   }
 
   <M extends Message> Trace withReplacedMessages(Class<M> type, UnaryOperator<M> replacer) {

@@ -39,7 +39,8 @@ final class TraceRecorder {
         LongStream.rangeClosed(1, log.getLayout().epoch()).mapToObj(log::getLayout).toList(),
         LongStream.range(Layout.FIRST_OFFSET, log.getEndOffset())
             .mapToObj(log::getDecision)
-            .toList(), backup);
+            .toList(),
+        backup);
   }
 
   /** Returns a copy of the disk of {@code node}. A trace can have one. */
@@ -61,6 +62,7 @@ final class TraceRecorder {
     }
     Member actor = isSend ? transmission.sender() : node.findMember();
     int id = transmissionIds.computeIfAbsent(transmission, _ -> events.size());
-    events.add(new Event(isSend, actor, disks.indexOf(node.getDirectory()), id, transmission.message()));
+    events.add(
+        new Event(isSend, actor, disks.indexOf(node.getDirectory()), id, transmission.message()));
   }
 }
