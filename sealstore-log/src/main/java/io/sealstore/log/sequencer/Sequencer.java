@@ -4,6 +4,7 @@ import io.sealstore.log.NodeContext;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.LogMessage.Acknowledge;
 import io.sealstore.protocol.message.LogMessage.GrantRequest;
+import io.sealstore.protocol.message.LogMessage.RelayRequest;
 import io.sealstore.protocol.message.LogMessage.SubscribeReleases;
 import io.sealstore.protocol.message.LogMessage.Trim;
 import io.sealstore.protocol.message.LogMessage.WatermarkRequest;
@@ -26,13 +27,22 @@ public final class Sequencer {
 
   private final NodeContext context;
   private final Supplier<GrantFilter> filterFactory;
+  private final BatchMerger merger;
+  private final RelaySettings relaySettings;
   private @Nullable ActiveSequencer active;
 
-  public Sequencer(NodeContext context, Supplier<GrantFilter> filterFactory) {
+  public Sequencer(
+      NodeContext context,
+      Supplier<GrantFilter> filterFactory,
+      BatchMerger merger,
+      RelaySettings relaySettings) {
+    this.merger = merger;
+    this.relaySettings = relaySettings;
     this.context = context;
     this.filterFactory = filterFactory;
     context.layouts().addListener(this::handleLayout);
     addHandler(GrantRequest.class, GrantRequest::epoch, ActiveSequencer::handleGrantRequest);
+    addHandler(RelayRequest.class, RelayRequest::epoch, ActiveSequencer::handleRelayRequest);
     addHandler(Acknowledge.class, Acknowledge::epoch, ActiveSequencer::handleAcknowledge);
     addHandler(
         WatermarkRequest.class, WatermarkRequest::epoch, ActiveSequencer::handleWatermarkRequest);
@@ -43,13 +53,16 @@ public final class Sequencer {
     Environment environment = context.environment();
     environment.addMessageHandler(Trim.class, (_, trim) -> runIfActive(s -> s.handleTrim(trim)));
     environment.addDisconnectHandler(peer -> runIfActive(s -> s.handleDisconnect(peer)));
-    environment.addFlushHandler(() -> runIfActive(ActiveSequencer::releaseDurablePrefix));
+    environment.addFlushHandler(() -> runIfActive(ActiveSequencer::flushMessages));
   }
 
   private void handleLayout(Layout layout) {
     runIfActive(ActiveSequencer::stop);
     boolean isNamed = layout.sequencer().equals(context.environment().getSelf());
-    active = isNamed ? new ActiveSequencer(context, layout, filterFactory.get()) : null;
+    active =
+        isNamed
+            ? new ActiveSequencer(context, layout, filterFactory.get(), merger, relaySettings)
+            : null;
   }
 
   private void runIfActive(Consumer<ActiveSequencer> action) {
@@ -72,7 +85,12 @@ public final class Sequencer {
   private <M> void dispatch(long epoch, EpochHandler<M> handler, Peer sender, M message) {
     long knownEpoch = context.layouts().getLayout().epoch();
     if (epoch > knownEpoch) {
-      int payloadBytes = message instanceof GrantRequest request ? request.filterInput().length : 0;
+      int payloadBytes =
+          switch (message) {
+            case GrantRequest request -> request.filterInput().length;
+            case RelayRequest request -> request.batch().length;
+            default -> 0;
+          };
       context
           .layouts()
           .deferUntilNextLayout(payloadBytes, () -> dispatch(epoch, handler, sender, message));

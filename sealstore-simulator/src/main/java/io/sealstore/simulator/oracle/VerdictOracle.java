@@ -16,6 +16,7 @@ import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.format.BatchEntry;
+import io.sealstore.transaction.format.BatchOrigin;
 import io.sealstore.transaction.format.ConflictSection;
 import io.sealstore.transaction.format.ConflictSection.RecordView;
 import io.sealstore.transaction.format.EntryKind;
@@ -36,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  * model must justify the verdict, and gets its writes from the client's request, not from the log.
  */
 public final class VerdictOracle {
+  private record AppliedBatch(long offset, long batchId) {}
+
   private record Slot(long clientId, int index) {}
 
   private final StateModel model = new StateModel();
@@ -47,7 +50,7 @@ public final class VerdictOracle {
   private final Set<TransactionId> forgottenIds = new HashSet<>();
   private final Map<Slot, Long> highestSequences = new HashMap<>();
   private final List<Long> recordPositions = new ArrayList<>();
-  private final Map<Long, List<Outcome>> outcomesByOffset = new HashMap<>();
+  private final Map<AppliedBatch, List<Outcome>> outcomesByBatch = new HashMap<>();
   private final Map<Long, Long> digestsByOffset = new HashMap<>();
   private final List<ObjLongConsumer<TransactionRecord>> commitListeners = new ArrayList<>();
 
@@ -76,8 +79,8 @@ public final class VerdictOracle {
     return forgottenIds.contains(id);
   }
 
-  @Nullable List<Outcome> findOutcomes(long offset) {
-    return outcomesByOffset.get(offset);
+  @Nullable List<Outcome> findOutcomes(long offset, long batchId) {
+    return outcomesByBatch.get(new AppliedBatch(offset, batchId));
   }
 
   @Nullable Long findDigest(long offset) {
@@ -96,8 +99,11 @@ public final class VerdictOracle {
     if (entry != null && EntryKind.of(entry) == EntryKind.BATCH) {
       proposer.applyBatch(offset, entry, (_, _, _, _, _, _, _) -> {});
       List<Outcome> outcomes = proposer.collectOutcomes();
-      outcomesByOffset.put(offset, outcomes);
       batch.decodeEntry(entry);
+      for (BatchOrigin origin : batch.getOrigins()) {
+        outcomesByBatch.put(
+            new AppliedBatch(offset, origin.batchId()), origin.selectRange(outcomes));
+      }
       for (int index = 0; index < outcomes.size(); index++) {
         checkRecord(
             batch.getSection().getRecord(index), Position.pack(offset, index), outcomes.get(index));

@@ -29,6 +29,8 @@ final class AppendTranslator {
   private final Map<Long, Long> watermarks = new HashMap<>();
   private final Set<Long> endedEpochs = new HashSet<>();
   private final Set<LogPosition> markers = new HashSet<>();
+  private final Set<LogPosition> mergedEntries = new HashSet<>();
+  private final Set<LogPosition> grantedPositions = new HashSet<>();
   private final Set<Write> writes = new HashSet<>();
   private final Set<String> expectations = new HashSet<>();
 
@@ -85,18 +87,34 @@ final class AppendTranslator {
     if (grant.offset() > LogTranslator.OFFSET_COUNT) {
       throw new OutsideModelException("offset=" + grant.offset() + " is granted");
     }
+    var position = new LogPosition(grant.epoch(), grant.offset());
+    boolean isRelayed = mergedEntries.contains(position);
+    if (!grantedPositions.add(position) && isRelayed) {
+      return; // The first batch of a merged entry stands for all.
+    }
     var request = new Request(grant.incarnation(), grant.requestId());
     if (!batches.contains(request)) {
-      driver.addAction("send_GrantRequest", batches.size());
+      if (isRelayed) {
+        driver.addAction("send_RelayRequest", batches.size(), grant.epoch() - 1);
+      } else {
+        driver.addAction("send_GrantRequest", batches.size());
+      }
       batches.add(request);
     }
     driver.addExpectation(
         "sequencers[%d].next_offset == %d".formatted(grant.epoch() - 1, grant.offset() - 1));
-    driver.addAction("handle_GrantRequest", grant.epoch() - 1, batches.indexOf(request));
+    driver.addAction(
+        isRelayed ? "handle_RelayRequest" : "handle_GrantRequest",
+        grant.epoch() - 1,
+        batches.indexOf(request));
   }
 
   /** A gateway writes within its handler of a grant. An unknown request gets an unused batch. */
   private void translateWrite(Member gateway, Write write) {
+    if (gateway.equals(trace.getLayout(write.epoch()).sequencer())) {
+      mergedEntries.add(new LogPosition(write.epoch(), write.offset()));
+      return; // Its grants follow in the same step.
+    }
     int batch =
         batches.indexOf(new Request(gateway.incarnation(), lastGrants.get(gateway).requestId()));
     driver.addAction(

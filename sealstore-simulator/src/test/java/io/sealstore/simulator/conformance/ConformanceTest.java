@@ -13,6 +13,7 @@ import io.sealstore.protocol.message.LayoutMessage.LayoutReport;
 import io.sealstore.protocol.message.LayoutMessage.Promise;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import io.sealstore.protocol.message.LogMessage.Acknowledge;
+import io.sealstore.protocol.message.LogMessage.Grant;
 import io.sealstore.protocol.message.LogMessage.Release;
 import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.protocol.message.LogMessage.WriteMarkers;
@@ -37,6 +38,8 @@ import org.junit.jupiter.api.Test;
 class ConformanceTest {
   private static final int SEED_COUNT = Integer.getInteger("conformance.seedCount", 9);
   private static final Trace RECOVERY = Scenario.recordTrace(1, 1, 0, ConformanceTest::runRecovery);
+  private static final Trace RELAYED_RECOVERY =
+      Scenario.recordRelayedTrace(1, 1, 0, ConformanceTest::runRecovery);
   private static final Trace LAYOUT_FAULTS =
       Scenario.recordTrace(2, 1, 1, ConformanceTest::runLayoutFaults);
 
@@ -51,6 +54,21 @@ class ConformanceTest {
             "restart_node",
             "restart_with_empty_disk",
             "layouts[2].first_offset");
+  }
+
+  @Test
+  void acceptsRelayedBatches() {
+    assertThat(checkTrace("relay", RELAYED_RECOVERY))
+        .contains("handle_RelayRequest", "send_WriteMarkers", "handle_Copied", "restart_sequencer");
+  }
+
+  @Test
+  void rejectsRequestThatIsRelayedTwice() {
+    Trace trace =
+        RELAYED_RECOVERY.withReplacedMessages(
+            Grant.class, old -> new Grant(old.epoch(), 1, 1, old.offset(), old.filterOutput()));
+
+    assertRejected(LogTranslator.translateTrace(trace), "handle_RelayRequest");
   }
 
   @Test
