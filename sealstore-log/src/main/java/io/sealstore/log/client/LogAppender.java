@@ -65,7 +65,7 @@ public final class LogAppender {
     /** Returns the input of the sequencer's merger. */
     byte[] encodeBatch();
 
-    /** Is called instead of {@link #createEntry}. The entry may already have been applied. */
+    /** Is called instead of {@link #createEntry}, unless the append is completed first. */
     void handleGrant(Grant grant);
   }
 
@@ -118,7 +118,7 @@ public final class LogAppender {
   /** Forgets {@code append}, because it has been applied or is no longer needed. */
   public void completeAppend(Append append) {
     if (writes.remove(append) == null) {
-      requests.values().removeIf(request -> request.append().equals(append));
+      removeRequests(request -> request.append().equals(append)).forEach(this::recordReply);
     }
   }
 
@@ -184,9 +184,13 @@ public final class LogAppender {
     if (request.relayed() == null) {
       writeEntry(request.append(), grant);
     } else {
-      relayTimeout.recordLatency(environment.getNanoTime() - request.sendNanos());
+      recordReply(request);
       request.relayed().handleGrant(grant);
     }
+  }
+
+  private void recordReply(AwaitingGrant request) {
+    relayTimeout.recordLatency(environment.getNanoTime() - request.sendNanos());
   }
 
   private void writeEntry(Append append, Grant grant) {

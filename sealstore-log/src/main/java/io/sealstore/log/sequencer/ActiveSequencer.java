@@ -116,6 +116,7 @@ final class ActiveSequencer {
 
   void handleWatermarkRequest(Peer sender, WatermarkRequest request) {
     sender.send(new Watermark(request.requestId(), window.getWatermark()));
+    relay.sendDeferredGrants(sender);
   }
 
   void handleSubscribeReleases(Peer sender, SubscribeReleases request) {

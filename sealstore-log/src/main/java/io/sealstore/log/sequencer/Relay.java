@@ -34,6 +34,7 @@ final class Relay {
   private final GrantFilter filter;
   private final BatchMerger merger;
   private final Pacer pacer;
+  private final DeferredGrants deferredGrants;
   private final Grantee self = new Grantee(MIN_HOLE_TIMEOUT_NANOS);
 
   /** By gateway incarnation, because a duplicate can outlive the connection of its original. */
@@ -62,6 +63,7 @@ final class Relay {
     this.filter = filter;
     this.merger = merger;
     this.pacer = new Pacer(environment, intervalNanos);
+    this.deferredGrants = new DeferredGrants(environment);
     Metrics metrics = environment.getMetrics();
     batchCount = metrics.getCounter("sequencer_relayed_batches", "Batches taken for a merge");
     entryCount = metrics.getCounter("sequencer_merged_entries", "Entries written from batches");
@@ -85,6 +87,11 @@ final class Relay {
     requests.add(request);
     pendingBytes += request.batch().length;
     pendingRecordCount += request.recordCount();
+  }
+
+  /** Call this with any other message to {@code peer}, whose packet the grants then share. */
+  void sendDeferredGrants(Peer peer) {
+    deferredGrants.sendGrants(peer);
   }
 
   void flushIfDue() {
@@ -124,7 +131,11 @@ final class Relay {
         dropCount.increment();
       } else {
         batchCount.increment();
-        senders.get(index).send(createGrant(requests.get(index), offset, decision));
+        deferredGrants.addGrant(
+            senders.get(index), createGrant(requests.get(index), offset, decision));
+        if (decision.output().length > 0) {
+          sendDeferredGrants(senders.get(index));
+        }
       }
     }
   }

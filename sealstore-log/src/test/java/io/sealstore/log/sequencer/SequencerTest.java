@@ -15,6 +15,7 @@ import io.sealstore.protocol.message.LogMessage.GrantRequest;
 import io.sealstore.protocol.message.LogMessage.RelayRequest;
 import io.sealstore.protocol.message.LogMessage.Release;
 import io.sealstore.protocol.message.LogMessage.SubscribeReleases;
+import io.sealstore.protocol.message.LogMessage.WatermarkRequest;
 import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.protocol.message.LogMessage.WriteMarkers;
 import java.io.ByteArrayOutputStream;
@@ -141,6 +142,7 @@ class SequencerTest {
     assertThat(replica.takeMessages(Write.class))
         .extracting(Write::entry)
         .containsExactly(new byte[] {1}, new byte[] {5, 6});
+    network.advanceTime(20);
     assertThat(gateway.takeMessages(Grant.class))
         .extracting(Grant::offset)
         .containsExactly(1L, 2L, 2L);
@@ -153,6 +155,16 @@ class SequencerTest {
     assertThat(replica.takeMessages(Write.class))
         .extracting(Write::entry)
         .containsExactly(new byte[] {1}, new byte[] {2, 3}, new byte[] {4});
+  }
+
+  @Test
+  void defersGrantOfRelayedBatchUntilNextReply() {
+    relayBatches(/* recordCount= */ 1, 1);
+    assertThat(gateway.takeMessages(Grant.class)).isEmpty();
+
+    gateway.sendMessage(sequencer, new WatermarkRequest(1, 2));
+
+    assertThat(gateway.takeMessages(Grant.class)).hasSize(1);
   }
 
   @Test

@@ -13,7 +13,6 @@ import io.sealstore.protocol.message.LayoutMessage.LayoutReport;
 import io.sealstore.protocol.message.LayoutMessage.Promise;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import io.sealstore.protocol.message.LogMessage.Acknowledge;
-import io.sealstore.protocol.message.LogMessage.Grant;
 import io.sealstore.protocol.message.LogMessage.Release;
 import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.protocol.message.LogMessage.WriteMarkers;
@@ -64,9 +63,10 @@ class ConformanceTest {
 
   @Test
   void rejectsRequestThatIsRelayedTwice() {
+    byte[] entry = RELAYED_RECOVERY.decisions().getFirst().entry();
     Trace trace =
         RELAYED_RECOVERY.withReplacedMessages(
-            Grant.class, old -> new Grant(old.epoch(), 1, 1, old.offset(), old.filterOutput()));
+            Write.class, old -> new Write(old.epoch(), old.offset(), entry, false));
 
     assertRejected(LogTranslator.translateTrace(trace), "handle_RelayRequest");
   }

@@ -30,6 +30,9 @@ final class CommitBatcher {
   /** While the sequencer is slow, commits wait here, where they form larger batches. */
   private static final int MAX_GRANT_REQUESTS = 4;
 
+  /** The grant of a relayed batch is deferred, so that request often lasts until its verdicts. */
+  private static final int MAX_RELAY_REQUESTS = 8;
+
   private record Commit(ClientCall call, Submission submission) {}
 
   private final Environment environment;
@@ -86,8 +89,10 @@ final class CommitBatcher {
   }
 
   private void startBatches() {
+    int maxRequestCount =
+        queuedBytes < settings.relay().maxBatchBytes() ? MAX_RELAY_REQUESTS : MAX_GRANT_REQUESTS;
     while (!queue.isEmpty()
-        && appender.getAwaitingGrantCount() < MAX_GRANT_REQUESTS
+        && appender.getAwaitingGrantCount() < maxRequestCount
         && (queuedBytes >= settings.maxBatchBytes() || pacer.tryStartBatch(queue.size()))) {
       List<Commit> commits =
           new ArrayList<>(Math.min(queue.size(), Position.MAX_RECORDS_PER_ENTRY));
