@@ -30,17 +30,7 @@ final class BackupCommands {
     final Progress progress = new Progress();
     @Mixin OutputOption output;
 
-    @Option(
-        names = "--passes",
-        paramLabel = "N",
-        description =
-            "Replay the backup in N passes, each with 1/N of the records in memory (default: the"
-                + " number of shards of the source cluster).")
-    int passCount;
-
-    final BackupReplay.Settings getSettings() {
-      return new BackupReplay.Settings(passCount);
-    }
+    @Mixin PassesOption passes;
 
     final void printBackup(BackupManifest manifest, boolean isVerified) {
       var report =
@@ -76,7 +66,7 @@ final class BackupCommands {
       var backup =
           new Backup(
               config.loadClientConfig(Access.ADMIN), new BackupDirectory(directory), progress);
-      printBackup(backup.runBackup(isUnverified ? null : getSettings()), !isUnverified);
+      printBackup(backup.runBackup(isUnverified ? null : passes.getSettings()), !isUnverified);
       return ExitCode.OK;
     }
   }
@@ -94,7 +84,7 @@ final class BackupCommands {
     public Integer call() throws IOException, InterruptedException {
       var backup = new BackupDirectory(directory);
       BackupManifest manifest = backup.readManifest();
-      new BackupReplay(backup, manifest, getSettings(), progress).verifyBackup();
+      new BackupReplay(backup, manifest, passes.getSettings(), progress).verifyBackup();
       printBackup(manifest, true);
       return ExitCode.OK;
     }
@@ -122,7 +112,7 @@ final class BackupCommands {
     public Integer call() throws IOException, InterruptedException {
       Restore.Result result =
           new Restore(config.loadClientConfig(Access.ADMIN), progress)
-              .runRestore(new BackupDirectory(directory), position, getSettings());
+              .runRestore(new BackupDirectory(directory), position, passes.getSettings());
       output.printResult(
           result,
           "Restored and verified %,d records as of position %d."

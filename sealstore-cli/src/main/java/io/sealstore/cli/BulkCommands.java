@@ -1,6 +1,9 @@
 package io.sealstore.cli;
 
 import io.sealstore.Key;
+import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.SealstoreClient;
+import io.sealstore.tools.backup.LogTableSource;
 import io.sealstore.tools.bulk.Progress;
 import io.sealstore.tools.bulk.TableExport;
 import io.sealstore.tools.bulk.TableImport;
@@ -61,24 +64,54 @@ final class BulkCommands {
     @Option(names = "--counters", description = "Export the table's counters, not its records.")
     boolean isCounters;
 
+    @Option(
+        names = "--from-log",
+        description =
+            "Replay a temporary backup at once, instead of only after a scan's snapshot has expired.")
+    boolean isFromLog;
+
+    @Mixin PassesOption passes;
+
+    private final Progress progress = new Progress();
+
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
       if (file.toString().equals("-")) {
         throw new IllegalArgumentException(
             "to=- is not supported: a reader of standard output could not detect an incomplete export");
       }
       Key key = Key.of(table, "");
-      TableExport.Result result =
-          new TableExport(new Progress())
-              .exportTable(
-                  config.loadClientConfig(Access.READ_ONLY),
-                  (isCounters ? key.toCounterKey() : key).getTable(),
-                  file);
+      String tableName = (isCounters ? key.toCounterKey() : key).getTable();
+      TableExport.Result result = isFromLog ? exportFromLog(tableName) : exportFromScan(tableName);
       output.printResult(
           result,
           "Exported %,d records as of position %d."
               .formatted(result.recordCount(), result.position()));
       return ExitCode.OK;
+    }
+
+    private TableExport.Result exportFromScan(String tableName)
+        throws IOException, InterruptedException {
+      try (var client = SealstoreClient.connect(config.loadClientConfig(Access.READ_ONLY))) {
+        return new TableExport(progress).exportTable(client::scanTable, tableName, file);
+      } catch (NotAppliedException e) {
+        if (e.getReason() != NotAppliedException.Reason.SNAPSHOT_TOO_OLD) {
+          throw e;
+        }
+      }
+      progress.printLine("The scan's snapshot expired; starting again with --from-log");
+      return exportFromLog(tableName);
+    }
+
+    private TableExport.Result exportFromLog(String tableName)
+        throws IOException, InterruptedException {
+      var source =
+          new LogTableSource(
+              config.loadClientConfig(Access.ADMIN),
+              file.toAbsolutePath().resolveSibling("."),
+              passes.getSettings(),
+              progress);
+      return new TableExport(progress).exportTable(source, tableName, file);
     }
   }
 }

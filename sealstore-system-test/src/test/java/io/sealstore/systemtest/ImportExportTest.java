@@ -18,6 +18,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code import} and {@code export} on one cluster. */
 class ImportExportTest {
@@ -91,6 +93,41 @@ class ImportExportTest {
 
     assertThat(readTable("ordered").values())
         .containsExactlyInAnyOrder("39998".getBytes(UTF_8), "39999".getBytes(UTF_8));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void exportsTheSameLinesFromTheLogAsFromAScan(boolean isCounters, @TempDir Path outputDirectory)
+      throws Exception {
+    writeRecords(/* step= */ 1);
+    cluster.runSubcommand("checkpoint").assertSuccess();
+    writeRecords(/* step= */ 3);
+    client.commitConditionally(Map.of(), writes -> writes.delete(Key.of("logged", "p1")));
+    Path scanFile = outputDirectory.resolve("scan.jsonl");
+    Path logFile = outputDirectory.resolve("log.jsonl");
+    String counters = "--counters=" + isCounters;
+
+    cluster.runSubcommand("export", "logged", counters, "--to", scanFile).assertSuccess();
+    cluster
+        .runSubcommand("export", "logged", counters, "--to", logFile, "--from-log", "--passes=2")
+        .assertSuccess();
+
+    assertThat(Files.readAllLines(logFile).stream().sorted().toList())
+        .hasSize(isCounters ? 1 : 2999)
+        .isEqualTo(Files.readAllLines(scanFile).stream().sorted().toList());
+    assertThat(outputDirectory.toFile().list()).containsOnly("scan.jsonl", "log.jsonl");
+  }
+
+  private static void writeRecords(int step) {
+    client.commitConditionally(
+        Map.of(),
+        writes -> {
+          for (int index = 0; index < 3000; index += step) {
+            writes.put(Key.of("logged", "p" + index), new byte[500 * step]);
+          }
+          writes.put(Key.of("logged-other", "p0"), new byte[1]);
+          writes.addToCounter(Key.of("logged", "count"), step, 0);
+        });
   }
 
   private static Map<Key, byte[]> readTable(String table) {

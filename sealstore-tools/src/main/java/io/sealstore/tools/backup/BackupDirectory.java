@@ -13,6 +13,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The names of a backup's files, and its manifest. */
 public final class BackupDirectory {
@@ -56,6 +57,17 @@ public final class BackupDirectory {
 
   Path getLogFile(int segmentIndex) {
     return path.resolve("log-%06d".formatted(segmentIndex));
+  }
+
+  /** Deletes a backup with one segment when the JVM exits, also on a signal. */
+  void deleteOnExit() {
+    Stream.of(
+            path,
+            path.resolve(LOCK_NAME),
+            path.resolve(MANIFEST_NAME),
+            getCheckpointFile(),
+            getLogFile(0))
+        .forEach(file -> file.toFile().deleteOnExit());
   }
 
   boolean hasManifest() {

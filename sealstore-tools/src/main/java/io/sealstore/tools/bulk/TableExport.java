@@ -4,8 +4,6 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.sealstore.Position;
-import io.sealstore.client.ClientConfig;
-import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.VersionedRecord;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -18,11 +16,20 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Writes one snapshot of a table to a JSON Lines file, which appears only when it is complete. */
 public final class TableExport {
   /** Pages are encoded in parallel with the scan, whose snapshot expires under heavy writes. */
   private static final int MAX_PENDING_PAGES = 8;
+
+  /** Reads one snapshot of a table. */
+  @FunctionalInterface
+  public interface Source {
+    /** Passes every record to {@code pageHandler} once, and returns the snapshot's position. */
+    Position readTable(String table, Consumer<List<VersionedRecord>> pageHandler)
+        throws IOException, InterruptedException;
+  }
 
   /** A change feed that starts after {@code position} continues the export. */
   public record Result(long recordCount, long position) {}
@@ -36,17 +43,17 @@ public final class TableExport {
   }
 
   /** Exports {@code table}, which may be the table of a {@linkplain Key#isCounter counter key}. */
-  public Result exportTable(ClientConfig config, String table, Path file) throws IOException {
+  public Result exportTable(Source source, String table, Path file)
+      throws IOException, InterruptedException {
     if (Files.exists(file)) {
       throw new IOException("file=" + file + " already exists");
     }
     Path partialFile = Path.of(file + "." + ProcessHandle.current().pid() + ".partial");
     // A signal ends the process without running the finally block.
     partialFile.toFile().deleteOnExit();
-    try (var client = SealstoreClient.connect(config);
-        FileChannel channel = FileChannel.open(partialFile, CREATE_NEW, WRITE)) {
+    try (FileChannel channel = FileChannel.open(partialFile, CREATE_NEW, WRITE)) {
       OutputStream output = Channels.newOutputStream(channel);
-      Position position = client.scanTable(table, page -> addPage(page, output));
+      Position position = source.readTable(table, page -> addPage(page, output));
       writePages(output, 0);
       channel.force(/* metaData= */ false);
       Files.move(partialFile, file);

@@ -1,0 +1,82 @@
+package io.sealstore.tools.backup;
+
+import io.sealstore.Key;
+import io.sealstore.Position;
+import io.sealstore.client.ClientConfig;
+import io.sealstore.client.VersionedRecord;
+import io.sealstore.tools.bulk.Progress;
+import io.sealstore.tools.bulk.TableExport;
+import io.sealstore.transaction.store.RecordCursor;
+import io.sealstore.transaction.store.RecordVisitor;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Reads a table by replaying a temporary backup. Unlike a scan, it needs no snapshot of a reader,
+ * so it cannot expire under heavy writes.
+ */
+public final class LogTableSource implements TableExport.Source {
+  private static final int MAX_VISIT_COUNT = 4096;
+  private static final int PAGE_BYTES = 1 << 20;
+
+  private final ClientConfig config;
+  private final Path parentDirectory;
+  private final BackupReplay.Settings settings;
+  private final Progress progress;
+  private List<VersionedRecord> page = new ArrayList<>();
+  private long pageBytes;
+
+  /** The backup is written to a new directory in {@code parentDirectory}, until the JVM exits. */
+  public LogTableSource(
+      ClientConfig config,
+      Path parentDirectory,
+      BackupReplay.Settings settings,
+      Progress progress) {
+    this.config = config;
+    this.parentDirectory = parentDirectory;
+    this.settings = settings;
+    this.progress = progress;
+  }
+
+  @Override
+  public Position readTable(String table, Consumer<List<VersionedRecord>> pageHandler)
+      throws IOException, InterruptedException {
+    var directory =
+        new BackupDirectory(Files.createTempDirectory(parentDirectory, "sealstore-export-"));
+    directory.deleteOnExit();
+    BackupManifest manifest = new Backup(config, directory, progress).runBackup(null);
+    Key tableKey = Key.ofScannedTable(table);
+    new BackupReplay(directory, manifest, settings, progress)
+        .replayThrough(
+            manifest.getLastPosition(),
+            (store, buckets) -> readRecords(store.openCursor(buckets), tableKey, pageHandler));
+    pageHandler.accept(page);
+    return new Position(manifest.getLastPosition());
+  }
+
+  private void readRecords(
+      RecordCursor cursor, Key tableKey, Consumer<List<VersionedRecord>> pageHandler) {
+    RecordVisitor visitor =
+        (_, bytes, keySize, valueSize, version) -> {
+          if (tableKey.hasSameTable(bytes)) {
+            Key key = Key.wrapEncoded(Arrays.copyOf(bytes, keySize));
+            byte[] value = Arrays.copyOfRange(bytes, keySize, keySize + valueSize);
+            page.add(new VersionedRecord(key, value, version));
+            pageBytes += keySize + valueSize;
+          }
+          return pageBytes < PAGE_BYTES;
+        };
+    while (cursor.visitRecords(MAX_VISIT_COUNT, visitor)) {
+      if (pageBytes >= PAGE_BYTES) {
+        pageHandler.accept(page);
+        page = new ArrayList<>();
+        pageBytes = 0;
+      }
+    }
+  }
+}
