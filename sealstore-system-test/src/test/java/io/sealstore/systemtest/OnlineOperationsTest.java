@@ -2,11 +2,9 @@ package io.sealstore.systemtest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sealstore.Key;
 import io.sealstore.checker.HistoryChecker;
 import io.sealstore.checker.workload.Workload;
 import io.sealstore.client.ClientConfig;
-import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.config.Address;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
@@ -17,22 +15,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** Runs the procedures of docs/operations.md on real processes while clients commit. */
 class OnlineOperationsTest {
-  private static final Key COUNTER = Key.of("operations", "counter");
-
   @TempDir Path directory;
 
   private final List<NodeConfig> nodes = new ArrayList<>();
-  private final AtomicBoolean isFinished = new AtomicBoolean();
 
   @Test
   void changesClusterWithoutFailedTransaction() throws Exception {
@@ -47,18 +38,11 @@ class OnlineOperationsTest {
       var settings = new Workload.Settings(/* clientCount= */ 4, /* rate= */ 50, /* seed= */ 1);
       try (var workload = new Workload(ClientConfig.load(cluster.getClusterFile()), settings);
           var client = cluster.connectClient();
-          var executor = Executors.newSingleThreadExecutor()) {
-        Future<Long> commitCount = executor.submit(() -> commitUntilFinished(client));
-        try {
-          addStripeAndShard(cluster, supervisor);
-          // Only the sequencer is certain to be a member: a spare replaces a slow restart.
-          removeNode(cluster, supervisor, cluster.fetchStatus().get("sequencer").asString());
-        } finally {
-          isFinished.set(true);
-        }
-        assertThat(commitCount.get())
-            .isPositive()
-            .isEqualTo(client.runReadOnly(view -> view.getCounter(COUNTER)).value());
+          var increments = new IncrementLoop(client)) {
+        addStripeAndShard(cluster, supervisor);
+        // Only the sequencer is certain to be a member: a spare replaces a slow restart.
+        removeNode(cluster, supervisor, cluster.fetchStatus().get("sequencer").asString());
+        increments.finishAndCheck();
         workload.finishHistory();
         assertThat(HistoryChecker.checkHistory(workload.getHistory()).violations()).isEmpty();
       }
@@ -111,19 +95,6 @@ class OnlineOperationsTest {
     Files.writeString(cluster.getClusterFile(), withoutNode);
     JsonNode reload = cluster.runSubcommand("reload", "--json").parseJson();
     assertThat(reload.get("nodesToRestart")).isEmpty();
-  }
-
-  /** Any failed transaction ends the loop with its exception. */
-  private long commitUntilFinished(SealstoreClient client) {
-    long commitCount = 0;
-    for (; !isFinished.get(); commitCount++) {
-      client.runTransaction(transaction -> {
-        var _ = transaction.get(Key.of("operations", UUID.randomUUID().toString()));
-        transaction.addToCounter(COUNTER, 1, /* minimum= */ 0);
-        return true;
-      });
-    }
-    return commitCount;
   }
 
   /** Each node has all roles, which keeps the number of processes small. */

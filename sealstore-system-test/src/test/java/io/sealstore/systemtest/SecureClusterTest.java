@@ -126,14 +126,17 @@ class SecureClusterTest {
 
   private static void waitUntilReloadCount(int expectedCount) throws Exception {
     for (String nodeId : new String[] {"layout-1", "storage-1", "reader-1", "gateway-1"}) {
-      Path logFile = directory.resolve("logs/" + nodeId + ".log");
-      Polling.waitUntil(
-          ProcessCluster.TIMEOUT,
-          () ->
-              Files.readString(logFile).split("Reloaded credentials", -1).length > expectedCount
-                  ? Optional.empty()
-                  : Optional.of(nodeId + " has not reloaded"));
+      waitUntilReloadCount(directory.resolve("logs/" + nodeId + ".log"), expectedCount);
     }
+  }
+
+  static void waitUntilReloadCount(Path logFile, int expectedCount) throws Exception {
+    Polling.waitUntil(
+        ProcessCluster.TIMEOUT,
+        () ->
+            Files.readString(logFile).split("Reloaded credentials", -1).length > expectedCount
+                ? Optional.empty()
+                : Optional.of("logFile=" + logFile + " lacks reloadCount=" + expectedCount));
   }
 
   private static CommandResult runCurl(String arguments) throws Exception {
