@@ -72,8 +72,17 @@ public interface AsyncSealstoreClient {
    * SealstoreClient#openChangeFeed(TransactionOptions, Position, Set)} and {@link
    * ChangeFeed#readPage}.
    */
+  default CompletableFuture<ChangePage> readChanges(
+      TransactionOptions options, Position after, Set<String> tables) {
+    return readChanges(options, after, ChangeFeed.NO_BOUND, tables);
+  }
+
+  /**
+   * Reads a page that ends with the log entry of {@code through} or earlier, so that adjacent
+   * ranges can be read in parallel.
+   */
   CompletableFuture<ChangePage> readChanges(
-      TransactionOptions options, Position after, Set<String> tables);
+      TransactionOptions options, Position after, Position through, Set<String> tables);
 
   /** See {@link SealstoreClient#fetchLatestPosition}. */
   CompletableFuture<Position> fetchLatestPosition(TransactionOptions options);

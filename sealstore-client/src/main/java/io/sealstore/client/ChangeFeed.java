@@ -3,20 +3,36 @@ package io.sealstore.client;
 import static io.sealstore.client.BlockingCalls.awaitCall;
 
 import io.sealstore.Position;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A blocking cursor over the committed transactions, for one thread at a time. It requests one page
+ * A blocking cursor over the committed transactions, for one thread at a time. It requests pages
  * ahead and holds nothing in the cluster, so it needs no closing.
  */
 public final class ChangeFeed {
+  static final Position NO_BOUND = new Position(Long.MAX_VALUE);
+
+  /** Keeps a storage node, the gateway, the client's thread and the caller busy at once. */
+  private static final int MAX_PENDING_READS = 6;
+
+  private record PendingRead(Position through, CompletableFuture<ChangePage> page) {}
+
   private final AsyncSealstoreClient client;
   private final TransactionOptions options;
   private final Set<String> tables;
+
+  /**
+   * Adjacent ranges, of which the first starts at {@code position}. Only a single one is unbounded.
+   */
+  private final Deque<PendingRead> pendingReads = new ArrayDeque<>();
+
   private Position position;
-  private @Nullable CompletableFuture<ChangePage> nextPage;
+
+  /** An estimate of the number of log entries that fit in a page. */
+  private long rangeOffsetCount = 1;
 
   ChangeFeed(
       AsyncSealstoreClient client, TransactionOptions options, Position after, Set<String> tables) {
@@ -39,15 +55,51 @@ public final class ChangeFeed {
    *     NotAppliedException.Reason#POSITION_TRIMMED} if the log no longer holds the next changes
    */
   public ChangePage readPage() {
-    CompletableFuture<ChangePage> prefetchedPage = nextPage;
-    nextPage = null;
-    ChangePage page = awaitCall(() -> prefetchedPage != null ? prefetchedPage : requestPage());
+    if (pendingReads.isEmpty()) {
+      pendingReads.add(startRead(position, NO_BOUND));
+    }
+    PendingRead read = pendingReads.remove();
+    ChangePage page;
+    try {
+      page = awaitCall(read::page);
+    } catch (RuntimeException e) {
+      pendingReads.clear();
+      throw e;
+    }
+    updateRangeOffsetCount(read, page);
     position = page.resumePosition();
-    nextPage = requestPage();
+    if (!pendingReads.isEmpty() && position.compareTo(read.through()) < 0) {
+      pendingReads.addFirst(startRead(position, read.through()));
+    }
+    startReadsAhead(page.latestPosition());
     return page;
   }
 
-  private CompletableFuture<ChangePage> requestPage() {
-    return client.readChanges(options, position, tables);
+  /** The remainder of a range that exceeds a page costs a round trip that overlaps with nothing. */
+  private void updateRangeOffsetCount(PendingRead read, ChangePage page) {
+    long lastOffset = page.resumePosition().getOffset();
+    if (lastOffset == read.through().getOffset()) {
+      rangeOffsetCount += 1 + rangeOffsetCount / 32;
+    } else if (lastOffset < page.latestPosition().getOffset()) {
+      long pageOffsetCount = lastOffset - position.getOffset();
+      rangeOffsetCount = Math.max(pageOffsetCount * 3 / 4, (rangeOffsetCount + 1) / 2);
+    }
+  }
+
+  private void startReadsAhead(Position latestPosition) {
+    Position after = pendingReads.isEmpty() ? position : pendingReads.getLast().through();
+    while (pendingReads.size() < MAX_PENDING_READS
+        && after.getOffset() + rangeOffsetCount <= latestPosition.getOffset()) {
+      var through = new Position(Position.getSnapshotAt(after.getOffset() + rangeOffsetCount));
+      pendingReads.add(startRead(after, through));
+      after = through;
+    }
+    if (pendingReads.isEmpty()) {
+      pendingReads.add(startRead(position, NO_BOUND));
+    }
+  }
+
+  private PendingRead startRead(Position after, Position through) {
+    return new PendingRead(through, client.readChanges(options, after, through, tables));
   }
 }

@@ -9,5 +9,7 @@ import java.util.List;
  * @param transactions possibly none
  * @param resumePosition the page is complete through this position. It also advances past writes to
  *     other tables, so store it rather than the position of the last transaction.
+ * @param latestPosition the log had reached at least this position, which shows the feed's lag
  */
-public record ChangePage(List<CommittedTransaction> transactions, Position resumePosition) {}
+public record ChangePage(
+    List<CommittedTransaction> transactions, Position resumePosition, Position latestPosition) {}

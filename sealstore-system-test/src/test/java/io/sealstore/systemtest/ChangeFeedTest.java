@@ -142,6 +142,24 @@ class ChangeFeedTest {
         .containsExactly(7, 7, 7);
   }
 
+  /** The sizes vary, so that ranges that were requested ahead exceed a page. */
+  @Test
+  void catchesUpInOrderThroughEntriesOfVaryingSizes() {
+    Position start = client.fetchLatestPosition();
+    List<Position> expected = new ArrayList<>();
+    for (int index = 0; index < 300; index++) {
+      byte[] value = new byte[index % 100 < 85 ? 1 : 700_000];
+      expected.add(
+          client
+              .commitConditionally(Map.of(), writes -> writes.put(Key.of("varying", "p"), value))
+              .position());
+    }
+
+    assertThat(readThrough(client.openChangeFeed(start, Set.of()), expected.getLast()))
+        .extracting(CommittedTransaction::position)
+        .containsExactlyElementsOf(expected);
+  }
+
   @Test
   void rejectsTrimmedAndFuturePositions() throws Exception {
     Position trimmed = client.fetchLatestPosition();

@@ -20,15 +20,22 @@ final class ChangeRead extends SingleRequest<ChangePage> {
 
   private final ChangeRequest template;
 
-  ChangeRead(Session session, TransactionOptions options, Position after, Set<String> tables) {
+  ChangeRead(
+      Session session,
+      TransactionOptions options,
+      Position after,
+      Position through,
+      Set<String> tables) {
     super(session, options);
     this.template =
-        new ChangeRequest(0, priority, after.value(), tables.stream().sorted().toList());
+        new ChangeRequest(
+            0, priority, after.value(), through.getOffset(), tables.stream().sorted().toList());
   }
 
   @Override
   ClientMessage createMessage(long requestId) {
-    return new ChangeRequest(requestId, priority, template.afterPosition(), template.tables());
+    return new ChangeRequest(
+        requestId, priority, template.afterPosition(), template.lastOffset(), template.tables());
   }
 
   @Override
@@ -47,7 +54,9 @@ final class ChangeRead extends SingleRequest<ChangePage> {
       }
     }
     session.advanceKnownPosition(Position.getSnapshotAt(Position.getOffset(reply.position())));
-    result.complete(new ChangePage(transactions, new Position(reply.position())));
+    result.complete(
+        new ChangePage(
+            transactions, new Position(reply.position()), new Position(reply.latestPosition())));
   }
 
   private static Change toChange(ChangeRow row) {

@@ -95,8 +95,8 @@ final class Session implements AsyncSealstoreClient {
 
   @Override
   public CompletableFuture<ChangePage> readChanges(
-      TransactionOptions options, Position after, Set<String> tables) {
-    return new ChangeRead(this, options, after, tables).startRequest();
+      TransactionOptions options, Position after, Position through, Set<String> tables) {
+    return new ChangeRead(this, options, after, through, tables).startRequest();
   }
 
   @Override

@@ -47,7 +47,7 @@ final class ChangeStream {
     }
     return client
         .fetchLatestPosition(TransactionOptions.DEFAULT)
-        .thenApply(position -> encodePage(new ChangePage(List.of(), position)));
+        .thenApply(position -> encodePage(new ChangePage(List.of(), position, position)));
   }
 
   /** A reconnecting EventSource repeats its first URL, so the header has precedence. */

@@ -2,6 +2,7 @@ package io.sealstore.protocol.message;
 
 import io.sealstore.Key;
 import io.sealstore.Limits;
+import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.transaction.ChangeRow;
 import io.sealstore.protocol.transaction.Condition;
@@ -210,10 +211,12 @@ public sealed interface ClientMessage extends Message {
 
   /**
    * Reads the next committed writes above {@code afterPosition} to {@code tables}, or to all tables
-   * if there are none. At the head of the log it waits for up to a second.
+   * if there are none, up to the entry at {@code lastOffset}. At the head of the log it waits for
+   * up to a second.
    */
   @WireId(14)
-  record ChangeRequest(long requestId, Priority priority, long afterPosition, List<String> tables)
+  record ChangeRequest(
+      long requestId, Priority priority, long afterPosition, long lastOffset, List<String> tables)
       implements ClientMessage {
     private static final int MAX_TABLE_COUNT = 64;
 
@@ -221,14 +224,21 @@ public sealed interface ClientMessage extends Message {
       if (afterPosition < 0) {
         throw new IllegalArgumentException("position=" + afterPosition + " is negative");
       }
+      if (lastOffset < Position.getOffset(afterPosition)) {
+        throw new IllegalArgumentException(
+            "lastOffset=" + lastOffset + " is below afterPosition=" + afterPosition);
+      }
       Limits.checkLimit("tableCount", tables.size(), MAX_TABLE_COUNT);
       tables.forEach(Key::checkTable);
     }
   }
 
-  /** Holds every selected write through {@code position}, in log order, and may be empty. */
+  /**
+   * Holds every selected write through {@code position}, in log order, and may be empty. The log
+   * reaches at least {@code latestPosition}.
+   */
   @WireId(15)
-  record ChangeReply(long requestId, long position, List<ChangeRow> rows)
+  record ChangeReply(long requestId, long position, long latestPosition, List<ChangeRow> rows)
       implements ClientMessage {}
 
   /**

@@ -54,7 +54,11 @@ public sealed interface ReaderMessage extends Message {
   @WireId(47)
   record DisputeDigests(StateDigests digests) implements ReaderMessage {}
 
-  /** Reads the verdicts from {@code fromOffset} on, and waits up to a second for that offset. */
+  /**
+   * Reads the verdicts from {@code fromOffset} up to {@code lastOffset}, and waits up to a second
+   * for the first.
+   */
   @WireId(50)
-  record VerdictRequest(long requestId, long fromOffset) implements ReaderMessage {}
+  record VerdictRequest(long requestId, long fromOffset, long lastOffset)
+      implements ReaderMessage {}
 }

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FeedSubscriber {
   private static final double REWIND_RATE = 0.1;
+  private static final long MAX_RANGE_OFFSETS = 10_000;
   private static final long MAX_PAUSE_MILLIS = 400;
 
   private final SimulatedCluster cluster;
@@ -82,21 +83,25 @@ final class FeedSubscriber {
     if (!client.getProcess().isRunning()) {
       return;
     }
+    long lastOffset =
+        Position.getOffset(position) + simulation.drawLogUniform(1, MAX_RANGE_OFFSETS);
+    var through = new Position(Position.getSnapshotAt(lastOffset));
     var _ =
         client
             .getApi()
-            .readChanges(TransactionOptions.DEFAULT, new Position(position), Set.of(KeySpace.TABLE))
+            .readChanges(
+                TransactionOptions.DEFAULT, new Position(position), through, Set.of(KeySpace.TABLE))
             .handle((page, failure) -> {
               if (client.getProcess().isRunning()) {
-                simulation.runCheck(() -> handleResult(page, failure));
+                simulation.runCheck(() -> handleResult(through, page, failure));
               }
               return true;
             });
   }
 
-  private void handleResult(ChangePage page, @Nullable Throwable failure) {
+  private void handleResult(Position through, ChangePage page, @Nullable Throwable failure) {
     switch (failure) {
-      case null -> checkPage(page);
+      case null -> checkPage(through, page);
       case NotAppliedException e
           when e.getReason() == NotAppliedException.Reason.POSITION_TRIMMED ->
           skipTrimmedRange();
@@ -112,7 +117,7 @@ final class FeedSubscriber {
     simulation.schedule(MILLISECONDS.toNanos(pauseMillis), this::requestPage);
   }
 
-  private void checkPage(ChangePage page) {
+  private void checkPage(Position through, ChangePage page) {
     long endPosition = page.resumePosition().value();
     CHANGE_FEED.check(
         endPosition >= position
@@ -120,6 +125,11 @@ final class FeedSubscriber {
         "resumePosition=%s is undecided or below position=%s",
         page.resumePosition(),
         new Position(position));
+    CHANGE_FEED.check(
+        endPosition <= through.value(),
+        "resumePosition=%s exceeds through=%s",
+        page.resumePosition(),
+        through);
     List<Map.Entry<Long, List<String>>> actual = new ArrayList<>();
     for (CommittedTransaction transaction : page.transactions()) {
       List<String> changes =

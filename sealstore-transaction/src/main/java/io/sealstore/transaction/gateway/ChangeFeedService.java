@@ -111,7 +111,7 @@ final class ChangeFeedService {
     calls.startCall(
         reader,
         id,
-        new VerdictRequest(id, fromOffset),
+        new VerdictRequest(id, fromOffset, request.lastOffset()),
         message -> {
           if (!(message instanceof VerdictReply reply)) {
             onReply.accept(message);
@@ -120,9 +120,10 @@ final class ChangeFeedService {
             requestVerdicts(
                 request, candidates, Math.min(firstOffset, reply.firstOffset()), onReply);
           } else if (reply.range().isEmpty()) {
-            onReply.accept(new ChangeReply(0, request.afterPosition(), List.of()));
+            onReply.accept(
+                new ChangeReply(0, request.afterPosition(), request.afterPosition(), List.of()));
           } else {
-            enqueueRead(new ChangePageRead(request, reply.range(), batch, onReply), onReply);
+            enqueueRead(new ChangePageRead(request, reply, batch, onReply), onReply);
           }
         });
   }

@@ -12,6 +12,7 @@ import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.ChangeReply;
 import io.sealstore.protocol.message.ClientMessage.ChangeRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.ClientMessage.VerdictReply;
 import io.sealstore.protocol.transaction.EntryVerdicts;
 import io.sealstore.protocol.transaction.VerdictRange;
 import io.sealstore.transaction.format.BatchEntry;
@@ -32,6 +33,7 @@ final class ChangePageRead implements EntryFetcher.Listener {
 
   private final ChangeRequest request;
   private final VerdictRange range;
+  private final long latestPosition;
   private final BatchEntry batch;
   private final Consumer<ClientMessage> onReply;
   private final List<EntryFetcher.Fetch> fetches = new ArrayList<>();
@@ -42,11 +44,12 @@ final class ChangePageRead implements EntryFetcher.Listener {
   /** Passes one {@link ChangeReply} or {@link Refusal} to {@code onReply}. */
   ChangePageRead(
       ChangeRequest request,
-      VerdictRange range,
+      VerdictReply verdicts,
       BatchEntry batch,
       Consumer<ClientMessage> onReply) {
     this.request = request;
-    this.range = range;
+    this.range = verdicts.range();
+    this.latestPosition = verdicts.snapshot();
     this.batch = batch;
     this.onReply = onReply;
   }
@@ -126,7 +129,8 @@ final class ChangePageRead implements EntryFetcher.Listener {
             isListed ? range.entries().get(verdictIndex++) : EntryVerdicts.ofPlainCommits(offset));
       }
     }
-    return new ChangeReply(0, Position.getSnapshotAt(offset - 1), changes.getRows());
+    return new ChangeReply(
+        0, Position.getSnapshotAt(offset - 1), latestPosition, changes.getRows());
   }
 
   private void finishRead(ClientMessage reply) {

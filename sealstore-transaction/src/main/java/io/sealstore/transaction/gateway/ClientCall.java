@@ -48,7 +48,8 @@ record ClientCall(
           case TableScanReply page ->
               new TableScanReply(
                   requestId, page.snapshot(), page.shardCount(), page.rows(), page.resumeToken());
-          case ChangeReply page -> new ChangeReply(requestId, page.position(), page.rows());
+          case ChangeReply page ->
+              new ChangeReply(requestId, page.position(), page.latestPosition(), page.rows());
           case Refusal refusal -> new Refusal(requestId, refusal.reason(), refusal.detail());
           default -> throw new IllegalArgumentException("reply=" + reply + " is not from a reader");
         });

@@ -65,6 +65,7 @@ final class VerdictService {
     long firstOffset = Math.max(state.getHistory().getFirstOffset(), releases.getTrimOffset());
     // A restored checkpoint can be ahead of the releases that this node has received.
     long endOffset = Math.min(state.getAppliedOffset() + 1, releases.getEndOffset());
+    endOffset = Math.min(endOffset - 1, waiter.request.lastOffset()) + 1;
     boolean isKnown = firstOffset <= fromOffset && fromOffset < endOffset;
     VerdictRange range =
         isKnown
