@@ -14,6 +14,7 @@ import io.sealstore.tools.security.CredentialIssuer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -70,12 +71,13 @@ class SeparateHostsTest {
 
     assertThat(hosts)
         .allSatisfy(host -> assertThat(host.getExitCodes()).containsExactly(RESTART_EXIT_CODE));
-    // This identity trusts the new authority, but has a certificate of the retired one.
+    // This identity trusts both authorities, so only the nodes can refuse its certificate.
     Files.write(
         retiredHost.getClusterFile().resolveSibling("credentials/ca.crt"),
-        Files.readAllBytes(operatorDirectory.resolve("credentials/ca.crt")));
+        Files.readAllBytes(operatorDirectory.resolve("credentials/ca.crt")),
+        StandardOpenOption.APPEND);
     CommandResult.runCommand("status", "--config", retiredHost.getClusterFile())
-        .assertFailure("certificate");
+        .assertFailure("TLS failed");
   }
 
   private void addNode(int port, SupervisedHost application) throws Exception {
