@@ -24,17 +24,22 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The HTTP interface of one node. It has a thread of its own and is an ordinary client of the
+ * The HTTP interface of one node. It has threads of its own and is an ordinary client of the
  * cluster, so it shares no state with the node's roles and outlives their incarnations.
  */
 public final class HttpService implements AutoCloseable {
-  private final EventLoopGroup eventLoops = EventLoops.createGroup("http", 1);
-  private final EventLoop eventLoop = eventLoops.next();
+  /** More threads would saturate the gateway's own. */
+  private static final int MAX_THREAD_COUNT = 8;
+
+  /** Each thread can hold several copies of one response before the budget covers it. */
+  private static final long HEAP_BYTES_PER_THREAD = 128 << 20;
+
+  private final EventLoopGroup eventLoops;
   private final Metrics metrics = new Metrics();
   private final Supplier<ClientConfig> currentConfig;
   private final ClusterAddresses addresses;
   private final NodeConfig node;
-  private volatile @Nullable AdminClient admin;
+  private @Nullable AdminClient admin;
 
   /**
    * Starts to listen on {@code address}.
@@ -52,9 +57,10 @@ public final class HttpService implements AutoCloseable {
     this.currentConfig = currentConfig;
     this.addresses = addresses;
     this.node = node;
+    this.eventLoops = EventLoops.createGroup("http", computeThreadCount(node));
     try {
       new HttpListener(address, addresses.credentials(), limits, metrics, this::createRoutes)
-          .listen(eventLoop);
+          .listen(eventLoops);
     } catch (IOException e) {
       close();
       throw e;
@@ -64,23 +70,40 @@ public final class HttpService implements AutoCloseable {
   @Override
   public void close() {
     EventLoops.shutDownGroup(eventLoops).awaitUninterruptibly();
-    AdminClient openAdmin = admin;
-    if (openAdmin != null) {
-      openAdmin.close();
+    closeAdminClient();
+  }
+
+  /** Leaves half of the processors to the node's roles. An unused thread is never started. */
+  private static int computeThreadCount(NodeConfig node) {
+    Runtime runtime = Runtime.getRuntime();
+    long count =
+        Math.min(runtime.availableProcessors() / 2, runtime.maxMemory() / HEAP_BYTES_PER_THREAD);
+    return node.hasRole(Role.GATEWAY) ? Math.clamp(count, 1, MAX_THREAD_COUNT) : 1;
+  }
+
+  private synchronized AdminClient getAdminClient() {
+    if (admin == null) {
+      admin = new AdminClient(addresses);
+    }
+    return admin;
+  }
+
+  private synchronized void closeAdminClient() {
+    if (admin != null) {
+      admin.close();
     }
   }
 
   /** Runs at the first connection, so that a node's start loads no JSON or HTTP classes. */
-  private List<Route> createRoutes() {
-    var adminClient = new AdminClient(addresses);
-    admin = adminClient;
+  private List<Route> createRoutes(EventLoop eventLoop) {
+    AdminClient adminClient = getAdminClient();
     List<Route> routes = new ArrayList<>();
     routes.addAll(new NodeRoutes(node.id(), adminClient, metrics, eventLoop).getRoutes());
     routes.addAll(new StatusRoutes(currentConfig, adminClient).getRoutes());
     if (node.hasRole(Role.GATEWAY)) {
       var connection =
           ClientConnection.openOnEventLoop(eventLoop, currentConfig.get(), addresses, node.id());
-      routes.addAll(ApiRoutes.createRoutes(connection::createClient));
+      routes.addAll(ApiRoutes.createRoutes(connection::createClient, eventLoop));
     }
     return routes;
   }

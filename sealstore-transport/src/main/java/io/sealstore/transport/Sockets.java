@@ -9,7 +9,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
@@ -55,11 +55,11 @@ public final class Sockets {
 
   /** Binds {@code address} and passes each accepted channel to {@code acceptor}. Blocks. */
   public static Channel openListener(
-      EventLoop eventLoop, InetSocketAddress address, Consumer<Channel> acceptor)
+      EventLoopGroup eventLoops, InetSocketAddress address, Consumer<Channel> acceptor)
       throws IOException {
     ChannelFuture binding =
         new ServerBootstrap()
-            .group(eventLoop)
+            .group(eventLoops)
             .channel(
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)

@@ -9,14 +9,16 @@ import io.sealstore.http.server.Response;
 import io.sealstore.http.server.Route;
 import io.sealstore.transport.security.Access;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /** The routes of the JSON API, which {@code openapi.json} describes. */
 public final class ApiRoutes {
   private ApiRoutes() {}
 
-  /** Returns routes whose clients come from {@code clientFactory}. */
-  public static List<Route> createRoutes(Supplier<AsyncSealstoreClient> clientFactory) {
+  /** Returns routes whose clients come from {@code clientFactory} and run on {@code eventLoop}. */
+  public static List<Route> createRoutes(
+      Supplier<AsyncSealstoreClient> clientFactory, Executor eventLoop) {
     AsyncSealstoreClient client = clientFactory.get();
     var reads = new ReadHandler(client);
     var commits = new CommitHandler(client);
@@ -29,7 +31,8 @@ public final class ApiRoutes {
             "/v1/outcome", Access.READ_WRITE, OutcomeRequest.class, commits::resolveOutcome),
         // A client remembers the positions that it reads, and a subscriber chooses its own.
         Route.ofGet(
-            "/v1/changes", request -> new ChangeStream(clientFactory.get(), request).startStream()),
+            "/v1/changes",
+            request -> new ChangeStream(clientFactory.get(), eventLoop, request).startStream()),
         Route.ofResource("/openapi.json", ApiRoutes.class, "openapi.json", Response.JSON));
   }
 }

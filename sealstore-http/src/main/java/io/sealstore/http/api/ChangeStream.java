@@ -1,7 +1,5 @@
 package io.sealstore.http.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
@@ -21,20 +19,29 @@ import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
 
-/** One subscriber's change feed as server-sent events. It holds at most one page. */
+/** One subscriber's change feed as server-sent events. It holds at most two pages. */
 final class ChangeStream {
   private static final String LAST_EVENT_ID = "Last-Event-ID";
 
+  /** Such a page counts against the listener's budget, which so bounds the prefetched pages too. */
+  private static final int MIN_PREFETCH_TRANSACTIONS = 1000;
+
   private final AsyncSealstoreClient client;
+  private final Executor eventLoop;
   private final Set<String> tables;
   private final @Nullable Position start;
 
-  ChangeStream(AsyncSealstoreClient client, Request request) {
+  ChangeStream(AsyncSealstoreClient client, Executor eventLoop, Request request) {
     request.checkParameters(Set.of("table", "after"));
     this.client = client;
+    this.eventLoop = eventLoop;
     this.tables = Set.copyOf(request.getParameter("table"));
     this.start = findStart(request);
     tables.forEach(Key::checkTable);
@@ -43,11 +50,11 @@ final class ChangeStream {
   /** The first page precedes the response's head, so a trimmed start gets an error status. */
   CompletionStage<Response> startStream() {
     if (start != null) {
-      return readPage(start);
+      return readPage(start).thenCompose(this::createPart);
     }
     return client
         .fetchLatestPosition(TransactionOptions.DEFAULT)
-        .thenApply(position -> encodePage(new ChangePage(List.of(), position, position)));
+        .thenCompose(position -> createPart(new ChangePage(List.of(), position, position)));
   }
 
   /** A reconnecting EventSource repeats its first URL, so the header has precedence. */
@@ -62,35 +69,52 @@ final class ChangeStream {
         : new Position(Int64Format.parseDecimal("after", String.join(",", after)));
   }
 
-  private CompletionStage<Response> readPage(Position after) {
-    return client
-        .readChanges(TransactionOptions.DEFAULT, after, tables)
-        .thenApply(this::encodePage);
+  private CompletionStage<ChangePage> readPage(Position after) {
+    return client.readChanges(TransactionOptions.DEFAULT, after, tables);
   }
 
-  private Response encodePage(ChangePage page) {
+  /** Encodes in a later task, so that the request for the next page leaves the thread first. */
+  private CompletionStage<Response> createPart(ChangePage page) {
+    CompletionStage<ChangePage> prefetchedPage =
+        page.transactions().size() >= MIN_PREFETCH_TRANSACTIONS
+            ? readPage(page.resumePosition())
+            : null;
+    Supplier<CompletionStage<Response>> nextPart =
+        continueAfter(page.resumePosition(), prefetchedPage);
+    return CompletableFuture.supplyAsync(
+        () -> Response.ofEvents(encodePage(page), nextPart), eventLoop);
+  }
+
+  private Supplier<CompletionStage<Response>> continueAfter(
+      Position position, @Nullable CompletionStage<ChangePage> prefetchedPage) {
+    return () ->
+        (prefetchedPage == null ? readPage(position) : prefetchedPage)
+            .thenCompose(this::createPart)
+            .exceptionally(ChangeStream::encodeFailure);
+  }
+
+  private static byte[] encodePage(ChangePage page) {
     var output = new ByteArrayOutputStream();
-    for (CommittedTransaction transaction : page.transactions()) {
-      writeEvent(output, "id: " + transaction.position().value(), toEvent(transaction));
+    try (JsonGenerator json = Json.createGenerator(output)) {
+      for (CommittedTransaction transaction : page.transactions()) {
+        writeEvent(json, "id: " + transaction.position().value(), toEvent(transaction));
+      }
+      // An id without data advances Last-Event-ID past other tables' writes, and is the heartbeat.
+      json.writeRaw("id: " + page.resumePosition().value() + "\n\n");
     }
-    // An id without data advances Last-Event-ID past other tables' writes, and is the heartbeat.
-    Position resumePosition = page.resumePosition();
-    output.writeBytes(("id: " + resumePosition.value() + "\n\n").getBytes(UTF_8));
-    return Response.ofEvents(
-        output.toByteArray(),
-        () -> readPage(resumePosition).exceptionally(ChangeStream::encodeFailure));
+    return output.toByteArray();
   }
 
   private static Response encodeFailure(Throwable error) {
     var output = new ByteArrayOutputStream();
-    writeEvent(output, "event: failure", HttpFailure.fromThrowable(error).toBody());
+    try (JsonGenerator json = Json.createGenerator(output)) {
+      writeEvent(json, "event: failure", HttpFailure.fromThrowable(error).toBody());
+    }
     return Response.ofEvents(output.toByteArray(), null);
   }
 
-  private static void writeEvent(ByteArrayOutputStream output, String field, Object data) {
-    output.writeBytes((field + "\ndata: ").getBytes(UTF_8));
-    output.writeBytes(Json.encodeValue(data));
-    output.writeBytes("\n\n".getBytes(UTF_8));
+  private static void writeEvent(JsonGenerator json, String field, Object data) {
+    json.writeRaw(field).writeRaw("\ndata: ").writePOJO(data).writeRaw("\n\n");
   }
 
   private static ChangeEvent toEvent(CommittedTransaction transaction) {

@@ -4,9 +4,11 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.sealstore.Limits;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
@@ -53,6 +55,11 @@ public final class Json {
   /** Returns one line of JSON. */
   public static byte[] encodeValue(Object value) {
     return MAPPER.writeValueAsBytes(value);
+  }
+
+  /** Returns a generator that writes nothing between consecutive values. */
+  public static JsonGenerator createGenerator(OutputStream output) {
+    return MAPPER.writer().withRootValueSeparator("").createGenerator(output);
   }
 
   private static JsonMapper createMapper() {

@@ -33,7 +33,7 @@ public final class NodeRoutes {
   private final Metrics httpMetrics;
   private final Executor httpThread;
 
-  /** {@code httpMetrics} belongs to {@code httpThread}. */
+  /** Responses are formatted on {@code httpThread}. */
   public NodeRoutes(String nodeId, AdminClient admin, Metrics httpMetrics, Executor httpThread) {
     this.nodeId = nodeId;
     this.admin = admin;

@@ -8,7 +8,7 @@ final class BufferBudget {
   static final int SMALL_BODY_BYTES = 16 << 10;
 
   private final long maxBytes;
-  private long usedBytes;
+  private volatile long usedBytes;
 
   BufferBudget(long maxBytes, Metrics metrics) {
     this.maxBytes = maxBytes;
@@ -16,7 +16,7 @@ final class BufferBudget {
   }
 
   /** Grows a body from {@code reservedBytes} to {@code sizeBytes}, or returns false. */
-  boolean tryReserve(int reservedBytes, int sizeBytes) {
+  synchronized boolean tryReserve(int reservedBytes, int sizeBytes) {
     long otherBytes = usedBytes - reservedBytes;
     if (sizeBytes > SMALL_BODY_BYTES && otherBytes > 0 && otherBytes + sizeBytes > maxBytes) {
       return false;
@@ -25,7 +25,7 @@ final class BufferBudget {
     return true;
   }
 
-  void releaseBytes(int sizeBytes) {
+  synchronized void releaseBytes(int sizeBytes) {
     usedBytes -= sizeBytes;
   }
 

@@ -2,74 +2,93 @@ package io.sealstore.http.server;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.sealstore.client.config.Address;
 import io.sealstore.protocol.runtime.Metrics;
-import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.transport.Sockets;
 import io.sealstore.transport.security.Credentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Accepts HTTP/1.1 connections, with mutual TLS if it has credentials, on one event loop. */
+/**
+ * Accepts HTTP/1.1 connections, with mutual TLS if it has credentials. Each event loop has routes
+ * of its own; the limits and the metrics cover all of them.
+ */
 public final class HttpListener {
   final HttpLimits limits;
   final BufferBudget budget;
-  final Counter requestCount;
-  final Counter timeoutCount;
-  private final Counter refusedConnectionCount;
+  final LongAdder requestCount;
+  final LongAdder timeoutCount;
+  final LongAdder clientErrorCount;
+  final LongAdder serverErrorCount;
+  private final LongAdder refusedConnectionCount;
   private final Address address;
   private final @Nullable Credentials credentials;
-  private final Metrics metrics;
-  private final Supplier<List<Route>> routeFactory;
-  private @Nullable Router router;
-  private int connectionCount;
+  private final Function<EventLoop, List<Route>> routeFactory;
+  private final Map<EventLoop, Router> routersByEventLoop = new ConcurrentHashMap<>();
+  private final AtomicInteger connectionCount = new AtomicInteger();
 
-  /** {@code routeFactory} is called once, at the first connection. */
+  /**
+   * {@code routeFactory} is called once on each event loop, at its first connection. Any thread may
+   * read the values that this adds to {@code metrics}.
+   */
   public HttpListener(
       Address address,
       @Nullable Credentials credentials,
       HttpLimits limits,
       Metrics metrics,
-      Supplier<List<Route>> routeFactory) {
+      Function<EventLoop, List<Route>> routeFactory) {
     this.address = address;
     this.credentials = credentials;
     this.limits = limits;
-    this.metrics = metrics;
     this.routeFactory = routeFactory;
     budget = new BufferBudget(limits.maxBufferedBytes(), metrics);
-    requestCount = metrics.getCounter("http_requests", "HTTP requests");
-    timeoutCount = metrics.getCounter("http_timeouts", "Idle or slow HTTP connections closed");
+    requestCount = addCounter(metrics, "http_requests", "HTTP requests");
+    timeoutCount = addCounter(metrics, "http_timeouts", "Idle or slow HTTP connections closed");
+    clientErrorCount = addCounter(metrics, "http_client_errors", "HTTP errors with status 4xx");
+    serverErrorCount = addCounter(metrics, "http_server_errors", "HTTP errors with status 5xx");
     refusedConnectionCount =
-        metrics.getCounter("http_refused_connections", "HTTP connections beyond the limit");
-    metrics.setGauge("http_connections", "Open HTTP connections", () -> connectionCount);
+        addCounter(metrics, "http_refused_connections", "HTTP connections beyond the limit");
+    metrics.setGauge("http_connections", "Open HTTP connections", connectionCount::get);
   }
 
-  /** Listens until {@code eventLoop} is shut down. */
-  public void listen(EventLoop eventLoop) throws IOException {
+  /** Listens until {@code eventLoops} is shut down. */
+  public void listen(EventLoopGroup eventLoops) throws IOException {
     Sockets.openListener(
-        eventLoop, new InetSocketAddress(address.host(), address.port()), this::acceptChannel);
+        eventLoops, new InetSocketAddress(address.host(), address.port()), this::acceptChannel);
+  }
+
+  private static LongAdder addCounter(Metrics metrics, String name, String description) {
+    var counter = new LongAdder();
+    metrics.setGauge(name + "_total", description, counter::sum);
+    return counter;
   }
 
   private void acceptChannel(Channel channel) {
-    if (connectionCount >= limits.maxConnectionCount()) {
+    channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
+    if (connectionCount.incrementAndGet() > limits.maxConnectionCount()) {
       refusedConnectionCount.increment();
       var _ = channel.close();
       return;
     }
-    connectionCount++;
-    channel.closeFuture().addListener(_ -> connectionCount--);
-    if (router == null) {
-      var originPolicy = new OriginPolicy(address.host(), credentials != null);
-      router = new Router(routeFactory.get(), originPolicy, metrics);
-    }
+    Router router = routersByEventLoop.computeIfAbsent(channel.eventLoop(), this::createRouter);
     channel.config().setAllocator(Sockets.ALLOCATOR);
     var identity = new ConnectionIdentity(channel, credentials);
     channel
         .pipeline()
         .addLast(new HttpServerCodec(), new HttpConnection(this, router, channel, identity));
+  }
+
+  private Router createRouter(EventLoop eventLoop) {
+    var originPolicy = new OriginPolicy(address.host(), credentials != null);
+    return new Router(routeFactory.apply(eventLoop), originPolicy, this);
   }
 }

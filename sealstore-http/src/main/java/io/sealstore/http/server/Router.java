@@ -4,8 +4,6 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
-import io.sealstore.protocol.runtime.Metrics;
-import io.sealstore.protocol.runtime.Metrics.Counter;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,14 +16,12 @@ final class Router {
 
   private final Map<String, Route> routesByPath = new TreeMap<>();
   private final OriginPolicy originPolicy;
-  private final Counter clientErrorCount;
-  private final Counter serverErrorCount;
+  private final HttpListener listener;
 
-  Router(List<Route> routes, OriginPolicy originPolicy, Metrics metrics) {
+  Router(List<Route> routes, OriginPolicy originPolicy, HttpListener listener) {
     routes.forEach(route -> routesByPath.put(route.path(), route));
     this.originPolicy = originPolicy;
-    clientErrorCount = metrics.getCounter("http_client_errors", "HTTP errors with status 4xx");
-    serverErrorCount = metrics.getCounter("http_server_errors", "HTTP errors with status 5xx");
+    this.listener = listener;
   }
 
   /** Returns the route of {@code head}, or throws {@link HttpFailure}. */
@@ -59,7 +55,7 @@ final class Router {
       LOG.error("An HTTP request failed unexpectedly", error);
     }
     int status = failure.getCode().getStatus();
-    (status < 500 ? clientErrorCount : serverErrorCount).increment();
+    (status < 500 ? listener.clientErrorCount : listener.serverErrorCount).increment();
     return Response.ofJson(status, failure.toBody());
   }
 }

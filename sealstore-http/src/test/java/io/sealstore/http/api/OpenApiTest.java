@@ -34,7 +34,7 @@ class OpenApiTest {
       }
     }
 
-    assertThat(ApiRoutes.createRoutes(() -> null))
+    assertThat(ApiRoutes.createRoutes(() -> null, Runnable::run))
         .map(route -> route.method() + " " + route.path())
         .containsExactlyInAnyOrderElementsOf(documentedRoutes);
   }
