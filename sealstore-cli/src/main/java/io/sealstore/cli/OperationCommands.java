@@ -90,6 +90,12 @@ final class OperationCommands {
     @Mixin TimeoutOption timeout;
     @Mixin OutputOption output;
 
+    @Option(
+        names = "--gateway-warm-up",
+        paramLabel = "SECONDS",
+        description = "Delay between two gateways (default: ${DEFAULT-VALUE}).")
+    long gatewayWarmUpSeconds = RollingRestart.DEFAULT_GATEWAY_WARM_UP.toSeconds();
+
     @Parameters(paramLabel = "NODE", description = "Ids of the nodes (default: all).")
     List<String> nodeIds = List.of();
 
@@ -104,7 +110,7 @@ final class OperationCommands {
       try (var admin = new ClusterAdmin(clientConfig)) {
         new RollingRestart(
                 admin, localCluster::relaunchNode, timeout.getTimeout(), System.err::println)
-            .restartNodes(selectedIds);
+            .restartNodes(selectedIds, Duration.ofSeconds(gatewayWarmUpSeconds));
       }
       output.printResult(
           Map.of("restartedNodes", selectedIds), "Restarted " + selectedIds.size() + " nodes.");

@@ -73,7 +73,9 @@ class OnlineOperationsTest {
     launchNodes(supervisor, nodes.subList(3, 7));
 
     long oldPid = cluster.findProcess("node-1").orElseThrow().pid();
-    cluster.runSubcommand("restart", "node-1", "node-2", "node-3").assertSuccess();
+    cluster
+        .runSubcommand("restart", "--gateway-warm-up=0", "node-1", "node-2", "node-3")
+        .assertSuccess();
     assertThat(cluster.findProcess("node-1").orElseThrow().pid()).isNotEqualTo(oldPid);
   }
 

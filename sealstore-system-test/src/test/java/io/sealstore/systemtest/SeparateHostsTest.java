@@ -63,7 +63,7 @@ class SeparateHostsTest {
         var increments = new IncrementLoop(client)) {
       addNode(port, application);
       replaceAuthority(application);
-      runCommand("restart").assertSuccess();
+      runCommand("restart", "--gateway-warm-up=1").assertSuccess();
       increments.finishAndCheck();
       workload.finishHistory();
       assertThat(HistoryChecker.checkHistory(workload.getHistory()).violations()).isEmpty();

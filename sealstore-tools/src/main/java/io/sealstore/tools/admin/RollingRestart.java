@@ -1,6 +1,7 @@
 package io.sealstore.tools.admin;
 
 import io.sealstore.client.config.ClusterConfig;
+import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.AdminMessage.RestartRequest;
@@ -22,6 +23,9 @@ public final class RollingRestart {
     void handleStop(String nodeId) throws IOException, InterruptedException;
   }
 
+  /** Covers the return of a gateway's connections, which takes 5 to 10 s, and their first load. */
+  public static final Duration DEFAULT_GATEWAY_WARM_UP = Duration.ofSeconds(15);
+
   private final ClusterAdmin admin;
   private final ClusterConfig config;
   private final Supervisor supervisor;
@@ -38,7 +42,12 @@ public final class RollingRestart {
     this.progress = progress;
   }
 
-  public void restartNodes(List<String> nodeIds) throws IOException, InterruptedException {
+  /**
+   * Waits for {@code gatewayWarmUp} between two gateways. Until the JIT compiler has seen requests,
+   * a gateway has a fraction of its capacity, and would refuse the load of the next one.
+   */
+  public void restartNodes(List<String> nodeIds, Duration gatewayWarmUp)
+      throws IOException, InterruptedException {
     List<String> remainingIds = new ArrayList<>();
     nodeIds.stream().distinct().forEach(nodeId -> remainingIds.add(config.getNode(nodeId).id()));
     ClusterStatus status = admin.waitUntilHealthy(timeout);
@@ -47,7 +56,17 @@ public final class RollingRestart {
       progress.accept("Restarting " + nodeId);
       status = restartNode(Redundancy.findNode(status, nodeId).orElseThrow().member());
       remainingIds.remove(nodeId);
+      if (isGateway(nodeId) && remainingIds.stream().anyMatch(this::isGateway)) {
+        progress.accept(
+            "Waiting %d s for %s to warm up".formatted(gatewayWarmUp.toSeconds(), nodeId));
+        Thread.sleep(gatewayWarmUp);
+        status = admin.waitUntilHealthy(timeout);
+      }
     }
+  }
+
+  private boolean isGateway(String nodeId) {
+    return config.getNode(nodeId).hasRole(Role.GATEWAY);
   }
 
   /**

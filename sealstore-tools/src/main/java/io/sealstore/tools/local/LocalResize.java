@@ -52,7 +52,7 @@ final class LocalResize {
       readerIds.removeAll(removedIds);
       cluster.launchNodes(union, admin);
       new RollingRestart(admin, cluster::relaunchNode, STEP_TIMEOUT, progress)
-          .restartNodes(readerIds);
+          .restartNodes(readerIds, RollingRestart.DEFAULT_GATEWAY_WARM_UP);
       new Drain(admin, STEP_TIMEOUT, progress).drainNodes(removedIds);
     }
     for (String nodeId : removedIds) {
