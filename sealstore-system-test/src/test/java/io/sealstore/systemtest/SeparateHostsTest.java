@@ -76,8 +76,10 @@ class SeparateHostsTest {
         retiredHost.getClusterFile().resolveSibling("credentials/ca.crt"),
         Files.readAllBytes(operatorDirectory.resolve("credentials/ca.crt")),
         StandardOpenOption.APPEND);
-    CommandResult.runCommand("status", "--config", retiredHost.getClusterFile())
-        .assertFailure("TLS failed");
+    assertThat(
+            CommandResult.runCommand("status", "--config", retiredHost.getClusterFile())
+                .assertSuccess())
+        .contains("No layout server answers", "TLS");
   }
 
   private void addNode(int port, SupervisedHost application) throws Exception {

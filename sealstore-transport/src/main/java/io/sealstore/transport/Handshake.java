@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.sealstore.protocol.codec.MessageCodec;
+import java.io.EOFException;
 import java.net.SocketTimeoutException;
 import java.util.List;
 import java.util.concurrent.Future;
@@ -71,6 +72,17 @@ final class Handshake extends ByteToMessageDecoder {
       input.skipBytes(input.readableBytes());
       context.fireExceptionCaught(e);
     }
+  }
+
+  /** In TLS 1.3, a client's handshake succeeds before the server has checked its certificate. */
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    if (timeout != null && peer.host.getCredentials() != null) {
+      context.fireExceptionCaught(
+          new EOFException(
+              "connection closed after the TLS handshake; the other end may not accept this certificate, and logs why"));
+    }
+    super.channelInactive(context);
   }
 
   @Override

@@ -10,6 +10,7 @@ import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,7 +29,8 @@ public final class Credentials {
   private final Path identityFile;
   private List<Long> modificationTimes;
   private long lastCheckNanos = System.nanoTime();
-  private TlsContexts contexts;
+  private volatile TlsContexts contexts;
+  private CompletableFuture<?> reload = CompletableFuture.completedFuture(true);
 
   /**
    * Reads {@code ca.crt} and {@code identityName.pem} in {@code directory}.
@@ -50,9 +52,13 @@ public final class Credentials {
     return getContexts().certificate().getNotAfter().toInstant();
   }
 
-  /** Returns the context for one new outbound connection. It does not verify a host name. */
+  /**
+   * Returns the context for one new outbound connection. It does not verify a host name. This waits
+   * for a reload, because a client may not have checked its files since its last connection.
+   */
   public SslContext getClientContext() {
-    return getContexts().clientContext();
+    checkFiles().join();
+    return contexts.clientContext();
   }
 
   /** Returns the context for one new inbound connection. It requires a client certificate. */
@@ -70,16 +76,25 @@ public final class Credentials {
     return TlsContexts.isIssuedByAny(certificate, getAuthorities());
   }
 
-  private synchronized TlsContexts getContexts() {
-    if (System.nanoTime() - lastCheckNanos >= CHECK_INTERVAL_NANOS) {
+  /** Loading can take 100 ms, so the calling event loop keeps the previous contexts meanwhile. */
+  private TlsContexts getContexts() {
+    var unused = checkFiles();
+    return contexts;
+  }
+
+  /** Returns the latest reload, which it starts if a file has changed. */
+  private synchronized CompletableFuture<?> checkFiles() {
+    if (reload.isDone() && System.nanoTime() - lastCheckNanos >= CHECK_INTERVAL_NANOS) {
       lastCheckNanos = System.nanoTime();
       List<Long> currentTimes = readModificationTimes();
       if (!currentTimes.equals(modificationTimes)) {
         modificationTimes = currentTimes;
-        reloadContexts();
+        reload =
+            CompletableFuture.runAsync(
+                this::reloadContexts, task -> new Thread(task, "sealstore-credentials").start());
       }
     }
-    return contexts;
+    return reload;
   }
 
   private void reloadContexts() {
