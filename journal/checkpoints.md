@@ -34,6 +34,7 @@ starts again with a whole interval ahead of it.
 
 **Pace.** One chunk of 256 KiB per millisecond at most, 16 unreleased. A checkpoint earns credit from the growth of the
 log, so that it ends within half an interval, and writes 16 MiB/s when the log is idle.
+[disk-space.md](disk-space.md) replaces this pace and the fixed threshold.
 
 ## A checkpoint of a damaged state
 
@@ -69,8 +70,6 @@ taking the tables from a checkpoint other than the one with the lowest start (6)
 
 ## Limits
 
-- A disk that fills before a checkpoint is due stops the log from growing, so none becomes due. `sealstore checkpoint`
-  resolves that.
 - A bit that flips in the replay tables is noticed only once it changes a verdict. A writer that reaches no other reader
   checks its records but not its verdicts.
 

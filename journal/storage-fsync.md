@@ -77,4 +77,4 @@ a file is not filled while the log grows faster than 16 MiB/s. One cluster on 14
 A 5-minute run at 40M records and 350,000 visits/s put three replicas on one file system with 80 GB free, less than they
 need. It filled completely, and at the end of the run nothing committed and requests were refused as `OVERLOADED`, not
 as `DISK_FULL`. The node logs were not kept, so the cause is inferred: each node reserves room for one checkpoint, and all
-three count the same free bytes. This is not fixed.
+three count the same free bytes. [disk-space.md](disk-space.md) confirms the cause and has the fix.

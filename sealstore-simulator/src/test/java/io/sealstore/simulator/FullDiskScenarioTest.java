@@ -13,14 +13,17 @@ import io.sealstore.log.storage.file.FileSettings;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.LayoutMessage.DiskBudget;
+import io.sealstore.protocol.message.LayoutMessage.DiskPressure;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.disk.SimulatedDirectory;
+import io.sealstore.simulator.runtime.MessageRule;
 import io.sealstore.simulator.runtime.Simulation;
 import io.sealstore.transaction.checkpoint.CheckpointSettings;
 import io.sealstore.transaction.reader.ReaderSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -64,6 +67,32 @@ class FullDiskScenarioTest {
       cluster.runFor(Duration.ofSeconds(1));
       client.commitRecord(1, 10);
       assertThat(cluster.getLayout().epoch()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void reportsFullDiskRatherThanOverloadWhileCommitsWaitForSpace() {
+    try (var cluster = SimulatedCluster.startCluster(9, ClusterSpec.of(1, 1, 1, 0))) {
+      var client = new ScenarioClient(cluster);
+      client.commitRecord(0, 10);
+      MessageRule reports = cluster.holdMessages(DiskPressure.class);
+      cluster.getReplicas(0).forEach(node -> node.getDirectory().limitFreeBytes(0));
+      cluster.runFor(Duration.ofMillis(200));
+      for (int index = 0; index < 300; index++) {
+        Key key = Key.of(ScenarioClient.TABLE, "waiting-" + index);
+        var _ =
+            client
+                .getApi()
+                .runTransaction(transaction -> {
+                  transaction.put(key, new byte[1]);
+                  return CompletableFuture.completedFuture(true);
+                });
+      }
+      cluster.runFor(Duration.ofMillis(100));
+      reports.releaseMessages();
+      cluster.runFor(Duration.ofSeconds(3));
+
+      assertThatThrownBy(() -> client.commitRecord(1, 10)).hasMessageContaining("DISK_FULL");
     }
   }
 

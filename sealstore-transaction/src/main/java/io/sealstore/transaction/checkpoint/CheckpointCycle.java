@@ -8,8 +8,10 @@ import java.util.Arrays;
  *
  * @param intervalBytes the growth of the log between two starts of the same shard
  * @param windowBytes the growth of the log during which one checkpoint is written
+ * @param firstDelayBytes how much later the first checkpoints are due, so that they can be
+ *     staggered after a bulk load. A restart then replays more, but has nothing to restore.
  */
-record CheckpointCycle(long intervalBytes, long windowBytes) {
+record CheckpointCycle(long intervalBytes, long windowBytes, long firstDelayBytes) {
   private static final int LOG_BYTES_PER_CHECKPOINT_BYTE = 2;
 
   /** A restart replays at most this much, unless the checkpoints themselves are about as large. */
@@ -49,22 +51,37 @@ record CheckpointCycle(long intervalBytes, long windowBytes) {
         (PLANNED_CAPACITY_SHARE * capacityBytes - peakCheckpointBytes) / peakIntervals;
     double minimumBytes = Math.max(minLogBytes / MAX_INTERVAL_DIVISOR, checkpointBytes / 2);
     double intervalBytes = Math.clamp(fittingBytes, minimumBytes, preferredBytes);
-    return new CheckpointCycle((long) intervalBytes, (long) (windowShare * intervalBytes));
+    double firstDelayBytes =
+        Math.min(
+            (MIN_STAGGERED_INTERVAL_SHARE - 1.0 / shardCount) * intervalBytes,
+            fittingBytes - intervalBytes);
+    return new CheckpointCycle(
+        (long) intervalBytes,
+        (long) (windowShare * intervalBytes),
+        (long) Math.max(0, firstDelayBytes));
+  }
+
+  CheckpointCycle halveLength() {
+    return new CheckpointCycle(intervalBytes / 2, windowBytes / 2, 0);
   }
 
   /**
    * Returns the size of the log at which {@code shard} is due. It starts early enough that each
    * shard with a newer checkpoint can follow at an even distance and still keep its own interval.
    *
-   * @param startLogBytesByShard the size of the log at the start of each shard's last checkpoint
+   * @param startLogBytesByShard the size of the log at the start of each shard's last checkpoint,
+   *     or 0
    */
   long computeDueLogBytes(int shard, long[] startLogBytesByShard) {
-    long ownBytes = startLogBytesByShard[shard];
-    long[] sortedBytes = startLogBytesByShard.clone();
-    Arrays.sort(sortedBytes);
+    long[] startBytesByShard =
+        Arrays.stream(startLogBytesByShard)
+            .map(bytes -> bytes == 0 ? firstDelayBytes : bytes)
+            .toArray();
+    long ownBytes = startBytesByShard[shard];
+    long[] sortedBytes = Arrays.stream(startBytesByShard).sorted().toArray();
     int rank = 0;
     for (int other = 0; other < sortedBytes.length; other++) {
-      long otherBytes = startLogBytesByShard[other];
+      long otherBytes = startBytesByShard[other];
       rank += otherBytes < ownBytes || (otherBytes == ownBytes && other < shard) ? 1 : 0;
     }
     long dueBytes = Long.MAX_VALUE;
@@ -72,6 +89,7 @@ record CheckpointCycle(long intervalBytes, long windowBytes) {
       long leadBytes = (later - rank) * intervalBytes / sortedBytes.length;
       dueBytes = Math.min(dueBytes, sortedBytes[later] + intervalBytes - leadBytes);
     }
-    return Math.max(dueBytes, ownBytes + (long) (MIN_STAGGERED_INTERVAL_SHARE * intervalBytes));
+    long minDistanceBytes = (long) (MIN_STAGGERED_INTERVAL_SHARE * intervalBytes);
+    return Math.max(dueBytes, startLogBytesByShard[shard] + minDistanceBytes);
   }
 }

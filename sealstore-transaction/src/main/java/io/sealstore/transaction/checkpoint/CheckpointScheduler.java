@@ -54,7 +54,7 @@ final class CheckpointScheduler {
   private long replacedStartOffset;
 
   private long requestOffset;
-  private CheckpointCycle cycle = new CheckpointCycle(1, 1);
+  private CheckpointCycle cycle = new CheckpointCycle(1, 1, 0);
   private boolean isRequested;
 
   /** A replica that writes too slowly keeps its turn only until the log is far too long. */
@@ -172,9 +172,7 @@ final class CheckpointScheduler {
   private CheckpointCycle planCycle() {
     DiskBudget budget = diskPressure.getBudget();
     CheckpointCycle planned = createCycle(budget.capacityBytes());
-    return budget.hasHeadroomBelow(MIN_HEADROOM_SHARE)
-        ? new CheckpointCycle(planned.intervalBytes() / 2, planned.windowBytes() / 2)
-        : planned;
+    return budget.hasHeadroomBelow(MIN_HEADROOM_SHARE) ? planned.halveLength() : planned;
   }
 
   /** During a bulk load the records outgrow the last checkpoints, so the estimates count too. */

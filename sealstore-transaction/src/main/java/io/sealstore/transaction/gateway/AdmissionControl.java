@@ -1,6 +1,7 @@
 package io.sealstore.transaction.gateway;
 
 import io.sealstore.Key;
+import io.sealstore.log.client.DiskPressureTracker;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
@@ -28,6 +29,7 @@ final class AdmissionControl {
   private final Environment environment;
   private final long maxInFlightBytes;
   private final LongSupplier stallNanos;
+  private final DiskPressureTracker diskPressure;
   private final ConcurrencyLimit concurrency = new ConcurrencyLimit();
   private final Map<Peer, ClientSession> sessions = new LinkedHashMap<>();
   private final Counter refusalCount;
@@ -41,10 +43,15 @@ final class AdmissionControl {
   private long lastSampleNanos;
 
   /** {@code stallNanos} returns how long the log has left requests without any answer. */
-  AdmissionControl(Environment environment, long maxInFlightBytes, LongSupplier stallNanos) {
+  AdmissionControl(
+      Environment environment,
+      long maxInFlightBytes,
+      LongSupplier stallNanos,
+      DiskPressureTracker diskPressure) {
     this.environment = environment;
     this.maxInFlightBytes = maxInFlightBytes;
     this.stallNanos = stallNanos;
+    this.diskPressure = diskPressure;
     this.lastSampleNanos = environment.getNanoTime();
     Metrics metrics = environment.getMetrics();
     this.refusalCount = metrics.getCounter("gateway_refusals", "Requests refused for overload");
@@ -72,6 +79,11 @@ final class AdmissionControl {
 
   static Refusal createRefusal(long requestId) {
     return new Refusal(requestId, Refusal.Reason.OVERLOADED, "the gateway is overloaded");
+  }
+
+  Refusal createDiskFullRefusal(long requestId) {
+    String detail = "the disks of storage nodes=" + diskPressure.getFullNodeIds() + " are full";
+    return new Refusal(requestId, Refusal.Reason.DISK_FULL, detail);
   }
 
   /** Refuses all further requests, so that their clients turn to another gateway. */
@@ -129,7 +141,9 @@ final class AdmissionControl {
       return call;
     }
     refusalCount.increment();
-    session.client.send(createRefusal(requestId));
+    // Commits that wait for disk space fill the limits, and the refusal must name that cause.
+    boolean isDiskFull = kind != ClientCall.Kind.COMMIT && diskPressure.isFull();
+    session.client.send(isDiskFull ? createDiskFullRefusal(requestId) : createRefusal(requestId));
     return null;
   }
 

@@ -64,7 +64,8 @@ public final class Gateway {
     this.feed = new ChangeFeedService(context, readers, calls, barrier);
     this.batcher = new CommitBatcher(context, settings, readers, diskPressure);
     this.admission =
-        new AdmissionControl(environment, settings.maxInFlightBytes(), this::getLogStallNanos);
+        new AdmissionControl(
+            environment, settings.maxInFlightBytes(), this::getLogStallNanos, diskPressure);
     this.redirector = new ClientRedirector(context, admission);
     this.conditionChecker = new ConditionChecker(router, batcher);
     environment
@@ -198,8 +199,7 @@ public final class Gateway {
   private @Nullable Refusal checkCapacity(CommitRequest request) {
     if (diskPressure.isFull()) {
       diskFullRefusalCount.increment();
-      String detail = "the disks of storage nodes=" + diskPressure.getFullNodeIds() + " are full";
-      return new Refusal(request.requestId(), Refusal.Reason.DISK_FULL, detail);
+      return admission.createDiskFullRefusal(request.requestId());
     }
     RemoteReader fullReader = readers.findFullReader(request.transaction().mutations());
     if (fullReader != null) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,7 +17,18 @@ class CheckpointCycleTest {
   void writesHalfAByteOfCheckpointPerLogByteOnLargeDisks() {
     var cycle = CheckpointCycle.create(MIN_LOG_BYTES, GB, 4, Long.MAX_VALUE);
 
-    assertThat(cycle).isEqualTo(new CheckpointCycle(2 * GB, GB / 2));
+    assertThat(cycle.intervalBytes()).isEqualTo(2 * GB);
+    assertThat(cycle.windowBytes()).isEqualTo(GB / 2);
+  }
+
+  @Test
+  void staggersFirstCheckpointsAfterBulkLoad() {
+    var cycle = CheckpointCycle.create(MIN_LOG_BYTES, GB, 4, Long.MAX_VALUE);
+
+    assertThat(
+            IntStream.range(0, 4)
+                .mapToLong(shard -> Math.round(cycle.computeDueLogBytes(shard, new long[4]) / 1e6)))
+        .containsExactly(1200L, 1700L, 2200L, 2700L);
   }
 
   @ParameterizedTest
@@ -37,7 +49,7 @@ class CheckpointCycleTest {
 
   @Test
   void spreadsShardsEvenlyAfterSimultaneousCheckpoints() {
-    var cycle = new CheckpointCycle(800, 200);
+    var cycle = new CheckpointCycle(800, 200, 0);
     long[] startLogBytesByShard = new long[8];
     List<Long> starts = new ArrayList<>();
 

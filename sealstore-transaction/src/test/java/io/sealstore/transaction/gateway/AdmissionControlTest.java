@@ -6,6 +6,8 @@ import static io.sealstore.protocol.transaction.Priority.NORMAL;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealstore.log.client.DiskPressureTracker;
+import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.Verdict;
@@ -54,11 +56,13 @@ class AdmissionControlTest {
   private final Queue<QueuedCall> queue = new ArrayDeque<>();
   private long nowMillis;
   private long stallMillis;
+  private final Environment environment = network.startNode("gateway");
   private final AdmissionControl admission =
       new AdmissionControl(
-          network.startNode("gateway"),
+          environment,
           MAX_IN_FLIGHT_BYTES,
-          () -> MILLISECONDS.toNanos(stallMillis));
+          () -> MILLISECONDS.toNanos(stallMillis),
+          new DiskPressureTracker(environment));
   private int capacityPerMilli = CAPACITY_PER_MILLI;
   private long baseDelayMillis = 2;
   private long completionCount;
