@@ -10,6 +10,7 @@ import java.util.Base64;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.io.SerializedString;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueDeserializer;
@@ -19,6 +20,7 @@ import tools.jackson.databind.module.SimpleModule;
 /** Represents bytes as a string if they are UTF-8 text, and as {@code {"base64": …}} otherwise. */
 final class BytesFormat {
   private static final long EACH_BYTE = 0x0101_0101_0101_0101L;
+  private static final SerializedString BASE64_NAME = new SerializedString("base64");
 
   private record Binary(@Required String base64) {}
 
@@ -49,7 +51,13 @@ final class BytesFormat {
     } else if (isText(bytes)) {
       output.writeUTF8String(bytes, 0, bytes.length);
     } else {
-      output.writeStartObject().writeBinaryProperty("base64", bytes).writeEndObject();
+      // The JDK's encoder is vectorized, and Jackson's is not.
+      byte[] text = Base64.getEncoder().encode(bytes);
+      output
+          .writeStartObject()
+          .writeName(BASE64_NAME)
+          .writeRawUTF8String(text, 0, text.length)
+          .writeEndObject();
     }
   }
 

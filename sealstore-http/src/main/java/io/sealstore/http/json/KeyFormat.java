@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.sealstore.Key;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.io.SerializedString;
 import tools.jackson.databind.SerializationContext;
 import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.deser.std.StdConvertingDeserializer;
@@ -13,6 +14,10 @@ import tools.jackson.databind.util.StdConverter;
 
 /** Represents a key as an object with a table, a partition key and, unless empty, a sort key. */
 final class KeyFormat {
+  private static final SerializedString TABLE_NAME = new SerializedString("table");
+  private static final SerializedString PARTITION_KEY_NAME = new SerializedString("partitionKey");
+  private static final SerializedString SORT_KEY_NAME = new SerializedString("sortKey");
+
   private record Fields(
       @Required String table, @Required byte[] partitionKey, byte @Nullable [] sortKey) {}
 
@@ -41,10 +46,10 @@ final class KeyFormat {
   }
 
   private static void writeKey(Key key, JsonGenerator output) {
-    output.writeStartObject().writeStringProperty("table", key.getTable());
-    BytesFormat.writeBytes(key.getPartitionKeyBytes(), output.writeName("partitionKey"));
+    output.writeStartObject().writeName(TABLE_NAME).writeString(key.getTable());
+    BytesFormat.writeBytes(key.getPartitionKeyBytes(), output.writeName(PARTITION_KEY_NAME));
     if (key.getSortKeySize() > 0) {
-      BytesFormat.writeBytes(key.getSortKeyBytes(), output.writeName("sortKey"));
+      BytesFormat.writeBytes(key.getSortKeyBytes(), output.writeName(SORT_KEY_NAME));
     }
     output.writeEndObject();
   }
