@@ -1,5 +1,7 @@
 package io.sealstore.server;
 
+import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
 import com.sun.management.OperatingSystemMXBean;
 import io.sealstore.log.layout.LayoutSettings;
 import io.sealstore.log.sequencer.RelaySettings;
@@ -29,8 +31,10 @@ public record NodeSettings(
   public static NodeSettings createForMachine() {
     long totalBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    return DEFAULT.withReaderMemoryLimit(
+    Executor populator = Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("populator").factory());
+    ReaderSettings reader = DEFAULT.reader.withMemory(DEFAULT.reader.store().withPopulator(populator::execute),
         computeMemoryLimitBytes(totalBytes, System.getProperty(MEMORY_LIMIT_PROPERTY)));
+    return new NodeSettings(DEFAULT.layout, DEFAULT.storage, reader, DEFAULT.gateway);
   }
 
   public NodeSettings withReaderMemoryLimit(long limitBytes) {

@@ -183,9 +183,9 @@ public final class LogTailer {
     for (int index = 0; index < fetches.size(); index++) {
       fetchCount += fetches.get(index).query.stripeIndex() == stripeIndex ? 1 : 0;
     }
-    // A full buffer may hold everything but the next entry, so that one is fetched regardless.
+    // The buffer may hold everything but the next entry, so that one is fetched regardless.
     return fetchCount < MAX_FETCHES_PER_STRIPE
-        && (!buffer.isFull() || (offset == nextOffset && isMissing(epoch, offset)));
+        && (buffer.needsReadAhead() || (offset == nextOffset && isMissing(epoch, offset)));
   }
 
   private boolean isMissing(long epoch, long offset) {

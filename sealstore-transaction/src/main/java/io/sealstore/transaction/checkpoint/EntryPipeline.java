@@ -13,9 +13,10 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Fetches a sequence of entries in parallel and delivers them in order, one per event batch. */
+/** Fetches a sequence of entries in parallel and delivers them in order, in steps of bounded size. */
 final class EntryPipeline implements EntrySource {
   private static final int MAX_ACTIVE_READS = 16;
+  private static final int MAX_STEP_BYTES = 256 << 10;
 
   private final class EntryRead implements EntryFetcher.Listener {
     private final EntryFetcher.Query query;
@@ -56,7 +57,7 @@ final class EntryPipeline implements EntrySource {
     this.fetcher = fetcher;
     this.onFinished = onFinished;
     this.onTrimmed = onTrimmed;
-    this.deliveryTimer = new OnDemandTimer(context.environment(), this::deliverEntry);
+    this.deliveryTimer = new OnDemandTimer(context.environment(), this::deliverEntries);
   }
 
   @Override
@@ -85,18 +86,21 @@ final class EntryPipeline implements EntrySource {
     }
   }
 
-  private void deliverEntry() {
-    EntryRead read = activeReads.peek();
-    if (read == null || read.entry == null) {
-      return;
+  private void deliverEntries() {
+    for (int stepBytes = 0; stepBytes < MAX_STEP_BYTES; ) {
+      EntryRead read = activeReads.peek();
+      if (read == null || read.entry == null) {
+        return;
+      }
+      activeReads.remove();
+      stepBytes += read.entry.length;
+      read.consumer.accept(read.entry);
+      startFetches();
+      if (activeReads.isEmpty()) {
+        onFinished.run();
+        return;
+      }
     }
-    activeReads.remove();
-    read.consumer.accept(read.entry);
-    startFetches();
-    if (activeReads.isEmpty()) {
-      onFinished.run();
-    } else {
-      deliveryTimer.arm(0);
-    }
+    deliveryTimer.arm(0);
   }
 }

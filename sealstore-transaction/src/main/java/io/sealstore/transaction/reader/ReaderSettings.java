@@ -37,9 +37,13 @@ public record ReaderSettings(
           Long.MAX_VALUE);
 
   public ReaderSettings withMemoryLimit(long limitBytes) {
+    return withMemory(store, limitBytes);
+  }
+
+  public ReaderSettings withMemory(StoreSettings newStore, long limitBytes) {
     return new ReaderSettings(
         replayFormat,
-        store,
+        newStore,
         checkpoints,
         maxReplyBytes,
         maxQueuedBytes,

@@ -125,21 +125,17 @@ final class HashIndex {
 
   private boolean tryInsertEntry(int table, long hash, long entry) {
     int slotCount = getSlotCount(table);
-    if (entryCounts[table] >= slotCount * 3L / 4) {
+    // An insertion fills one empty slot, which must not be the last.
+    if (entryCounts[table] >= slotCount * 3L / 4
+        || getLong(getAddress(table) + (slotCount - 2L) * Long.BYTES) != 0) {
       return false;
     }
     long slot = findLowerBound(getHomeSlot(hash), entry >>> TAG_SHIFT);
-    long gap = slot;
-    while (getLong(gap) != 0) {
-      gap += Long.BYTES;
+    for (long moved = entry; moved != 0; slot += Long.BYTES) {
+      long next = getLong(slot);
+      setLong(slot, moved);
+      moved = next;
     }
-    if (gap == getAddress(table) + (slotCount - 1L) * Long.BYTES) {
-      return false;
-    }
-    for (; gap > slot; gap -= Long.BYTES) {
-      setLong(gap, getLong(gap - Long.BYTES));
-    }
-    setLong(slot, entry);
     return true;
   }
 
@@ -147,7 +143,10 @@ final class HashIndex {
   private void growTable(int table) {
     long oldAddress = getAddress(table);
     int oldSlotCount = getSlotCount(table);
-    int unitCount = oldSlotCount / SLOT_COUNT_UNIT * 3 / 2 + 1;
+    // A restore inserts in hash order, which would crowd the first slots of a growing table and
+    // take quadratic time. So a table starts with room for as many entries as its predecessor has.
+    int baseCount = oldSlotCount == 0 && table > 0 ? entryCounts[table - 1] : oldSlotCount;
+    int unitCount = baseCount / SLOT_COUNT_UNIT * 3 / 2 + 1;
     int sizeBytes = SlabAllocator.roundUpSize(unitCount * SLOT_COUNT_UNIT * Long.BYTES);
     int slotCount = sizeBytes / Long.BYTES;
     Limits.checkLimit("slotCount", slotCount, MAX_SLOT_COUNT);

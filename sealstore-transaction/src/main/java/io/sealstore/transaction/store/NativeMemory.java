@@ -26,6 +26,7 @@ final class NativeMemory {
   static final int HUGE_PAGE_BYTES = 2 << 20;
 
   private static final int MADV_HUGEPAGE = 14;
+  private static final int MADV_POPULATE_WRITE = 23;
   private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
   private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
   private static final VarHandle ARRAY_LONGS =
@@ -45,16 +46,27 @@ final class NativeMemory {
     long address;
     try {
       address = (long) ALIGNED_ALLOC.invokeExact(alignment, alignedSize);
-      if (IS_LINUX && address != NULL && alignment >= HUGE_PAGE_BYTES) {
-        int _ = (int) MADVISE.invokeExact(address, alignedSize, MADV_HUGEPAGE);
-      }
     } catch (Throwable e) {
       throw new IllegalStateException("aligned_alloc failed for sizeBytes=" + sizeBytes, e);
     }
     if (address == NULL || (address + alignedSize) >>> ADDRESS_BITS != 0) {
       throw new OutOfMemoryError("cannot allocate sizeBytes=" + sizeBytes + " of native memory");
     }
+    if (alignment >= HUGE_PAGE_BYTES) {
+      adviseKernel(address, alignedSize, MADV_HUGEPAGE);
+    }
     return address;
+  }
+
+  /**
+   * Takes the page faults of a range. That changes no byte, so any thread may do it at any
+   * time, even while the memory is written or after it has been freed.
+   */
+  static void populatePages(long address, long sizeBytes) {
+      // Each call blocks the process's other changes to its mappings.
+      for (long offset = 0; offset < sizeBytes; offset += HUGE_PAGE_BYTES) {
+        adviseKernel(address + offset, HUGE_PAGE_BYTES, MADV_POPULATE_WRITE);
+      }
   }
 
   static void freeMemory(long address) {
@@ -131,6 +143,17 @@ final class NativeMemory {
       if (index == lastIndex) {
         return 0;
       }
+    }
+  }
+
+  /** Advice affects only speed, so the result is ignored. */
+  private static void adviseKernel(long address, long sizeBytes, int advice) {
+    try {
+      if (IS_LINUX) {
+        int _ = (int) MADVISE.invokeExact(address, sizeBytes, advice);
+      }
+    } catch (Throwable e) {
+      throw new IllegalStateException("madvise failed for address=" + address, e);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.sealstore.transaction.store;
 
+import java.util.function.Consumer;
 import static io.sealstore.transaction.store.NativeMemory.NULL;
 import static io.sealstore.transaction.store.NativeMemory.getInt;
 import static io.sealstore.transaction.store.NativeMemory.getLong;
@@ -33,6 +34,7 @@ final class SlabAllocator implements AutoCloseable {
   private static final int PAGE_HEADER_BYTES = 64;
 
   private final int pageBytes;
+  private final Consumer<Runnable> populator;
   private final int maxChunkAlignment;
   private final int maxSlabBlockBytes;
   private final Set<Long> nativeAllocations = new HashSet<>();
@@ -43,17 +45,19 @@ final class SlabAllocator implements AutoCloseable {
   private long freePage;
   private long chunkCursor;
   private long chunkEnd;
+  private long populatedChunk;
   private long carvedBytes;
   private long largeBlockBytes;
   private long allocatedBytes;
 
   /**
    * Huge pages make random access faster, but the first access to one can pause for milliseconds in
-   * a virtual machine (journal/reader-state.md).
+   * a virtual machine, so a large store has its next chunk populated (journal/reader-state.md).
    */
-  SlabAllocator(int pageBytes, boolean usesHugePages) {
+  SlabAllocator(StoreSettings settings, boolean usesHugePages) {
+    this.pageBytes = settings.pageBytes();
+    this.populator = settings.populator();
     this.maxChunkAlignment = usesHugePages ? NativeMemory.HUGE_PAGE_BYTES : pageBytes;
-    this.pageBytes = pageBytes;
     this.maxSlabBlockBytes = pageBytes / 8;
     this.openPages = new long[getSizeClass(maxSlabBlockBytes) + 1];
   }
@@ -172,8 +176,14 @@ final class SlabAllocator implements AutoCloseable {
   private long carvePage() {
     if (chunkCursor == chunkEnd) {
       long chunkBytes = Math.clamp(carvedBytes, pageBytes, MAX_CHUNK_BYTES);
-      chunkCursor = allocateNative(chunkBytes, Math.min(chunkBytes, maxChunkAlignment));
+      long alignment = Math.min(chunkBytes, maxChunkAlignment);
+      chunkCursor = populatedChunk != NULL ? populatedChunk : allocateNative(chunkBytes, alignment);
       chunkEnd = chunkCursor + chunkBytes;
+      if (chunkBytes == MAX_CHUNK_BYTES && alignment == NativeMemory.HUGE_PAGE_BYTES) {
+        long nextChunk = allocateNative(chunkBytes, alignment);
+        populator.accept(() -> NativeMemory.populatePages(nextChunk, chunkBytes));
+        populatedChunk = nextChunk;
+      }
     }
     carvedBytes += pageBytes;
     chunkCursor += pageBytes;

@@ -1,5 +1,6 @@
 package io.sealstore.transaction.store;
 
+import java.util.function.Consumer;
 /**
  * The sizes of a {@link RecordStore}. None of them affects its contents or its traversal order.
  *
@@ -7,10 +8,19 @@ package io.sealstore.transaction.store;
  * @param hashTableBits the base-2 logarithm of the number of tables in a hash index, at least 1
  * @param treeNodeBytes the size of a node of an ordered index: a power of two, at least 64
  * @param maxUndoBytes the bound on the memory of overwritten versions, and so on a snapshot's age
+ * @param populator may run tasks on another thread, or drop them. They only map memory in advance
  */
 public record StoreSettings(
-    int pageBytes, int hashTableBits, int treeNodeBytes, long maxUndoBytes) {
+    int pageBytes, int hashTableBits, int treeNodeBytes, long maxUndoBytes, Consumer<Runnable> populator) {
   public static final StoreSettings DEFAULT = new StoreSettings(1 << 20, 12, 512, 384L << 20);
+
+  public StoreSettings(int pageBytes, int hashTableBits, int treeNodeBytes, long maxUndoBytes) {
+    this(pageBytes, hashTableBits, treeNodeBytes, maxUndoBytes, _ -> {});
+  }
+
+  public StoreSettings withPopulator(Consumer<Runnable> newPopulator) {
+    return new StoreSettings(pageBytes, hashTableBits, treeNodeBytes, maxUndoBytes, newPopulator);
+  }
 
   /** Returns settings with which a few dozen records cause resizes and splits. */
   public static StoreSettings ofTinySizes(long maxUndoBytes) {
