@@ -43,8 +43,8 @@ public final class RecordStore implements MutationSink, AutoCloseable {
   private boolean isClosed;
 
   public RecordStore(StoreSettings settings) {
-    allocator = new SlabAllocator(settings, /* usesHugePages= */ true);
-    undoAllocator = new SlabAllocator(settings, /* usesHugePages= */ false);
+    allocator = new SlabAllocator(settings);
+    undoAllocator = new SlabAllocator(settings);
     index = new RecordIndex(allocator, settings);
     undoLog = new UndoLog(undoAllocator, index, settings.maxUndoBytes());
     writer = new RecordWriter(allocator, index, undoLog, totals);

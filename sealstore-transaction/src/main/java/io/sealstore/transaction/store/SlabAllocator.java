@@ -35,7 +35,6 @@ final class SlabAllocator implements AutoCloseable {
 
   private final int pageBytes;
   private final Consumer<Runnable> populator;
-  private final int maxChunkAlignment;
   private final int maxSlabBlockBytes;
   private final Set<Long> nativeAllocations = new HashSet<>();
 
@@ -54,10 +53,9 @@ final class SlabAllocator implements AutoCloseable {
    * Huge pages make random access faster, but the first access to one can pause for milliseconds in
    * a virtual machine, so a large store has its next chunk populated (journal/reader-state.md).
    */
-  SlabAllocator(StoreSettings settings, boolean usesHugePages) {
+  SlabAllocator(StoreSettings settings) {
     this.pageBytes = settings.pageBytes();
     this.populator = settings.populator();
-    this.maxChunkAlignment = usesHugePages ? NativeMemory.HUGE_PAGE_BYTES : pageBytes;
     this.maxSlabBlockBytes = pageBytes / 8;
     this.openPages = new long[getSizeClass(maxSlabBlockBytes) + 1];
   }
@@ -176,10 +174,10 @@ final class SlabAllocator implements AutoCloseable {
   private long carvePage() {
     if (chunkCursor == chunkEnd) {
       long chunkBytes = Math.clamp(carvedBytes, pageBytes, MAX_CHUNK_BYTES);
-      long alignment = Math.min(chunkBytes, maxChunkAlignment);
+      long alignment = Math.min(chunkBytes, NativeMemory.HUGE_PAGE_BYTES);
       chunkCursor = populatedChunk != NULL ? populatedChunk : allocateNative(chunkBytes, alignment);
       chunkEnd = chunkCursor + chunkBytes;
-      if (chunkBytes == MAX_CHUNK_BYTES && alignment == NativeMemory.HUGE_PAGE_BYTES) {
+      if (chunkBytes == MAX_CHUNK_BYTES) {
         long nextChunk = allocateNative(chunkBytes, alignment);
         populator.accept(() -> NativeMemory.populatePages(nextChunk, chunkBytes));
         populatedChunk = nextChunk;
