@@ -1,7 +1,5 @@
 package io.sealstore.server;
 
-import java.util.concurrent.Executors;
-import java.util.concurrent.Executor;
 import com.sun.management.OperatingSystemMXBean;
 import io.sealstore.log.layout.LayoutSettings;
 import io.sealstore.log.sequencer.RelaySettings;
@@ -9,6 +7,8 @@ import io.sealstore.log.storage.StorageSettings;
 import io.sealstore.transaction.gateway.GatewaySettings;
 import io.sealstore.transaction.reader.ReaderSettings;
 import java.lang.management.ManagementFactory;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /** The sizes and timeouts of all roles. Only the simulator and tests use tiny sizes. */
@@ -31,9 +31,12 @@ public record NodeSettings(
   public static NodeSettings createForMachine() {
     long totalBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    Executor populator = Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("populator").factory());
-    ReaderSettings reader = DEFAULT.reader.withMemory(DEFAULT.reader.store().withPopulator(populator::execute),
-        computeMemoryLimitBytes(totalBytes, System.getProperty(MEMORY_LIMIT_PROPERTY)));
+    Executor populator =
+        Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("populator").factory());
+    ReaderSettings reader =
+        DEFAULT.reader.withMemory(
+            DEFAULT.reader.store().withPopulator(populator::execute),
+            computeMemoryLimitBytes(totalBytes, System.getProperty(MEMORY_LIMIT_PROPERTY)));
     return new NodeSettings(DEFAULT.layout, DEFAULT.storage, reader, DEFAULT.gateway);
   }
 

@@ -13,7 +13,9 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Fetches a sequence of entries in parallel and delivers them in order, in steps of bounded size. */
+/**
+ * Fetches a sequence of entries in parallel and delivers them in order, in steps of bounded size.
+ */
 final class EntryPipeline implements EntrySource {
   private static final int MAX_ACTIVE_READS = 16;
   private static final int MAX_STEP_BYTES = 256 << 10;

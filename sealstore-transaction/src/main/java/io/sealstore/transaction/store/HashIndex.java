@@ -125,17 +125,21 @@ final class HashIndex {
 
   private boolean tryInsertEntry(int table, long hash, long entry) {
     int slotCount = getSlotCount(table);
-    // An insertion fills one empty slot, which must not be the last.
-    if (entryCounts[table] >= slotCount * 3L / 4
-        || getLong(getAddress(table) + (slotCount - 2L) * Long.BYTES) != 0) {
+    if (entryCounts[table] >= slotCount * 3L / 4) {
       return false;
     }
     long slot = findLowerBound(getHomeSlot(hash), entry >>> TAG_SHIFT);
-    for (long moved = entry; moved != 0; slot += Long.BYTES) {
-      long next = getLong(slot);
-      setLong(slot, moved);
-      moved = next;
+    long gap = slot;
+    while (getLong(gap) != 0) {
+      gap += Long.BYTES;
     }
+    if (gap == getAddress(table) + (slotCount - 1L) * Long.BYTES) {
+      return false;
+    }
+    for (; gap > slot; gap -= Long.BYTES) {
+      setLong(gap, getLong(gap - Long.BYTES));
+    }
+    setLong(slot, entry);
     return true;
   }
 

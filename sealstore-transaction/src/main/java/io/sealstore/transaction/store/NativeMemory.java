@@ -59,14 +59,14 @@ final class NativeMemory {
   }
 
   /**
-   * Takes the page faults of a range. That changes no byte, so any thread may do it at any
-   * time, even while the memory is written or after it has been freed.
+   * Takes the page faults of a range. That changes no byte, so any thread may do it at any time,
+   * even while the memory is written or after it has been freed.
    */
   static void populatePages(long address, long sizeBytes) {
-      // Each call blocks the process's other changes to its mappings.
-      for (long offset = 0; offset < sizeBytes; offset += HUGE_PAGE_BYTES) {
-        adviseKernel(address + offset, HUGE_PAGE_BYTES, MADV_POPULATE_WRITE);
-      }
+    // Each call blocks the process's other changes to its mappings.
+    for (long offset = 0; offset < sizeBytes; offset += HUGE_PAGE_BYTES) {
+      adviseKernel(address + offset, HUGE_PAGE_BYTES, MADV_POPULATE_WRITE);
+    }
   }
 
   static void freeMemory(long address) {

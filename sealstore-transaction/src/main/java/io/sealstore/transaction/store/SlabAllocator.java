@@ -1,6 +1,5 @@
 package io.sealstore.transaction.store;
 
-import java.util.function.Consumer;
 import static io.sealstore.transaction.store.NativeMemory.NULL;
 import static io.sealstore.transaction.store.NativeMemory.getInt;
 import static io.sealstore.transaction.store.NativeMemory.getLong;
@@ -9,6 +8,7 @@ import static io.sealstore.transaction.store.NativeMemory.setLong;
 
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Allocates 8-byte aligned blocks without a per-block header. A page holds blocks of one size class

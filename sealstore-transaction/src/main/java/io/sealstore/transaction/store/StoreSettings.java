@@ -1,6 +1,7 @@
 package io.sealstore.transaction.store;
 
 import java.util.function.Consumer;
+
 /**
  * The sizes of a {@link RecordStore}. None of them affects its contents or its traversal order.
  *
@@ -11,7 +12,11 @@ import java.util.function.Consumer;
  * @param populator may run tasks on another thread, or drop them. They only map memory in advance
  */
 public record StoreSettings(
-    int pageBytes, int hashTableBits, int treeNodeBytes, long maxUndoBytes, Consumer<Runnable> populator) {
+    int pageBytes,
+    int hashTableBits,
+    int treeNodeBytes,
+    long maxUndoBytes,
+    Consumer<Runnable> populator) {
   public static final StoreSettings DEFAULT = new StoreSettings(1 << 20, 12, 512, 384L << 20);
 
   public StoreSettings(int pageBytes, int hashTableBits, int treeNodeBytes, long maxUndoBytes) {

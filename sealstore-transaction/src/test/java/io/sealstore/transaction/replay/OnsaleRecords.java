@@ -69,7 +69,8 @@ final class OnsaleRecords {
   }
 
   private static Key createSeat(String section, int seatIndex) {
-    return Key.of("seat", section, "row-" + (10 + seatIndex / 25) + "/seat-" + (10 + seatIndex % 25));
+    return Key.of(
+        "seat", section, "row-" + (10 + seatIndex / 25) + "/seat-" + (10 + seatIndex % 25));
   }
 
   private List<Key> pickSeats() {
