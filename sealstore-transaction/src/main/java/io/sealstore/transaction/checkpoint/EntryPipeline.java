@@ -1,5 +1,8 @@
 package io.sealstore.transaction.checkpoint;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.ArrayList;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.OnDemandTimer;
 import io.sealstore.log.client.EntryFetcher;
@@ -17,23 +20,50 @@ import org.jspecify.annotations.Nullable;
  * Fetches a sequence of entries in parallel and delivers them in order, in steps of bounded size.
  */
 final class EntryPipeline implements EntrySource {
-  private static final int MAX_ACTIVE_READS = 16;
+  /** Consecutive reads of about this size form a group, with one request per stripe. */
+  private static final int GROUP_BYTES = 512 << 10;
+
+  private static final int MAX_GROUP_SIZE = 16;
+  private static final int MAX_ACTIVE_GROUPS = 8;
   private static final int MAX_STEP_BYTES = 256 << 10;
 
-  private final class EntryRead implements EntryFetcher.Listener {
-    private final EntryFetcher.Query query;
-    private final Consumer<byte[]> consumer;
-    private EntryFetcher.@Nullable Fetch fetch;
-    private byte @Nullable [] entry;
+  /** What the reads of one request have in common. */
+  private record Source(long epoch, int stripeIndex, TagRange tags) {}
 
-    EntryRead(EntryFetcher.Query query, Consumer<byte[]> consumer) {
-      this.query = query;
+  private static final class EntryRead {
+    final Source source;
+    final long offset;
+    final Consumer<byte[]> consumer;
+    EntryFetcher.@Nullable Fetch fetch;
+    byte @Nullable [] entry;
+
+    EntryRead(Source source, long offset, Consumer<byte[]> consumer) {
+      this.source = source;
+      this.offset = offset;
       this.consumer = consumer;
+    }
+  }
+
+  private final class FetchListener implements EntryFetcher.Listener {
+    private final List<EntryRead> reads;
+
+    FetchListener(List<EntryRead> reads) {
+      this.reads = reads;
     }
 
     @Override
     public void handleEntries(String sourceNodeId, List<FetchedEntry> entries) {
-      entry = entries.getFirst().entry();
+      for (FetchedEntry fetched : entries) {
+        for (EntryRead read : reads) {
+          if (read.offset == fetched.offset()) {
+            read.entry = fetched.entry();
+          }
+        }
+      }
+      reads.removeIf(read -> read.entry != null);
+      if (!reads.isEmpty()) {
+        startFetch(reads);
+      }
       deliveryTimer.arm(0);
     }
 
@@ -51,6 +81,7 @@ final class EntryPipeline implements EntrySource {
   private final OnDemandTimer deliveryTimer;
   private final Queue<EntryRead> waitingReads = new ArrayDeque<>();
   private final Queue<EntryRead> activeReads = new ArrayDeque<>();
+  private int averageEntryBytes = GROUP_BYTES;
 
   /** Calls {@code onFinished} after the last entry, or {@code onTrimmed} with the trim offset. */
   EntryPipeline(
@@ -64,10 +95,9 @@ final class EntryPipeline implements EntrySource {
 
   @Override
   public void addRead(long epoch, long offset, TagRange tags, Consumer<byte[]> consumer) {
-    int stripeIndex = Layout.getStripeIndex(offset, stripeCount);
-    var query = new EntryFetcher.Query(epoch, stripeIndex, new long[] {offset}, tags);
-    waitingReads.add(new EntryRead(query, consumer));
-    startFetches();
+    var source = new Source(epoch, Layout.getStripeIndex(offset, stripeCount), tags);
+    waitingReads.add(new EntryRead(source, offset, consumer));
+    deliveryTimer.arm(0);
   }
 
   private void cancelReads() {
@@ -81,24 +111,38 @@ final class EntryPipeline implements EntrySource {
   }
 
   private void startFetches() {
-    while (activeReads.size() < MAX_ACTIVE_READS && !waitingReads.isEmpty()) {
-      EntryRead read = waitingReads.remove();
-      activeReads.add(read);
-      read.fetch = fetcher.startFetch(read.query, "", read);
+    int groupSize = Math.clamp(GROUP_BYTES / (1 + averageEntryBytes), 1, MAX_GROUP_SIZE);
+    while (!waitingReads.isEmpty() && activeReads.size() + groupSize <= MAX_ACTIVE_GROUPS * groupSize) {
+      Map<Source, List<EntryRead>> group = new LinkedHashMap<>();
+      for (int count = 0; count < groupSize && !waitingReads.isEmpty(); count++) {
+        EntryRead read = waitingReads.remove();
+        activeReads.add(read);
+        group.computeIfAbsent(read.source, _ -> new ArrayList<>()).add(read);
+      }
+      group.values().forEach(this::startFetch);
     }
+  }
+
+  private void startFetch(List<EntryRead> reads) {
+    Source source = reads.getFirst().source;
+    long[] offsets = reads.stream().mapToLong(read -> read.offset).sorted().toArray();
+    var query = new EntryFetcher.Query(source.epoch(), source.stripeIndex(), offsets, source.tags());
+    EntryFetcher.Fetch fetch = fetcher.startFetch(query, "", new FetchListener(reads));
+    reads.forEach(read -> read.fetch = fetch);
   }
 
   private void deliverEntries() {
     for (int stepBytes = 0; stepBytes < MAX_STEP_BYTES; ) {
+      startFetches();
       EntryRead read = activeReads.peek();
       if (read == null || read.entry == null) {
         return;
       }
       activeReads.remove();
       stepBytes += read.entry.length;
+      averageEntryBytes += (read.entry.length - averageEntryBytes) / MAX_ACTIVE_GROUPS;
       read.consumer.accept(read.entry);
-      startFetches();
-      if (activeReads.isEmpty()) {
+      if (activeReads.isEmpty() && waitingReads.isEmpty()) {
         onFinished.run();
         return;
       }
