@@ -46,6 +46,10 @@ final class ClientTable {
         RecordView record = section.getRecord(index);
         sum += newest.loadHead(getKey(record.getClientId(), record.getSlot()));
       }
+      for (int index = 0; index < section.getRecordCount(); index++) {
+        RecordView record = section.getRecord(index);
+        sum += newest.loadRow(getKey(record.getClientId(), record.getSlot()));
+      }
       prefetchSum = sum;
     }
   }

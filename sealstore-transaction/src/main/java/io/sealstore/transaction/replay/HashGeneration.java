@@ -117,6 +117,14 @@ final class HashGeneration extends Generation {
     return heads[getChain(key)];
   }
 
+  /** Loads the newest row of the chain of {@code key} if the filter admits it, without a branch. */
+  long loadRow(long key) {
+    int head = heads[getChain(key)];
+    int missingBits = (~head & getFilterMask(key)) >>> 1;
+    int number = head & ROW_NUMBER_MASK & ((missingBits - 1) >> (Integer.SIZE - 1));
+    return cells[number * rowWidth] + cells[number * rowWidth + rowWidth - 1] + links[number];
+  }
+
   @Override
   boolean isFull() {
     return rowCount == links.length;

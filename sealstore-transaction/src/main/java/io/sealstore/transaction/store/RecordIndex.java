@@ -27,6 +27,9 @@ final class RecordIndex {
   private final KeySlice purgedKey = new KeySlice();
   private final LongList addresses = new LongList();
 
+  /** The home slots of absent keys. An insertion moves the slots up to the next empty one. */
+  private final LongList insertionSlots = new LongList();
+
   /**
    * Per locator of the last prefetch, the first block with its tag, or {@code NULL}. Freeing any
    * block empties the list, so every element is a block of an index.
@@ -84,9 +87,13 @@ final class RecordIndex {
       prefetchedBlocks.add(slot == NULL ? NULL : getBlock(slot));
       if (slot != NULL) {
         addresses.add(getBlock(slot));
-      }
+      } else {
+ insertionSlots.add(selectIndex(locator).getHomeSlot(locator));
+ }
     }
     addresses.prefetchBlocks();
+insertionSlots.prefetchBlocks();
+ insertionSlots.size = 0;
     addresses.prefetchPrefixes();
   }
 
