@@ -25,7 +25,6 @@ final class EntryPipeline implements EntrySource {
 
   private static final int MAX_GROUP_SIZE = 16;
   private static final int MAX_ACTIVE_GROUPS = 8;
-  private static final int MAX_STEP_BYTES = 256 << 10;
 
   /** What the reads of one request have in common. */
   private record Source(long epoch, int stripeIndex, TagRange tags) {}
@@ -75,6 +74,7 @@ final class EntryPipeline implements EntrySource {
   }
 
   private final int stripeCount;
+  private final int maxStepBytes;
   private final EntryFetcher fetcher;
   private final Runnable onFinished;
   private final LongConsumer onTrimmed;
@@ -85,8 +85,9 @@ final class EntryPipeline implements EntrySource {
 
   /** Calls {@code onFinished} after the last entry, or {@code onTrimmed} with the trim offset. */
   EntryPipeline(
-      NodeContext context, EntryFetcher fetcher, Runnable onFinished, LongConsumer onTrimmed) {
+      NodeContext context, EntryFetcher fetcher, int maxStepBytes, Runnable onFinished, LongConsumer onTrimmed) {
     this.stripeCount = context.topology().stripeCount();
+    this.maxStepBytes = maxStepBytes;
     this.fetcher = fetcher;
     this.onFinished = onFinished;
     this.onTrimmed = onTrimmed;
@@ -132,7 +133,7 @@ final class EntryPipeline implements EntrySource {
   }
 
   private void deliverEntries() {
-    for (int stepBytes = 0; stepBytes < MAX_STEP_BYTES; ) {
+    for (int stepBytes = 0; stepBytes < maxStepBytes; ) {
       startFetches();
       EntryRead read = activeReads.peek();
       if (read == null || read.entry == null) {
