@@ -63,7 +63,9 @@ public final class Checkpoints {
     this.listener = listener;
     this.locator =
         new CheckpointLocator(context, buckets, catalog, releases, fetcher, this::startLoading);
-    this.pipeline = new EntryPipeline(context, fetcher, settings.chunkBytes(), this::finishRestore, this::abortRestore);
+    this.pipeline =
+        new EntryPipeline(
+            context, fetcher, settings.chunkBytes(), this::finishRestore, this::abortRestore);
     var diskPressure = new DiskPressureTracker(context.environment());
     this.scheduler =
         new CheckpointScheduler(context, settings, buckets, catalog, tailer, diskPressure, auditor);

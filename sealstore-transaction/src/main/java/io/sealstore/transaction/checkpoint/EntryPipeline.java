@@ -1,8 +1,5 @@
 package io.sealstore.transaction.checkpoint;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.ArrayList;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.OnDemandTimer;
 import io.sealstore.log.client.EntryFetcher;
@@ -10,7 +7,10 @@ import io.sealstore.log.client.EntryFetcher.FetchedEntry;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.TagRange;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -85,7 +85,11 @@ final class EntryPipeline implements EntrySource {
 
   /** Calls {@code onFinished} after the last entry, or {@code onTrimmed} with the trim offset. */
   EntryPipeline(
-      NodeContext context, EntryFetcher fetcher, int maxStepBytes, Runnable onFinished, LongConsumer onTrimmed) {
+      NodeContext context,
+      EntryFetcher fetcher,
+      int maxStepBytes,
+      Runnable onFinished,
+      LongConsumer onTrimmed) {
     this.stripeCount = context.topology().stripeCount();
     this.maxStepBytes = maxStepBytes;
     this.fetcher = fetcher;
@@ -113,7 +117,8 @@ final class EntryPipeline implements EntrySource {
 
   private void startFetches() {
     int groupSize = Math.clamp(GROUP_BYTES / (1 + averageEntryBytes), 1, MAX_GROUP_SIZE);
-    while (!waitingReads.isEmpty() && activeReads.size() + groupSize <= MAX_ACTIVE_GROUPS * groupSize) {
+    while (!waitingReads.isEmpty()
+        && activeReads.size() + groupSize <= MAX_ACTIVE_GROUPS * groupSize) {
       Map<Source, List<EntryRead>> group = new LinkedHashMap<>();
       for (int count = 0; count < groupSize && !waitingReads.isEmpty(); count++) {
         EntryRead read = waitingReads.remove();
@@ -127,7 +132,8 @@ final class EntryPipeline implements EntrySource {
   private void startFetch(List<EntryRead> reads) {
     Source source = reads.getFirst().source;
     long[] offsets = reads.stream().mapToLong(read -> read.offset).sorted().toArray();
-    var query = new EntryFetcher.Query(source.epoch(), source.stripeIndex(), offsets, source.tags());
+    var query =
+        new EntryFetcher.Query(source.epoch(), source.stripeIndex(), offsets, source.tags());
     EntryFetcher.Fetch fetch = fetcher.startFetch(query, "", new FetchListener(reads));
     reads.forEach(read -> read.fetch = fetch);
   }

@@ -88,12 +88,12 @@ final class RecordIndex {
       if (slot != NULL) {
         addresses.add(getBlock(slot));
       } else {
- insertionSlots.add(selectIndex(locator).getHomeSlot(locator));
- }
+        insertionSlots.add(selectIndex(locator).getHomeSlot(locator));
+      }
     }
     addresses.prefetchBlocks();
-insertionSlots.prefetchBlocks();
- insertionSlots.size = 0;
+    insertionSlots.prefetchBlocks();
+    insertionSlots.size = 0;
     addresses.prefetchPrefixes();
   }
 
