@@ -58,3 +58,17 @@ stripe, each sized to what the previous reply held. On the large cluster under l
 The same comparison on the idle middle cluster showed nothing (17.0, 9.2, 8.3 s against 11.1, 8.9, 8.7 s). I suspected a
 hot spot in the command, because it used 8 s of CPU for 1.2 GB, but its profile was flat. The 4 million row was measured
 before this change.
+
+## Export under heavy writes
+
+An export scanned one snapshot, which a reader keeps only until its shard has overwritten 384 MiB. Reasoned:
+
+- **Keep the snapshot longer.** The readers' memory would depend on the slowest export.
+- **Scan without a snapshot, and repair with the change feed.** It needs only `read-only` access, but also a second
+  mechanism for consistency, a rewrite of the file, and memory for every key that changed.
+- **Replay a temporary backup.** Chosen. It adds one small class, and the result is checked against the readers' digests.
+  The price is the `admin` identity and a backup's disk and memory, so the scan is still tried first.
+
+One run at 40 million records, with tolerance 0 and two shards, at a load average of 38 on 32 cores. Closed-loop `onsale`
+ran at 84,000 to 177,000 commits/s (means of 15 s). The scan expired after 33 s and 21 million records. Copying 8 GB
+then took 11 s, and the export of all 30 million seats (6.2 GB, to a memory file system) ended after 121 s.

@@ -53,5 +53,37 @@ transactions/s:
 | 4 | 142, 174, 120 | 205, 185 | 3.8 s, 2.7 s |
 
 It gained nothing and cost gateway CPU, presumably for overlapping pages, so the next commit removed it. The machine
-had no idle core to overlap on, so the idea is not refuted. Not tried: an upper bound in the request, which would remove
-the overlap, and passing the selected bytes through the gateway without creating a key and a row per change.
+had no idle core to overlap on, so the idea is not refuted.
+
+## Adjacent ranges
+
+The missing piece was an upper bound in the request. A reply now also says how far the log reaches, and a subscriber
+that is behind keeps six adjacent ranges in flight, so no entry is read twice and the gateway still keeps no state. The
+width of a range adapts until it just fits a page; the remainder of one that does not is requested next.
+
+Catching up on 1.3 million `onsale` transactions at scale 0.1, alternating in one JVM, at a load average of 23 on 32
+cores, in thousands of transactions/s:
+
+| Requests in flight | Runs |
+|---|---|
+| 1 | 421, 355, 410, 433, 458 |
+| 6 adjacent ranges | 482 (a new JVM), 660, 744, 754, 797 |
+
+So the overlap gains 1.8x, and the earlier figures were low by another 2x because of the overloaded machine. The gateway's
+thread then needs about 1.1 microseconds per transaction. Its profile has no dominant method: 37% is socket I/O and
+frame assembly. Passing the selected bytes through without a key and a row per change would save about a fifth, and was
+not built.
+
+## Server-sent events
+
+One stream is limited by JSON: 710 bytes per transaction, encoded on one thread. It now requests the next page before it
+encodes a large one, uses one generator per page, and encodes Base64 with the JDK. Against the earlier version on another
+gateway of the same cluster, alternating, at a load average of 45:
+
+| Version | Transactions/s, thousands | HTTP thread's CPU per transaction, microseconds |
+|---|---|---|
+| Before | 101 (new JVM), 144, 143, 153 | 5.8, 3.6, 3.5, 3.4 |
+| After | 171, 187, 180, 184 | 2.8, 2.6, 2.6, 2.7 |
+
+Without the Base64 change the gain was about 10% and within the noise, and that change alone could not be separated from
+the noise either. The stream does not get the six ranges, because a slow subscriber would hold them in the gateway.
