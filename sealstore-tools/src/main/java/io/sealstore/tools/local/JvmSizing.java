@@ -13,7 +13,7 @@ final class JvmSizing {
   private static final long MIN_SHARE_MEBIBYTES = 128;
   private static final long MAX_SHARE_MEBIBYTES = 512;
 
-  /** A reader's replay tables alone can reach 1 GiB during a checkpoint. */
+  /** A reader's replay tables can double during a checkpoint, to 620 MB. */
   private static final long MIN_HEAP_LIMIT_MEBIBYTES = 2048;
 
   /** As in {@code bin/sealstore}. */
@@ -48,9 +48,8 @@ final class JvmSizing {
         .mapToInt(role ->
             switch (role) {
               case LAYOUT, SEQUENCER -> 1;
-              case STORAGE -> 2;
+              case STORAGE, READER -> 2;
               case GATEWAY -> 3;
-              case READER -> 4;
             })
         .sum();
   }

@@ -146,9 +146,14 @@ final class EntryPipeline implements EntrySource {
         return;
       }
       activeReads.remove();
-      stepBytes += read.entry.length;
-      averageEntryBytes += (read.entry.length - averageEntryBytes) / MAX_ACTIVE_GROUPS;
-      read.consumer.accept(read.entry);
+      byte[] entry = read.entry;
+      // A read has waited long enough to be in the old generation. Even as garbage it would keep
+      // its entry alive in young collections, and the heap would grow by the size of the restore.
+      read.entry = null;
+      read.fetch = null;
+      stepBytes += entry.length;
+      averageEntryBytes += (entry.length - averageEntryBytes) / MAX_ACTIVE_GROUPS;
+      read.consumer.accept(entry);
       if (activeReads.isEmpty() && waitingReads.isEmpty()) {
         onFinished.run();
         return;
