@@ -23,8 +23,7 @@ final class ClientThread implements ClientHost {
 
   ClientThread(EventLoop eventLoop, ClusterAddresses addresses, List<String> gatewayIds) {
     this.eventLoop = eventLoop;
-    // The name is not a valid node id, so it never equals a gateway's.
-    this.host = new NetworkHost(eventLoop, "(client)", addresses);
+    this.host = new NetworkHost(eventLoop, NetworkHost.CLIENT_NODE_ID, addresses);
     this.core = new ClientCore(host.getEnvironment(), this, gatewayIds);
     var unused =
         host.getTermination()

@@ -114,7 +114,11 @@ final class Handshake extends ByteToMessageDecoder {
       return false;
     }
     checkField("clusterId", input.readString(clusterIdBytes, UTF_8), clusterId);
-    peer.acceptIdentity(input.readString(nodeIdBytes, UTF_8));
+    String remoteNodeId = input.readString(nodeIdBytes, UTF_8);
+    peer.acceptIdentity(remoteNodeId);
+    peer.setClientConnection(
+        remoteNodeId.equals(NetworkHost.CLIENT_NODE_ID)
+            || localNodeId.equals(NetworkHost.CLIENT_NODE_ID));
     return true;
   }
 

@@ -40,6 +40,9 @@ import org.slf4j.LoggerFactory;
  * once the first event has been submitted.
  */
 public final class NetworkHost implements Scheduler, Network, Executor, AutoCloseable {
+  /** The name of a client's host. It is not a valid node id, so it never equals a gateway's. */
+  public static final String CLIENT_NODE_ID = "(client)";
+
   private static final Logger LOG = LoggerFactory.getLogger(NetworkHost.class);
   private static final SecureRandom SEEDS = new SecureRandom();
   private static final long WARNING_INTERVAL_NANOS = SECONDS.toNanos(1);
@@ -59,6 +62,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   final InboundPeers inboundPeers;
   final TransportCounters counters;
   final LoopPacer loopPacer = new LoopPacer();
+  final ClientFlusher clientFlusher = new ClientFlusher(this);
 
   private final SingleThreadEventLoop eventLoop;
   private final ClusterAddresses cluster;
@@ -147,7 +151,10 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   /** Terminates the host after the tasks submitted so far. Does not wait for that. */
   @Override
   public void close() {
-    execute(() -> terminate(null));
+    execute(() -> {
+      clientFlusher.flush();
+      terminate(null);
+    });
   }
 
   /** Terminates the host as if {@code failure} had escaped an event. Does not wait for that. */
@@ -242,7 +249,8 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
 
   /** Called between two messages from a socket. */
   void flushIfBatchIsFull() {
-    if (++batchMessageCount >= FULL_BATCH_MESSAGES_PER_PEER * Math.max(1, unflushedPeers.size())) {
+    int peerCount = unflushedPeers.size() + clientFlusher.getWriteCount();
+    if (++batchMessageCount >= FULL_BATCH_MESSAGES_PER_PEER * Math.max(1, peerCount)) {
       flushBatch();
     }
   }
@@ -258,7 +266,11 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   }
 
   void requestPeerFlush(SocketPeer peer) {
-    unflushedPeers.add(peer);
+    if (peer.isClientConnection()) {
+      clientFlusher.addWrite(peer::flushOutput);
+    } else {
+      unflushedPeers.add(peer);
+    }
     scheduleFlush();
   }
 
@@ -317,6 +329,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     while (!unflushedPeers.isEmpty()) {
       unflushedPeers.remove().flushOutput();
     }
+    clientFlusher.flushIfDue();
   }
 
   private void finishBatch() {

@@ -35,7 +35,12 @@ abstract class SocketPeer implements Peer {
   private @Nullable ByteBuf output;
   private int nextBufferBytes = MIN_BUFFER_BYTES;
   private boolean isFlushRequested;
+
+  /** Spares the cache misses of asking a channel whose socket has taken all of its output. */
+  private boolean mayHaveUnsentBytes;
+
   private long pacerWindowEndNanos;
+  private boolean isClientConnection;
   private @Nullable FrameReader frameReader;
 
   /** Who the other end is; null before it is known, and on a connection without TLS. */
@@ -73,6 +78,9 @@ abstract class SocketPeer implements Peer {
     }
     int frameBytes = writeFrame(output, message);
     host.counters.sentMessages.increment();
+    if (isClientConnection) {
+      host.clientFlusher.recordMessage();
+    }
     if (frameBytes > Limits.MAX_FRAME_BYTES) {
       closeForLimit("frameBytes", frameBytes, Limits.MAX_FRAME_BYTES);
     } else if (output.writerIndex() >= FULL_BUFFER_BYTES) {
@@ -87,9 +95,7 @@ abstract class SocketPeer implements Peer {
   @Override
   public final long getQueuedBytes() {
     return (output == null ? 0 : output.writerIndex())
-        + (isConnected && channel != null && channel.isActive()
-            ? Sockets.getUnsentBytes(channel)
-            : 0);
+        + (mayHaveUnsentBytes ? getUnsentBytes() : 0);
   }
 
   /** Returns the size of the partial input frame and of the unsent output. */
@@ -117,6 +123,14 @@ abstract class SocketPeer implements Peer {
 
   final boolean usesChannel(Channel candidate) {
     return candidate.equals(channel);
+  }
+
+  final void setClientConnection(boolean isClientConnection) {
+    this.isClientConnection = isClientConnection;
+  }
+
+  final boolean isClientConnection() {
+    return isClientConnection;
   }
 
   final boolean hasChannel() {
@@ -165,6 +179,7 @@ abstract class SocketPeer implements Peer {
     if (isConnected && channel != null) {
       pacerWindowEndNanos = host.loopPacer.recordWrite(pacerWindowEndNanos);
       channel.flush();
+      mayHaveUnsentBytes = getUnsentBytes() > 0;
     }
   }
 
@@ -184,6 +199,12 @@ abstract class SocketPeer implements Peer {
     }
     recordDisconnect(cause);
     host.reportDisconnect(this);
+  }
+
+  private long getUnsentBytes() {
+    return isConnected && channel != null && channel.isActive()
+        ? Sockets.getUnsentBytes(channel)
+        : 0;
   }
 
   private void denyMessage(Message message) {
@@ -218,6 +239,8 @@ abstract class SocketPeer implements Peer {
       int sizeBytes = buffer.writerIndex();
       nextBufferBytes = MIN_BUFFER_BYTES + 2 * Math.min(sizeBytes, FULL_BUFFER_BYTES);
       host.counters.sentBytes.add(sizeBytes);
+      host.counters.socketWrites.increment();
+      mayHaveUnsentBytes = true;
       var unused = channel.write(buffer, channel.voidPromise());
       recordBufferGrowth(sizeBytes);
     }

@@ -7,6 +7,7 @@ import io.sealstore.protocol.runtime.Metrics.Counter;
 final class TransportCounters {
   final Counter sentMessages;
   final Counter sentBytes;
+  final Counter socketWrites;
   final Counter outputOverflows;
   final Counter receivedMessages;
   final Counter deniedMessages;
@@ -17,6 +18,7 @@ final class TransportCounters {
   TransportCounters(Metrics metrics) {
     sentMessages = metrics.getCounter("transport_sent_messages", "Messages queued for a socket");
     sentBytes = metrics.getCounter("transport_sent_bytes", "Bytes passed to sockets");
+    socketWrites = metrics.getCounter("transport_socket_writes", "Buffers passed to sockets");
     outputOverflows =
         metrics.getCounter("transport_output_overflows", "Connections closed at an output limit");
     receivedMessages = metrics.getCounter("transport_received_messages", "Messages delivered");
