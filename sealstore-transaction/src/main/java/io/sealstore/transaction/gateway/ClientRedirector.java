@@ -1,6 +1,7 @@
 package io.sealstore.transaction.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.log.NodeContext;
@@ -58,6 +59,12 @@ final class ClientRedirector {
     this.delayMonitor = new DelayMonitor(context, this::finishRound);
     this.redirectCount =
         environment.getMetrics().getCounter("gateway_redirects", "Clients sent to another gateway");
+    environment
+        .getMetrics()
+        .setGauge(
+            "gateway_queue_delay_microseconds",
+            "Median delay of this gateway's timers and round trips",
+            () -> NANOSECONDS.toMicros(delayMonitor.getDelayNanos()));
     environment.addMessageHandler(Pong.class, (_, pong) -> handlePong(pong));
   }
 
