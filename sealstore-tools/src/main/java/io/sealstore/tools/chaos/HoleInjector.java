@@ -6,13 +6,12 @@ import io.netty.channel.EventLoopGroup;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Segment;
 import io.sealstore.protocol.message.AdminMessage.StatusReply;
 import io.sealstore.protocol.message.AdminMessage.StatusRequest;
 import io.sealstore.protocol.message.LogMessage.Filled;
 import io.sealstore.protocol.message.LogMessage.Grant;
 import io.sealstore.protocol.message.LogMessage.GrantRequest;
-import io.sealstore.protocol.message.LogMessage.Watermark;
-import io.sealstore.protocol.message.LogMessage.WatermarkRequest;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.tools.local.LocalCluster;
@@ -40,6 +39,7 @@ public final class HoleInjector implements AutoCloseable {
   /** A segment ends at its last entry, so a gateway must write one above the holes. */
   private static final long LATER_WRITE_MILLIS = 10;
 
+  private static final int WARM_UP_OFFSET_COUNT = 2000;
   private static final long POLL_INTERVAL_MILLIS = 100;
   private static final long TIMEOUT_SECONDS = 10;
 
@@ -54,19 +54,22 @@ public final class HoleInjector implements AutoCloseable {
     ClientConfig config = ClientConfig.load(cluster.getClusterFile());
     layoutNodeIds = config.cluster().toTopology().getNodeIds(Role.LAYOUT);
     host = new NetworkHost(eventLoops.next(), "(holes)", config.toClusterAddresses());
-    for (Class<? extends Message> type :
-        List.of(Grant.class, Filled.class, Watermark.class, StatusReply.class)) {
+    for (Class<? extends Message> type : List.of(Grant.class, Filled.class, StatusReply.class)) {
       host.getEnvironment().addMessageHandler(type, (_, reply) -> replies.add(reply));
     }
   }
 
   /**
    * Takes the cluster's directory and the number of holes. Prints "ready", waits for a line of
-   * input, and then prints how many of its offsets the failover has made no-ops.
+   * input, and fails unless the failover makes a no-op of every hole.
    */
   public static void main(String[] arguments) throws IOException, InterruptedException {
     try (var injector = new HoleInjector(new LocalCluster(Path.of(arguments[0])))) {
-      System.out.println(injector.injectHoles(Integer.parseInt(arguments[1])));
+      injector.warmUp();
+      System.out.println("ready");
+      if (new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine() != null) {
+        System.out.println(injector.injectHoles(Integer.parseInt(arguments[1])));
+      }
     }
   }
 
@@ -76,24 +79,20 @@ public final class HoleInjector implements AutoCloseable {
     EventLoops.shutDownGroup(eventLoops).awaitUninterruptibly();
   }
 
-  private long injectHoles(int holeCount) throws IOException, InterruptedException {
+  /** The first hole stops all commits, so this program's own start-up would count in the gap. */
+  private void warmUp() throws IOException, InterruptedException {
+    takeOffsets(fetchLayout(layoutNodeIds.getFirst()), WARM_UP_OFFSET_COUNT);
+    receiveMessages(WARM_UP_OFFSET_COUNT, Filled.class);
+  }
+
+  private String injectHoles(int holeCount) throws IOException, InterruptedException {
     Layout layout = fetchLayout(layoutNodeIds.getFirst());
     String sequencerId = layout.sequencer().nodeId();
     ProcessHandle sequencer = cluster.getNodeProcess(sequencerId).findProcess().orElseThrow();
-    // The first hole stops all commits, so the transport must be compiled before it.
-    for (int index = 0; index < 20; index++) {
-      callNode(sequencerId, 500, id -> new WatermarkRequest(layout.epoch(), id), Watermark.class);
-    }
-    System.out.println("ready");
-    new BufferedReader(new InputStreamReader(System.in, UTF_8)).readLine();
-
-    List<Grant> grants =
-        callNode(
-            sequencerId,
-            holeCount,
-            id -> new GrantRequest(layout.epoch(), 1, id, ANNOUNCED_ENTRY_BYTES, new byte[0]),
-            Grant.class);
+    long startNanos = System.nanoTime();
+    List<Grant> grants = takeOffsets(layout, holeCount);
     Thread.sleep(LATER_WRITE_MILLIS);
+    long setUpMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     sequencer.destroyForcibly();
 
     String survivorId =
@@ -103,33 +102,49 @@ public final class HoleInjector implements AutoCloseable {
       Thread.sleep(POLL_INTERVAL_MILLIS);
       nextLayout = fetchLayout(survivorId);
     }
-    return nextLayout.sealedSegments().stream()
-        .filter(segment -> segment.epoch() == layout.epoch())
-        .flatMap(segment -> grants.stream().filter(grant -> segment.isNoOp(grant.offset())))
-        .count();
+    for (Grant grant : grants) {
+      Segment segment = nextLayout.findSegment(grant.offset());
+      if (segment == null || segment.epoch() != layout.epoch() || !segment.isNoOp(grant.offset())) {
+        throw new IOException("offset=" + grant.offset() + " is not a no-op of the sealed segment");
+      }
+    }
+    return "The seal of epoch %d closed all %d holes. Opening them took %d ms of the gap."
+        .formatted(layout.epoch(), grants.size(), setUpMillis);
+  }
+
+  private List<Grant> takeOffsets(Layout layout, int count)
+      throws IOException, InterruptedException {
+    sendRequests(
+        layout.sequencer().nodeId(),
+        count,
+        id -> new GrantRequest(layout.epoch(), 1, id, ANNOUNCED_ENTRY_BYTES, new byte[0]));
+    return receiveMessages(count, Grant.class);
   }
 
   private Layout fetchLayout(String nodeId) throws IOException, InterruptedException {
-    return callNode(nodeId, 1, StatusRequest::new, StatusReply.class).getFirst().status().layout();
+    sendRequests(nodeId, 1, StatusRequest::new);
+    return receiveMessages(1, StatusReply.class).getFirst().status().layout();
   }
 
-  /** Fails if the sequencer has filled a hole itself, because that message is no reply. */
-  private <R extends Message> List<R> callNode(
-      String nodeId, int requestCount, LongFunction<Message> requestFactory, Class<R> replyType)
-      throws IOException, InterruptedException {
+  private void sendRequests(String nodeId, int count, LongFunction<Message> requestFactory) {
     Environment environment = host.getEnvironment();
     host.execute(() -> {
-      for (int index = 0; index < requestCount; index++) {
+      for (int index = 0; index < count; index++) {
         environment.getPeer(nodeId).send(requestFactory.apply(environment.createRequestId()));
       }
     });
-    List<R> received = new ArrayList<>();
-    while (received.size() < requestCount) {
-      Message reply = replies.poll(TIMEOUT_SECONDS, TimeUnit.SECONDS);
-      if (!replyType.isInstance(reply)) {
-        throw new IOException("expected type=" + replyType.getSimpleName() + ", got " + reply);
+  }
+
+  /** Fails on any other message, and so if the sequencer has filled a hole before its end. */
+  private <M extends Message> List<M> receiveMessages(int count, Class<M> type)
+      throws IOException, InterruptedException {
+    List<M> received = new ArrayList<>();
+    while (received.size() < count) {
+      Message message = replies.poll(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      if (!type.isInstance(message)) {
+        throw new IOException("expected type=" + type.getSimpleName() + ", got " + message);
       }
-      received.add(replyType.cast(reply));
+      received.add(type.cast(message));
     }
     return received;
   }
