@@ -48,6 +48,11 @@ final class ChaosCommand implements Callable<Integer> {
   int shardCount = 2;
 
   @Option(
+      names = "--onsale-rate",
+      description = "Visits per second of an additional onsale load (default: none).")
+  int onsaleRate;
+
+  @Option(
       names = "--faults",
       split = ",",
       paramLabel = "KIND",
@@ -61,7 +66,8 @@ final class ChaosCommand implements Callable<Integer> {
             createTopology(),
             kinds,
             workloadOptions.getDuration(),
-            workloadOptions.createSettings());
+            workloadOptions.createSettings(),
+            onsaleRate);
     Path directory = createDirectory();
     var cluster = new LocalCluster(directory);
     cluster.stopNodesAtExit(/* shouldDeleteDirectory= */ false);

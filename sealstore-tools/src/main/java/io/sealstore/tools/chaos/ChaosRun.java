@@ -46,9 +46,17 @@ public final class ChaosRun {
           "^(java\\.(lang|util|nio)\\.\\w+|io\\.sealstore\\.protocol\\.\\S+)(Exception|Error)\\b"
               + "|No majority of the readers");
 
-  /** The inputs of a run. The seed of the workload also selects the faults. */
+  /**
+   * The inputs of a run. The seed of the workload also selects the faults.
+   *
+   * @param onsaleRate the visits per second of an additional {@code onsale} load, or 0
+   */
   public record Settings(
-      LocalTopology topology, List<FaultKind> kinds, Duration duration, Workload.Settings load) {}
+      LocalTopology topology,
+      List<FaultKind> kinds,
+      Duration duration,
+      Workload.Settings load,
+      int onsaleRate) {}
 
   private final Path directory;
   private final LocalCluster cluster;
@@ -82,15 +90,32 @@ public final class ChaosRun {
       Path clientFile = cluster.getOverrideFile("clients");
       network.createProxiedConfig(ProxyNetwork.CLIENTS).save(clientFile);
       try (var admin = new ClusterAdmin(ClientConfig.load(cluster.getClusterFile()));
-          var workload = new Workload(ClientConfig.load(clientFile), settings.load())) {
-        try {
-          runRounds(config, new FaultInjector(cluster, config, network), admin, workload);
-        } catch (IOException e) {
-          failures.add("in round " + rounds.size() + ": " + e.getMessage());
+          OnsaleLoad onsale = startOnsale(clientFile)) {
+        if (onsale != null) {
+          onsale.waitUntilMeasuring();
         }
-        return checkOutcome(config, workload);
+        try (var workload = new Workload(ClientConfig.load(clientFile), settings.load())) {
+          try {
+            runRounds(config, new FaultInjector(cluster, config, network), admin, workload);
+            if (onsale != null) {
+              onsale.waitForAudit();
+            }
+          } catch (IOException e) {
+            failures.add("in round " + rounds.size() + ": " + e.getMessage());
+          }
+          return checkOutcome(config, workload);
+        }
       }
     }
+  }
+
+  private @Nullable OnsaleLoad startOnsale(Path clientFile) throws IOException {
+    if (settings.onsaleRate() == 0) {
+      return null;
+    }
+    progress.accept("Loading the data of onsale");
+    return new OnsaleLoad(
+        clientFile, directory.resolve("onsale.txt"), settings.onsaleRate(), settings.duration());
   }
 
   private void runRounds(

@@ -86,12 +86,18 @@ public final class NodeProcess {
     return commandLine.orElse("");
   }
 
-  /** Starts the node through {@code bin/sealstore}. The user's JVM options take precedence. */
-  void launchProcess(String jvmOptions) throws IOException, InterruptedException {
+  /** Returns the path of the {@code bin/sealstore} that started this process. */
+  public static String getLauncher() {
     String launcher = System.getProperty("sealstore.launcher");
     if (launcher == null) {
       throw new IllegalStateException("property sealstore.launcher is not set: use bin/sealstore");
     }
+    return launcher;
+  }
+
+  /** Starts the node through {@code bin/sealstore}. The user's JVM options take precedence. */
+  void launchProcess(String jvmOptions) throws IOException, InterruptedException {
+    String launcher = getLauncher();
     Files.createDirectories(pidFile.getParent());
     Files.createDirectories(logFile.getParent());
     logStartBytes = logFile.toFile().length();
