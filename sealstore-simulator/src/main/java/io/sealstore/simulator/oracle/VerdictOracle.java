@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * model must justify the verdict, and gets its writes from the client's request, not from the log.
  */
 public final class VerdictOracle {
-  private record AppliedBatch(long offset, long batchId) {}
+  private record AppliedBatch(long offset, List<Outcome> outcomes) {}
 
   private record Slot(long clientId, int index) {}
 
@@ -50,7 +50,7 @@ public final class VerdictOracle {
   private final Set<TransactionId> forgottenIds = new HashSet<>();
   private final Map<Slot, Long> highestSequences = new HashMap<>();
   private final List<Long> recordPositions = new ArrayList<>();
-  private final Map<AppliedBatch, List<Outcome>> outcomesByBatch = new HashMap<>();
+  private final Map<Long, AppliedBatch> batchesById = new HashMap<>();
   private final Map<Long, Long> digestsByOffset = new HashMap<>();
   private final List<ObjLongConsumer<TransactionRecord>> commitListeners = new ArrayList<>();
 
@@ -80,7 +80,8 @@ public final class VerdictOracle {
   }
 
   @Nullable List<Outcome> findOutcomes(long offset, long batchId) {
-    return outcomesByBatch.get(new AppliedBatch(offset, batchId));
+    AppliedBatch applied = batchesById.get(batchId);
+    return applied != null && applied.offset() == offset ? applied.outcomes() : null;
   }
 
   @Nullable Long findDigest(long offset) {
@@ -101,8 +102,12 @@ public final class VerdictOracle {
       List<Outcome> outcomes = proposer.collectOutcomes();
       batch.decodeEntry(entry);
       for (BatchOrigin origin : batch.getOrigins()) {
-        outcomesByBatch.put(
-            new AppliedBatch(offset, origin.batchId()), origin.selectRange(outcomes));
+        var applied = new AppliedBatch(offset, origin.selectRange(outcomes));
+        EXACTLY_ONCE.check(
+            batchesById.put(origin.batchId(), applied) == null,
+            "%s is in the log again at offset=%s",
+            origin,
+            offset);
       }
       for (int index = 0; index < outcomes.size(); index++) {
         checkRecord(

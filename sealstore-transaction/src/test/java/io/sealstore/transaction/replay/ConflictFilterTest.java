@@ -47,6 +47,11 @@ class ConflictFilterTest {
   private long lastOffset;
 
   @Test
+  void createsNoEntryFromMalformedBatchAlone() {
+    assertThat(RelayedBatch.mergeBatches(filter, 1, List.of(new byte[] {1})).entry()).isNull();
+  }
+
+  @Test
   void mergesPassedRecordsOfRelayedBatchesAndSkipsMalformedOne() {
     List<byte[]> batches =
         List.of(
