@@ -1,5 +1,8 @@
 package io.sealstore.transaction.replay;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.IntStream;
 import static io.sealstore.transaction.replay.TestRecords.createCounterRecord;
 import static io.sealstore.transaction.replay.TestRecords.createRecord;
 import static io.sealstore.transaction.replay.TestRecords.createUpdate;
@@ -49,6 +52,27 @@ class ReplayerTest {
 
     assertThat(validateReads(readRange(createSeat("1"), SEAT))).isEqualTo(Verdict.COMMITTED);
     assertThat(validateReads(readRange(SEAT, createSeat("6")))).isEqualTo(Verdict.CONFLICT);
+  }
+
+  /** 300 sort keys need several lists, and most of the reads and writes are not matched. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 63, 64, 299})
+  void checksAndWritesEveryKeyOfLargeRecord(int keyIndex) {
+    var largeShard = new TestShard(ReplayFormat.DEFAULT, BucketRange.ALL);
+    Key[] keys = IntStream.range(0, 300).mapToObj(index -> createSeat("row-1/seat-" + index)).toArray(Key[]::new);
+    Key key = keys[keyIndex];
+    Key nextKey = createSeat(key.getSortKey() + "\0");
+
+    List<Outcome> outcomes = largeShard.applyBatch(1, List.of(
+        createRecord(1, 0, readKeys(keys), keys),
+        createRecord(2, 0, readKeys(key), SEAT),
+        createRecord(3, 0, readRange(key, nextKey), SEAT)));
+    largeShard.applyBatch(2, List.of(createUpdate(4, 1, key)));
+
+    assertThat(outcomes).map(Outcome::verdict).containsExactly(Verdict.COMMITTED, Verdict.CONFLICT, Verdict.CONFLICT);
+    assertThat(largeShard.records).containsOnlyKeys(keys);
+    assertThat(largeShard.applyBatch(3, List.of(createRecord(5, 1, readKeys(keys), keys))))
+        .containsExactly(new Outcome(Verdict.CONFLICT, Position.pack(2, 0), key.getHash()));
   }
 
   @Test
