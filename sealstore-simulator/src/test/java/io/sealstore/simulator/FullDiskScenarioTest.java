@@ -12,6 +12,7 @@ import io.sealstore.log.storage.StorageSettings;
 import io.sealstore.log.storage.file.FileSettings;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.LayoutMessage.DiskBudget;
 import io.sealstore.protocol.message.LayoutMessage.DiskPressure;
 import io.sealstore.server.NodeSettings;
@@ -218,7 +219,7 @@ class FullDiskScenarioTest {
 
   /** With 5.6 checkpoints of space per replica, as for 40M records on 75 GB, and with less. */
   @ParameterizedTest(name = "{0} stripes, {1} shards")
-  @CsvSource({"1, 1, 5.6", "1, 2, 5.6", "1, 4, 4.5", "3, 4, 6"})
+  @CsvSource({"1, 1, 5.6", "1, 2, 5.6", "1, 3, 4.7", "1, 4, 4.5", "6, 8, 7"})
   void refusesNoCommitOnSharedFileSystem(
       int stripeCount, int shardCount, double checkpointsPerCopy) {
     ClusterSpec spec =
@@ -227,6 +228,10 @@ class FullDiskScenarioTest {
       var client = new ScenarioClient(cluster);
 
       for (int index = 0; index < 8 * RECORD_COUNT; index++) {
+        if (index == RECORD_COUNT) {
+          // After simultaneous checkpoints, the log peaks higher than with staggered ones.
+          cluster.getOperator().sendRequest("reader-0", CheckpointRequest::new);
+        }
         client.commitRecord(index % RECORD_COUNT, RECORD_BYTES);
         cluster.runFor(COMMIT_INTERVAL);
       }

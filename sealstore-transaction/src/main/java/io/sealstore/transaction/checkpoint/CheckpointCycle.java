@@ -10,8 +10,10 @@ import java.util.Arrays;
  * @param windowBytes the growth of the log during which one checkpoint is written
  * @param firstDelayBytes how much later the first checkpoints are due, so that they can be
  *     staggered after a bulk load. A restart then replays more, but has nothing to restore.
+ * @param isLimitedByDisks whether larger disks would allow a longer interval
  */
-record CheckpointCycle(long intervalBytes, long windowBytes, long firstDelayBytes) {
+record CheckpointCycle(
+    long intervalBytes, long windowBytes, long firstDelayBytes, boolean isLimitedByDisks) {
   private static final int LOG_BYTES_PER_CHECKPOINT_BYTE = 2;
 
   /** A restart replays at most this much, unless the checkpoints themselves are about as large. */
@@ -58,11 +60,8 @@ record CheckpointCycle(long intervalBytes, long windowBytes, long firstDelayByte
     return new CheckpointCycle(
         (long) intervalBytes,
         (long) (windowShare * intervalBytes),
-        (long) Math.max(0, firstDelayBytes));
-  }
-
-  CheckpointCycle halveLength() {
-    return new CheckpointCycle(intervalBytes / 2, windowBytes / 2, 0);
+        (long) Math.max(0, firstDelayBytes),
+        fittingBytes < preferredBytes);
   }
 
   /**
@@ -91,5 +90,25 @@ record CheckpointCycle(long intervalBytes, long windowBytes, long firstDelayByte
     }
     long minDistanceBytes = (long) (MIN_STAGGERED_INTERVAL_SHARE * intervalBytes);
     return Math.max(dueBytes, startLogBytesByShard[shard] + minDistanceBytes);
+  }
+
+  /**
+   * Returns whether {@code shard} must start now, so that it and the shards after it finish within
+   * {@code headroomBytes}. The plan assumes staggered shards, but after simultaneous checkpoints
+   * only the last of them frees space.
+   */
+  boolean lacksHeadroom(
+      int shard, long[] startLogBytesByShard, long checkpointBytes, long headroomBytes) {
+    long[] sortedBytes = Arrays.stream(startLogBytesByShard).sorted().toArray();
+    for (int rank = 0; rank < sortedBytes.length; rank++) {
+      double freedBytes =
+          (sortedBytes[rank] - sortedBytes[0]) * (1 + (double) checkpointBytes / intervalBytes);
+      long chunkBytes = (rank + 1) * checkpointBytes / sortedBytes.length;
+      if (sortedBytes[rank] >= startLogBytesByShard[shard]
+          && headroomBytes + freedBytes < windowBytes + chunkBytes) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -42,13 +42,18 @@ final class CheckpointPacer {
     this.creditBytes = minChunkBytes;
   }
 
-  /** Earns credit for the time and the batches since the last call. */
-  void addCredit(long nowNanos, long windowBytes) {
+  /**
+   * Earns credit for the time and the batches since the last call, at a pace that ends within both
+   * the window and the {@code headroomBytes} of the disks.
+   */
+  void addCredit(long nowNanos, long windowBytes, long headroomBytes) {
     long growthBytes = writer.getLogGrowthBytes();
     double evenPace = (double) writer.getEstimatedBytes() / Math.max(1, windowBytes);
-    double requiredPace =
-        (double) (writer.getEstimatedBytes() - writer.getWrittenBytes())
-            / Math.max(1, windowBytes - creditedLogBytes);
+    long remainingBytes =
+        Math.max(minChunkBytes, writer.getEstimatedBytes() - writer.getWrittenBytes());
+    long remainingLogBytes =
+        Math.min(windowBytes - creditedLogBytes, headroomBytes - remainingBytes);
+    double requiredPace = (double) remainingBytes / Math.max(1, remainingLogBytes);
     double pace = Math.clamp(requiredPace, evenPace, MAX_SPEEDUP * evenPace);
     double idleBytes = (nowNanos - creditedNanos) / 1e9 * settings.minBytesPerSecond();
     creditBytes += Math.max(idleBytes, pace * (growthBytes - creditedLogBytes));

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  * once, the one with fewer chunks stops.
  */
 final class CheckpointScheduler {
-  /** With less of the disks' capacity left, the plan has failed, and the cycle is halved. */
-  private static final double MIN_HEADROOM_SHARE = 0.12;
+  /** A checkpoint should end with this much of the disks' capacity left. */
+  private static final double MIN_HEADROOM_SHARE = 0.1;
 
   /** A replica that lags by more offsets would write a checkpoint that is already old. */
   private static final int MAX_LAG = 4096;
@@ -54,7 +54,7 @@ final class CheckpointScheduler {
   private long replacedStartOffset;
 
   private long requestOffset;
-  private CheckpointCycle cycle = new CheckpointCycle(1, 1, 0);
+  private CheckpointCycle cycle = new CheckpointCycle(1, 1, 0, false);
   private boolean isRequested;
 
   /** A replica that writes too slowly keeps its turn only until the log is far too long. */
@@ -134,18 +134,20 @@ final class CheckpointScheduler {
     }
   }
 
-  /** Starts or abandons a checkpoint. {@code state} must be readable at its applied offset. */
-  void checkSchedule(CheckpointedState state) {
+  /**
+   * Starts or abandons a checkpoint. {@code state} must be readable at its applied offset.
+   *
+   * @param isTrimPending whether the headroom that the disks report is about to grow
+   */
+  void checkSchedule(CheckpointedState state, boolean isTrimPending) {
     appender.recordAppliedOffset(getAppliedOffset());
     CheckpointCatalog.Checkpoint last = catalog.getOldestCheckpoint(buckets);
     long growthBytes = state.replayer().getLogBytes() - last.header().startLogBytes();
     health.checkpointBytes = state.estimateBytes();
-    cycle = planCycle();
-    int shard = BucketRange.getShard(buckets.from(), shardCount);
-    long dueLogBytes = cycle.computeDueLogBytes(shard, catalog.listStartLogBytes(shardCount));
+    cycle = createCycle(diskPressure.getBudget().capacityBytes());
     // A cycle that has become longer is no reason to waste the chunks that are written.
     boolean isDue =
-        state.replayer().getLogBytes() >= dueLogBytes
+        isDue(state.replayer().getLogBytes(), growthBytes, isTrimPending)
             || (writer != null && last.getStartOffset() == replacedStartOffset);
     isOverdue = growthBytes >= (3 + replicaIndex) * createCycle(Long.MAX_VALUE).intervalBytes();
     // A full log stops growing, so any batch that a checkpoint would allow to trim is reason
@@ -160,6 +162,10 @@ final class CheckpointScheduler {
     }
   }
 
+  boolean isLimitedByDisks() {
+    return cycle.isLimitedByDisks();
+  }
+
   void stopWriting() {
     if (writer != null) {
       abandonCounter.add(catalog.getReplayOffset(buckets) == writer.getStartOffset() + 1 ? 0 : 1);
@@ -169,20 +175,34 @@ final class CheckpointScheduler {
     }
   }
 
-  private CheckpointCycle planCycle() {
+  private boolean isDue(long logBytes, long growthBytes, boolean isTrimPending) {
+    int shard = BucketRange.getShard(buckets.from(), shardCount);
+    long[] startLogBytesByShard = catalog.listStartLogBytes(shardCount);
+
+    // Without the least growth, a disk that another program has filled would cause endless
+    // checkpoints.
+    return logBytes >= cycle.computeDueLogBytes(shard, startLogBytesByShard)
+        || (!isTrimPending
+            && growthBytes >= cycle.windowBytes()
+            && cycle.lacksHeadroom(
+                shard, startLogBytesByShard, getCheckpointBytes(), getHeadroomBytes()));
+  }
+
+  private long getHeadroomBytes() {
     DiskBudget budget = diskPressure.getBudget();
-    CheckpointCycle planned = createCycle(budget.capacityBytes());
-    return budget.hasHeadroomBelow(MIN_HEADROOM_SHARE) ? planned.halveLength() : planned;
+    return budget.headroomBytes() - (long) (MIN_HEADROOM_SHARE * budget.capacityBytes());
+  }
+
+  private CheckpointCycle createCycle(long capacityBytes) {
+    return CheckpointCycle.create(
+        settings.minLogBytes(), getCheckpointBytes(), shardCount, capacityBytes);
   }
 
   /** During a bulk load the records outgrow the last checkpoints, so the estimates count too. */
-  private CheckpointCycle createCycle(long capacityBytes) {
-    long checkpointBytes =
-        Math.max(
-            catalog.getTotalBytes(),
-            Math.max(health.checkpointBytes, diskPressure.getBudget().checkpointBytes()));
-    return CheckpointCycle.create(
-        settings.minLogBytes(), checkpointBytes, shardCount, capacityBytes);
+  private long getCheckpointBytes() {
+    long estimatedBytes =
+        Math.max(health.checkpointBytes, diskPressure.getBudget().checkpointBytes());
+    return Math.max(catalog.getTotalBytes(), estimatedBytes);
   }
 
   private boolean isTurn() {
@@ -210,7 +230,7 @@ final class CheckpointScheduler {
     }
     if (current.hasMoreChunks()) {
       long writtenBytes = current.getWrittenBytes();
-      pacer.addCredit(environment.getNanoTime(), cycle.windowBytes());
+      pacer.addCredit(environment.getNanoTime(), cycle.windowBytes(), getHeadroomBytes());
       pacer.writeChunks(isRequested);
       writtenBytesCounter.add(current.getWrittenBytes() - writtenBytes);
     } else {

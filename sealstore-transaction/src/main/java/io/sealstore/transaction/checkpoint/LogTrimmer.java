@@ -1,5 +1,6 @@
 package io.sealstore.transaction.checkpoint;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.log.NodeContext;
@@ -23,6 +24,8 @@ import java.util.Queue;
 final class LogTrimmer {
   private static final long RESEND_INTERVAL_NANOS = SECONDS.toNanos(1);
 
+  private static final long REPORT_DELAY_NANOS = MILLISECONDS.toNanos(500);
+
   /** The delay grows by the time to restore one shard at 200 MB/s. */
   private static final long DELAY_NANOS_PER_BYTE = 5;
 
@@ -45,6 +48,7 @@ final class LogTrimmer {
   private long sentTrimOffset = Layout.FIRST_OFFSET;
   private long sentAnchorOffset;
   private long sendNanos;
+  private long trimNanos;
 
   LogTrimmer(
       NodeContext context,
@@ -70,7 +74,14 @@ final class LogTrimmer {
     requestOffset = Math.max(requestOffset, offset);
   }
 
-  void checkTrim() {
+  /** Returns whether a trim is delayed, or too recent for the disks' reports to include it. */
+  boolean isTrimPending() {
+    return trimOffset < catalog.getReplayOffset(BucketRange.ALL)
+        || environment.getNanoTime() - trimNanos < REPORT_DELAY_NANOS;
+  }
+
+  /** On small disks, the space of a delay is better spent on a longer interval. */
+  void checkTrim(boolean hasSmallDisks) {
     long nowNanos = environment.getNanoTime();
     long safeOffset = catalog.getReplayOffset(BucketRange.ALL);
     if (safeOffset > scheduledOffset) {
@@ -80,7 +91,9 @@ final class LogTrimmer {
     while (!delayedTrims.isEmpty() && nowNanos - delayedTrims.element().deadlineNanos() >= 0) {
       trimOffset = Math.max(trimOffset, delayedTrims.remove().trimOffset());
     }
-    if (diskPressure.isFull() || diskPressure.getBudget().hasHeadroomBelow(MIN_HEADROOM_SHARE)) {
+    if (hasSmallDisks
+        || diskPressure.isFull()
+        || diskPressure.getBudget().hasHeadroomBelow(MIN_HEADROOM_SHARE)) {
       trimOffset = Math.max(trimOffset, safeOffset);
     } else if (safeOffset > requestOffset) {
       trimOffset = Math.max(trimOffset, requestOffset + 1);
@@ -100,6 +113,9 @@ final class LogTrimmer {
   }
 
   private void sendTrim(Trim trim) {
+    if (trim.trimOffset() != sentTrimOffset) {
+      trimNanos = environment.getNanoTime();
+    }
     sentTrimOffset = trim.trimOffset();
     sentAnchorOffset = trim.anchorOffset();
     sendNanos = environment.getNanoTime();
