@@ -130,8 +130,11 @@ public final class GatewayConnection {
     }
   }
 
-  /** Called on each tick for each slow request, which has been in flight since {@code sendTick}. */
-  void checkHealth(long tick, long sendTick) {
+  /**
+   * Called for each slow request, which has been in flight since {@code sendTick}. Returns for how
+   * many ticks further calls would have no effect.
+   */
+  long checkHealth(long tick, long sendTick) {
     int shift = Math.min(stallCount, MAX_STALL_SHIFT);
     if (peer != null && core.host.isAuthenticating(peer)) {
       wasHandshakeSlow = true;
@@ -146,12 +149,16 @@ public final class GatewayConnection {
         stallCount++;
         closePeer("gateway " + peer + " did not answer a ping");
       }
-    } else if (peer != null
-        && tick - Math.max(lastReplyTick, sendTick) > PING_DELAY_TICKS << shift) {
+    } else if (peer != null) {
+      long silentTicks = tick - Math.max(lastReplyTick, sendTick);
+      if (silentTicks <= PING_DELAY_TICKS << shift) {
+        return Math.max(0, PING_DELAY_TICKS - silentTicks);
+      }
       pingId = core.environment.createRequestId();
       pingTick = tick;
       peer.send(new Ping(pingId));
     }
+    return 0;
   }
 
   void handlePong(Peer sender, Pong pong) {
@@ -196,6 +203,7 @@ public final class GatewayConnection {
     wasHandshakeSlow = false;
     hasLeftUnhealthyGateway = false;
     generation++;
+    core.dispatcher.recordDisconnect();
     RandomGenerator random = core.environment.getRandom();
     int gatewayCount = core.gatewayIds.size();
     if (gatewayCount > 1) {

@@ -45,6 +45,7 @@ final class RequestDispatcher {
   private long tick;
   private long recentNanos;
   private boolean isTickScheduled;
+  private boolean hasNewDisconnect;
   private boolean isClosed;
 
   RequestDispatcher(Environment environment, ClientCounters counters) {
@@ -103,6 +104,11 @@ final class RequestDispatcher {
     long maxBackoffNanos = MIN_BACKOFF_NANOS << Math.min(request.refusalCount++, MAX_BACKOFF_SHIFT);
     addRequest(
         request, environment.getNanoTime() + environment.getRandom().nextLong(maxBackoffNanos));
+  }
+
+  /** Makes the next tick visit all slow requests, because some may have to be sent again. */
+  void recordDisconnect() {
+    hasNewDisconnect = true;
   }
 
   void close() {
@@ -260,7 +266,8 @@ final class RequestDispatcher {
     isTickScheduled = false;
     tick++;
     recentNanos = environment.getNanoTime();
-    List<Request> dueRequests = table.collectDueRequests(recentNanos);
+    List<Request> dueRequests = table.collectDueRequests(recentNanos, hasNewDisconnect);
+    hasNewDisconnect = false;
     for (Request request : dueRequests) {
       checkRequest(request);
     }
@@ -288,7 +295,7 @@ final class RequestDispatcher {
           && connection.core.connectionsByPeer.containsKey(request.recipient)) {
         if (tick - request.sendTick
             < RESEND_TICKS << Math.min(request.resendCount, MAX_RESEND_SHIFT)) {
-          connection.checkHealth(tick, request.sendTick);
+          postponeCheck(request, connection.checkHealth(tick, request.sendTick));
           return;
         }
         request.resendCount++;
@@ -297,6 +304,12 @@ final class RequestDispatcher {
     }
     withdrawRequest(request);
     sendRequest(request);
+  }
+
+  /** Under overload most requests are slow, and visiting each on every tick would add to it. */
+  private void postponeCheck(Request request, long tickCount) {
+    table.postponeRequest(
+        request, Math.min(recentNanos + tickCount * TICK_NANOS, request.deadlineNanos));
   }
 
   private void failAtDeadline(Request request) {

@@ -18,6 +18,7 @@ final class RequestTable {
   private final Environment environment;
   private @Nullable Request[] requests = new Request[INITIAL_CAPACITY];
   private long[] dueNanos = createTimes(INITIAL_CAPACITY);
+  private boolean[] isPostponed = new boolean[INITIAL_CAPACITY];
   private int size;
 
   RequestTable(Environment environment) {
@@ -51,13 +52,21 @@ final class RequestTable {
     int index = getIndex(request.requestId);
     requests[index] = null;
     dueNanos[index] = NEVER;
+    isPostponed[index] = false;
     size--;
   }
 
-  List<Request> collectDueRequests(long nowNanos) {
+  /** Moves the time of {@code request}, which is due, to {@code requestDueNanos}. */
+  void postponeRequest(Request request, long requestDueNanos) {
+    int index = getIndex(request.requestId);
+    dueNanos[index] = requestDueNanos;
+    isPostponed[index] = true;
+  }
+
+  List<Request> collectDueRequests(long nowNanos, boolean includesPostponed) {
     List<Request> dueRequests = new ArrayList<>();
     for (int index = 0; index < dueNanos.length; index++) {
-      if (dueNanos[index] <= nowNanos) {
+      if (dueNanos[index] <= nowNanos || (includesPostponed && isPostponed[index])) {
         Request request = requests[index];
         if (request != null) {
           dueRequests.add(request);
@@ -68,7 +77,7 @@ final class RequestTable {
   }
 
   List<Request> collectAllRequests() {
-    return collectDueRequests(NEVER);
+    return collectDueRequests(NEVER, /* includesPostponed= */ true);
   }
 
   private int getIndex(long requestId) {
@@ -79,13 +88,16 @@ final class RequestTable {
   private void doubleCapacity() {
     @Nullable Request[] oldRequests = requests;
     long[] oldDueNanos = dueNanos;
+    boolean[] oldIsPostponed = isPostponed;
     requests = new Request[2 * oldRequests.length];
     dueNanos = createTimes(requests.length);
+    isPostponed = new boolean[requests.length];
     for (int oldIndex = 0; oldIndex < oldRequests.length; oldIndex++) {
       Request request = oldRequests[oldIndex];
       if (request != null) {
         requests[getIndex(request.requestId)] = request;
         dueNanos[getIndex(request.requestId)] = oldDueNanos[oldIndex];
+        isPostponed[getIndex(request.requestId)] = oldIsPostponed[oldIndex];
       }
     }
   }

@@ -155,6 +155,20 @@ class FailoverTest {
   }
 
   @Test
+  void resendsSlowRequestPromptlyAfterDisconnect() {
+    var unused = startRead("a");
+    cluster.receiveRequest(ReadRequest.class);
+    cluster.advanceTime(70);
+
+    cluster.disconnectGateway();
+    cluster.advanceTime(40);
+
+    assertThat(cluster.hasRequests()).isTrue();
+    cluster.receiveRequest(ReadRequest.class);
+    assertThat(cluster.getLastGatewayId()).isEqualTo("g1");
+  }
+
+  @Test
   void keepsGatewayAfterOwnPause() {
     var result = startRead("a");
     ReadRequest request = cluster.receiveRequest(ReadRequest.class);
