@@ -39,3 +39,33 @@ Together, the collector's threads went from 5-14% of a core in a reader and 4-7%
 
 For 20-40 s after a start, a cluster is about 25% slower: the JIT compiler is still at work, and the undo log, the
 replay tables and the page cache touch their memory for the first time.
+
+## Nineteen nodes on one machine
+
+At 200,000 commits/s on a new 32-core virtual machine, readers paused for 60 to 90 ms on average and up to 230 ms, and
+runs fell into overload at random. The first guess was that 23 collector threads per node wait for busy CPUs. Two threads
+changed nothing. In the bad runs the collector's time was system time, and so was that of the storage nodes' writes, at
+10 to 13 us per commit instead of 3.
+
+The cause was the machine: its host supplies each page on first use. Touching 112 GiB took 836 s of system time, 7 s per
+GiB. After that (`scripts/touch-memory`), pauses were 3 to 9 ms on average. Earlier figures from new machines include
+this cost wherever a heap or the page cache grew.
+
+Then, at 267,000 commits/s with 8 gateways and 8 readers, one run of 8 s each:
+
+| Young generation, collector threads | Pauses of all gateways | Pauses of all readers | Median of the seconds' cold p99 |
+|---|---|---|---|
+| 128 MB, 23 | 76 of 3.8 ms | 66 of 4.5 ms, at most 16 | 27 ms |
+| 320 MB, 4, promotion at once | 24 of 4.2 ms | 24 of 5.2 ms, at most 11 | 29 ms |
+| 640 MB, 2 | 12 of 4.5 ms | 13 of 7.9 ms, at most 22 | 27 ms |
+
+The rows also differed slightly in their pacing. A pause hardly depends on the size, so 320 MB pauses a third as long in
+total and was chosen, but no gain in the p99 is shown.
+
+| Also tried | Result |
+|---|---|
+| ZGC for the load generator | 22 us of user time per commit instead of 16, in one run that page faults disturbed |
+| `PerMethodTrapLimit=0` and `PerBytecodeTrapLimit=0`, because a reader's first checkpoint makes it recompile its loop | Less than half the compiler time, but about 20% more user time in gateways, readers and clients (one run each, busy machine) |
+
+Left: a checkpoint's snapshot keeps every generation of the replay tables from being reused, so the writing replica
+allocates and copies them all once more.

@@ -115,3 +115,33 @@ gateways at 120,000 commits/s caused lasting refusals with the backoff, and none
 102,000, which is not the same load. In that run with the backoff, the gaps of a killed, paused and slow gateway were
 102, 164 and 192 ms, and the objective was not met during any of them. A slow gateway keeps its clients, also with three
 gateways; moving them was not built.
+
+## The load generator sustained its own overload
+
+With 40M records, 60,000 clients on 256 connections and 350,000 visits/s, a run held 215,000 commits/s for 15 s and then
+collapsed. The suspects were a full collection in the generator, the start of checkpoints, and the servers' admission
+control. A repetition collapsed within three seconds of its cold start, and the generator's collector log showed why.
+
+Each of its seven threads allowed 250,000 open visits. After any stall they filled up, to 1.35 million transactions and
+about 2 GB of live objects. Every young collection then copied all it found and took 600 to 800 ms, about 80% of the
+time, and the heap grew to 30 GB without one full collection. The generator could no longer finish visits as fast as it
+started them, so the state was stable whatever the servers did.
+
+- **Arrivals wait without memory.** A thread has at most 40,000 open visits. Poisson arrivals are drawn one at a time, so
+  a later one is only a timestamp. It starts when there is room, its latency still counts from the schedule, and after
+  10 s it is a timeout.
+- **The rate rises during the first half of the warm-up.** The first second of a cold start committed 25,000.
+- **Paid bookings are primitive arrays**, and objects are promoted after one collection.
+
+These were not measured apart. Together, on the busy machine and just above capacity, refusals lasted 11 s and then ended
+by themselves, with commits never below 160,000/s and a p99 of at most 390 ms.
+
+Two more costs grew with the overload itself. Both were found by reading profiles, and neither gain was measured alone.
+
+- The client's throttle was per connection, so with 60,000 connections it never saw enough answers, and every refusal
+  was retried. In a unit test, 10,000 such clients of a gateway that refuses everything sent 11,720 requests in a second
+  when their first request escaped the throttle. The admission rate is now shared by a thread's connections to a
+  gateway, and they send fewer than 5,000. The window stays per connection: a shared one would hold back the requests
+  by which each connection notices a paused gateway.
+- Every tick of 10 ms visited each request older than 50 ms, with several cache misses. That was 4% of a saturated
+  client. A request is now visited when its connection could need a ping, or after a disconnect.
