@@ -1,8 +1,9 @@
 # The conflict table
 
 Every reader decides every transaction, so replay on one core is the ceiling of the whole design. The target was 4M
-onsale-shaped transactions/s, with about 5 s of history at 1M writes/s. **The target was missed: replay reaches 2.0 to
-2.6M/s** on the machine below. A [second round](#second-round) took 17% off the CPU time, which is not enough either.
+onsale-shaped transactions/s, with about 5 s of history at 1M writes/s. Two rounds reached only 2.0 to 2.6M/s on the
+machine below. The [third round](#third-round), which changed the entry format too, took 36 to 44% off the CPU time and
+reached 3.4 to 4.3M/s on the same busy machine.
 
 ## Method
 
@@ -102,6 +103,46 @@ million nodes in one pause. Keeping a reference to the section instead of copyin
 9% and keeps whole entries, values included, on the heap. A smaller conflict section was not built either. Omitting
 the reads that are also writes would save 8 bytes per read, but no lookup.
 
+## Third round
+
+The profile was flat again: no line above 6% except the lookup (17%), spread over three callers. Prefetching had not helped
+in the second round, so the new guess was that the instruction count decides, and that only doing less would help. Per
+write, replay hashed the sort key, looked for an earlier row, added a row, and appended a node with its own header.
+
+| Was | Is |
+|---|---|
+| Every reader hashed each written sort key (7% of the profile) | The section carries write hashes. They cost no bytes overall, because a key that is read and written is listed once. |
+| A write looked for its key's row first (5%) | Every write appends a row. A generation counts writes instead of distinct keys, in the model too. |
+| Fingerprint groups and row numbers: two cache lines, 384 KiB | Chains with one 32-bit head: the newest row and a 16-bit Bloom filter of the chain. One line, 256 KiB, and an insertion has no branch. |
+| One sort key node per write, 24 bytes plus the key | One node per run of writes to a partition, copied from the entry as a whole |
+| A read went through the loop over generations | A snapshot inside the newest generation takes a shorter path |
+
+These changes depend on one format and were built together, so only their sum was measured; the shares are from the old
+profile. Both builds alternated in one process, at a load average of 45, and their verdict digests were equal.
+
+| ns per transaction, four passes | Before | After |
+|---|---|---|
+| One of 64 shards | 493, 454, 414, 411 | 292, 290, 234, 231 |
+| The only shard, so all payload is validated and emitted | 532, 565, 809, 564 | 384, 428, 554, 399 |
+
+The first two passes include compilation. The second row has the on-sale's longer sort keys, and reads its 500 bytes per
+transaction from main memory.
+
+**The benchmark hid a cache miss.** In a real cluster, the client table took 5 to 6% of a reader's CPU, and the second round
+had found no gain in prefetching its rows. The benchmark draws from 120,000 slots, so a slot's previous row is rarely in the
+newest generation; with a few thousand clients it always is. Prefetching the row changed nothing with 120,000 slots (-0.6 to
++0.7%) and gained 6.9 to 7.3% of replay and store with 16,000. It was kept.
+
+**Costs.** A workload that rewrites a few keys used to keep its history forever, and now keeps five million writes like any
+other. The client table still updates rows in place, because there that would shorten the time in which an outcome can be
+resolved. An old snapshot now reads 256 KiB of heads per generation instead of 128 KiB of fingerprints; that was not
+measured again. The tables shrank from about 380 to 310 MB (computed).
+
+**Bytes.** A fragment now holds a run: the key prefix once, and no sort keys, since the section has them. The benchmark's
+transaction fell from 599 to 499 bytes, of which about 290 are values. The section fell only from 130 to 125 bytes. Leaving
+out the write hashes would save 30 more and cost the 7% above on every reader. Variable-length ids and sizes would save
+about 25 bytes for a branch per field. Neither was built.
+
 ## What the tests found
 
 - The comparison with a naive model showed that a range conflict could name an older write than the latest, because the
@@ -112,5 +153,5 @@ the reads that are also writes would save 8 bytes per read, but no lookup.
 
 ## Not tried
 
-One chain node for several writes of a record to one partition;
-deciding an entry one table at a time; a run on an idle machine.
+Deciding an entry one table at a time, with a columnar section; gateways' batches could then no longer be merged by
+concatenation.

@@ -21,6 +21,7 @@ cache lines (45 ns) if the misses of a batch overlap. So the design minimizes de
 
 - Records live in size-class slabs, with a 16-byte header, and are overwritten in place. An empty page can change its
   class, so a change of value sizes does not strand memory. Pages are not returned to the operating system.
+- A record with a sort key holds a 6-byte reference to its partition's header instead of the table and partition key.
 - The old version moves to an undo log of 384 MiB. A reference into it needs no validity check: a snapshot at or
   above the horizon follows only references that are still valid. An insertion writes no undo entry.
 - A hash index has 4,096 tables that grow separately, so a resize moves about 10,000 slots at 40 million records.
@@ -123,6 +124,59 @@ and that hid a dependent cache miss per row in scans and checkpoints. A leaf's r
 | Checkpoint traversal, per record | 471, 447, 578 ns | 451, 506, 444 ns |
 
 Rows in order may have become somewhat slower; the runs are too noisy to tell.
+
+## Third round
+
+A reader's process used 2.1 to 2.8 times its keys and values, and a restore at 40M records ran at 0.8M records/s where the
+processor benchmark had promised 1.2 to 1.9M. This round profiled a real cluster of two shards. Single gains come from
+builds that alternate in one process, at a load average of 30 to 50.
+
+**A restore was quadratic.** A quarter of its samples were in the hash index's probe loop. A checkpoint lists partitions in
+hash order, and a table's home slots are monotonic in the hash. So all entries of a table that was still small had their
+homes in its first slots, and each insertion walked past all earlier ones. With 2M records a table has too few partitions
+for that to show. A table now starts with room for as many entries as its predecessor has, and the loop left the profile.
+
+**Page faults** were half of a reader's CPU during a load. Another thread now asks the kernel to populate the next 32 MiB
+chunk. That changes no byte, so the store stays deterministic, and the simulator drops those tasks. During a load the
+reader's thread went from 45-51% of a core in the kernel to 9-14%, and the other thread took 50%. The undo log could then
+move to huge pages as well (+1.3, -1.8, -3.3 and +0.2%, so within the noise), which removed an option.
+
+**Restored chunks did not die.** The heap grew to 1.3 GB in a restore, and young collections freed nothing and paused for
+200 to 600 ms. One object per chunk is created when the manifest arrives, and is promoted while it waits. When its bytes arrive, this
+old object refers to them, and it still does as garbage, until the next marking. Clearing the field after use fixes that. For a
+similar reason a reader that catches up now reads 4 MiB ahead instead of 64.
+
+**Where the memory went**, for 20M records and 2.27 GB of keys and values, after a run:
+
+| MB | Before | After |
+|---|--:|--:|
+| Records, tombstones and indexes | 3,235 | 2,830-2,900 |
+| Undo log and free blocks | 480 | 490-550 |
+| Heap: replay tables, young generation, garbage | 1,340 | 650-720 |
+| The rest of the JVM | 180 | 160 |
+
+Fragmentation in `malloc` and network buffers played no part. A local reader's initial heap was 1,152 MiB, and G1 lets
+garbage fill whatever it has. Sharing the key prefix took a loaded store from 1.37 to 1.21 times its keys and values. It has
+a price: an exact lookup must also compare the prefix in the partition's header, which is 8 to 9% of replay and store.
+Trusting the 64-bit partition hash instead would avoid that, but a collision would then give a wrong answer. Memory is what
+limits a shard, so the prefix stays shared.
+
+Removing parts of the work from `ReplayBenchmark 2 2000 true`, at about 850 ns per transaction, shows what is left:
+
+| Without | CPU time |
+|---|---|
+| The digest | -8 to -10% |
+| The comparison of prefixes | -8 to -9% |
+| The overwrite of seats, with undo log and digest, but with their lookup | -13 to -17% |
+| The records without a sort key, which are mostly inserted, deleted and purged | -23 to -32% |
+
+| Change, by itself | CPU time of replay and store | Kept |
+|---|---|---|
+| Prefetch 128 bytes at the home slot of an absent key | -6.8% while inserting, otherwise -0.1 to -0.7% | Yes |
+| Compare keys of 8 to 32 bytes without a loop | +1.3, +4.1, +1.7, +2.5% | |
+| Batches of 256 writes instead of 64 | -3.0, -3.4, -1.3, -0.5% | No: hardly above the noise, and most entries are smaller |
+| Insert into a hash table in one pass, after checking its last slots | The insertion grew from 9% to 19% of a load's profile | No: the check is a cache miss |
+
 
 ## A parallel apply, against two shards
 
