@@ -65,3 +65,33 @@ With 256 connections in an open loop, most writes carried one message, and a gat
 visits/s on 14 CPUs, alternating, the server CPU per commit was 78, 68 and 67 us without it and 66, 64 and 64 us with it.
 The median latency was 15, 16 and 13 ms against 23, 12 and 17 ms. That is too little for a second flush policy: a
 saturated loop batches by itself.
+
+## Lingering again, at twice the load
+
+The rejection above was wrong for higher loads. At 285,000 commits/s on 256 connections, `send` and `recv` were 55% of a
+gateway's time and 33% of the generator's. Dividing system time by the new counter `transport_socket_writes` gave 16 to
+18 us per write and its read, because every one moves a socket's state between cores. A saturated loop does batch by
+itself, but only by making every hop slow.
+
+`ClientFlusher` writes the connections between clients and gateways in rounds, and links between nodes as before. A round
+delays the next by 50 us for each write that sharing saved, up to 2 ms. So one connection never waits, and neither do
+60,000 connections with one message each, where waiting would save nothing. `LoopPacer` ([scale-out.md](scale-out.md))
+was built at the same time for another reason, so each was measured with and without the other.
+
+Quiet 32-core machine with touched memory, 4 shards, 8 gateways, 256 connections, scale 0.2, 420,000 visits/s, which is
+about 267,000 commits/s. One run of 8 s each; CPU is user + system microseconds per commit.
+
+| | Writes/s of a gateway | Gateways | Generator | Cold p99 at 200,000 commits/s |
+|---|---|---|---|---|
+| `LoopPacer` | 30,700 | 10.4 + 13.0 | 12.9 + 8.9 | 20 ms |
+| `ClientFlusher` (this run stalled in its second half) | 25,900 | 13.0 + 13.8 | 15.6 + 7.9 | 16 ms |
+| Both (two runs) | 21,400; 19,300 | 10.5 + 9.9; 11.2 + 9.8 | 12.3 + 6.4; 13.9 + 5.9 | 25; 25 ms |
+| Both, and readers and storage paced at about 500 us | 22,100 | 10.3 + 9.2 | 12.3 + 6.4 | 25 ms |
+
+`ClientFlusher` saves about 3 us per commit in the gateways and 2.5 us in the generator. With 6 gateways and without
+`LoopPacer`, it took the generator's system time from 16.3 to 9.5 us. Pacing the nodes with few peers saved 0.8 us in
+storage and readers together, and was dropped.
+
+A peer also asked Netty three times per request how much was unsent, which was 3% of a gateway's time with separate
+connections, all in cache misses. It now asks only if the socket did not take its last write. That gain was not measured
+by itself.
