@@ -114,8 +114,8 @@ public final class Checkpoints {
   private void runChecks() {
     long appliedOffset = tailer.getNextOffset() - 1;
     if (state != null && !isRestoring && appliedOffset >= firstServedOffset) {
-      scheduler.checkSchedule(state, trimmer.isTrimPending());
       trimmer.checkTrim(scheduler.isLimitedByDisks());
+      scheduler.checkSchedule(state, trimmer.isTrimPending());
       requests.checkRequests(appliedOffset);
     }
   }

@@ -76,7 +76,7 @@ final class LogTrimmer {
 
   /** Returns whether a trim is delayed, or too recent for the disks' reports to include it. */
   boolean isTrimPending() {
-    return trimOffset < catalog.getReplayOffset(BucketRange.ALL)
+    return trimOffset < scheduledOffset
         || environment.getNanoTime() - trimNanos < REPORT_DELAY_NANOS;
   }
 

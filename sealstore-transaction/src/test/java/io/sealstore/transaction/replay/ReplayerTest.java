@@ -1,8 +1,5 @@
 package io.sealstore.transaction.replay;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.IntStream;
 import static io.sealstore.transaction.replay.TestRecords.createCounterRecord;
 import static io.sealstore.transaction.replay.TestRecords.createRecord;
 import static io.sealstore.transaction.replay.TestRecords.createUpdate;
@@ -24,7 +21,10 @@ import io.sealstore.transaction.format.BatchEntry;
 import io.sealstore.transaction.format.BatchOrigin;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplayerTest {
   private static final ReplayFormat FORMAT = new ReplayFormat(2, 4, 1000, 16, 2, 8);
@@ -59,17 +59,25 @@ class ReplayerTest {
   @ValueSource(ints = {0, 63, 64, 299})
   void checksAndWritesEveryKeyOfLargeRecord(int keyIndex) {
     var largeShard = new TestShard(ReplayFormat.DEFAULT, BucketRange.ALL);
-    Key[] keys = IntStream.range(0, 300).mapToObj(index -> createSeat("row-1/seat-" + index)).toArray(Key[]::new);
+    Key[] keys =
+        IntStream.range(0, 300)
+            .mapToObj(index -> createSeat("row-1/seat-" + index))
+            .toArray(Key[]::new);
     Key key = keys[keyIndex];
     Key nextKey = createSeat(key.getSortKey() + "\0");
 
-    List<Outcome> outcomes = largeShard.applyBatch(1, List.of(
-        createRecord(1, 0, readKeys(keys), keys),
-        createRecord(2, 0, readKeys(key), SEAT),
-        createRecord(3, 0, readRange(key, nextKey), SEAT)));
+    List<Outcome> outcomes =
+        largeShard.applyBatch(
+            1,
+            List.of(
+                createRecord(1, 0, readKeys(keys), keys),
+                createRecord(2, 0, readKeys(key), SEAT),
+                createRecord(3, 0, readRange(key, nextKey), SEAT)));
     largeShard.applyBatch(2, List.of(createUpdate(4, 1, key)));
 
-    assertThat(outcomes).map(Outcome::verdict).containsExactly(Verdict.COMMITTED, Verdict.CONFLICT, Verdict.CONFLICT);
+    assertThat(outcomes)
+        .map(Outcome::verdict)
+        .containsExactly(Verdict.COMMITTED, Verdict.CONFLICT, Verdict.CONFLICT);
     assertThat(largeShard.records).containsOnlyKeys(keys);
     assertThat(largeShard.applyBatch(3, List.of(createRecord(5, 1, readKeys(keys), keys))))
         .containsExactly(new Outcome(Verdict.CONFLICT, Position.pack(2, 0), key.getHash()));
