@@ -12,12 +12,7 @@ import io.sealstore.protocol.codec.MessageCodec;
 import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.ClientMessage;
-import io.sealstore.protocol.message.ClientMessage.ChangeRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
-import io.sealstore.protocol.message.ClientMessage.ReadRequest;
-import io.sealstore.protocol.message.ClientMessage.ScanRequest;
-import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
-import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.simulator.ConvergenceCheck;
@@ -39,14 +34,6 @@ class ClientRequestFuzzTest {
   private static final int REQUEST_COUNT = 3000;
   private static final int REQUEST_ID_OFFSET = 1;
   private static final int CLIENT_ID_OFFSET = 11;
-  private static final List<Class<? extends ClientMessage>> REQUEST_TYPES =
-      List.of(
-          CommitRequest.class,
-          ReadRequest.class,
-          ScanRequest.class,
-          TableScanRequest.class,
-          ValidateRequest.class,
-          ChangeRequest.class);
 
   static LongStream listSeeds() {
     return LongStream.rangeClosed(1, Integer.getInteger("fuzz.seedCount", 3));
@@ -97,7 +84,7 @@ class ClientRequestFuzzTest {
           }
         });
     List<List<Message>> samplesByType =
-        REQUEST_TYPES.stream().map(Samples.INSTANCE.messagesByType::get).toList();
+        Samples.REQUEST_TYPES.stream().map(Samples.INSTANCE.messagesByType::get).toList();
     for (int index = 0; index < REQUEST_COUNT; index++) {
       Message sample =
           renewSnapshot(cluster, simulation.drawElement(simulation.drawElement(samplesByType)));

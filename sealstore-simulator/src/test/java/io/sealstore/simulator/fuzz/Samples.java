@@ -7,6 +7,13 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.sealstore.protocol.codec.MessageCodec;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.ChangeRequest;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.ReadRequest;
+import io.sealstore.protocol.message.ClientMessage.ScanRequest;
+import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
+import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.simulator.ClusterSpec;
 import io.sealstore.simulator.SimulatedCluster;
@@ -24,14 +31,29 @@ import java.util.stream.LongStream;
 /** Valid messages, entries and disks from one simulated run, from which fuzzing starts. */
 final class Samples {
   static final ClusterSpec SPEC = ClusterSpec.of(1, 1, 2, 0);
-  static final Samples INSTANCE = new Samples();
+  static final List<Class<? extends ClientMessage>> REQUEST_TYPES =
+      List.of(
+          CommitRequest.class,
+          ReadRequest.class,
+          ScanRequest.class,
+          TableScanRequest.class,
+          ValidateRequest.class,
+          ChangeRequest.class);
+
+  /** A seed also selects the kinds of operations, so not every run sends every request type. */
+  static final Samples INSTANCE =
+      LongStream.rangeClosed(1, 20)
+          .mapToObj(Samples::new)
+          .filter(samples -> samples.messagesByType.keySet().containsAll(REQUEST_TYPES))
+          .findFirst()
+          .orElseThrow();
 
   final Map<Class<?>, List<Message>> messagesByType = new LinkedHashMap<>();
   final Map<String, SimulatedDirectory> directoriesByNodeId = new LinkedHashMap<>();
   final List<Decision> decisions;
 
-  private Samples() {
-    try (var cluster = SimulatedCluster.startCluster(/* seed= */ 1, SPEC)) {
+  private Samples(long seed) {
+    try (var cluster = SimulatedCluster.startCluster(seed, SPEC)) {
       cluster
           .getNetwork()
           .observeSends(sent ->
