@@ -33,3 +33,18 @@ disk. The later version is `fc04532`, which still filled log files with zeros un
 
 CPU per commit fell by about 30%, but the median throughput did not rise: in the slow runs both clusters stalled
 together, which led to the change in `storage-fsync.md`. The baseline has not been run against that change.
+
+## The cost of the operational features
+
+Security, HTTP, metrics and the change feed were built at the same time as much of the speed work, so no commit differs
+from its parent by them alone. Instead, `546eb94` was compared with a copy that had no HTTP listener, access check,
+latency sampling, feed service or verdict history. The copy kept the counters and gauges, which `status` and the benchmark
+read. The command is the one above with a 15 s warm-up and 12 s runs, alternating, on an otherwise idle machine, without TLS.
+
+| | Commits/s | Server CPU per commit, us |
+|---|---|---|
+| Without the features | 150,873; 174,256; 189,977; 177,243 | 42.8; 34.5; 31.7; 34.2 |
+| With them | 181,920; 187,715; 199,586; 182,295 | 33.8; 31.9; 29.9; 32.9 |
+
+While nobody uses them, they cost nothing that this can resolve: the medians differ by 5% in their favor, which is inside
+the range of the runs. [TLS](tls.md) has a cost of its own.

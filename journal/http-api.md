@@ -48,6 +48,28 @@ response to a commit that took effect is never replaced by "not applied".
 - A small read costs 32 µs, and half of that is system time: one read and one write on the socket per request. Batching
   is the remedy: a key in a request of 100 costs 1 to 2 µs.
 
+## Several threads
+
+With random keys, one thread served 18,000 to 33,000 small requests a second. In the profile of a commit, 45% of the
+gateway's samples were the write of the response, nearly all of it in the kernel, and parsing JSON was 6%. No change to
+the Java code could gain much, so the listener got several event loops. Each has its own routes and client connection,
+so they share only the buffer budget and the counters. `SO_REUSEPORT` would have shared nothing, but lets a second process
+bind the same port unnoticed (reasoned).
+
+Two gateways of one cluster at scale 0.1, alternating, at a load average of 46. Thousands of requests/s in the second to
+fourth run; the new version also has the faster Base64, which affects only reads and scans:
+
+| Request | One thread | Eight threads |
+|---|---|---|
+| Read | 26, 28, 27 | 47, 60, 112 |
+| Scan of 100 | 7.2, 7.0, 8.9 | 19, 33, 35 |
+| Commit | 26, 27, 33 | 43, 79, 67 |
+| Conditional commit with an idempotency key | 21, 20, 26 | 29, 61, 34 |
+
+The figures at 40 million records in the manual are about half of those at 400,000. The machine was busier then, and the
+two causes were not separated. An earlier run at that size, seconds after a closed-loop `onsale` and at a load average of
+44, gave only 5,200 scans and 18,000 conditional commits a second.
+
 ## Latency histograms (reasoned)
 
 Timing each batch would miss the wait in the gateway's queue, and timing each call reads the clock twice per request. A

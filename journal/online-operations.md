@@ -60,6 +60,48 @@ The 317 ms were measured on a cold cluster while a second cluster and a build st
 epoch, but the cause was not isolated. Earlier runs at a load average of 56 to 68 gave 397 ms with no operation, 803 ms
 for SIGTERM and 111* ms for the rolling restart.
 
+## A second measurement, with causes
+
+`scripts/operation-benchmark` repeats this with TLS, at 23,000 commits/s, and records when each gap began. Beside it ran
+two probes, of a 5 ms sleep and of an `fdatasync`, and every JVM logged its safepoints. The load average was 13 to 65. The
+audit passed in all runs. In the first two, the load ended before the last operation did, and the script then exited
+without the result of the history check; the third passed it.
+
+| Operation | Run 1 | Run 2 | Run 3, after both fixes |
+|---|---|---|---|
+| None | 44 | 49 | 36 |
+| Add a gateway and a spare | 16 | 27 | 36, 38 |
+| Replace a storage node | 21 | 57 | 56 |
+| Remove the added nodes | 11 | 14 | 32 |
+| SIGTERM of the sequencer, and its return | 138 | 91 | 87 |
+| Rolling restart | 110, with refusals | 140 | 82 |
+| Replace the authority | 53 | 183 | 49 |
+| Add a shard, remove it | 18, 33 | 53, 54 | 18, 32 |
+| Add a stripe | 52 | 72 | 92 |
+| Replace the sequencer's node | | | 67 |
+
+- **The rolling restart refused 9,016 transactions in run 1.** It stopped the second gateway 150 ms after the first had
+  started, so the whole load reached interpreted code. A gap never showed it, because some commits continued. `restart`
+  now waits 15 s between gateways, which lets its connections return. A fixed time is crude, but a gateway
+  cannot report its capacity before it has had the load.
+- **The 183 ms ended about when a storage node logged the reload of its credentials,** which all nodes did on their event loops.
+  That now has a thread of its own.
+- Of the next seven gaps of run 2, five coincided with a young collection of 52 to 83 ms in one process, and two with an
+  epoch change.
+- The earlier 317 ms did not recur in four additions of nodes, and its cause stays unknown. A collection of 204 ms in run
+  2 shows that a starved JVM can pause for that order of time.
+
+## Separate hosts and systemd
+
+`SeparateHostsTest` gives each node its own address, cluster file and credentials, and a supervisor. `reload`, the
+replacement of the authority and `restart` worked unchanged. But a client with a retired certificate was told only
+"connection closed by the other end", because in TLS 1.3 its own handshake has succeeded by then. The message now names
+the certificate.
+
+The packaged unit ran under systemd 252, booted in new namespaces with a minimal root, following the installation page:
+ten nodes with TLS, `restart`, SIGKILL and `systemctl stop`. It logged each planned restart as a failure, so the exit
+status 75 now counts as success.
+
 ## What went wrong
 
 - **A new reader claimed to have caught up.** Until its first `Release`, it took the start of the epoch for the end of
