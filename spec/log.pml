@@ -22,9 +22,6 @@ proctype run_batch(byte self) {
     do
     STEP(send_GrantRequest(self))
     ANY_PAIR(EPOCH_COUNT, OFFSET_COUNT, handle_Grant, self)
-#ifdef WITH_RELAY
-    ANY(EPOCH_COUNT, send_RelayRequest, self)
-#endif
     STEP(self == 0 && gateway_incarnation == 0 -> restart_gateway())
     od
 }
@@ -34,9 +31,6 @@ proctype run_sequencer(byte self) {
     do
 #ifdef WITH_GATEWAY_FAULTS
     ANY(BATCH_COUNT, handle_GrantRequest, self)
-#ifdef WITH_RELAY
-    ANY(BATCH_COUNT, handle_RelayRequest, self)
-#endif
 #else
     ANY(BATCH_COUNT, request_and_grant, self)
 #endif

@@ -4,10 +4,9 @@ byte next_request_id;
 hidden byte released_outcome;
 
 /* Batches are interchangeable, so they are requested in order. */
-#define IS_NEXT_BATCH(batch) (batch == 0 || batches[MAX(batch, 1) - 1].request_incarnation != NONE)
-
 inline send_GrantRequest(batch) {
-    batches[batch].request_incarnation == NONE && IS_NEXT_BATCH(batch) ->
+    batches[batch].request_incarnation == NONE &&
+    (batch == 0 || batches[MAX(batch, 1) - 1].request_incarnation != NONE) ->
     batches[batch].request_incarnation = gateway_incarnation;
     batches[batch].request_id = next_request_id;
     next_request_id++
@@ -16,7 +15,7 @@ inline send_GrantRequest(batch) {
 /* The sequencer does not detect duplicates: each delivery of a request gets another offset. */
 inline handle_GrantRequest(epoch, batch) {
     sequencers[epoch].is_running && sequencers[epoch].next_offset < OFFSET_COUNT &&
-    batches[batch].request_incarnation != NONE && batches[batch].relay_epoch == NONE ->
+    batches[batch].request_incarnation != NONE ->
     grants[AT(epoch, sequencers[epoch].next_offset)].grantee_incarnation = batches[batch].request_incarnation;
     grants[AT(epoch, sequencers[epoch].next_offset)].granted_request_id = batches[batch].request_id;
     sequencers[epoch].next_offset++
@@ -43,40 +42,6 @@ inline handle_Grant(batch, epoch, offset) {
     candidate_entry[AT(epoch, offset)] = batch;
     batches[batch].has_grant = true
 }
-
-#ifdef WITH_RELAY
-/* A RelayRequest holds the batch itself, so the gateway sends it once, to the sequencer of one epoch. */
-inline send_RelayRequest(batch, epoch) {
-    epoch <= current_epoch && batches[batch].request_incarnation == NONE && IS_NEXT_BATCH(batch) ->
-    batches[batch].relay_epoch = epoch;
-    send_GrantRequest(batch)
-}
-
-#ifdef MUTANT_RULE_1_RELAY_IN_ANY_EPOCH
-#define IS_ADDRESSED_TO(epoch, batch) (batches[batch].relay_epoch != NONE)
-#else
-#define IS_ADDRESSED_TO(epoch, batch) (batches[batch].relay_epoch == epoch)
-#endif
-#ifdef MUTANT_RULE_1_RELAY_DUPLICATE
-#define IS_NEW_REQUEST(epoch, batch) true
-#else
-#define IS_NEW_REQUEST(epoch, batch) (batches[batch].request_id >= NEXT_RELAY_ID(epoch, batch))
-#endif
-#define NEXT_RELAY_ID(epoch, batch) sequencers[epoch].next_relay_id[batches[batch].request_incarnation]
-
-/*
- * The sequencer is the grantee of the next offset, and sends Write to its stripe. The batches that it merges
- * into that entry share one outcome, so one of them stands for all.
- */
-inline handle_RelayRequest(epoch, batch) {
-    sequencers[epoch].is_running && sequencers[epoch].next_offset < OFFSET_COUNT &&
-    IS_ADDRESSED_TO(epoch, batch) && IS_NEW_REQUEST(epoch, batch) ->
-    NEXT_RELAY_ID(epoch, batch) = batches[batch].request_id + 1;
-    CHECK(promise4_write_once, candidate_entry[AT(epoch, sequencers[epoch].next_offset)] == NONE);
-    candidate_entry[AT(epoch, sequencers[epoch].next_offset)] = batch;
-    sequencers[epoch].next_offset++
-}
-#endif
 
 #ifdef MUTANT_RULE_2_RELEASE_AFTER_MARKER
 #define MAY_RELEASE_ENTRY(epoch, offset) true

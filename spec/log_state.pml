@@ -35,7 +35,6 @@
 typedef Batch {
     byte request_incarnation = NONE;
     byte request_id;
-    byte relay_epoch = NONE;               /* the epoch of its RelayRequest, if it has no GrantRequest */
     bool has_grant
 }
 
@@ -47,9 +46,6 @@ typedef Grant {
 typedef Sequencer {
     bool is_running;
     byte next_offset;
-#ifdef WITH_RELAY
-    byte next_relay_id[2];                 /* by gateway incarnation: lower request ids are dropped */
-#endif
     byte watermark;                        /* every lower offset is released */
     bool has_issued_marker[OFFSET_COUNT];
     byte entry_acks[OFFSET_COUNT];         /* sets of nodes */

@@ -180,17 +180,12 @@ inline handle_CommitRequest(message) {
   fi
 }
 
-/*
- * After a timeout, a Filled or a new epoch. The original may still be released. So may one that has no Grant
- * yet: a GrantRequest here also stands for a RelayRequest, which the sequencer writes without the gateway.
- */
+/* After a timeout, a Filled or a new epoch. The original may still be released. */
 inline resubmit_GrantRequest(message, original) {
   copy_message(message, original);
   message.type = GrantRequest;
   message.messagePosition = 0;
-#if defined(MUTANT_RULE_9_RELAY_TIMEOUT_UNMARKED)
-  message.isResubmission = (original.isResubmission || original.type == Grant);
-#elif !defined(MUTANT_RULE_9_GATEWAY_RESUBMISSION_UNMARKED)
+#ifndef MUTANT_RULE_9_GATEWAY_RESUBMISSION_UNMARKED
   message.isResubmission = true;
 #endif
 #ifndef MUTANT_RULE_9_REFUSAL_FINAL_AFTER_GATEWAY_RESUBMISSION

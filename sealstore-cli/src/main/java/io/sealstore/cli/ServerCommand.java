@@ -1,10 +1,7 @@
 package io.sealstore.cli;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.sealstore.client.config.ClusterConfig;
-import io.sealstore.log.sequencer.RelaySettings;
 import io.sealstore.server.NodeRoles;
 import io.sealstore.server.NodeServer;
 import io.sealstore.server.NodeSettings;
@@ -34,7 +31,7 @@ final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    NodeSettings settings = NodeSettings.createForMachine().withRelay(loadRelaySettings());
+    NodeSettings settings = NodeSettings.createForMachine();
     var server =
         new NodeServer(
             config.clusterFile,
@@ -50,13 +47,6 @@ final class ServerCommand implements Callable<Integer> {
     }
     // After a signal the JVM is already exiting, with the code of that signal.
     return RESTART_EXIT_CODE;
-  }
-
-  private RelaySettings loadRelaySettings() {
-    Integer intervalMicros = ClusterConfig.load(config.clusterFile).relayIntervalMicros();
-    return intervalMicros == null
-        ? RelaySettings.OFF
-        : RelaySettings.ofInterval(MICROSECONDS.toNanos(intervalMicros));
   }
 
   private static void stopServer(NodeServer server, CountDownLatch stopped) {

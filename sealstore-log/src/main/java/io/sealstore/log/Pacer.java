@@ -27,15 +27,10 @@ public final class Pacer {
   private long slotNanos;
   private long nextBatchNanos;
 
-  /** Creates a pacer without slots, for the sequencer's own batches. */
-  public Pacer(Environment environment, long intervalNanos) {
-    this.environment = environment;
+  public Pacer(NodeContext context, long intervalNanos) {
+    this.environment = context.environment();
     this.intervalNanos = intervalNanos;
     this.wakeUpTimer = new OnDemandTimer(environment, () -> {});
-  }
-
-  public Pacer(NodeContext context, long intervalNanos) {
-    this(context.environment(), intervalNanos);
     updateSlot(context);
     context.topologies().addListener(() -> updateSlot(context));
   }

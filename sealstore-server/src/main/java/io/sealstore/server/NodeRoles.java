@@ -11,7 +11,6 @@ import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.AdminMessage.MetricsReply;
 import io.sealstore.protocol.message.AdminMessage.MetricsRequest;
 import io.sealstore.protocol.runtime.Environment;
-import io.sealstore.transaction.format.RelayedBatch;
 import io.sealstore.transaction.gateway.Gateway;
 import io.sealstore.transaction.reader.Reader;
 import io.sealstore.transaction.replay.ConflictFilter;
@@ -56,20 +55,15 @@ public final class NodeRoles {
       Role role, NodeContext context, Disk disk, NodeSettings settings) {
     return switch (role) {
       case LAYOUT -> new LayoutServer(context, disk, settings.layout());
-      case SEQUENCER -> createSequencer(context, settings);
+      case SEQUENCER -> createSequencer(context, settings.reader().replayFormat());
       case STORAGE -> new StorageNode(context, disk, settings.storage());
       case READER -> new Reader(context, settings.reader());
       case GATEWAY -> new Gateway(context, settings.gateway());
     };
   }
 
-  private static Sequencer createSequencer(NodeContext context, NodeSettings settings) {
-    ReplayFormat format = settings.reader().replayFormat();
+  private static Sequencer createSequencer(NodeContext context, ReplayFormat format) {
     var hotKeys = new HotKeys(context.environment());
-    return new Sequencer(
-        context,
-        () -> new ConflictFilter(context.environment(), format, hotKeys),
-        RelayedBatch::mergeBatches,
-        settings.gateway().relay());
+    return new Sequencer(context, () -> new ConflictFilter(context.environment(), format, hotKeys));
   }
 }

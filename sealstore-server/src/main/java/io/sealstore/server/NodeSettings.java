@@ -2,7 +2,6 @@ package io.sealstore.server;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.sealstore.log.layout.LayoutSettings;
-import io.sealstore.log.sequencer.RelaySettings;
 import io.sealstore.log.storage.StorageSettings;
 import io.sealstore.transaction.gateway.GatewaySettings;
 import io.sealstore.transaction.reader.ReaderSettings;
@@ -42,10 +41,6 @@ public record NodeSettings(
 
   public NodeSettings withReaderMemoryLimit(long limitBytes) {
     return new NodeSettings(layout, storage, reader.withMemoryLimit(limitBytes), gateway);
-  }
-
-  public NodeSettings withRelay(RelaySettings relay) {
-    return new NodeSettings(layout, storage, reader, gateway.withRelay(relay));
   }
 
   /** The rest of {@code totalBytes} is for the undo log, free blocks, buffers and other roles. */

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.layout.LayoutSettings;
-import io.sealstore.log.sequencer.RelaySettings;
 import io.sealstore.log.storage.StorageSettings;
 import io.sealstore.log.storage.file.FileSettings;
 import io.sealstore.server.NodeSettings;
@@ -33,18 +32,8 @@ final class TinySettings {
 
   static NodeSettings drawSettings(Simulation simulation) {
     var settings = new TinySettings(simulation::drawLogUniform);
-    return settings
-        .createSettings(
-            simulation.drawBoolean(0.2) ? LayoutSettings.DEFAULT : settings.createLayoutSettings())
-        .withRelay(
-            simulation.drawBoolean(0.5) ? RelaySettings.OFF : settings.createRelaySettings());
-  }
-
-  /** A low limit mixes relayed and direct batches. */
-  private RelaySettings createRelaySettings() {
-    return new RelaySettings(
-        /* maxBatchBytes= */ pickValue(512, 64 << 10),
-        /* intervalNanos= */ MICROSECONDS.toNanos(pickValue(100, 20_000)));
+    return settings.createSettings(
+        simulation.drawBoolean(0.2) ? LayoutSettings.DEFAULT : settings.createLayoutSettings());
   }
 
   private NodeSettings createSettings(LayoutSettings layout) {
@@ -53,8 +42,7 @@ final class TinySettings {
             /* batchIntervalNanos= */ MICROSECONDS.toNanos(pickValue(100, 10_000)),
             /* barrierIntervalNanos= */ MICROSECONDS.toNanos(pickValue(100, 5000)),
             /* maxBatchBytes= */ pickValue(1 << 10, 256 << 10),
-            /* maxInFlightBytes= */ pickValue(8 << 10, 8 << 20),
-            RelaySettings.OFF);
+            /* maxInFlightBytes= */ pickValue(8 << 10, 8 << 20));
     return new NodeSettings(layout, createStorageSettings(), createReaderSettings(), gateway);
   }
 

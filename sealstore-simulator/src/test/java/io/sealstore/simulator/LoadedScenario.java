@@ -2,7 +2,6 @@ package io.sealstore.simulator;
 
 import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
 
-import io.sealstore.log.sequencer.RelaySettings;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.simulator.runtime.MessageRule;
 import io.sealstore.simulator.runtime.Transmission;
@@ -16,19 +15,11 @@ import org.junit.jupiter.api.AfterEach;
  * cluster must commit, resolve every outcome and converge.
  */
 abstract class LoadedScenario {
-  final SimulatedCluster cluster;
-  final Workload workload;
+  final SimulatedCluster cluster =
+      SimulatedCluster.startCluster(/* seed= */ 1, ClusterSpec.of(1, 1, 1, 0));
+  final Workload workload = Workload.startWorkload(cluster);
 
   LoadedScenario() {
-    this(RelaySettings.OFF);
-  }
-
-  LoadedScenario(RelaySettings relay) {
-    ClusterSpec spec = ClusterSpec.of(1, 1, 1, 0);
-    cluster =
-        SimulatedCluster.startCluster(
-            /* seed= */ 1, spec.withSettings(spec.settings().withRelay(relay)));
-    workload = Workload.startWorkload(cluster);
     cluster.runFor(Duration.ofMillis(500));
   }
 

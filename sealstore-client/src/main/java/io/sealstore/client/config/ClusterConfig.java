@@ -45,8 +45,6 @@ import tools.jackson.dataformat.toml.TomlMapper;
  * @param shards the number of parts that readers divide the records into
  * @param credentialsDirectory the TLS credentials, as an absolute path or one relative to the
  *     cluster file; without it, connections are neither encrypted nor authenticated
- * @param relayIntervalMicros if set, gateways send small batches to the sequencer, which writes
- *     them as one entry per interval; a node reads it when it starts
  */
 public record ClusterConfig(
     @JsonProperty(required = true) String clusterId,
@@ -54,12 +52,10 @@ public record ClusterConfig(
     @JsonProperty(required = true) int stripes,
     @JsonProperty(required = true) int shards,
     @Nullable String credentialsDirectory,
-    @Nullable Integer relayIntervalMicros,
     @JsonProperty(required = true) List<NodeConfig> nodes) {
   private static final Pattern IDENTIFIER = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
   private static final int MAX_TOLERANCE = 7;
   private static final int MAX_STRIPES = 1024;
-  private static final int MAX_RELAY_INTERVAL_MICROS = 20_000;
 
   /** Rejects a cluster whose nodes do not suffice for its tolerance, stripes and shards. */
   public ClusterConfig {
@@ -70,9 +66,6 @@ public record ClusterConfig(
     if (credentialsDirectory != null && credentialsDirectory.isBlank()) {
       throw new IllegalArgumentException("credentials_directory is empty");
     }
-    if (relayIntervalMicros != null) {
-      checkRange("relay_interval_micros", relayIntervalMicros, 0, MAX_RELAY_INTERVAL_MICROS);
-    }
     nodes = List.copyOf(nodes);
     checkDistinct("id", nodes.stream().map(NodeConfig::id));
     checkDistinct(
@@ -81,17 +74,6 @@ public record ClusterConfig(
         "data_directory",
         nodes.stream().map(node -> node.dataDirectory() + " on host=" + node.address().host()));
     checkTopology(createTopology(clusterId, tolerance, stripes, shards, nodes));
-  }
-
-  /** Creates a cluster whose gateways write all entries themselves. */
-  public ClusterConfig(
-      String clusterId,
-      int tolerance,
-      int stripes,
-      int shards,
-      @Nullable String credentialsDirectory,
-      List<NodeConfig> nodes) {
-    this(clusterId, tolerance, stripes, shards, credentialsDirectory, null, nodes);
   }
 
   /**
@@ -155,14 +137,12 @@ public record ClusterConfig(
 
   /** Returns this configuration with TLS credentials in {@code directory}, or with null none. */
   public ClusterConfig withCredentialsDirectory(@Nullable String directory) {
-    return new ClusterConfig(
-        clusterId, tolerance, stripes, shards, directory, relayIntervalMicros, nodes);
+    return new ClusterConfig(clusterId, tolerance, stripes, shards, directory, nodes);
   }
 
   /** Returns this cluster with other nodes. */
   public ClusterConfig withNodes(List<NodeConfig> newNodes) {
-    return new ClusterConfig(
-        clusterId, tolerance, stripes, shards, credentialsDirectory, relayIntervalMicros, newNodes);
+    return new ClusterConfig(clusterId, tolerance, stripes, shards, credentialsDirectory, newNodes);
   }
 
   /** Returns a digest of what all copies of the file must agree on, which excludes paths. */

@@ -2,7 +2,6 @@ package io.sealstore.log.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.sealstore.log.AdaptiveTimeout;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.OnDemandTimer;
 import io.sealstore.protocol.log.Layout;
@@ -11,9 +10,7 @@ import io.sealstore.protocol.log.Segment;
 import io.sealstore.protocol.message.LogMessage.Filled;
 import io.sealstore.protocol.message.LogMessage.Grant;
 import io.sealstore.protocol.message.LogMessage.GrantRequest;
-import io.sealstore.protocol.message.LogMessage.RelayRequest;
 import io.sealstore.protocol.message.LogMessage.Write;
-import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
@@ -22,13 +19,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Appends entries: gets an offset from the sequencer, then writes to all replicas of its stripe in
- * parallel, or lets the sequencer write a {@link RelayedAppend}. The caller learns of success from
- * whoever replays the entry, and then calls {@link #completeAppend}. Every other append ends in
- * {@link Append#handleLoss}, so none is lost silently.
+ * parallel. The caller learns of success from whoever replays the entry, and then calls {@link
+ * #completeAppend}. Every other append ends in {@link Append#handleLoss}, so none is lost silently.
  */
 public final class LogAppender {
   private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
@@ -58,20 +53,7 @@ public final class LogAppender {
     }
   }
 
-  /** An append that can travel with its request. It is lost, too, if that gets no reply. */
-  public interface RelayedAppend extends Append {
-    int getRecordCount();
-
-    /** Returns the input of the sequencer's merger. */
-    byte[] encodeBatch();
-
-    /** Is called instead of {@link #createEntry}, unless the append is completed first. */
-    void handleGrant(Grant grant);
-  }
-
-  /** {@code relayed} is {@code append} if the sequencer writes it, and otherwise null. */
-  private record AwaitingGrant(
-      Append append, @Nullable RelayedAppend relayed, long sendNanos, long timeoutNanos) {}
+  private record AwaitingGrant(Append append, long deadlineNanos, long timeoutNanos) {}
 
   private record Written(long epoch, long offset) {}
 
@@ -79,8 +61,6 @@ public final class LogAppender {
   private final Environment environment;
   private final Map<Long, AwaitingGrant> requests = new LinkedHashMap<>();
   private final Map<Append, Written> writes = new LinkedHashMap<>();
-  private final AdaptiveTimeout relayTimeout =
-      new AdaptiveTimeout(MIN_GRANT_TIMEOUT_NANOS, MAX_GRANT_TIMEOUT_NANOS);
   private final OnDemandTimer timer;
   private final Counter lossCount;
   private long appliedOffset;
@@ -103,22 +83,10 @@ public final class LogAppender {
     requestGrant(append, MIN_GRANT_TIMEOUT_NANOS);
   }
 
-  public void startRelay(RelayedAppend append) {
-    long requestId = addRequest(append, append, relayTimeout.getTimeoutNanos());
-    sendToSequencer(
-        new RelayRequest(
-            context.layouts().getLayout().epoch(),
-            environment.getSelf().incarnation(),
-            requestId,
-            append.getRecordCount(),
-            append.encodeBatch(),
-            append.mayUseReserve()));
-  }
-
   /** Forgets {@code append}, because it has been applied or is no longer needed. */
   public void completeAppend(Append append) {
     if (writes.remove(append) == null) {
-      removeRequests(request -> request.append().equals(append)).forEach(this::recordReply);
+      requests.values().removeIf(request -> request.append().equals(append));
     }
   }
 
@@ -134,38 +102,22 @@ public final class LogAppender {
 
   /** Each request has a new id, so that at most one grant is used per append (rule 1). */
   private void requestGrant(Append append, long timeoutNanos) {
-    long requestId = addRequest(append, null, timeoutNanos);
-    sendToSequencer(
-        new GrantRequest(
-            context.layouts().getLayout().epoch(),
-            environment.getSelf().incarnation(),
-            requestId,
-            append.getEntryBytes(),
-            append.getFilterInput()));
-  }
-
-  private long addRequest(Append append, @Nullable RelayedAppend relayed, long timeoutNanos) {
     long requestId = environment.createRequestId();
     requests.put(
-        requestId, new AwaitingGrant(append, relayed, environment.getNanoTime(), timeoutNanos));
+        requestId,
+        new AwaitingGrant(append, environment.getNanoTime() + timeoutNanos, timeoutNanos));
     timer.arm(CHECK_INTERVAL_NANOS);
-    return requestId;
-  }
-
-  private void sendToSequencer(Message request) {
     Layout layout = context.layouts().getLayout();
     if (layout.isBootstrapped()) {
-      environment.getPeer(layout.sequencer().nodeId()).send(request);
-    }
-  }
-
-  /** Rule 9: the sequencer may have written a relayed batch, so the caller must mark its copy. */
-  private void retryRequest(AwaitingGrant request, long timeoutNanos) {
-    if (request.relayed() == null) {
-      requestGrant(request.append(), timeoutNanos);
-    } else {
-      lossCount.increment();
-      request.append().handleLoss();
+      environment
+          .getPeer(layout.sequencer().nodeId())
+          .send(
+              new GrantRequest(
+                  layout.epoch(),
+                  environment.getSelf().incarnation(),
+                  requestId,
+                  append.getEntryBytes(),
+                  append.getFilterInput()));
     }
   }
 
@@ -178,25 +130,10 @@ public final class LogAppender {
     if (request == null) {
       return;
     }
+    byte[] entry = request.append().createEntry(grant);
     if (grant.offset() != Grant.NO_OFFSET) {
       writes.put(request.append(), new Written(grant.epoch(), grant.offset()));
-    }
-    if (request.relayed() == null) {
-      writeEntry(request.append(), grant);
-    } else {
-      recordReply(request);
-      request.relayed().handleGrant(grant);
-    }
-  }
-
-  private void recordReply(AwaitingGrant request) {
-    relayTimeout.recordLatency(environment.getNanoTime() - request.sendNanos());
-  }
-
-  private void writeEntry(Append append, Grant grant) {
-    byte[] entry = append.createEntry(grant);
-    if (grant.offset() != Grant.NO_OFFSET) {
-      var write = new Write(grant.epoch(), grant.offset(), entry, append.mayUseReserve());
+      var write = new Write(grant.epoch(), grant.offset(), entry, request.append().mayUseReserve());
       for (Member replica : context.layouts().getLayout().getStripe(grant.offset()).members()) {
         environment.getPeer(replica.nodeId()).send(write);
       }
@@ -205,7 +142,7 @@ public final class LogAppender {
 
   private void handleLayout(Layout layout) {
     for (AwaitingGrant request : removeRequests(_ -> true)) {
-      retryRequest(request, MIN_GRANT_TIMEOUT_NANOS);
+      startAppend(request.append());
     }
     reportLosses(written -> {
       Segment segment = layout.findSegment(written.offset());
@@ -218,13 +155,8 @@ public final class LogAppender {
 
   private void checkTimeouts() {
     long nowNanos = environment.getNanoTime();
-    for (AwaitingGrant request :
-        removeRequests(request -> nowNanos - request.sendNanos() >= request.timeoutNanos())) {
-      // The requests of one round expire together, and count as one timeout.
-      if (request.relayed() != null && request.timeoutNanos() >= relayTimeout.getTimeoutNanos()) {
-        relayTimeout.backOff();
-      }
-      retryRequest(request, Math.min(2 * request.timeoutNanos(), MAX_GRANT_TIMEOUT_NANOS));
+    for (AwaitingGrant request : removeRequests(request -> request.deadlineNanos() <= nowNanos)) {
+      requestGrant(request.append(), Math.min(2 * request.timeoutNanos(), MAX_GRANT_TIMEOUT_NANOS));
     }
     // The delay of one check lets a completion arrive from a second, slightly slower source.
     long overdueOffset = appliedOffsetAtLastCheck;

@@ -1,13 +1,10 @@
 package io.sealstore.log.sequencer;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.sealstore.log.NodeContext;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.LogMessage.Acknowledge;
 import io.sealstore.protocol.message.LogMessage.Grant;
 import io.sealstore.protocol.message.LogMessage.GrantRequest;
-import io.sealstore.protocol.message.LogMessage.RelayRequest;
 import io.sealstore.protocol.message.LogMessage.SubscribeReleases;
 import io.sealstore.protocol.message.LogMessage.Trim;
 import io.sealstore.protocol.message.LogMessage.Watermark;
@@ -15,12 +12,10 @@ import io.sealstore.protocol.message.LogMessage.WatermarkRequest;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /** Grants and releases the offsets of one epoch (rules 1 and 2). */
 final class ActiveSequencer {
-  private static final long MIN_HOLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(25);
   private static final GrantFilter.Decision UNFILTERED =
       new GrantFilter.Decision(true, new byte[0]);
 
@@ -30,31 +25,16 @@ final class ActiveSequencer {
   private final GrantWindow window;
   private final HoleFiller holeFiller;
   private final ReleasePublisher publisher;
-  private final Relay relay;
   private final Map<Peer, Grantee> grantees = new HashMap<>();
   private final Counter grantCount;
 
-  ActiveSequencer(
-      NodeContext context,
-      Layout layout,
-      GrantFilter filter,
-      BatchMerger merger,
-      RelaySettings relaySettings) {
+  ActiveSequencer(NodeContext context, Layout layout, GrantFilter filter) {
     this.context = context;
     this.layout = layout;
     this.filter = filter;
     this.window = new GrantWindow(layout.startOffset());
     this.holeFiller = new HoleFiller(context.environment(), layout, window, filter);
     this.publisher = new ReleasePublisher(layout);
-    this.relay =
-        new Relay(
-            context.environment(),
-            layout,
-            window,
-            holeFiller,
-            filter,
-            merger,
-            relaySettings.intervalNanos());
     this.grantCount =
         context.environment().getMetrics().getCounter("sequencer_grants", "Offsets granted");
     reportProgress();
@@ -66,7 +46,7 @@ final class ActiveSequencer {
 
   void handleGrantRequest(Peer sender, GrantRequest request) {
     long nowNanos = context.environment().getNanoTime();
-    Grantee grantee = grantees.computeIfAbsent(sender, _ -> new Grantee(MIN_HOLE_TIMEOUT_NANOS));
+    Grantee grantee = grantees.computeIfAbsent(sender, Grantee::new);
     if (window.isFull() || grantee.isSuspended(nowNanos)) {
       return; // The grantee asks again after a timeout.
     }
@@ -76,19 +56,13 @@ final class ActiveSequencer {
             : filter.filterRequest(window.getNextOffset(), request.filterInput());
     long offset = Grant.NO_OFFSET;
     if (decision.needsOffset()) {
-      offset =
-          window.addGrant(
-              new GrantedOffset(grantee, List.of(sender), nowNanos, request.entryBytes()));
+      offset = window.addGrant(new GrantedOffset(grantee, nowNanos, request.entryBytes()));
       grantCount.increment();
       holeFiller.watchWindow();
     }
     sender.send(
         new Grant(
             layout.epoch(), request.incarnation(), request.requestId(), offset, decision.output()));
-  }
-
-  void handleRelayRequest(Peer sender, RelayRequest request) {
-    relay.handleRelayRequest(sender, request);
   }
 
   void handleAcknowledge(Peer unusedSender, Acknowledge acknowledge) {
@@ -116,7 +90,6 @@ final class ActiveSequencer {
 
   void handleWatermarkRequest(Peer sender, WatermarkRequest request) {
     sender.send(new Watermark(request.requestId(), window.getWatermark()));
-    relay.sendDeferredGrants(sender);
   }
 
   void handleSubscribeReleases(Peer sender, SubscribeReleases request) {
@@ -132,13 +105,8 @@ final class ActiveSequencer {
     publisher.removeSubscriber(peer);
   }
 
-  void flushMessages() {
-    relay.flushIfDue();
-    releaseDurablePrefix();
-  }
-
   /** Advances the watermark over every offset that is durable as an entry or a no-op. */
-  private void releaseDurablePrefix() {
+  void releaseDurablePrefix() {
     GrantedOffset oldest;
     while ((oldest = window.findGrant(window.getWatermark())) != null
         && oldest.isReleasable(layout.getQuorumSize())) {

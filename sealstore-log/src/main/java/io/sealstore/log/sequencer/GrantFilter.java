@@ -6,7 +6,7 @@ public interface GrantFilter {
    * What a filter decided about one request.
    *
    * @param needsOffset false if nothing is left to append
-   * @param output returned to the grantee; empty if the request passed whole
+   * @param output returned to the grantee
    */
   record Decision(boolean needsOffset, byte[] output) {}
 

@@ -1,15 +1,11 @@
 package io.sealstore.log.sequencer;
 
-import io.sealstore.protocol.runtime.Peer;
-import java.util.List;
-
 /** What the sequencer knows about one unreleased offset. */
 final class GrantedOffset {
   /** Extends the hole timeout of a large entry as for a transfer at 20 MB/s. */
   private static final long TRANSFER_NANOS_PER_BYTE = 50;
 
   private final Grantee grantee;
-  private final List<Peer> requesters;
   private final long grantNanos;
   private final long timeoutNanos;
   private int entryReplicaMask;
@@ -17,8 +13,7 @@ final class GrantedOffset {
   private boolean hasMarker;
   private long lastMarkerNanos;
 
-  GrantedOffset(Grantee grantee, List<Peer> requesters, long grantNanos, int entryBytes) {
-    this.requesters = requesters;
+  GrantedOffset(Grantee grantee, long grantNanos, int entryBytes) {
     this.grantee = grantee;
     this.grantNanos = grantNanos;
     this.timeoutNanos = grantee.getHoleTimeoutNanos() + entryBytes * TRANSFER_NANOS_PER_BYTE;
@@ -26,11 +21,6 @@ final class GrantedOffset {
 
   Grantee getGrantee() {
     return grantee;
-  }
-
-  /** Returns the log clients that must append again if this offset is filled. */
-  List<Peer> getRequesters() {
-    return requesters;
   }
 
   long getGrantNanos() {

@@ -91,7 +91,7 @@ final class HoleFiller {
       holeCount.increment();
       filter.handleHole(offset);
       granted.getGrantee().recordHole(granted.getGrantNanos(), nowNanos);
-      granted.getRequesters().forEach(peer -> peer.send(new Filled(layout.epoch(), offset)));
+      granted.getGrantee().getPeer().send(new Filled(layout.epoch(), offset));
     }
     granted.recordMarkerIssued(nowNanos);
   }

@@ -4,7 +4,6 @@ import io.sealstore.log.NodeContext;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.LogMessage.Acknowledge;
 import io.sealstore.protocol.message.LogMessage.GrantRequest;
-import io.sealstore.protocol.message.LogMessage.RelayRequest;
 import io.sealstore.protocol.message.LogMessage.SubscribeReleases;
 import io.sealstore.protocol.message.LogMessage.Trim;
 import io.sealstore.protocol.message.LogMessage.WatermarkRequest;
@@ -27,22 +26,13 @@ public final class Sequencer {
 
   private final NodeContext context;
   private final Supplier<GrantFilter> filterFactory;
-  private final BatchMerger merger;
-  private final RelaySettings relaySettings;
   private @Nullable ActiveSequencer active;
 
-  public Sequencer(
-      NodeContext context,
-      Supplier<GrantFilter> filterFactory,
-      BatchMerger merger,
-      RelaySettings relaySettings) {
-    this.merger = merger;
-    this.relaySettings = relaySettings;
+  public Sequencer(NodeContext context, Supplier<GrantFilter> filterFactory) {
     this.context = context;
     this.filterFactory = filterFactory;
     context.layouts().addListener(this::handleLayout);
     addHandler(GrantRequest.class, GrantRequest::epoch, ActiveSequencer::handleGrantRequest);
-    addHandler(RelayRequest.class, RelayRequest::epoch, ActiveSequencer::handleRelayRequest);
     addHandler(Acknowledge.class, Acknowledge::epoch, ActiveSequencer::handleAcknowledge);
     addHandler(
         WatermarkRequest.class, WatermarkRequest::epoch, ActiveSequencer::handleWatermarkRequest);
@@ -53,16 +43,13 @@ public final class Sequencer {
     Environment environment = context.environment();
     environment.addMessageHandler(Trim.class, (_, trim) -> runIfActive(s -> s.handleTrim(trim)));
     environment.addDisconnectHandler(peer -> runIfActive(s -> s.handleDisconnect(peer)));
-    environment.addFlushHandler(() -> runIfActive(ActiveSequencer::flushMessages));
+    environment.addFlushHandler(() -> runIfActive(ActiveSequencer::releaseDurablePrefix));
   }
 
   private void handleLayout(Layout layout) {
     runIfActive(ActiveSequencer::stop);
     boolean isNamed = layout.sequencer().equals(context.environment().getSelf());
-    active =
-        isNamed
-            ? new ActiveSequencer(context, layout, filterFactory.get(), merger, relaySettings)
-            : null;
+    active = isNamed ? new ActiveSequencer(context, layout, filterFactory.get()) : null;
   }
 
   private void runIfActive(Consumer<ActiveSequencer> action) {
@@ -85,12 +72,7 @@ public final class Sequencer {
   private <M> void dispatch(long epoch, EpochHandler<M> handler, Peer sender, M message) {
     long knownEpoch = context.layouts().getLayout().epoch();
     if (epoch > knownEpoch) {
-      int payloadBytes =
-          switch (message) {
-            case GrantRequest request -> request.filterInput().length;
-            case RelayRequest request -> request.batch().length;
-            default -> 0;
-          };
+      int payloadBytes = message instanceof GrantRequest request ? request.filterInput().length : 0;
       context
           .layouts()
           .deferUntilNextLayout(payloadBytes, () -> dispatch(epoch, handler, sender, message));

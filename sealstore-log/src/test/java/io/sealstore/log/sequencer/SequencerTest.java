@@ -1,7 +1,6 @@
 package io.sealstore.log.sequencer;
 
 import static io.sealstore.log.Fixtures.createMember;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.log.TestNetwork;
@@ -12,15 +11,10 @@ import io.sealstore.protocol.message.LogMessage.Acknowledge;
 import io.sealstore.protocol.message.LogMessage.Filled;
 import io.sealstore.protocol.message.LogMessage.Grant;
 import io.sealstore.protocol.message.LogMessage.GrantRequest;
-import io.sealstore.protocol.message.LogMessage.RelayRequest;
 import io.sealstore.protocol.message.LogMessage.Release;
 import io.sealstore.protocol.message.LogMessage.SubscribeReleases;
-import io.sealstore.protocol.message.LogMessage.WatermarkRequest;
-import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.protocol.message.LogMessage.WriteMarkers;
-import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,9 +44,7 @@ class SequencerTest {
               public void handleHole(long offset) {
                 filteredHoles.add(offset);
               }
-            },
-        SequencerTest::concatenateBatches,
-        RelaySettings.ofInterval(MILLISECONDS.toNanos(2)));
+            });
     gateway.sendMessage(sequencer, new NewLayout(TestNode.createLayout(1, sequencer.getSelf())));
   }
 
@@ -133,67 +125,6 @@ class SequencerTest {
     gateway.sendMessage(sequencer, new NewLayout(TestNode.createLayout(2, sequencer.getSelf())));
 
     assertThat(requestGrants(1)).extracting(Grant::epoch).containsExactly(2L);
-  }
-
-  @Test
-  void writesRelayedBatchesAsOneEntryAndDropsDuplicates() {
-    relayBatches(/* recordCount= */ 10, 1, 5, 6, 5, 4, 6);
-
-    assertThat(replica.takeMessages(Write.class))
-        .extracting(Write::entry)
-        .containsExactly(new byte[] {1}, new byte[] {5, 6});
-    network.advanceTime(20);
-    assertThat(gateway.takeMessages(Grant.class))
-        .extracting(Grant::offset)
-        .containsExactly(1L, 2L, 2L);
-  }
-
-  @Test
-  void splitsRelayedBatchesAtRecordLimitOfEntry() {
-    relayBatches(/* recordCount= */ 2000, 1, 2, 3, 4);
-
-    assertThat(replica.takeMessages(Write.class))
-        .extracting(Write::entry)
-        .containsExactly(new byte[] {1}, new byte[] {2, 3}, new byte[] {4});
-  }
-
-  @Test
-  void defersGrantOfRelayedBatchUntilNextReply() {
-    relayBatches(/* recordCount= */ 1, 1);
-    assertThat(gateway.takeMessages(Grant.class)).isEmpty();
-
-    gateway.sendMessage(sequencer, new WatermarkRequest(1, 2));
-
-    assertThat(gateway.takeMessages(Grant.class)).hasSize(1);
-  }
-
-  @Test
-  void reportsFilledMergedEntryToGateway() {
-    relayBatches(/* recordCount= */ 1, 1);
-
-    assertThat(waitForHoleMillis()).as("three timeouts on a stalled stripe").isBetween(147L, 155L);
-  }
-
-  /** Each batch is one byte, its request id. The first finds the sequencer idle and goes alone. */
-  private void relayBatches(int recordCount, int... requestIds) {
-    for (int requestId : requestIds) {
-      gateway
-          .context
-          .environment()
-          .getPeer("sequencer")
-          .send(
-              new RelayRequest(1, 1, requestId, recordCount, new byte[] {(byte) requestId}, false));
-    }
-    network.advanceTime(3);
-  }
-
-  private static BatchMerger.Merge concatenateBatches(
-      GrantFilter unusedFilter, long unusedOffset, List<byte[]> batches) {
-    var entry = new ByteArrayOutputStream();
-    batches.forEach(entry::writeBytes);
-    return new BatchMerger.Merge(
-        entry.toByteArray(),
-        Collections.nCopies(batches.size(), new GrantFilter.Decision(true, new byte[0])));
   }
 
   private List<Grant> requestGrants(int count) {

@@ -15,20 +15,6 @@ public sealed interface LogMessage extends Message {
       long epoch, long incarnation, long requestId, int entryBytes, byte[] filterInput)
       implements LogMessage {}
 
-  /**
-   * Asks the sequencer to write {@code batch} itself, merged with others. The {@link Grant} tells
-   * where. Without a reply the batch may still have been written, so it is never sent twice.
-   */
-  @WireId(95)
-  record RelayRequest(
-      long epoch,
-      long incarnation,
-      long requestId,
-      int recordCount,
-      byte[] batch,
-      boolean mayUseReserve)
-      implements LogMessage {}
-
   /** Grants {@code offset} to one request of one incarnation (rule 1). */
   @WireId(71)
   record Grant(long epoch, long incarnation, long requestId, long offset, byte[] filterOutput)

@@ -1,6 +1,5 @@
 package io.sealstore.simulator.conformance;
 
-import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.LogMessage.Grant;
 import io.sealstore.protocol.message.LogMessage.Release;
@@ -8,8 +7,6 @@ import io.sealstore.protocol.message.LogMessage.Watermark;
 import io.sealstore.protocol.message.LogMessage.WatermarkRequest;
 import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.protocol.message.LogMessage.WriteMarkers;
-import io.sealstore.transaction.format.BatchEntry;
-import io.sealstore.transaction.format.BatchOrigin;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -32,8 +29,6 @@ final class AppendTranslator {
   private final Map<Long, Long> watermarks = new HashMap<>();
   private final Set<Long> endedEpochs = new HashSet<>();
   private final Set<LogPosition> markers = new HashSet<>();
-  private final Set<LogPosition> mergedEntries = new HashSet<>();
-  private final Map<Request, Integer> relayedBatches = new HashMap<>();
   private final Set<Write> writes = new HashSet<>();
   private final Set<String> expectations = new HashSet<>();
 
@@ -87,53 +82,21 @@ final class AppendTranslator {
   }
 
   private void translateGrant(Grant grant) {
-    if (mergedEntries.contains(new LogPosition(grant.epoch(), grant.offset()))) {
-      return; // It only informs the gateway.
+    if (grant.offset() > LogTranslator.OFFSET_COUNT) {
+      throw new OutsideModelException("offset=" + grant.offset() + " is granted");
     }
-    expectNextOffset(grant.epoch(), grant.offset());
     var request = new Request(grant.incarnation(), grant.requestId());
     if (!batches.contains(request)) {
       driver.addAction("send_GrantRequest", batches.size());
       batches.add(request);
     }
+    driver.addExpectation(
+        "sequencers[%d].next_offset == %d".formatted(grant.epoch() - 1, grant.offset() - 1));
     driver.addAction("handle_GrantRequest", grant.epoch() - 1, batches.indexOf(request));
-  }
-
-  /** One batch of the model stands for all that were merged with it. */
-  private void translateMergedEntry(Write write) {
-    expectNextOffset(write.epoch(), write.offset());
-    mergedEntries.add(new LogPosition(write.epoch(), write.offset()));
-    var entry = new BatchEntry(BucketRange.ALL);
-    entry.decodeEntry(write.entry());
-    int batch = batches.size();
-    for (BatchOrigin origin : entry.getOrigins()) {
-      batch =
-          Math.min(
-              batch,
-              relayedBatches.computeIfAbsent(
-                  new Request(origin.gatewayIncarnation(), origin.batchId()), _ -> batches.size()));
-    }
-    if (batch == batches.size()) {
-      driver.addAction("send_RelayRequest", batch, write.epoch() - 1);
-      BatchOrigin first = entry.getOrigins().getFirst();
-      batches.add(new Request(first.gatewayIncarnation(), first.batchId()));
-    }
-    driver.addAction("handle_RelayRequest", write.epoch() - 1, batch);
-  }
-
-  private void expectNextOffset(long epoch, long offset) {
-    if (offset > LogTranslator.OFFSET_COUNT) {
-      throw new OutsideModelException("offset=" + offset + " is granted");
-    }
-    driver.addExpectation("sequencers[%d].next_offset == %d".formatted(epoch - 1, offset - 1));
   }
 
   /** A gateway writes within its handler of a grant. An unknown request gets an unused batch. */
   private void translateWrite(Member gateway, Write write) {
-    if (gateway.equals(trace.getLayout(write.epoch()).sequencer())) {
-      translateMergedEntry(write);
-      return;
-    }
     int batch =
         batches.indexOf(new Request(gateway.incarnation(), lastGrants.get(gateway).requestId()));
     driver.addAction(

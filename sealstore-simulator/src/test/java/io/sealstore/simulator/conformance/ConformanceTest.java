@@ -37,8 +37,6 @@ import org.junit.jupiter.api.Test;
 class ConformanceTest {
   private static final int SEED_COUNT = Integer.getInteger("conformance.seedCount", 9);
   private static final Trace RECOVERY = Scenario.recordTrace(1, 1, 0, ConformanceTest::runRecovery);
-  private static final Trace RELAYED_RECOVERY =
-      Scenario.recordRelayedTrace(1, 1, 0, ConformanceTest::runRecovery);
   private static final Trace LAYOUT_FAULTS =
       Scenario.recordTrace(2, 1, 1, ConformanceTest::runLayoutFaults);
 
@@ -53,22 +51,6 @@ class ConformanceTest {
             "restart_node",
             "restart_with_empty_disk",
             "layouts[2].first_offset");
-  }
-
-  @Test
-  void acceptsRelayedBatches() {
-    assertThat(checkTrace("relay", RELAYED_RECOVERY))
-        .contains("handle_RelayRequest", "send_WriteMarkers", "handle_Copied", "restart_sequencer");
-  }
-
-  @Test
-  void rejectsRequestThatIsRelayedTwice() {
-    byte[] entry = RELAYED_RECOVERY.decisions().getFirst().entry();
-    Trace trace =
-        RELAYED_RECOVERY.withReplacedMessages(
-            Write.class, old -> new Write(old.epoch(), old.offset(), entry, false));
-
-    assertRejected(LogTranslator.translateTrace(trace), "handle_RelayRequest");
   }
 
   @Test

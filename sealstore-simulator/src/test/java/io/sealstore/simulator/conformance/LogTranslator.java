@@ -70,7 +70,6 @@ final class LogTranslator {
     driver.addDefine("STRIPE_COUNT", layout.stripes().size());
     driver.addDefine("SERVER_COUNT", nodes.getCount());
     driver.addDefine("BATCH_COUNT", appends.getBatchCount() + 1);
-    driver.addDefine("WITH_RELAY", 1);
     driver.addInclude("log_trace.pml");
     return driver;
   }

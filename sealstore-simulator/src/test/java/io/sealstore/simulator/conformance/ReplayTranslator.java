@@ -10,7 +10,6 @@ import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.simulator.oracle.LogOracle.Decision;
 import io.sealstore.transaction.format.BatchEntry;
-import io.sealstore.transaction.format.BatchOrigin;
 import io.sealstore.transaction.format.ConflictSection;
 import io.sealstore.transaction.format.ConflictSection.RecordView;
 import io.sealstore.transaction.format.EntryKind;
@@ -56,8 +55,7 @@ final class ReplayTranslator {
     try {
       for (Decision decision : trace.decisions()) {
         if (decision.entry() != null && EntryKind.of(decision.entry()) == EntryKind.BATCH) {
-          batch.decodeEntry(decision.entry());
-          batch.getOrigins().forEach(origin -> translateBatch(decision.offset(), origin));
+          translateBatch(decision.offset(), decision.entry());
         }
       }
     } catch (OutsideModelException e) {
@@ -66,23 +64,20 @@ final class ReplayTranslator {
     return driver;
   }
 
-  private void translateBatch(long offset, BatchOrigin origin) {
+  private void translateBatch(long offset, byte[] entry) {
+    batch.decodeEntry(entry);
     ConflictSection section = batch.getSection();
     List<List<Outcome>> reports =
-        trace
-            .findSends(
-                Verdicts.class,
-                verdicts -> verdicts.offset() == offset && verdicts.batchId() == origin.batchId())
-            .stream()
+        trace.findSends(Verdicts.class, verdicts -> verdicts.offset() == offset).stream()
             .map(sent -> sent.message().outcomes())
             .distinct()
             .toList();
-    for (int index = 0; index < origin.recordCount(); index++) {
+    for (int index = 0; index < section.getRecordCount(); index++) {
       if (positions.size() == MAX_POSITION) {
         throw new OutsideModelException("the log has too many records");
       }
-      positions.add(Position.pack(offset, origin.firstIndex() + index));
-      RecordView record = section.getRecord(origin.firstIndex() + index);
+      positions.add(Position.pack(offset, index));
+      RecordView record = section.getRecord(index);
       driver.addStatements(formatRecord(section, record));
       driver.addAction("replay_current", positions.size());
       boolean isFirstCopy = replayedIds.add(record.getId());

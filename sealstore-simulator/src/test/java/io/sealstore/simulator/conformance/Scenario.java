@@ -2,7 +2,6 @@ package io.sealstore.simulator.conformance;
 
 import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
 
-import io.sealstore.log.sequencer.RelaySettings;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
@@ -10,7 +9,6 @@ import io.sealstore.protocol.message.LayoutMessage.Accept;
 import io.sealstore.protocol.message.LayoutMessage.Accepted;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import io.sealstore.protocol.message.LogMessage.Acknowledge;
-import io.sealstore.protocol.message.LogMessage.RelayRequest;
 import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.protocol.message.LogMessage.WriteMarkers;
 import io.sealstore.protocol.message.Message;
@@ -35,7 +33,6 @@ import java.util.function.Consumer;
 final class Scenario {
   private static final List<Class<? extends Message>> HELD_TYPES =
       List.of(
-          RelayRequest.class,
           Write.class,
           WriteMarkers.class,
           Acknowledge.class,
@@ -57,18 +54,7 @@ final class Scenario {
   }
 
   static Trace recordTrace(long seed, int stripeCount, int spareCount, Consumer<Scenario> script) {
-    return recordTrace(seed, createSpec(stripeCount, spareCount), script);
-  }
-
-  static Trace recordRelayedTrace(
-      long seed, int stripeCount, int spareCount, Consumer<Scenario> script) {
-    ClusterSpec spec = createSpec(stripeCount, spareCount);
-    var relay = RelaySettings.ofInterval(Duration.ofMillis(20).toNanos());
-    return recordTrace(seed, spec.withSettings(spec.settings().withRelay(relay)), script);
-  }
-
-  private static Trace recordTrace(long seed, ClusterSpec spec, Consumer<Scenario> script) {
-    try (var cluster = SimulatedCluster.startCluster(seed, spec)) {
+    try (var cluster = SimulatedCluster.startCluster(seed, createSpec(stripeCount, spareCount))) {
       cluster.waitUntil(cluster::isFullyReplicated, RECOVERY_TIMEOUT);
       var scenario = new Scenario(cluster);
       script.accept(scenario);
@@ -80,10 +66,7 @@ final class Scenario {
 
   static Trace recordRandomTrace(long seed) {
     int stripeCount = seed % 3 == 0 ? 2 : 1;
-    int spareCount = seed % 3 == 1 ? 1 : 0;
-    return seed % 2 == 0
-        ? recordRelayedTrace(seed, stripeCount, spareCount, Scenario::injectRandomFaults)
-        : recordTrace(seed, stripeCount, spareCount, Scenario::injectRandomFaults);
+    return recordTrace(seed, stripeCount, seed % 3 == 1 ? 1 : 0, Scenario::injectRandomFaults);
   }
 
   /** Sends a few records and a read that needs a barrier, {@code batchCount} times. */

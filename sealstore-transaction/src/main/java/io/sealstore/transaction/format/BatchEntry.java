@@ -8,22 +8,22 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * The entry that holds the batches of one or more gateways. An instance is a reusable decoder for
- * one shard.
+ * The entry that holds one batch of a gateway. An instance is a reusable decoder for one shard.
  *
  * <pre>
- * header   = u8 version, u8 kind, i32 payloadBytes, u16 originCount, origin*, conflict section
- * origin   = i64 gatewayIncarnation, i64 batchId, u16 recordCount
+ * header   = u8 version, u8 kind, i64 gatewayIncarnation, i64 batchId, i32 payloadBytes,
+ *            conflict section
  * </pre>
  *
  * <p>The fragments are the {@link Payload}.
  */
 public final class BatchEntry {
-  private static final int FIXED_HEADER_BYTES = Integer.BYTES;
+  private static final int FIXED_HEADER_BYTES = 2 * Long.BYTES + Integer.BYTES;
 
   private final ConflictSection section = new ConflictSection();
   private final Payload payload;
-  private List<BatchOrigin> origins = List.of();
+  private long gatewayIncarnation;
+  private long batchId;
   private int fullSizeBytes;
 
   public BatchEntry(BucketRange buckets) {
@@ -32,18 +32,12 @@ public final class BatchEntry {
 
   public static byte[] encode(
       long gatewayIncarnation, long batchId, List<TransactionRecord> records) {
-    return encode(
-        List.of(new BatchOrigin(gatewayIncarnation, batchId, 0, records.size())), records);
-  }
-
-  public static byte[] encode(List<BatchOrigin> origins, List<TransactionRecord> records) {
     int payloadBytes = Payload.computeSizeBytes(records);
     ByteBuffer section = ConflictSectionWriter.encodeSection(records);
-    int headerBytes =
-        FIXED_HEADER_BYTES + BatchOrigin.computeSizeBytes(origins) + section.remaining();
-    ByteBuffer output = EntryKind.BATCH.allocateEntry(headerBytes, payloadBytes);
-    BatchOrigin.writeOrigins(output.putInt(payloadBytes), origins);
-    Payload.writeFragments(output.put(section), records);
+    ByteBuffer output =
+        EntryKind.BATCH.allocateEntry(FIXED_HEADER_BYTES + section.remaining(), payloadBytes);
+    output.putLong(gatewayIncarnation).putLong(batchId).putInt(payloadBytes).put(section);
+    Payload.writeFragments(output, records);
     return output.array();
   }
 
@@ -54,15 +48,13 @@ public final class BatchEntry {
    */
   public void decodeEntry(byte[] entry) {
     ByteBuffer header = EntryKind.BATCH.getHeaderBody(entry);
-    origins = BatchOrigin.readOrigins(entry, header.position() + FIXED_HEADER_BYTES);
-    int sectionEnd =
-        section.decodeSection(
-            entry, header.position() + FIXED_HEADER_BYTES + BatchOrigin.computeSizeBytes(origins));
+    int sectionEnd = section.decodeSection(entry, header.position() + FIXED_HEADER_BYTES);
     if (sectionEnd != header.limit()) {
       throw new MalformedDataException(
           "sectionEnd=" + sectionEnd + " differs from headerEnd=" + header.limit());
     }
-    BatchOrigin.checkRecordCount(origins, section.getRecordCount());
+    gatewayIncarnation = header.getLong();
+    batchId = header.getLong();
     fullSizeBytes = header.limit() + header.getInt();
     try {
       payload.decodeFragments(entry);
@@ -71,8 +63,12 @@ public final class BatchEntry {
     }
   }
 
-  public List<BatchOrigin> getOrigins() {
-    return origins;
+  public long getGatewayIncarnation() {
+    return gatewayIncarnation;
+  }
+
+  public long getBatchId() {
+    return batchId;
   }
 
   /** Returns the size of the entry with the fragments of all shards. */

@@ -5,7 +5,6 @@ import io.sealstore.log.NodeContext;
 import io.sealstore.log.Pacer;
 import io.sealstore.log.client.DiskPressureTracker;
 import io.sealstore.log.client.LogAppender;
-import io.sealstore.protocol.codec.RecordCodec;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.LogMessage.Grant;
 import io.sealstore.protocol.message.ReaderMessage.Verdicts;
@@ -16,7 +15,6 @@ import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.transaction.format.BatchEntry;
 import io.sealstore.transaction.format.FilterFormat;
-import io.sealstore.transaction.format.RelayedBatch;
 import io.sealstore.transaction.format.Submission;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -30,9 +28,6 @@ final class CommitBatcher {
   /** While the sequencer is slow, commits wait here, where they form larger batches. */
   private static final int MAX_GRANT_REQUESTS = 4;
 
-  /** The grant of a relayed batch is deferred, so that request often lasts until its verdicts. */
-  private static final int MAX_RELAY_REQUESTS = 8;
-
   private record Commit(ClientCall call, Submission submission) {}
 
   private final Environment environment;
@@ -42,7 +37,7 @@ final class CommitBatcher {
   private final LogAppender appender;
   private final Pacer pacer;
   private final Deque<Commit> queue = new ArrayDeque<>();
-  private final Long2ObjectHashMap<Batch> batches = new Long2ObjectHashMap<>();
+  private final Long2ObjectHashMap<Batch> writtenBatches = new Long2ObjectHashMap<>();
   private final Counter batchCount;
   private final Counter filteredCount;
   private long queuedBytes;
@@ -60,7 +55,7 @@ final class CommitBatcher {
     this.diskPressure = diskPressure;
     this.appender = new LogAppender(context);
     this.pacer = new Pacer(context, settings.batchIntervalNanos());
-    this.batchCount = environment.getMetrics().getCounter("gateway_batches", "Batches appended");
+    this.batchCount = environment.getMetrics().getCounter("gateway_batches", "Entries written");
     this.filteredCount =
         environment.getMetrics().getCounter("gateway_filtered", "Commits that the filter refused");
     environment.addMessageHandler(Verdicts.class, this::handleVerdicts);
@@ -89,10 +84,8 @@ final class CommitBatcher {
   }
 
   private void startBatches() {
-    int maxRequestCount =
-        queuedBytes < settings.relay().maxBatchBytes() ? MAX_RELAY_REQUESTS : MAX_GRANT_REQUESTS;
     while (!queue.isEmpty()
-        && appender.getAwaitingGrantCount() < maxRequestCount
+        && appender.getAwaitingGrantCount() < MAX_GRANT_REQUESTS
         && (queuedBytes >= settings.maxBatchBytes() || pacer.tryStartBatch(queue.size()))) {
       List<Commit> commits =
           new ArrayList<>(Math.min(queue.size(), Position.MAX_RECORDS_PER_ENTRY));
@@ -104,33 +97,18 @@ final class CommitBatcher {
         batchBytes += (int) commits.getLast().call().sizeBytes();
       }
       queuedBytes -= batchBytes;
-      var batch = new Batch(commits, batchBytes);
-      batches.put(batch.batchId, batch);
-      if (batchBytes < settings.relay().maxBatchBytes()) {
-        appender.startRelay(batch);
-      } else {
-        appender.startAppend(batch);
-      }
+      appender.startAppend(new Batch(commits, batchBytes));
     }
   }
 
   private void handleVerdicts(Peer sender, Verdicts verdicts) {
     readers.recordProgress(sender, Position.getSnapshotAt(verdicts.offset()));
-    Batch batch = batches.get(verdicts.batchId());
+    Batch batch = writtenBatches.remove(verdicts.batchId());
     if (batch != null) {
-      batch.outcomes = verdicts.outcomes();
-      completeIfDecided(batch);
-    }
-  }
-
-  /** The verdicts of a relayed batch can overtake the grant that says which records they cover. */
-  private void completeIfDecided(Batch batch) {
-    if (batch.outcomes.size() == batch.commits.size()) {
-      batches.remove(batch.batchId);
       appender.completeAppend(batch);
       lastProgressNanos = environment.getNanoTime();
       for (int index = 0; index < batch.commits.size(); index++) {
-        answerCommit(batch.commits.get(index), batch.outcomes.get(index), true);
+        answerCommit(batch.commits.get(index), verdicts.outcomes().get(index), true);
       }
     }
   }
@@ -141,11 +119,10 @@ final class CommitBatcher {
   }
 
   /** One attempt to append a list of commits. */
-  private final class Batch implements LogAppender.RelayedAppend {
+  private final class Batch implements LogAppender.Append {
     private final long batchId = environment.createRequestId();
     private final int sizeBytes;
     private List<Commit> commits;
-    private List<Outcome> outcomes = List.of();
 
     Batch(List<Commit> commits, int sizeBytes) {
       this.commits = commits;
@@ -154,26 +131,11 @@ final class CommitBatcher {
 
     @Override
     public byte[] getFilterInput() {
-      return FilterFormat.encodeInput(listSubmissions());
-    }
-
-    @Override
-    public byte[] encodeBatch() {
-      return RecordCodec.encode(
-          new RelayedBatch(environment.getSelf().incarnation(), batchId, listSubmissions()));
-    }
-
-    @Override
-    public int getRecordCount() {
-      return commits.size();
-    }
-
-    private List<Submission> listSubmissions() {
       List<Submission> submissions = new ArrayList<>(commits.size());
       for (Commit commit : commits) {
         submissions.add(commit.submission());
       }
-      return submissions;
+      return FilterFormat.encodeInput(submissions);
     }
 
     @Override
@@ -183,36 +145,27 @@ final class CommitBatcher {
 
     @Override
     public byte[] createEntry(Grant grant) {
-      handleGrant(grant);
-      List<TransactionRecord> transactions = new ArrayList<>(commits.size());
-      for (Commit commit : commits) {
-        transactions.add(commit.submission().transaction());
-      }
-      return BatchEntry.encode(environment.getSelf().incarnation(), batchId, transactions);
-    }
-
-    @Override
-    public void handleGrant(Grant grant) {
       @Nullable Outcome[] refusals =
           FilterFormat.decodeRefusals(grant.filterOutput(), commits.size());
       List<Commit> passedCommits = new ArrayList<>(commits.size());
+      List<TransactionRecord> transactions = new ArrayList<>(commits.size());
       for (int index = 0; index < commits.size(); index++) {
         Commit commit = commits.get(index);
         Outcome refusal = refusals[index];
         if (refusal == null) {
           passedCommits.add(commit);
+          transactions.add(commit.submission().transaction());
         } else {
           filteredCount.increment();
           answerCommit(commit, refusal, false);
         }
       }
       commits = passedCommits;
-      if (commits.isEmpty()) {
-        batches.remove(batchId);
-      } else {
+      if (!commits.isEmpty()) {
         batchCount.increment();
-        completeIfDecided(this);
+        writtenBatches.put(batchId, this);
       }
+      return BatchEntry.encode(environment.getSelf().incarnation(), batchId, transactions);
     }
 
     /** The gateway admits no new commit now, so the reserve takes only those in flight. */
@@ -224,7 +177,7 @@ final class CommitBatcher {
     /** The lost entry may still be in the log, so the filter must not refuse these copies. */
     @Override
     public void handleLoss() {
-      batches.remove(batchId);
+      writtenBatches.remove(batchId);
       for (Commit commit : commits.reversed()) {
         Submission first = commit.submission();
         var copy = new Submission(first.transaction(), true, first.priority(), first.contention());

@@ -2,8 +2,6 @@ package io.sealstore.transaction.gateway;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import io.sealstore.log.sequencer.RelaySettings;
-
 /**
  * The sizes and intervals of a gateway.
  *
@@ -13,22 +11,9 @@ import io.sealstore.log.sequencer.RelaySettings;
  * @param maxInFlightBytes the memory that admitted requests may hold
  */
 public record GatewaySettings(
-    long batchIntervalNanos,
-    long barrierIntervalNanos,
-    int maxBatchBytes,
-    long maxInFlightBytes,
-    RelaySettings relay) {
+    long batchIntervalNanos, long barrierIntervalNanos, int maxBatchBytes, long maxInFlightBytes) {
 
   public static final GatewaySettings DEFAULT =
       new GatewaySettings(
-          MICROSECONDS.toNanos(1000),
-          MICROSECONDS.toNanos(1000),
-          256 << 10,
-          64 << 20,
-          RelaySettings.OFF);
-
-  public GatewaySettings withRelay(RelaySettings newRelay) {
-    return new GatewaySettings(
-        batchIntervalNanos, barrierIntervalNanos, maxBatchBytes, maxInFlightBytes, newRelay);
-  }
+          MICROSECONDS.toNanos(1000), MICROSECONDS.toNanos(1000), 256 << 10, 64 << 20);
 }

@@ -10,10 +10,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
 import io.sealstore.Position;
-import io.sealstore.log.sequencer.BatchMerger;
 import io.sealstore.log.sequencer.GrantFilter.Decision;
 import io.sealstore.protocol.BucketRange;
-import io.sealstore.protocol.codec.RecordCodec;
 import io.sealstore.protocol.message.AdminMessage.HotKeysReply.HotKey;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.transaction.Contention;
@@ -24,13 +22,9 @@ import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.TestNetwork;
-import io.sealstore.transaction.format.BatchEntry;
-import io.sealstore.transaction.format.BatchOrigin;
 import io.sealstore.transaction.format.FilterFormat;
-import io.sealstore.transaction.format.RelayedBatch;
 import io.sealstore.transaction.format.Submission;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ConflictFilterTest {
@@ -45,34 +39,6 @@ class ConflictFilterTest {
   private final HotKeys hotKeys = new HotKeys(environment);
   private final ConflictFilter filter = new ConflictFilter(environment, FORMAT, hotKeys);
   private long lastOffset;
-
-  @Test
-  void createsNoEntryFromMalformedBatchAlone() {
-    assertThat(RelayedBatch.mergeBatches(filter, 1, List.of(new byte[] {1})).entry()).isNull();
-  }
-
-  @Test
-  void mergesPassedRecordsOfRelayedBatchesAndSkipsMalformedOne() {
-    List<byte[]> batches =
-        List.of(
-            encodeBatch(1, createUpdate(1, 0, SEAT)),
-            new byte[] {1, 2, 3},
-            encodeBatch(2, createUpdate(2, 0, SEAT)),
-            encodeBatch(3, createUpdate(3, 0, SEAT), createUpdate(4, 0, OTHER_SEAT)));
-
-    BatchMerger.Merge merge = RelayedBatch.mergeBatches(filter, 1, batches);
-
-    var entry = new BatchEntry(BucketRange.ALL);
-    entry.decodeEntry(merge.entry());
-    assertThat(entry.getOrigins())
-        .containsExactly(new BatchOrigin(7, 1, 0, 1), new BatchOrigin(7, 3, 1, 1));
-    assertThat(entry.getSection().getRecord(1).getClientId()).isEqualTo(4);
-    assertThat(merge.decisions())
-        .map(decision -> decision == null ? null : decision.needsOffset())
-        .containsExactly(true, null, false, true);
-    assertThat(FilterFormat.decodeRefusals(merge.decisions().getLast().output(), 2))
-        .containsExactly(new Outcome(Verdict.CONFLICT, Position.pack(1, 0), SEAT.getHash()), null);
-  }
 
   @Test
   void predictsReplayIncludingPositionsAfterRefusals() {
@@ -227,13 +193,5 @@ class ConflictFilterTest {
     assertThat(decision.needsOffset()).isEqualTo(refusal == null);
     lastOffset += refusal == null ? 1 : 0;
     return refusal;
-  }
-
-  private static byte[] encodeBatch(long batchId, TransactionRecord... records) {
-    List<Submission> submissions =
-        Stream.of(records)
-            .map(record -> new Submission(record, false, Priority.NORMAL, Contention.NONE))
-            .toList();
-    return RecordCodec.encode(new RelayedBatch(/* gatewayIncarnation= */ 7, batchId, submissions));
   }
 }
