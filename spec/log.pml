@@ -22,6 +22,9 @@ proctype run_batch(byte self) {
     do
     STEP(send_GrantRequest(self))
     ANY_PAIR(EPOCH_COUNT, OFFSET_COUNT, handle_Grant, self)
+#ifdef WITH_STAGING
+    ANY_PAIR(EPOCH_COUNT, STRIPE_COUNT, send_BindRequest, self)
+#endif
     STEP(self == 0 && gateway_incarnation == 0 -> restart_gateway())
     od
 }
@@ -31,6 +34,11 @@ proctype run_sequencer(byte self) {
     do
 #ifdef WITH_GATEWAY_FAULTS
     ANY(BATCH_COUNT, handle_GrantRequest, self)
+#ifdef WITH_STAGING
+    ANY(BATCH_COUNT, handle_BindRequest, self)
+    ANY(BATCH_COUNT, grant_BindRequest, self)
+    STEP(send_Bind(self, EMPTY_ENTRY))
+#endif
 #else
     ANY(BATCH_COUNT, request_and_grant, self)
 #endif
@@ -73,6 +81,10 @@ proctype run_storage_node(byte self) {
     ANY_PAIR(EPOCH_COUNT, OFFSET_COUNT, write_and_fsync, self)
 #endif
     ANY_PAIR(EPOCH_COUNT, OFFSET_COUNT, handle_WriteMarkers, self)
+#ifdef WITH_STAGING
+    ANY(BATCH_COUNT, handle_Stage, self)
+    ANY_PAIR(EPOCH_COUNT, OFFSET_COUNT, handle_Bind, self)
+#endif
 #ifdef WITH_STALE_CONTROLLERS
     ANY(EPOCH_COUNT, deliver_stale_seal, self)
     ANY_PAIR(EPOCH_COUNT, OFFSET_COUNT, deliver_stale_copy, self)

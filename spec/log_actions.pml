@@ -10,6 +10,11 @@
 #include "quorum.pml"
 #include "log_state.pml"
 #include "log_append.pml"
+#ifdef WITH_STAGING
+#include "log_staging.pml"
+#else
+#define HAS_WRITE(node, epoch, offset) true
+#endif
 #include "log_storage.pml"
 #include "log_recovery.pml"
 #include "log_read.pml"

@@ -4,21 +4,26 @@ byte next_request_id;
 hidden byte released_outcome;
 
 /* Batches are interchangeable, so they are requested in order. */
+#define IS_NEXT_BATCH(batch) (batch == 0 || batches[MAX(batch, 1) - 1].request_incarnation != NONE)
+
 inline send_GrantRequest(batch) {
-    batches[batch].request_incarnation == NONE &&
-    (batch == 0 || batches[MAX(batch, 1) - 1].request_incarnation != NONE) ->
+    batches[batch].request_incarnation == NONE && IS_NEXT_BATCH(batch) ->
     batches[batch].request_incarnation = gateway_incarnation;
     batches[batch].request_id = next_request_id;
     next_request_id++
 }
 
-/* The sequencer does not detect duplicates: each delivery of a request gets another offset. */
-inline handle_GrantRequest(epoch, batch) {
-    sequencers[epoch].is_running && sequencers[epoch].next_offset < OFFSET_COUNT &&
-    batches[batch].request_incarnation != NONE ->
+inline grant_next_offset(epoch, batch) {
     grants[AT(epoch, sequencers[epoch].next_offset)].grantee_incarnation = batches[batch].request_incarnation;
     grants[AT(epoch, sequencers[epoch].next_offset)].granted_request_id = batches[batch].request_id;
     sequencers[epoch].next_offset++
+}
+
+/* The sequencer does not detect duplicates: each delivery of a request gets another offset. */
+inline handle_GrantRequest(epoch, batch) {
+    sequencers[epoch].is_running && sequencers[epoch].next_offset < OFFSET_COUNT &&
+    batches[batch].request_incarnation != NONE && batches[batch].bind_epoch == NONE ->
+    grant_next_offset(epoch, batch)
 }
 
 #ifdef MUTANT_RULE_1_GRANT_WITHOUT_INCARNATION

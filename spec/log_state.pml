@@ -21,6 +21,7 @@
 #define CONTROLLER_COUNT 1
 #endif
 
+#define EMPTY_ENTRY 253
 #define NO_OP 254
 #define POSITION_COUNT (EPOCH_COUNT * OFFSET_COUNT)
 #define AT(epoch, offset) ((epoch) * OFFSET_COUNT + (offset))
@@ -35,6 +36,8 @@
 typedef Batch {
     byte request_incarnation = NONE;
     byte request_id;
+    byte bind_epoch = NONE;                /* the epoch of its BindRequest, if it has no GrantRequest */
+    byte staged_stripe;
     bool has_grant
 }
 
@@ -105,7 +108,7 @@ hidden byte each_node, each_epoch, each_offset, checked_node, checked_offset, co
     (IS_RUNNING(node) && layouts[epoch].named_incarnation[node] == nodes[node].incarnation)
 #endif
 #define IS_SERVING(node, epoch) (IS_NAMED(node, epoch) && !IS_SEALED(node, epoch))
-#define IS_DECIDED_ENTRY(offset) (decided_entry[offset] < BATCH_COUNT)
+#define IS_DECIDED_ENTRY(offset) (decided_entry[offset] < NO_OP)
 #define HOLDS_DECIDED_ENTRY(node, offset) nodes[node].disk.has_entry[AT(decided_epoch[offset], offset)]
 
 inline check_durability() {
@@ -128,7 +131,7 @@ inline record_decision(epoch, offset, outcome) {
         decided_entry[offset] == NONE || (decided_entry[offset] == outcome && decided_epoch[offset] == epoch));
     for (checked_offset : 0 .. OFFSET_COUNT - 1) {
         CHECK(promise2_serializability,
-            outcome == NO_OP || checked_offset == offset || decided_entry[checked_offset] != outcome)
+            outcome >= EMPTY_ENTRY || checked_offset == offset || decided_entry[checked_offset] != outcome)
     }
     decided_entry[offset] = outcome;
     decided_epoch[offset] = epoch;

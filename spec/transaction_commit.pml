@@ -180,12 +180,17 @@ inline handle_CommitRequest(message) {
   fi
 }
 
-/* After a timeout, a Filled or a new epoch. The original may still be released. */
+/*
+ * After a timeout, a Filled or a new epoch. The original may still be released. So may one that has no Grant
+ * yet: a GrantRequest here also stands for a BindRequest, which takes effect without the gateway.
+ */
 inline resubmit_GrantRequest(message, original) {
   copy_message(message, original);
   message.type = GrantRequest;
   message.messagePosition = 0;
-#ifndef MUTANT_RULE_9_GATEWAY_RESUBMISSION_UNMARKED
+#if defined(MUTANT_RULE_9_BIND_TIMEOUT_UNMARKED)
+  message.isResubmission = (original.isResubmission || original.type == Grant);
+#elif !defined(MUTANT_RULE_9_GATEWAY_RESUBMISSION_UNMARKED)
   message.isResubmission = true;
 #endif
 #ifndef MUTANT_RULE_9_REFUSAL_FINAL_AFTER_GATEWAY_RESUBMISSION

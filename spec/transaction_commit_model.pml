@@ -134,6 +134,15 @@ active [MESSAGE_COUNT] proctype deliver_message() {
       freeIndex = FREE_INDEX;
       resubmit_GrantRequest(network[freeIndex], current)
     }
+#ifdef MUTANT_RULE_9_BIND_DUPLICATE
+  /* The sequencer filters a copy that the network made, instead of dropping it by its request id. */
+  :: d_step {
+      current.type == GrantRequest && resubmissionCount < RESUBMISSION_COUNT && HAS_FREE_INDEX ->
+      resubmissionCount++;
+      freeIndex = FREE_INDEX;
+      copy_message(network[freeIndex], current)
+    }
+#endif
   :: d_step {
       current.type == Grant && current.messagePosition == releasedPosition + 1 ->
       handle_Release(current);

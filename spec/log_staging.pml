@@ -1,0 +1,92 @@
+/*
+ * Staged appends (rule 1). A gateway sends Stage to the replicas of a stripe and BindRequest to the sequencer,
+ * whose Bind tells the replicas what to store at an offset. The batches of one Bind share one outcome, so one
+ * of them stands for all. A replica that has evicted a batch behaves like one that never received it.
+ */
+typedef Staging {
+    byte next_request_id[2];               /* by gateway incarnation: lower request ids are dropped */
+    bool is_bound[OFFSET_COUNT];
+    byte assembling_nodes[OFFSET_COUNT]    /* the set of nodes that have built the entry */
+}
+
+Staging staging[EPOCH_COUNT];
+bool is_staged[SERVER_COUNT * BATCH_COUNT];
+hidden byte assembled_entry, each_batch;
+
+#define IS_STAGED(node, batch) is_staged[(node) * BATCH_COUNT + (batch)]
+#define HAS_WRITE(node, epoch, offset) \
+    (!staging[epoch].is_bound[offset] || CONTAINS(staging[epoch].assembling_nodes[offset], node))
+
+/* The request has an effect without the gateway, so it is sent once, to the sequencer of one epoch. */
+inline send_BindRequest(batch, epoch, stripe) {
+    epoch <= current_epoch && batches[batch].request_incarnation == NONE && IS_NEXT_BATCH(batch) ->
+    batches[batch].bind_epoch = epoch;
+    batches[batch].staged_stripe = stripe;
+    send_GrantRequest(batch)
+}
+
+inline handle_Stage(node, batch) {
+    batches[batch].bind_epoch != NONE && batches[batch].staged_stripe == STRIPE_OF(node) &&
+    !IS_STAGED(node, batch) ->
+    IS_STAGED(node, batch) = true
+}
+
+#ifdef MUTANT_RULE_1_BIND_IN_ANY_EPOCH
+#define IS_ADDRESSED_TO(epoch, batch) (batches[batch].bind_epoch != NONE)
+#else
+#define IS_ADDRESSED_TO(epoch, batch) (batches[batch].bind_epoch == epoch)
+#endif
+#define NEXT_REQUEST_ID(epoch, batch) staging[epoch].next_request_id[batches[batch].request_incarnation]
+#ifdef MUTANT_RULE_1_BIND_DUPLICATE
+#define IS_NEW_REQUEST(epoch, batch) IS_ADDRESSED_TO(epoch, batch)
+#else
+#define IS_NEW_REQUEST(epoch, batch) \
+    (IS_ADDRESSED_TO(epoch, batch) && batches[batch].request_id >= NEXT_REQUEST_ID(epoch, batch))
+#endif
+#define NEXT_OFFSET(epoch) sequencers[epoch].next_offset
+#define MAY_GRANT(epoch) (sequencers[epoch].is_running && NEXT_OFFSET(epoch) < OFFSET_COUNT)
+
+/* A Bind without a batch skips a stripe: its replicas store an empty entry. */
+inline send_Bind(epoch, entry) {
+    MAY_GRANT(epoch) ->
+    candidate_entry[AT(epoch, NEXT_OFFSET(epoch))] = entry;
+    staging[epoch].is_bound[NEXT_OFFSET(epoch)] = true;
+    NEXT_OFFSET(epoch)++
+}
+
+inline handle_BindRequest(epoch, batch) {
+    MAY_GRANT(epoch) && IS_NEW_REQUEST(epoch, batch) &&
+    STRIPE_OF(NEXT_OFFSET(epoch)) == batches[batch].staged_stripe ->
+    NEXT_REQUEST_ID(epoch, batch) = batches[batch].request_id + 1;
+    send_Bind(epoch, batch)
+}
+
+/* The sequencer may answer with a Grant instead, and then the gateway writes the entry itself. */
+inline grant_BindRequest(epoch, batch) {
+    MAY_GRANT(epoch) && IS_NEW_REQUEST(epoch, batch) ->
+    NEXT_REQUEST_ID(epoch, batch) = batches[batch].request_id + 1;
+    grant_next_offset(epoch, batch)
+}
+
+#ifdef MUTANT_RULE_1_BIND_WITHOUT_INCARNATION
+#define HAS_SAME_NAME(first, second) (batches[first].request_id == batches[second].request_id)
+#else
+#define HAS_SAME_NAME(first, second) (batches[first].request_id == batches[second].request_id && \
+    batches[first].request_incarnation == batches[second].request_incarnation)
+#endif
+
+/* A replica builds the entry only if it holds every named batch, and then handles it as a Write. */
+inline handle_Bind(node, epoch, offset) {
+    !HAS_WRITE(node, epoch, offset) && STRIPE_OF(node) == STRIPE_OF(offset) ->
+#ifdef MUTANT_RULE_1_BIND_OMITS_MISSING_BATCH
+    assembled_entry = EMPTY_ENTRY;
+#else
+    assembled_entry = (candidate_entry[AT(epoch, offset)] == EMPTY_ENTRY -> EMPTY_ENTRY : NONE);
+#endif
+    for (each_batch : 0 .. BATCH_COUNT - 1) {
+        assembled_entry = (candidate_entry[AT(epoch, offset)] != EMPTY_ENTRY && IS_STAGED(node, each_batch) &&
+            HAS_SAME_NAME(each_batch, candidate_entry[AT(epoch, offset)]) -> each_batch : assembled_entry)
+    }
+    CHECK(promise4_write_once, assembled_entry == NONE || assembled_entry == candidate_entry[AT(epoch, offset)]);
+    ADD_IF(assembled_entry != NONE, staging[epoch].assembling_nodes[offset], node)
+}
