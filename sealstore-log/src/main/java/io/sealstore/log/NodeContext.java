@@ -1,5 +1,6 @@
 package io.sealstore.log;
 
+import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.runtime.Environment;
 
@@ -13,6 +14,11 @@ public record NodeContext(
         new TopologyTracker(topology),
         new LayoutTracker(environment),
         new NodeHealth());
+  }
+
+  /** Returns this node's index among the gateways, or 0. It spreads them over the stripes. */
+  public int findGatewayIndex() {
+    return Math.max(0, topology().getNodeIds(Role.GATEWAY).indexOf(environment.getSelf().nodeId()));
   }
 
   /** Returns the current topology. A role that keeps a part of it must listen for changes. */

@@ -27,10 +27,15 @@ public final class Pacer {
   private long slotNanos;
   private long nextBatchNanos;
 
-  public Pacer(NodeContext context, long intervalNanos) {
-    this.environment = context.environment();
+  /** Creates a pacer without slots, for the sequencer's own batches. */
+  public Pacer(Environment environment, long intervalNanos) {
+    this.environment = environment;
     this.intervalNanos = intervalNanos;
     this.wakeUpTimer = new OnDemandTimer(environment, () -> {});
+  }
+
+  public Pacer(NodeContext context, long intervalNanos) {
+    this(context.environment(), intervalNanos);
     updateSlot(context);
     context.topologies().addListener(() -> updateSlot(context));
   }

@@ -6,11 +6,13 @@ import io.sealstore.log.layout.HeartbeatSender;
 import io.sealstore.log.layout.LayoutServer;
 import io.sealstore.log.layout.SequencerMonitor;
 import io.sealstore.log.sequencer.Sequencer;
+import io.sealstore.log.storage.StagingArea;
 import io.sealstore.log.storage.StorageNode;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.AdminMessage.MetricsReply;
 import io.sealstore.protocol.message.AdminMessage.MetricsRequest;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.transaction.format.BatchMerger;
 import io.sealstore.transaction.gateway.Gateway;
 import io.sealstore.transaction.reader.Reader;
 import io.sealstore.transaction.replay.ConflictFilter;
@@ -55,15 +57,24 @@ public final class NodeRoles {
       Role role, NodeContext context, Disk disk, NodeSettings settings) {
     return switch (role) {
       case LAYOUT -> new LayoutServer(context, disk, settings.layout());
-      case SEQUENCER -> createSequencer(context, settings.reader().replayFormat());
-      case STORAGE -> new StorageNode(context, disk, settings.storage());
+      case SEQUENCER -> createSequencer(context, settings);
+      case STORAGE -> createStorage(context, disk, settings);
       case READER -> new Reader(context, settings.reader());
       case GATEWAY -> new Gateway(context, settings.gateway());
     };
   }
 
-  private static Sequencer createSequencer(NodeContext context, ReplayFormat format) {
+  private static StorageNode createStorage(NodeContext context, Disk disk, NodeSettings settings) {
+    var _ = new StagingArea(context.environment(), settings.storage(), new BatchMerger());
+    return new StorageNode(context, disk, settings.storage());
+  }
+
+  private static Sequencer createSequencer(NodeContext context, NodeSettings settings) {
+    ReplayFormat format = settings.reader().replayFormat();
     var hotKeys = new HotKeys(context.environment());
-    return new Sequencer(context, () -> new ConflictFilter(context.environment(), format, hotKeys));
+    return new Sequencer(
+        context,
+        () -> new ConflictFilter(context.environment(), format, hotKeys),
+        settings.gateway().staging());
   }
 }

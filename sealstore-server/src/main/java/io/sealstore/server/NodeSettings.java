@@ -2,6 +2,7 @@ package io.sealstore.server;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.sealstore.log.layout.LayoutSettings;
+import io.sealstore.log.sequencer.StagingSettings;
 import io.sealstore.log.storage.StorageSettings;
 import io.sealstore.transaction.gateway.GatewaySettings;
 import io.sealstore.transaction.reader.ReaderSettings;
@@ -41,6 +42,10 @@ public record NodeSettings(
 
   public NodeSettings withReaderMemoryLimit(long limitBytes) {
     return new NodeSettings(layout, storage, reader.withMemoryLimit(limitBytes), gateway);
+  }
+
+  public NodeSettings withStaging(StagingSettings staging) {
+    return new NodeSettings(layout, storage, reader, gateway.withStaging(staging));
   }
 
   /** The rest of {@code totalBytes} is for the undo log, free blocks, buffers and other roles. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.layout.LayoutSettings;
+import io.sealstore.log.sequencer.StagingSettings;
 import io.sealstore.log.storage.StorageSettings;
 import io.sealstore.log.storage.file.FileSettings;
 import io.sealstore.server.NodeSettings;
@@ -32,8 +33,18 @@ final class TinySettings {
 
   static NodeSettings drawSettings(Simulation simulation) {
     var settings = new TinySettings(simulation::drawLogUniform);
-    return settings.createSettings(
-        simulation.drawBoolean(0.2) ? LayoutSettings.DEFAULT : settings.createLayoutSettings());
+    return settings
+        .createSettings(
+            simulation.drawBoolean(0.2) ? LayoutSettings.DEFAULT : settings.createLayoutSettings())
+        .withStaging(
+            simulation.drawBoolean(0.5) ? StagingSettings.OFF : settings.createStagingSettings());
+  }
+
+  /** A low limit mixes staged and direct batches. */
+  private StagingSettings createStagingSettings() {
+    return new StagingSettings(
+        /* maxBatchBytes= */ pickValue(512, 64 << 10),
+        /* intervalNanos= */ MICROSECONDS.toNanos(pickValue(100, 20_000)));
   }
 
   private NodeSettings createSettings(LayoutSettings layout) {
@@ -42,7 +53,8 @@ final class TinySettings {
             /* batchIntervalNanos= */ MICROSECONDS.toNanos(pickValue(100, 10_000)),
             /* barrierIntervalNanos= */ MICROSECONDS.toNanos(pickValue(100, 5000)),
             /* maxBatchBytes= */ pickValue(1 << 10, 256 << 10),
-            /* maxInFlightBytes= */ pickValue(8 << 10, 8 << 20));
+            /* maxInFlightBytes= */ pickValue(8 << 10, 8 << 20),
+            StagingSettings.OFF);
     return new NodeSettings(layout, createStorageSettings(), createReaderSettings(), gateway);
   }
 

@@ -2,6 +2,7 @@ package io.sealstore.simulator;
 
 import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
 
+import io.sealstore.log.sequencer.StagingSettings;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.simulator.runtime.MessageRule;
 import io.sealstore.simulator.runtime.Transmission;
@@ -15,11 +16,19 @@ import org.junit.jupiter.api.AfterEach;
  * cluster must commit, resolve every outcome and converge.
  */
 abstract class LoadedScenario {
-  final SimulatedCluster cluster =
-      SimulatedCluster.startCluster(/* seed= */ 1, ClusterSpec.of(1, 1, 1, 0));
-  final Workload workload = Workload.startWorkload(cluster);
+  final SimulatedCluster cluster;
+  final Workload workload;
 
   LoadedScenario() {
+    this(StagingSettings.OFF);
+  }
+
+  LoadedScenario(StagingSettings staging) {
+    ClusterSpec spec = ClusterSpec.of(1, 1, 1, 0);
+    cluster =
+        SimulatedCluster.startCluster(
+            /* seed= */ 1, spec.withSettings(spec.settings().withStaging(staging)));
+    workload = Workload.startWorkload(cluster);
     cluster.runFor(Duration.ofMillis(500));
   }
 

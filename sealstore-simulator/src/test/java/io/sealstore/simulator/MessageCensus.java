@@ -57,7 +57,7 @@ final class MessageCensus {
     }
   }
 
-  private static ClusterSpec createSpec(int stripeCount, int shardCount, int gatewayCount) {
+  static ClusterSpec createSpec(int stripeCount, int shardCount, int gatewayCount) {
     ClusterSpec base =
         ClusterSpec.of(/* tolerance= */ 1, stripeCount, shardCount, /* spareCount= */ 2);
     List<Topology.Node> nodes = new ArrayList<>(base.topology().nodes());

@@ -45,6 +45,8 @@ import tools.jackson.dataformat.toml.TomlMapper;
  * @param shards the number of parts that readers divide the records into
  * @param credentialsDirectory the TLS credentials, as an absolute path or one relative to the
  *     cluster file; without it, connections are neither encrypted nor authenticated
+ * @param bindIntervalMicros if set, gateways send batches to a stripe first, and the sequencer
+ *     gives each stripe one offset per interval; a node reads it when it starts
  */
 public record ClusterConfig(
     @JsonProperty(required = true) String clusterId,
@@ -52,10 +54,12 @@ public record ClusterConfig(
     @JsonProperty(required = true) int stripes,
     @JsonProperty(required = true) int shards,
     @Nullable String credentialsDirectory,
+    @Nullable Integer bindIntervalMicros,
     @JsonProperty(required = true) List<NodeConfig> nodes) {
   private static final Pattern IDENTIFIER = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
   private static final int MAX_TOLERANCE = 7;
   private static final int MAX_STRIPES = 1024;
+  private static final int MAX_BIND_INTERVAL_MICROS = 20_000;
 
   /** Rejects a cluster whose nodes do not suffice for its tolerance, stripes and shards. */
   public ClusterConfig {
@@ -66,6 +70,9 @@ public record ClusterConfig(
     if (credentialsDirectory != null && credentialsDirectory.isBlank()) {
       throw new IllegalArgumentException("credentials_directory is empty");
     }
+    if (bindIntervalMicros != null) {
+      checkRange("bind_interval_micros", bindIntervalMicros, 0, MAX_BIND_INTERVAL_MICROS);
+    }
     nodes = List.copyOf(nodes);
     checkDistinct("id", nodes.stream().map(NodeConfig::id));
     checkDistinct(
@@ -74,6 +81,17 @@ public record ClusterConfig(
         "data_directory",
         nodes.stream().map(node -> node.dataDirectory() + " on host=" + node.address().host()));
     checkTopology(createTopology(clusterId, tolerance, stripes, shards, nodes));
+  }
+
+  /** Creates a cluster whose gateways write all entries themselves. */
+  public ClusterConfig(
+      String clusterId,
+      int tolerance,
+      int stripes,
+      int shards,
+      @Nullable String credentialsDirectory,
+      List<NodeConfig> nodes) {
+    this(clusterId, tolerance, stripes, shards, credentialsDirectory, null, nodes);
   }
 
   /**
@@ -137,12 +155,14 @@ public record ClusterConfig(
 
   /** Returns this configuration with TLS credentials in {@code directory}, or with null none. */
   public ClusterConfig withCredentialsDirectory(@Nullable String directory) {
-    return new ClusterConfig(clusterId, tolerance, stripes, shards, directory, nodes);
+    return new ClusterConfig(
+        clusterId, tolerance, stripes, shards, directory, bindIntervalMicros, nodes);
   }
 
   /** Returns this cluster with other nodes. */
   public ClusterConfig withNodes(List<NodeConfig> newNodes) {
-    return new ClusterConfig(clusterId, tolerance, stripes, shards, credentialsDirectory, newNodes);
+    return new ClusterConfig(
+        clusterId, tolerance, stripes, shards, credentialsDirectory, bindIntervalMicros, newNodes);
   }
 
   /** Returns a digest of what all copies of the file must agree on, which excludes paths. */

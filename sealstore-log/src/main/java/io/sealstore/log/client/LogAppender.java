@@ -2,15 +2,21 @@ package io.sealstore.log.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.sealstore.log.AdaptiveTimeout;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.OnDemandTimer;
+import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.log.Segment;
+import io.sealstore.protocol.message.LogMessage.BindRequest;
+import io.sealstore.protocol.message.LogMessage.Bound;
 import io.sealstore.protocol.message.LogMessage.Filled;
 import io.sealstore.protocol.message.LogMessage.Grant;
 import io.sealstore.protocol.message.LogMessage.GrantRequest;
+import io.sealstore.protocol.message.LogMessage.Stage;
 import io.sealstore.protocol.message.LogMessage.Write;
+import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
@@ -19,11 +25,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Appends entries: gets an offset from the sequencer, then writes to all replicas of its stripe in
- * parallel. The caller learns of success from whoever replays the entry, and then calls {@link
- * #completeAppend}. Every other append ends in {@link Append#handleLoss}, so none is lost silently.
+ * parallel, or sends a {@link StagedAppend} to a stripe first. The caller learns of success from
+ * whoever replays the entry, and then calls {@link #completeAppend}. Every other append ends in
+ * {@link Append#handleLoss}, so none is lost silently.
  */
 public final class LogAppender {
   private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
@@ -53,7 +61,20 @@ public final class LogAppender {
     }
   }
 
-  private record AwaitingGrant(Append append, long deadlineNanos, long timeoutNanos) {}
+  /** An append that needs no step after its request. It is lost, too, if that gets no reply. */
+  public interface StagedAppend extends Append {
+    int getRecordCount();
+
+    /** Returns the entry as if the filter refused nothing. */
+    byte[] createStagedEntry();
+
+    /** Is called instead of {@link #createEntry}, unless the append is completed first. */
+    void handleFilterOutput(byte[] output);
+  }
+
+  /** {@code staged} is {@code append} if it was sent to a stripe, and otherwise null. */
+  private record AwaitingGrant(
+      Append append, @Nullable StagedAppend staged, long sendNanos, long timeoutNanos) {}
 
   private record Written(long epoch, long offset) {}
 
@@ -61,8 +82,12 @@ public final class LogAppender {
   private final Environment environment;
   private final Map<Long, AwaitingGrant> requests = new LinkedHashMap<>();
   private final Map<Append, Written> writes = new LinkedHashMap<>();
+  private final AdaptiveTimeout bindTimeout =
+      new AdaptiveTimeout(MIN_GRANT_TIMEOUT_NANOS, MAX_GRANT_TIMEOUT_NANOS);
   private final OnDemandTimer timer;
   private final Counter lossCount;
+  private final int gatewayIndex;
+  private long stagedCount;
   private long appliedOffset;
   private long appliedOffsetAtLastCheck;
 
@@ -70,8 +95,10 @@ public final class LogAppender {
     this.context = context;
     this.environment = context.environment();
     this.timer = new OnDemandTimer(environment, this::checkTimeouts);
+    this.gatewayIndex = context.findGatewayIndex();
     this.lossCount =
         environment.getMetrics().getCounter("append_losses", "Entries that were appended again");
+    environment.addMessageHandler(Bound.class, (_, bound) -> handleBound(bound));
     environment.addMessageHandler(Grant.class, this::handleGrant);
     environment.addMessageHandler(
         Filled.class,
@@ -83,10 +110,30 @@ public final class LogAppender {
     requestGrant(append, MIN_GRANT_TIMEOUT_NANOS);
   }
 
+  public void startStaging(StagedAppend append) {
+    long requestId = addRequest(append, append, bindTimeout.getTimeoutNanos());
+    Layout layout = context.layouts().getLayout();
+    if (layout.isBootstrapped()) {
+      // The replicas come first, so that a pause between the sends leaves no hole.
+      int stripeIndex = selectStripeIndex(layout.stripes().size());
+      var stage =
+          new Stage(environment.getSelf().incarnation(), requestId, append.createStagedEntry());
+      for (Member replica : layout.stripes().get(stripeIndex).members()) {
+        environment.getPeer(replica.nodeId()).send(stage);
+      }
+      sendToSequencer(
+          new BindRequest(
+              createRequest(append, requestId),
+              stripeIndex,
+              append.getRecordCount(),
+              append.mayUseReserve()));
+    }
+  }
+
   /** Forgets {@code append}, because it has been applied or is no longer needed. */
   public void completeAppend(Append append) {
     if (writes.remove(append) == null) {
-      requests.values().removeIf(request -> request.append().equals(append));
+      removeRequests(request -> request.append().equals(append)).forEach(this::recordReply);
     }
   }
 
@@ -102,22 +149,50 @@ public final class LogAppender {
 
   /** Each request has a new id, so that at most one grant is used per append (rule 1). */
   private void requestGrant(Append append, long timeoutNanos) {
+    sendToSequencer(createRequest(append, addRequest(append, null, timeoutNanos)));
+  }
+
+  private GrantRequest createRequest(Append append, long requestId) {
+    return new GrantRequest(
+        context.layouts().getLayout().epoch(),
+        environment.getSelf().incarnation(),
+        requestId,
+        append.getEntryBytes(),
+        append.getFilterInput());
+  }
+
+  /**
+   * A gateway keeps to the stripe of its read barriers, whose packets its batches share. Those that
+   * would load the stripes unevenly use each in turn.
+   */
+  private int selectStripeIndex(int stripeCount) {
+    int gatewayCount = context.topology().getNodeIds(Role.GATEWAY).size();
+    boolean hasFixedStripe = gatewayIndex < gatewayCount - gatewayCount % stripeCount;
+    return Layout.getStripeIndex(hasFixedStripe ? gatewayIndex : stagedCount++, stripeCount);
+  }
+
+  private long addRequest(Append append, @Nullable StagedAppend staged, long timeoutNanos) {
     long requestId = environment.createRequestId();
     requests.put(
-        requestId,
-        new AwaitingGrant(append, environment.getNanoTime() + timeoutNanos, timeoutNanos));
+        requestId, new AwaitingGrant(append, staged, environment.getNanoTime(), timeoutNanos));
     timer.arm(CHECK_INTERVAL_NANOS);
+    return requestId;
+  }
+
+  private void sendToSequencer(Message request) {
     Layout layout = context.layouts().getLayout();
     if (layout.isBootstrapped()) {
-      environment
-          .getPeer(layout.sequencer().nodeId())
-          .send(
-              new GrantRequest(
-                  layout.epoch(),
-                  environment.getSelf().incarnation(),
-                  requestId,
-                  append.getEntryBytes(),
-                  append.getFilterInput()));
+      environment.getPeer(layout.sequencer().nodeId()).send(request);
+    }
+  }
+
+  /** Rule 9: the sequencer may have bound a staged batch, so the caller must mark its copy. */
+  private void retryRequest(AwaitingGrant request, long timeoutNanos) {
+    if (request.staged() == null) {
+      requestGrant(request.append(), timeoutNanos);
+    } else {
+      lossCount.increment();
+      request.append().handleLoss();
     }
   }
 
@@ -130,10 +205,30 @@ public final class LogAppender {
     if (request == null) {
       return;
     }
-    byte[] entry = request.append().createEntry(grant);
+    recordReply(request);
+    writeEntry(request.append(), grant);
+  }
+
+  private void handleBound(Bound bound) {
+    AwaitingGrant request = requests.remove(bound.requestId());
+    if (request != null && request.staged() != null) {
+      recordReply(request);
+      if (bound.offset() != Grant.NO_OFFSET) {
+        writes.put(request.append(), new Written(bound.epoch(), bound.offset()));
+      }
+      request.staged().handleFilterOutput(bound.filterOutput());
+    }
+  }
+
+  private void recordReply(AwaitingGrant request) {
+    bindTimeout.recordLatency(environment.getNanoTime() - request.sendNanos());
+  }
+
+  private void writeEntry(Append append, Grant grant) {
+    byte[] entry = append.createEntry(grant);
     if (grant.offset() != Grant.NO_OFFSET) {
-      writes.put(request.append(), new Written(grant.epoch(), grant.offset()));
-      var write = new Write(grant.epoch(), grant.offset(), entry, request.append().mayUseReserve());
+      writes.put(append, new Written(grant.epoch(), grant.offset()));
+      var write = new Write(grant.epoch(), grant.offset(), entry, append.mayUseReserve());
       for (Member replica : context.layouts().getLayout().getStripe(grant.offset()).members()) {
         environment.getPeer(replica.nodeId()).send(write);
       }
@@ -142,7 +237,7 @@ public final class LogAppender {
 
   private void handleLayout(Layout layout) {
     for (AwaitingGrant request : removeRequests(_ -> true)) {
-      startAppend(request.append());
+      retryRequest(request, MIN_GRANT_TIMEOUT_NANOS);
     }
     reportLosses(written -> {
       Segment segment = layout.findSegment(written.offset());
@@ -155,8 +250,13 @@ public final class LogAppender {
 
   private void checkTimeouts() {
     long nowNanos = environment.getNanoTime();
-    for (AwaitingGrant request : removeRequests(request -> request.deadlineNanos() <= nowNanos)) {
-      requestGrant(request.append(), Math.min(2 * request.timeoutNanos(), MAX_GRANT_TIMEOUT_NANOS));
+    for (AwaitingGrant request :
+        removeRequests(request -> nowNanos - request.sendNanos() >= request.timeoutNanos())) {
+      // The requests of one round expire together, and count as one timeout.
+      if (request.staged() != null && request.timeoutNanos() >= bindTimeout.getTimeoutNanos()) {
+        bindTimeout.backOff();
+      }
+      retryRequest(request, Math.min(2 * request.timeoutNanos(), MAX_GRANT_TIMEOUT_NANOS));
     }
     // The delay of one check lets a completion arrive from a second, slightly slower source.
     long overdueOffset = appliedOffsetAtLastCheck;

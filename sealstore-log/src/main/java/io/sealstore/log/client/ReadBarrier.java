@@ -54,6 +54,7 @@ public final class ReadBarrier {
 
   private final NodeContext context;
   private final Environment environment;
+  private final int gatewayIndex;
   private final Pacer pacer;
   private final OnDemandTimer resendTimer;
   private final Counter roundCount;
@@ -70,6 +71,7 @@ public final class ReadBarrier {
   public ReadBarrier(NodeContext context, long roundIntervalNanos) {
     this.context = context;
     this.environment = context.environment();
+    this.gatewayIndex = context.findGatewayIndex();
     this.pacer = new Pacer(context, roundIntervalNanos);
     this.resendTimer = new OnDemandTimer(environment, this::resendIfStalled);
     this.roundCount = environment.getMetrics().getCounter("barrier_rounds", "Read barrier rounds");
@@ -104,9 +106,9 @@ public final class ReadBarrier {
     }
   }
 
-  /** Any stripe will do. The incarnation spreads the nodes over them. */
+  /** Any stripe will do, if it stays the same within a round. */
   private Group getStripe() {
-    return context.layouts().getLayout().getStripe(environment.getSelf().incarnation());
+    return context.layouts().getLayout().getStripe(gatewayIndex);
   }
 
   private void sendRequests(Round round, int replicaMask) {

@@ -2,6 +2,7 @@ package io.sealstore.log.layout;
 
 import io.sealstore.log.NodeContext;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.message.LogMessage.Bound;
 import io.sealstore.protocol.message.LogMessage.Grant;
 import io.sealstore.protocol.message.LogMessage.Release;
 import io.sealstore.protocol.message.LogMessage.Watermark;
@@ -23,6 +24,7 @@ public final class SequencerMonitor {
     intervalNanos = settings.heartbeatIntervalNanos();
     Environment environment = context.environment();
     environment.addMessageHandler(Grant.class, (_, _) -> resetSilence());
+    environment.addMessageHandler(Bound.class, (_, _) -> resetSilence());
     environment.addMessageHandler(Release.class, (_, _) -> resetSilence());
     environment.addMessageHandler(Watermark.class, (_, _) -> resetSilence());
     context.layouts().addListener(_ -> resetSilence());

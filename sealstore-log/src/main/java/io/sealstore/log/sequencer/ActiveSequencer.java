@@ -1,8 +1,12 @@
 package io.sealstore.log.sequencer;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.sealstore.log.NodeContext;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.LogMessage.Acknowledge;
+import io.sealstore.protocol.message.LogMessage.BindRequest;
+import io.sealstore.protocol.message.LogMessage.Filled;
 import io.sealstore.protocol.message.LogMessage.Grant;
 import io.sealstore.protocol.message.LogMessage.GrantRequest;
 import io.sealstore.protocol.message.LogMessage.SubscribeReleases;
@@ -16,6 +20,7 @@ import java.util.Map;
 
 /** Grants and releases the offsets of one epoch (rules 1 and 2). */
 final class ActiveSequencer {
+  private static final long MIN_HOLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(25);
   private static final GrantFilter.Decision UNFILTERED =
       new GrantFilter.Decision(true, new byte[0]);
 
@@ -25,16 +30,26 @@ final class ActiveSequencer {
   private final GrantWindow window;
   private final HoleFiller holeFiller;
   private final ReleasePublisher publisher;
+  private final Binder binder;
   private final Map<Peer, Grantee> grantees = new HashMap<>();
   private final Counter grantCount;
 
-  ActiveSequencer(NodeContext context, Layout layout, GrantFilter filter) {
+  ActiveSequencer(
+      NodeContext context, Layout layout, GrantFilter filter, StagingSettings stagingSettings) {
     this.context = context;
     this.layout = layout;
     this.filter = filter;
     this.window = new GrantWindow(layout.startOffset());
     this.holeFiller = new HoleFiller(context.environment(), layout, window, filter);
     this.publisher = new ReleasePublisher(layout);
+    this.binder =
+        new Binder(
+            context.environment(),
+            layout,
+            window,
+            holeFiller,
+            filter,
+            stagingSettings.intervalNanos());
     this.grantCount =
         context.environment().getMetrics().getCounter("sequencer_grants", "Offsets granted");
     reportProgress();
@@ -46,7 +61,7 @@ final class ActiveSequencer {
 
   void handleGrantRequest(Peer sender, GrantRequest request) {
     long nowNanos = context.environment().getNanoTime();
-    Grantee grantee = grantees.computeIfAbsent(sender, Grantee::new);
+    Grantee grantee = grantees.computeIfAbsent(sender, _ -> new Grantee(MIN_HOLE_TIMEOUT_NANOS));
     if (window.isFull() || grantee.isSuspended(nowNanos)) {
       return; // The grantee asks again after a timeout.
     }
@@ -56,13 +71,23 @@ final class ActiveSequencer {
             : filter.filterRequest(window.getNextOffset(), request.filterInput());
     long offset = Grant.NO_OFFSET;
     if (decision.needsOffset()) {
-      offset = window.addGrant(new GrantedOffset(grantee, nowNanos, request.entryBytes()));
+      offset =
+          window.addGrant(
+              new GrantedOffset(
+                  grantee,
+                  hole -> sender.send(new Filled(layout.epoch(), hole)),
+                  nowNanos,
+                  request.entryBytes()));
       grantCount.increment();
       holeFiller.watchWindow();
     }
     sender.send(
         new Grant(
             layout.epoch(), request.incarnation(), request.requestId(), offset, decision.output()));
+  }
+
+  void handleBindRequest(Peer sender, BindRequest request) {
+    binder.handleBindRequest(sender, request, this::handleGrantRequest);
   }
 
   void handleAcknowledge(Peer unusedSender, Acknowledge acknowledge) {
@@ -90,6 +115,7 @@ final class ActiveSequencer {
 
   void handleWatermarkRequest(Peer sender, WatermarkRequest request) {
     sender.send(new Watermark(request.requestId(), window.getWatermark()));
+    binder.sendDeferredReplies(sender);
   }
 
   void handleSubscribeReleases(Peer sender, SubscribeReleases request) {
@@ -105,8 +131,13 @@ final class ActiveSequencer {
     publisher.removeSubscriber(peer);
   }
 
+  void flushMessages() {
+    binder.bindIfDue();
+    releaseDurablePrefix();
+  }
+
   /** Advances the watermark over every offset that is durable as an entry or a no-op. */
-  void releaseDurablePrefix() {
+  private void releaseDurablePrefix() {
     GrantedOffset oldest;
     while ((oldest = window.findGrant(window.getWatermark())) != null
         && oldest.isReleasable(layout.getQuorumSize())) {

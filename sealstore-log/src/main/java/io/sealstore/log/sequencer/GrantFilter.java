@@ -6,11 +6,14 @@ public interface GrantFilter {
    * What a filter decided about one request.
    *
    * @param needsOffset false if nothing is left to append
-   * @param output returned to the grantee
+   * @param output returned to the grantee; empty if the request passed whole
    */
   record Decision(boolean needsOffset, byte[] output) {}
 
-  /** Examines the non-empty {@code input} of a request that is about to get {@code offset}. */
+  /**
+   * Examines the non-empty {@code input} of a request that is about to get {@code offset}, alone or
+   * after earlier ones.
+   */
   Decision filterRequest(long offset, byte[] input);
 
   /** The sequencer has issued a marker for {@code offset}, so that request will not be applied. */

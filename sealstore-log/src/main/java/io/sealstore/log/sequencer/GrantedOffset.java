@@ -1,11 +1,14 @@
 package io.sealstore.log.sequencer;
 
+import java.util.function.LongConsumer;
+
 /** What the sequencer knows about one unreleased offset. */
 final class GrantedOffset {
   /** Extends the hole timeout of a large entry as for a transfer at 20 MB/s. */
   private static final long TRANSFER_NANOS_PER_BYTE = 50;
 
   private final Grantee grantee;
+  private final LongConsumer holeListener;
   private final long grantNanos;
   private final long timeoutNanos;
   private int entryReplicaMask;
@@ -13,7 +16,8 @@ final class GrantedOffset {
   private boolean hasMarker;
   private long lastMarkerNanos;
 
-  GrantedOffset(Grantee grantee, long grantNanos, int entryBytes) {
+  GrantedOffset(Grantee grantee, LongConsumer holeListener, long grantNanos, int entryBytes) {
+    this.holeListener = holeListener;
     this.grantee = grantee;
     this.grantNanos = grantNanos;
     this.timeoutNanos = grantee.getHoleTimeoutNanos() + entryBytes * TRANSFER_NANOS_PER_BYTE;
@@ -21,6 +25,11 @@ final class GrantedOffset {
 
   Grantee getGrantee() {
     return grantee;
+  }
+
+  /** Tells the log clients that must append again. */
+  void reportHole(long offset) {
+    holeListener.accept(offset);
   }
 
   long getGrantNanos() {

@@ -3,7 +3,6 @@ package io.sealstore.log.sequencer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.AdaptiveTimeout;
-import io.sealstore.protocol.runtime.Peer;
 
 /**
  * How long the sequencer waits for the writes of one log client. The timeout doubles while the
@@ -11,23 +10,16 @@ import io.sealstore.protocol.runtime.Peer;
  * client, one that keeps leaving them is suspended in between.
  */
 final class Grantee {
-  private static final long MIN_HOLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(25);
   private static final long MAX_HOLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(1600);
   private static final int FAILURES_BEFORE_SUSPENSION = 3;
 
-  private final Peer peer;
-  private final AdaptiveTimeout holeTimeout =
-      new AdaptiveTimeout(MIN_HOLE_TIMEOUT_NANOS, MAX_HOLE_TIMEOUT_NANOS);
+  private final AdaptiveTimeout holeTimeout;
   private int consecutiveFailureCount;
   private long lastFailureNanos = Long.MIN_VALUE;
   private long suspensionEndNanos;
 
-  Grantee(Peer peer) {
-    this.peer = peer;
-  }
-
-  Peer getPeer() {
-    return peer;
+  Grantee(long minHoleTimeoutNanos) {
+    this.holeTimeout = new AdaptiveTimeout(minHoleTimeoutNanos, MAX_HOLE_TIMEOUT_NANOS);
   }
 
   long getHoleTimeoutNanos() {

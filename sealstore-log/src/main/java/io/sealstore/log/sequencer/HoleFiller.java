@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.sealstore.log.OnDemandTimer;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
-import io.sealstore.protocol.message.LogMessage.Filled;
 import io.sealstore.protocol.message.LogMessage.WriteMarkers;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
@@ -91,7 +90,7 @@ final class HoleFiller {
       holeCount.increment();
       filter.handleHole(offset);
       granted.getGrantee().recordHole(granted.getGrantNanos(), nowNanos);
-      granted.getGrantee().getPeer().send(new Filled(layout.epoch(), offset));
+      granted.reportHole(offset);
     }
     granted.recordMarkerIssued(nowNanos);
   }

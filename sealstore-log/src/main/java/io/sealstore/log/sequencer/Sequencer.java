@@ -3,6 +3,7 @@ package io.sealstore.log.sequencer;
 import io.sealstore.log.NodeContext;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.LogMessage.Acknowledge;
+import io.sealstore.protocol.message.LogMessage.BindRequest;
 import io.sealstore.protocol.message.LogMessage.GrantRequest;
 import io.sealstore.protocol.message.LogMessage.SubscribeReleases;
 import io.sealstore.protocol.message.LogMessage.Trim;
@@ -26,13 +27,17 @@ public final class Sequencer {
 
   private final NodeContext context;
   private final Supplier<GrantFilter> filterFactory;
+  private final StagingSettings stagingSettings;
   private @Nullable ActiveSequencer active;
 
-  public Sequencer(NodeContext context, Supplier<GrantFilter> filterFactory) {
+  public Sequencer(
+      NodeContext context, Supplier<GrantFilter> filterFactory, StagingSettings stagingSettings) {
+    this.stagingSettings = stagingSettings;
     this.context = context;
     this.filterFactory = filterFactory;
     context.layouts().addListener(this::handleLayout);
     addHandler(GrantRequest.class, GrantRequest::epoch, ActiveSequencer::handleGrantRequest);
+    addHandler(BindRequest.class, BindRequest::getEpoch, ActiveSequencer::handleBindRequest);
     addHandler(Acknowledge.class, Acknowledge::epoch, ActiveSequencer::handleAcknowledge);
     addHandler(
         WatermarkRequest.class, WatermarkRequest::epoch, ActiveSequencer::handleWatermarkRequest);
@@ -43,13 +48,14 @@ public final class Sequencer {
     Environment environment = context.environment();
     environment.addMessageHandler(Trim.class, (_, trim) -> runIfActive(s -> s.handleTrim(trim)));
     environment.addDisconnectHandler(peer -> runIfActive(s -> s.handleDisconnect(peer)));
-    environment.addFlushHandler(() -> runIfActive(ActiveSequencer::releaseDurablePrefix));
+    environment.addFlushHandler(() -> runIfActive(ActiveSequencer::flushMessages));
   }
 
   private void handleLayout(Layout layout) {
     runIfActive(ActiveSequencer::stop);
     boolean isNamed = layout.sequencer().equals(context.environment().getSelf());
-    active = isNamed ? new ActiveSequencer(context, layout, filterFactory.get()) : null;
+    active =
+        isNamed ? new ActiveSequencer(context, layout, filterFactory.get(), stagingSettings) : null;
   }
 
   private void runIfActive(Consumer<ActiveSequencer> action) {
@@ -72,7 +78,12 @@ public final class Sequencer {
   private <M> void dispatch(long epoch, EpochHandler<M> handler, Peer sender, M message) {
     long knownEpoch = context.layouts().getLayout().epoch();
     if (epoch > knownEpoch) {
-      int payloadBytes = message instanceof GrantRequest request ? request.filterInput().length : 0;
+      int payloadBytes =
+          switch (message) {
+            case GrantRequest request -> request.filterInput().length;
+            case BindRequest request -> request.batch().filterInput().length;
+            default -> 0;
+          };
       context
           .layouts()
           .deferUntilNextLayout(payloadBytes, () -> dispatch(epoch, handler, sender, message));

@@ -1,6 +1,7 @@
 package io.sealstore.log.sequencer;
 
 import static io.sealstore.log.Fixtures.createMember;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.log.TestNetwork;
@@ -8,11 +9,15 @@ import io.sealstore.log.TestNode;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.LayoutMessage.NewLayout;
 import io.sealstore.protocol.message.LogMessage.Acknowledge;
+import io.sealstore.protocol.message.LogMessage.Bind;
+import io.sealstore.protocol.message.LogMessage.BindRequest;
+import io.sealstore.protocol.message.LogMessage.Bound;
 import io.sealstore.protocol.message.LogMessage.Filled;
 import io.sealstore.protocol.message.LogMessage.Grant;
 import io.sealstore.protocol.message.LogMessage.GrantRequest;
 import io.sealstore.protocol.message.LogMessage.Release;
 import io.sealstore.protocol.message.LogMessage.SubscribeReleases;
+import io.sealstore.protocol.message.LogMessage.WatermarkRequest;
 import io.sealstore.protocol.message.LogMessage.WriteMarkers;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,14 +42,15 @@ class SequencerTest {
             new GrantFilter() {
               @Override
               public Decision filterRequest(long offset, byte[] input) {
-                return new Decision(false, input);
+                return new Decision(input.length == 0, input);
               }
 
               @Override
               public void handleHole(long offset) {
                 filteredHoles.add(offset);
               }
-            });
+            },
+        StagingSettings.ofInterval(MILLISECONDS.toNanos(2)));
     gateway.sendMessage(sequencer, new NewLayout(TestNode.createLayout(1, sequencer.getSelf())));
   }
 
@@ -125,6 +131,66 @@ class SequencerTest {
     gateway.sendMessage(sequencer, new NewLayout(TestNode.createLayout(2, sequencer.getSelf())));
 
     assertThat(requestGrants(1)).extracting(Grant::epoch).containsExactly(2L);
+  }
+
+  @Test
+  void bindsStagedBatchesToOneOffsetAndDropsDuplicates() {
+    requestBinds(/* recordCount= */ 10, 1, 5, 6, 5, 4, 6);
+
+    assertThat(takeBoundRequestIds()).containsExactly(List.of(1L), List.of(5L, 6L));
+    network.advanceTime(20);
+    assertThat(gateway.takeMessages(Bound.class))
+        .extracting(Bound::offset)
+        .containsExactly(1L, 2L, 2L);
+  }
+
+  @Test
+  void splitsStagedBatchesAtRecordLimitOfEntry() {
+    requestBinds(/* recordCount= */ 2000, 1, 2, 3, 4);
+
+    assertThat(takeBoundRequestIds()).containsExactly(List.of(1L), List.of(2L, 3L), List.of(4L));
+  }
+
+  @Test
+  void defersReplyToBindRequestUntilNextWatermark() {
+    requestBinds(/* recordCount= */ 1, 1);
+    assertThat(gateway.takeMessages(Bound.class)).isEmpty();
+
+    gateway.sendMessage(sequencer, new WatermarkRequest(1, 2));
+
+    assertThat(gateway.takeMessages(Bound.class)).hasSize(1);
+  }
+
+  @Test
+  void grantsOwnOffsetToGatewayForSomeTimeAfterHole() {
+    requestBinds(/* recordCount= */ 1, 1);
+    assertThat(waitForHoleMillis()).as("three timeouts on a stalled stripe").isBetween(147L, 155L);
+
+    requestBinds(/* recordCount= */ 1, 2);
+    network.advanceTime(150);
+    requestBinds(/* recordCount= */ 1, 3);
+
+    assertThat(gateway.takeMessages(Grant.class)).extracting(Grant::requestId).containsExactly(2L);
+    assertThat(takeBoundRequestIds()).containsExactly(List.of(1L), List.of(3L));
+  }
+
+  /** The first request finds the sequencer idle, and is bound alone. */
+  private void requestBinds(int recordCount, int... requestIds) {
+    for (int requestId : requestIds) {
+      var batch = new GrantRequest(1, 1, requestId, 0, new byte[0]);
+      gateway
+          .context
+          .environment()
+          .getPeer("sequencer")
+          .send(new BindRequest(batch, 0, recordCount, false));
+    }
+    network.advanceTime(3);
+  }
+
+  private List<List<Long>> takeBoundRequestIds() {
+    return replica.takeMessages(Bind.class).stream()
+        .map(bind -> bind.parts().stream().map(Bind.Part::requestId).toList())
+        .toList();
   }
 
   private List<Grant> requestGrants(int count) {

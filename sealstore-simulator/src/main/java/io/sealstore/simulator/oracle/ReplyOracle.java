@@ -53,7 +53,7 @@ public final class ReplyOracle {
       case CommitReply reply -> checkOutcome(reply);
       case Verdicts batch ->
           SAME_PREFIX.check(
-              batch.outcomes().equals(verdicts.findOutcomes(batch.offset())),
+              batch.outcomes().equals(verdicts.findOutcomes(batch.offset(), batch.batchId())),
               "a reader sent %s, but the log has other verdicts",
               batch);
       case DigestReply reply -> checkDigests(reply.digests());

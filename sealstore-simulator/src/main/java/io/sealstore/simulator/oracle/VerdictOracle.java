@@ -16,6 +16,7 @@ import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.format.BatchEntry;
+import io.sealstore.transaction.format.BatchOrigin;
 import io.sealstore.transaction.format.ConflictSection;
 import io.sealstore.transaction.format.ConflictSection.RecordView;
 import io.sealstore.transaction.format.EntryKind;
@@ -36,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  * model must justify the verdict, and gets its writes from the client's request, not from the log.
  */
 public final class VerdictOracle {
+  private record AppliedBatch(long offset, List<Outcome> outcomes) {}
+
   private record Slot(long clientId, int index) {}
 
   private final StateModel model = new StateModel();
@@ -47,7 +50,7 @@ public final class VerdictOracle {
   private final Set<TransactionId> forgottenIds = new HashSet<>();
   private final Map<Slot, Long> highestSequences = new HashMap<>();
   private final List<Long> recordPositions = new ArrayList<>();
-  private final Map<Long, List<Outcome>> outcomesByOffset = new HashMap<>();
+  private final Map<Long, AppliedBatch> batchesById = new HashMap<>();
   private final Map<Long, Long> digestsByOffset = new HashMap<>();
   private final List<ObjLongConsumer<TransactionRecord>> commitListeners = new ArrayList<>();
 
@@ -76,8 +79,9 @@ public final class VerdictOracle {
     return forgottenIds.contains(id);
   }
 
-  @Nullable List<Outcome> findOutcomes(long offset) {
-    return outcomesByOffset.get(offset);
+  @Nullable List<Outcome> findOutcomes(long offset, long batchId) {
+    AppliedBatch applied = batchesById.get(batchId);
+    return applied != null && applied.offset() == offset ? applied.outcomes() : null;
   }
 
   @Nullable Long findDigest(long offset) {
@@ -96,8 +100,15 @@ public final class VerdictOracle {
     if (entry != null && EntryKind.of(entry) == EntryKind.BATCH) {
       proposer.applyBatch(offset, entry, (_, _, _, _, _, _, _) -> {});
       List<Outcome> outcomes = proposer.collectOutcomes();
-      outcomesByOffset.put(offset, outcomes);
       batch.decodeEntry(entry);
+      for (BatchOrigin origin : batch.getOrigins()) {
+        var applied = new AppliedBatch(offset, origin.selectRange(outcomes));
+        EXACTLY_ONCE.check(
+            batchesById.put(origin.batchId(), applied) == null,
+            "%s is in the log again at offset=%s",
+            origin,
+            offset);
+      }
       for (int index = 0; index < outcomes.size(); index++) {
         checkRecord(
             batch.getSection().getRecord(index), Position.pack(offset, index), outcomes.get(index));

@@ -3,6 +3,7 @@ package io.sealstore.simulator.runtime;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.LayoutMessage.CopyEntry;
 import io.sealstore.protocol.message.LogMessage.PushEntry;
+import io.sealstore.protocol.message.LogMessage.Stage;
 import io.sealstore.protocol.message.LogMessage.StoredEntries;
 import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.protocol.message.Message;
@@ -163,6 +164,7 @@ final class Socket {
   private static int getPayloadBytes(Message message) {
     return switch (message) {
       case Write write -> write.entry().length;
+      case Stage stage -> stage.entry().length;
       case PushEntry push -> push.entry().length;
       case CopyEntry copy -> copy.entry().length;
       case StoredEntries reply -> reply.entries().stream().mapToInt(entry -> entry.length).sum();

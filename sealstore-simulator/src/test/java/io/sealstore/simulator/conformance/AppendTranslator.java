@@ -1,6 +1,7 @@
 package io.sealstore.simulator.conformance;
 
 import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.message.LogMessage.Bind;
 import io.sealstore.protocol.message.LogMessage.Grant;
 import io.sealstore.protocol.message.LogMessage.Release;
 import io.sealstore.protocol.message.LogMessage.Watermark;
@@ -21,18 +22,28 @@ final class AppendTranslator {
 
   private record LogPosition(long epoch, long offset) {}
 
+  private static final int NO_BATCH = -1;
+
+  /** As in spec/log_state.pml. */
+  private static final int EMPTY_ENTRY = 253;
+
   private final Trace trace;
   private final Driver driver;
+  private final ModelNodes nodes;
   private final List<Request> batches = new ArrayList<>();
   private final Map<Member, Grant> lastGrants = new HashMap<>();
   private final Map<Long, Long> epochsByRequestId = new HashMap<>();
   private final Map<Long, Long> watermarks = new HashMap<>();
   private final Set<Long> endedEpochs = new HashSet<>();
   private final Set<LogPosition> markers = new HashSet<>();
+  private final Map<LogPosition, Integer> boundBatches = new HashMap<>();
+  private final Set<List<Object>> assembledEntries = new HashSet<>();
+  private final Map<Request, Integer> stagedBatches = new HashMap<>();
   private final Set<Write> writes = new HashSet<>();
   private final Set<String> expectations = new HashSet<>();
 
-  AppendTranslator(Trace trace, Driver driver) {
+  AppendTranslator(Trace trace, Driver driver, ModelNodes nodes) {
+    this.nodes = nodes;
     this.trace = trace;
     this.driver = driver;
   }
@@ -57,6 +68,11 @@ final class AppendTranslator {
   private void translateSend(Event event) {
     switch (event.message()) {
       case Grant grant when grant.offset() != Grant.NO_OFFSET -> translateGrant(grant);
+      case Bind bind when !boundBatches.containsKey(new LogPosition(bind.epoch(), bind.offset())) ->
+          translateBind(bind);
+      case Write write
+          when boundBatches.containsKey(new LogPosition(write.epoch(), write.offset())) ->
+          translateMerge(nodes.getNumber(event.getNodeId()), write);
       case Write write when writes.add(write) -> translateWrite(event.actor(), write);
       case WriteMarkers write -> translateMarkers(write);
       case Release release -> translateRelease(release);
@@ -82,17 +98,58 @@ final class AppendTranslator {
   }
 
   private void translateGrant(Grant grant) {
-    if (grant.offset() > LogTranslator.OFFSET_COUNT) {
-      throw new OutsideModelException("offset=" + grant.offset() + " is granted");
-    }
+    expectNextOffset(grant.epoch(), grant.offset());
     var request = new Request(grant.incarnation(), grant.requestId());
     if (!batches.contains(request)) {
       driver.addAction("send_GrantRequest", batches.size());
       batches.add(request);
     }
-    driver.addExpectation(
-        "sequencers[%d].next_offset == %d".formatted(grant.epoch() - 1, grant.offset() - 1));
     driver.addAction("handle_GrantRequest", grant.epoch() - 1, batches.indexOf(request));
+  }
+
+  /** One batch of the model stands for all that were merged with it. */
+  private void translateBind(Bind bind) {
+    expectNextOffset(bind.epoch(), bind.offset());
+    long epoch = bind.epoch() - 1;
+    List<Request> requests =
+        bind.parts().stream()
+            .map(part -> new Request(part.incarnation(), part.requestId()))
+            .toList();
+    int batch =
+        requests.stream()
+            .mapToInt(request -> stagedBatches.computeIfAbsent(request, _ -> batches.size()))
+            .min()
+            .orElse(NO_BATCH);
+    boundBatches.put(new LogPosition(bind.epoch(), bind.offset()), batch);
+    if (batch == NO_BATCH) {
+      driver.addAction("send_Bind", epoch, EMPTY_ENTRY);
+      return;
+    }
+    if (batch == batches.size()) {
+      long stripe = (bind.offset() - 1) % trace.getLayout(bind.epoch()).stripes().size();
+      driver.addAction("send_BindRequest", batch, epoch, stripe);
+      batches.add(requests.getFirst());
+    }
+    driver.addAction("handle_BindRequest", epoch, batch);
+  }
+
+  /** A replica sends itself the entry that it has merged. */
+  private void translateMerge(int node, Write write) {
+    var position = new LogPosition(write.epoch(), write.offset());
+    if (assembledEntries.add(List.of(node, position))) {
+      int batch = boundBatches.get(position);
+      if (batch != NO_BATCH) {
+        driver.addAction("handle_Stage", node, batch);
+      }
+      driver.addAction("handle_Bind", node, write.epoch() - 1, write.offset() - 1);
+    }
+  }
+
+  private void expectNextOffset(long epoch, long offset) {
+    if (offset > LogTranslator.OFFSET_COUNT) {
+      throw new OutsideModelException("offset=" + offset + " is granted");
+    }
+    driver.addExpectation("sequencers[%d].next_offset == %d".formatted(epoch - 1, offset - 1));
   }
 
   /** A gateway writes within its handler of a grant. An unknown request gets an unused batch. */

@@ -13,6 +13,7 @@ import io.sealstore.protocol.message.LayoutMessage.LayoutReport;
 import io.sealstore.protocol.message.LayoutMessage.Promise;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import io.sealstore.protocol.message.LogMessage.Acknowledge;
+import io.sealstore.protocol.message.LogMessage.Bind;
 import io.sealstore.protocol.message.LogMessage.Release;
 import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.protocol.message.LogMessage.WriteMarkers;
@@ -37,6 +38,8 @@ import org.junit.jupiter.api.Test;
 class ConformanceTest {
   private static final int SEED_COUNT = Integer.getInteger("conformance.seedCount", 9);
   private static final Trace RECOVERY = Scenario.recordTrace(1, 1, 0, ConformanceTest::runRecovery);
+  private static final Trace STAGED_RECOVERY =
+      Scenario.recordStagedTrace(1, 2, 0, ConformanceTest::runRecovery);
   private static final Trace LAYOUT_FAULTS =
       Scenario.recordTrace(2, 1, 1, ConformanceTest::runLayoutFaults);
 
@@ -51,6 +54,28 @@ class ConformanceTest {
             "restart_node",
             "restart_with_empty_disk",
             "layouts[2].first_offset");
+  }
+
+  @Test
+  void acceptsStagedBatches() {
+    assertThat(checkTrace("staging", STAGED_RECOVERY))
+        .contains(
+            "handle_BindRequest",
+            "send_Bind(",
+            "handle_Stage",
+            "send_WriteMarkers",
+            "handle_Copied",
+            "restart_sequencer");
+  }
+
+  @Test
+  void rejectsRequestThatIsBoundTwice() {
+    List<Bind.Part> parts = List.of(new Bind.Part(1, 1, new byte[0]));
+    Trace trace =
+        STAGED_RECOVERY.withReplacedMessages(
+            Bind.class, old -> new Bind(old.epoch(), old.offset(), parts, false));
+
+    assertRejected(LogTranslator.translateTrace(trace), "handle_BindRequest");
   }
 
   @Test
@@ -186,7 +211,7 @@ class ConformanceTest {
   private static void runRecovery(Scenario scenario) {
     SimulatedCluster cluster = scenario.cluster;
     scenario.submitBatches(3);
-    var lostWrites = cluster.holdMessages(Write.class);
+    var lostWrites = cluster.getNetwork().holdMessages(sent -> isWrite(sent.message()));
     scenario.submitBatches(1);
     lostWrites.dropMessages();
     cluster.runFor(Duration.ofMillis(300));
@@ -204,7 +229,7 @@ class ConformanceTest {
             .getNetwork()
             .holdMessages(sent ->
                 sent.message() instanceof WriteMarkers
-                    || (sent.message() instanceof Write && !holderIds.contains(sent.receiverId())));
+                    || (isWrite(sent.message()) && !holderIds.contains(sent.receiverId())));
     scenario.submitBatches(2);
     stoppedNodes.forEach(SimulatedNode::losePower);
     scenario.waitForNextEpoch();
@@ -238,6 +263,10 @@ class ConformanceTest {
     scenario.waitForNextEpoch();
     scenario.submitBatches(2);
     replica.replaceDirectory(backup);
+  }
+
+  private static boolean isWrite(Message message) {
+    return message instanceof Write || message instanceof Bind;
   }
 
   private static void runPowerLoss(Scenario scenario) {

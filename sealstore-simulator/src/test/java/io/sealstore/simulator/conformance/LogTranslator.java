@@ -47,7 +47,7 @@ final class LogTranslator {
             IntStream.range(0, 3 * stripeCount)
                 .mapToObj(node -> layout.getStripe(node + 1).members().get(node / stripeCount))
                 .toList());
-    appends = new AppendTranslator(trace, driver);
+    appends = new AppendTranslator(trace, driver, nodes);
     replicas = new ReplicaTranslator(trace, driver, nodes);
   }
 
@@ -70,6 +70,7 @@ final class LogTranslator {
     driver.addDefine("STRIPE_COUNT", layout.stripes().size());
     driver.addDefine("SERVER_COUNT", nodes.getCount());
     driver.addDefine("BATCH_COUNT", appends.getBatchCount() + 1);
+    driver.addDefine("WITH_STAGING", 1);
     driver.addInclude("log_trace.pml");
     return driver;
   }

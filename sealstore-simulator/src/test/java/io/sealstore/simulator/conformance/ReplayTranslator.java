@@ -10,6 +10,7 @@ import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.simulator.oracle.LogOracle.Decision;
 import io.sealstore.transaction.format.BatchEntry;
+import io.sealstore.transaction.format.BatchOrigin;
 import io.sealstore.transaction.format.ConflictSection;
 import io.sealstore.transaction.format.ConflictSection.RecordView;
 import io.sealstore.transaction.format.EntryKind;
@@ -55,7 +56,8 @@ final class ReplayTranslator {
     try {
       for (Decision decision : trace.decisions()) {
         if (decision.entry() != null && EntryKind.of(decision.entry()) == EntryKind.BATCH) {
-          translateBatch(decision.offset(), decision.entry());
+          batch.decodeEntry(decision.entry());
+          batch.getOrigins().forEach(origin -> translateBatch(decision.offset(), origin));
         }
       }
     } catch (OutsideModelException e) {
@@ -64,20 +66,23 @@ final class ReplayTranslator {
     return driver;
   }
 
-  private void translateBatch(long offset, byte[] entry) {
-    batch.decodeEntry(entry);
+  private void translateBatch(long offset, BatchOrigin origin) {
     ConflictSection section = batch.getSection();
     List<List<Outcome>> reports =
-        trace.findSends(Verdicts.class, verdicts -> verdicts.offset() == offset).stream()
+        trace
+            .findSends(
+                Verdicts.class,
+                verdicts -> verdicts.offset() == offset && verdicts.batchId() == origin.batchId())
+            .stream()
             .map(sent -> sent.message().outcomes())
             .distinct()
             .toList();
-    for (int index = 0; index < section.getRecordCount(); index++) {
+    for (int index = 0; index < origin.recordCount(); index++) {
       if (positions.size() == MAX_POSITION) {
         throw new OutsideModelException("the log has too many records");
       }
-      positions.add(Position.pack(offset, index));
-      RecordView record = section.getRecord(index);
+      positions.add(Position.pack(offset, origin.firstIndex() + index));
+      RecordView record = section.getRecord(origin.firstIndex() + index);
       driver.addStatements(formatRecord(section, record));
       driver.addAction("replay_current", positions.size());
       boolean isFirstCopy = replayedIds.add(record.getId());

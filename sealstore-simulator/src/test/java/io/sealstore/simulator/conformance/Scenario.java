@@ -2,6 +2,7 @@ package io.sealstore.simulator.conformance;
 
 import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
 
+import io.sealstore.log.sequencer.StagingSettings;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
@@ -9,6 +10,9 @@ import io.sealstore.protocol.message.LayoutMessage.Accept;
 import io.sealstore.protocol.message.LayoutMessage.Accepted;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import io.sealstore.protocol.message.LogMessage.Acknowledge;
+import io.sealstore.protocol.message.LogMessage.Bind;
+import io.sealstore.protocol.message.LogMessage.BindRequest;
+import io.sealstore.protocol.message.LogMessage.Stage;
 import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.protocol.message.LogMessage.WriteMarkers;
 import io.sealstore.protocol.message.Message;
@@ -33,6 +37,9 @@ import java.util.function.Consumer;
 final class Scenario {
   private static final List<Class<? extends Message>> HELD_TYPES =
       List.of(
+          BindRequest.class,
+          Stage.class,
+          Bind.class,
           Write.class,
           WriteMarkers.class,
           Acknowledge.class,
@@ -54,7 +61,18 @@ final class Scenario {
   }
 
   static Trace recordTrace(long seed, int stripeCount, int spareCount, Consumer<Scenario> script) {
-    try (var cluster = SimulatedCluster.startCluster(seed, createSpec(stripeCount, spareCount))) {
+    return recordTrace(seed, createSpec(stripeCount, spareCount), script);
+  }
+
+  static Trace recordStagedTrace(
+      long seed, int stripeCount, int spareCount, Consumer<Scenario> script) {
+    ClusterSpec spec = createSpec(stripeCount, spareCount);
+    var staging = StagingSettings.ofInterval(Duration.ofMillis(20).toNanos());
+    return recordTrace(seed, spec.withSettings(spec.settings().withStaging(staging)), script);
+  }
+
+  private static Trace recordTrace(long seed, ClusterSpec spec, Consumer<Scenario> script) {
+    try (var cluster = SimulatedCluster.startCluster(seed, spec)) {
       cluster.waitUntil(cluster::isFullyReplicated, RECOVERY_TIMEOUT);
       var scenario = new Scenario(cluster);
       script.accept(scenario);
@@ -66,7 +84,10 @@ final class Scenario {
 
   static Trace recordRandomTrace(long seed) {
     int stripeCount = seed % 3 == 0 ? 2 : 1;
-    return recordTrace(seed, stripeCount, seed % 3 == 1 ? 1 : 0, Scenario::injectRandomFaults);
+    int spareCount = seed % 3 == 1 ? 1 : 0;
+    return seed % 2 == 0
+        ? recordStagedTrace(seed, stripeCount, spareCount, Scenario::injectRandomFaults)
+        : recordTrace(seed, stripeCount, spareCount, Scenario::injectRandomFaults);
   }
 
   /** Sends a few records and a read that needs a barrier, {@code batchCount} times. */

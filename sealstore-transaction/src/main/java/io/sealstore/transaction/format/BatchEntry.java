@@ -8,22 +8,22 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * The entry that holds one batch of a gateway. An instance is a reusable decoder for one shard.
+ * The entry that holds the batches of one or more gateways. An instance is a reusable decoder for
+ * one shard.
  *
  * <pre>
- * header   = u8 version, u8 kind, i64 gatewayIncarnation, i64 batchId, i32 payloadBytes,
- *            conflict section
+ * header   = u8 version, u8 kind, i32 payloadBytes, u16 originCount, origin*, conflict section
+ * origin   = i64 gatewayIncarnation, i64 batchId, u16 recordCount
  * </pre>
  *
  * <p>The fragments are the {@link Payload}.
  */
 public final class BatchEntry {
-  private static final int FIXED_HEADER_BYTES = 2 * Long.BYTES + Integer.BYTES;
+  private static final int FIXED_HEADER_BYTES = Integer.BYTES;
 
   private final ConflictSection section = new ConflictSection();
   private final Payload payload;
-  private long gatewayIncarnation;
-  private long batchId;
+  private List<BatchOrigin> origins = List.of();
   private int fullSizeBytes;
 
   public BatchEntry(BucketRange buckets) {
@@ -32,13 +32,23 @@ public final class BatchEntry {
 
   public static byte[] encode(
       long gatewayIncarnation, long batchId, List<TransactionRecord> records) {
-    int payloadBytes = Payload.computeSizeBytes(records);
-    ByteBuffer section = ConflictSectionWriter.encodeSection(records);
+    var origins = List.of(new BatchOrigin(gatewayIncarnation, batchId, 0, records.size()));
     ByteBuffer output =
-        EntryKind.BATCH.allocateEntry(FIXED_HEADER_BYTES + section.remaining(), payloadBytes);
-    output.putLong(gatewayIncarnation).putLong(batchId).putInt(payloadBytes).put(section);
+        writeHeader(
+            origins,
+            ConflictSectionWriter.encodeSection(records),
+            Payload.computeSizeBytes(records));
     Payload.writeFragments(output, records);
     return output.array();
+  }
+
+  /** Allocates an entry, and returns a buffer that is positioned at its fragments. */
+  static ByteBuffer writeHeader(List<BatchOrigin> origins, ByteBuffer section, int payloadBytes) {
+    int headerBytes =
+        FIXED_HEADER_BYTES + BatchOrigin.computeSizeBytes(origins) + section.remaining();
+    ByteBuffer output = EntryKind.BATCH.allocateEntry(headerBytes, payloadBytes);
+    BatchOrigin.writeOrigins(output.putInt(payloadBytes), origins);
+    return output.put(section);
   }
 
   /**
@@ -48,13 +58,15 @@ public final class BatchEntry {
    */
   public void decodeEntry(byte[] entry) {
     ByteBuffer header = EntryKind.BATCH.getHeaderBody(entry);
-    int sectionEnd = section.decodeSection(entry, header.position() + FIXED_HEADER_BYTES);
+    origins = BatchOrigin.readOrigins(entry, header.position() + FIXED_HEADER_BYTES);
+    int sectionEnd =
+        section.decodeSection(
+            entry, header.position() + FIXED_HEADER_BYTES + BatchOrigin.computeSizeBytes(origins));
     if (sectionEnd != header.limit()) {
       throw new MalformedDataException(
           "sectionEnd=" + sectionEnd + " differs from headerEnd=" + header.limit());
     }
-    gatewayIncarnation = header.getLong();
-    batchId = header.getLong();
+    BatchOrigin.checkRecordCount(origins, section.getRecordCount());
     fullSizeBytes = header.limit() + header.getInt();
     try {
       payload.decodeFragments(entry);
@@ -63,12 +75,8 @@ public final class BatchEntry {
     }
   }
 
-  public long getGatewayIncarnation() {
-    return gatewayIncarnation;
-  }
-
-  public long getBatchId() {
-    return batchId;
+  public List<BatchOrigin> getOrigins() {
+    return origins;
   }
 
   /** Returns the size of the entry with the fragments of all shards. */

@@ -28,6 +28,9 @@ final class CommitBatcher {
   /** While the sequencer is slow, commits wait here, where they form larger batches. */
   private static final int MAX_GRANT_REQUESTS = 4;
 
+  /** The reply to a staged batch is deferred, so that request often lasts until its verdicts. */
+  private static final int MAX_BIND_REQUESTS = 8;
+
   private record Commit(ClientCall call, Submission submission) {}
 
   private final Environment environment;
@@ -37,7 +40,7 @@ final class CommitBatcher {
   private final LogAppender appender;
   private final Pacer pacer;
   private final Deque<Commit> queue = new ArrayDeque<>();
-  private final Long2ObjectHashMap<Batch> writtenBatches = new Long2ObjectHashMap<>();
+  private final Long2ObjectHashMap<Batch> batches = new Long2ObjectHashMap<>();
   private final Counter batchCount;
   private final Counter filteredCount;
   private long queuedBytes;
@@ -55,7 +58,7 @@ final class CommitBatcher {
     this.diskPressure = diskPressure;
     this.appender = new LogAppender(context);
     this.pacer = new Pacer(context, settings.batchIntervalNanos());
-    this.batchCount = environment.getMetrics().getCounter("gateway_batches", "Entries written");
+    this.batchCount = environment.getMetrics().getCounter("gateway_batches", "Batches appended");
     this.filteredCount =
         environment.getMetrics().getCounter("gateway_filtered", "Commits that the filter refused");
     environment.addMessageHandler(Verdicts.class, this::handleVerdicts);
@@ -84,8 +87,10 @@ final class CommitBatcher {
   }
 
   private void startBatches() {
+    int maxRequestCount =
+        queuedBytes < settings.staging().maxBatchBytes() ? MAX_BIND_REQUESTS : MAX_GRANT_REQUESTS;
     while (!queue.isEmpty()
-        && appender.getAwaitingGrantCount() < MAX_GRANT_REQUESTS
+        && appender.getAwaitingGrantCount() < maxRequestCount
         && (queuedBytes >= settings.maxBatchBytes() || pacer.tryStartBatch(queue.size()))) {
       List<Commit> commits =
           new ArrayList<>(Math.min(queue.size(), Position.MAX_RECORDS_PER_ENTRY));
@@ -97,18 +102,33 @@ final class CommitBatcher {
         batchBytes += (int) commits.getLast().call().sizeBytes();
       }
       queuedBytes -= batchBytes;
-      appender.startAppend(new Batch(commits, batchBytes));
+      var batch = new Batch(commits, batchBytes);
+      batches.put(batch.batchId, batch);
+      if (batchBytes < settings.staging().maxBatchBytes()) {
+        appender.startStaging(batch);
+      } else {
+        appender.startAppend(batch);
+      }
     }
   }
 
   private void handleVerdicts(Peer sender, Verdicts verdicts) {
     readers.recordProgress(sender, Position.getSnapshotAt(verdicts.offset()));
-    Batch batch = writtenBatches.remove(verdicts.batchId());
+    Batch batch = batches.get(verdicts.batchId());
     if (batch != null) {
+      batch.outcomes = verdicts.outcomes();
+      completeIfDecided(batch);
+    }
+  }
+
+  /** The verdicts of a staged batch can overtake the reply that says which records they cover. */
+  private void completeIfDecided(Batch batch) {
+    if (batch.outcomes.size() == batch.commits.size()) {
+      batches.remove(batch.batchId);
       appender.completeAppend(batch);
       lastProgressNanos = environment.getNanoTime();
       for (int index = 0; index < batch.commits.size(); index++) {
-        answerCommit(batch.commits.get(index), verdicts.outcomes().get(index), true);
+        answerCommit(batch.commits.get(index), batch.outcomes.get(index), true);
       }
     }
   }
@@ -119,10 +139,11 @@ final class CommitBatcher {
   }
 
   /** One attempt to append a list of commits. */
-  private final class Batch implements LogAppender.Append {
+  private final class Batch implements LogAppender.StagedAppend {
     private final long batchId = environment.createRequestId();
     private final int sizeBytes;
     private List<Commit> commits;
+    private List<Outcome> outcomes = List.of();
 
     Batch(List<Commit> commits, int sizeBytes) {
       this.commits = commits;
@@ -139,33 +160,51 @@ final class CommitBatcher {
     }
 
     @Override
+    public int getRecordCount() {
+      return commits.size();
+    }
+
+    @Override
     public int getEntryBytes() {
       return sizeBytes;
     }
 
     @Override
     public byte[] createEntry(Grant grant) {
-      @Nullable Outcome[] refusals =
-          FilterFormat.decodeRefusals(grant.filterOutput(), commits.size());
-      List<Commit> passedCommits = new ArrayList<>(commits.size());
+      handleFilterOutput(grant.filterOutput());
+      return createStagedEntry();
+    }
+
+    @Override
+    public byte[] createStagedEntry() {
       List<TransactionRecord> transactions = new ArrayList<>(commits.size());
+      for (Commit commit : commits) {
+        transactions.add(commit.submission().transaction());
+      }
+      return BatchEntry.encode(environment.getSelf().incarnation(), batchId, transactions);
+    }
+
+    @Override
+    public void handleFilterOutput(byte[] output) {
+      @Nullable Outcome[] refusals = FilterFormat.decodeRefusals(output, commits.size());
+      List<Commit> passedCommits = new ArrayList<>(commits.size());
       for (int index = 0; index < commits.size(); index++) {
         Commit commit = commits.get(index);
         Outcome refusal = refusals[index];
         if (refusal == null) {
           passedCommits.add(commit);
-          transactions.add(commit.submission().transaction());
         } else {
           filteredCount.increment();
           answerCommit(commit, refusal, false);
         }
       }
       commits = passedCommits;
-      if (!commits.isEmpty()) {
+      if (commits.isEmpty()) {
+        batches.remove(batchId);
+      } else {
         batchCount.increment();
-        writtenBatches.put(batchId, this);
+        completeIfDecided(this);
       }
-      return BatchEntry.encode(environment.getSelf().incarnation(), batchId, transactions);
     }
 
     /** The gateway admits no new commit now, so the reserve takes only those in flight. */
@@ -177,7 +216,7 @@ final class CommitBatcher {
     /** The lost entry may still be in the log, so the filter must not refuse these copies. */
     @Override
     public void handleLoss() {
-      writtenBatches.remove(batchId);
+      batches.remove(batchId);
       for (Commit commit : commits.reversed()) {
         Submission first = commit.submission();
         var copy = new Submission(first.transaction(), true, first.priority(), first.contention());

@@ -2,6 +2,8 @@ package io.sealstore.transaction.gateway;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
+import io.sealstore.log.sequencer.StagingSettings;
+
 /**
  * The sizes and intervals of a gateway.
  *
@@ -11,9 +13,22 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
  * @param maxInFlightBytes the memory that admitted requests may hold
  */
 public record GatewaySettings(
-    long batchIntervalNanos, long barrierIntervalNanos, int maxBatchBytes, long maxInFlightBytes) {
+    long batchIntervalNanos,
+    long barrierIntervalNanos,
+    int maxBatchBytes,
+    long maxInFlightBytes,
+    StagingSettings staging) {
 
   public static final GatewaySettings DEFAULT =
       new GatewaySettings(
-          MICROSECONDS.toNanos(1000), MICROSECONDS.toNanos(1000), 256 << 10, 64 << 20);
+          MICROSECONDS.toNanos(1000),
+          MICROSECONDS.toNanos(1000),
+          256 << 10,
+          64 << 20,
+          StagingSettings.OFF);
+
+  public GatewaySettings withStaging(StagingSettings newStaging) {
+    return new GatewaySettings(
+        batchIntervalNanos, barrierIntervalNanos, maxBatchBytes, maxInFlightBytes, newStaging);
+  }
 }

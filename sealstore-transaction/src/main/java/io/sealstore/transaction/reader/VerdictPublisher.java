@@ -4,8 +4,11 @@ import io.sealstore.protocol.message.ReaderMessage.PollReader;
 import io.sealstore.protocol.message.ReaderMessage.Verdicts;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.transaction.format.BatchOrigin;
 import io.sealstore.transaction.replay.Replayer;
 import java.util.IdentityHashMap;
+import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /** Sends the verdicts of a batch to the gateway that appended it, if that gateway subscribed. */
@@ -22,9 +25,13 @@ final class VerdictPublisher {
 
   /** Publishes the verdicts of the batch that {@code replayer} applied last, at {@code offset}. */
   void publishVerdicts(Replayer replayer, long offset) {
-    Peer gateway = peersByIncarnation.get(replayer.getGatewayIncarnation());
-    if (gateway != null) {
-      gateway.send(new Verdicts(replayer.getBatchId(), offset, replayer.collectOutcomes()));
+    List<Outcome> outcomes = null;
+    for (BatchOrigin origin : replayer.getOrigins()) {
+      Peer gateway = peersByIncarnation.get(origin.gatewayIncarnation());
+      if (gateway != null) {
+        outcomes = outcomes != null ? outcomes : replayer.collectOutcomes();
+        gateway.send(new Verdicts(origin.batchId(), offset, origin.selectRange(outcomes)));
+      }
     }
   }
 

@@ -43,6 +43,11 @@ public final class ConflictFilter implements GrantFilter {
   /** The most recent hole for each value of {@code offset % HOLE_TABLE_SIZE}. */
   private final long[] holeOffsets = new long[HOLE_TABLE_SIZE];
 
+  /** Merged requests share an offset, so the indexes of one continue those of the previous. */
+  private long lastOffset;
+
+  private int nextIndex;
+
   public ConflictFilter(Environment environment, ReplayFormat format, HotKeys hotKeys) {
     Metrics metrics = environment.getMetrics();
     this.writes = new ConflictTable(format, GENERATION_COUNT);
@@ -65,12 +70,18 @@ public final class ConflictFilter implements GrantFilter {
     }
     writes.prefetchRows(section);
     reservations.removeExpiredReservations();
+    if (offset != lastOffset
+        || nextIndex + section.getRecordCount() > Position.MAX_RECORDS_PER_ENTRY) {
+      lastOffset = offset;
+      nextIndex = 0;
+    }
     List<Refusal> refusals = new ArrayList<>();
     for (int index = 0; index < section.getRecordCount(); index++) {
-      Outcome refusal =
-          filterRecord(section, index, Position.pack(offset, index - refusals.size()));
+      Outcome refusal = filterRecord(section, index, Position.pack(offset, nextIndex));
       if (refusal != null) {
         refusals.add(new Refusal(index, refusal));
+      } else {
+        nextIndex++;
       }
     }
     return new Decision(

@@ -12,6 +12,7 @@ import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.format.BatchEntry;
+import io.sealstore.transaction.format.BatchOrigin;
 import io.sealstore.transaction.format.ConflictSection;
 import io.sealstore.transaction.format.ConflictSection.RecordView;
 import io.sealstore.transaction.format.MutationSink;
@@ -103,14 +104,9 @@ public final class Replayer {
     return outcomes.size();
   }
 
-  /** Returns the incarnation of the gateway that appended the last batch. */
-  public long getGatewayIncarnation() {
-    return batch.getGatewayIncarnation();
-  }
-
-  /** Returns the gateway's id of the last batch. */
-  public long getBatchId() {
-    return batch.getBatchId();
+  /** Returns the gateways that submitted the records of the last batch. */
+  public List<BatchOrigin> getOrigins() {
+    return batch.getOrigins();
   }
 
   /** Returns the outcome of each record of the last batch. */

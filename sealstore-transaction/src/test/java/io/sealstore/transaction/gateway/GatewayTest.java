@@ -273,7 +273,11 @@ class GatewayTest {
   private void sendVerdicts() {
     Write write = writes.getLast();
     replayer.applyBatch(write.offset(), write.entry(), (_, _, _, _, _, _, _) -> {});
-    sendFromLog(new Verdicts(replayer.getBatchId(), write.offset(), replayer.collectOutcomes()));
+    sendFromLog(
+        new Verdicts(
+            replayer.getOrigins().getFirst().batchId(),
+            write.offset(),
+            replayer.collectOutcomes()));
   }
 
   private void sendFromLog(Message message) {

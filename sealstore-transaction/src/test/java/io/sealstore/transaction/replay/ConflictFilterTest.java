@@ -41,6 +41,22 @@ class ConflictFilterTest {
   private long lastOffset;
 
   @Test
+  void continuesIndexesOfRequestsThatShareOffset() {
+    Outcome refusal = null;
+    for (TransactionRecord record :
+        List.of(
+            createUpdate(1, 0, OTHER_SEAT), createUpdate(2, 0, SEAT), createUpdate(3, 0, SEAT))) {
+      byte[] input =
+          FilterFormat.encodeInput(
+              List.of(new Submission(record, false, Priority.NORMAL, Contention.NONE)));
+      refusal = FilterFormat.decodeRefusals(filter.filterRequest(1, input).output(), 1)[0];
+    }
+
+    assertThat(refusal)
+        .isEqualTo(new Outcome(Verdict.CONFLICT, Position.pack(1, 1), SEAT.getHash()));
+  }
+
+  @Test
   void predictsReplayIncludingPositionsAfterRefusals() {
     List<TransactionRecord> records =
         List.of(

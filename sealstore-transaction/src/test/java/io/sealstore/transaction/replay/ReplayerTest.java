@@ -18,6 +18,7 @@ import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.format.BatchEntry;
+import io.sealstore.transaction.format.BatchOrigin;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -42,8 +43,7 @@ class ReplayerTest {
         .containsExactly(
             new Outcome(Verdict.COMMITTED, Position.pack(1, 0), 0),
             new Outcome(Verdict.CONFLICT, Position.pack(1, 0), SEAT.getHash()));
-    assertThat(shard.replayer.getGatewayIncarnation()).isEqualTo(1);
-    assertThat(shard.replayer.getBatchId()).isEqualTo(1);
+    assertThat(shard.replayer.getOrigins()).extracting(BatchOrigin::batchId).containsExactly(1L);
   }
 
   @Test

@@ -1,0 +1,59 @@
+package io.sealstore.log.sequencer;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.sealstore.log.OnDemandTimer;
+import io.sealstore.protocol.message.LogMessage.Bound;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Peer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+
+/**
+ * Holds back each {@link Bound} until it can share a packet. Without a refusal, a gateway needs it
+ * only to detect a lost entry or lost verdicts.
+ */
+final class DeferredReplies {
+  private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(20);
+
+  private record Pending(long deadlineNanos, List<Bound> replies) {}
+
+  private final Environment environment;
+  private final SequencedMap<Peer, Pending> pendingByPeer = new LinkedHashMap<>();
+  private final OnDemandTimer timer;
+
+  DeferredReplies(Environment environment) {
+    this.environment = environment;
+    this.timer = new OnDemandTimer(environment, this::sendOverdueReplies);
+  }
+
+  void addReply(Peer peer, Bound reply) {
+    pendingByPeer
+        .computeIfAbsent(
+            peer, _ -> new Pending(environment.getNanoTime() + MAX_DELAY_NANOS, new ArrayList<>()))
+        .replies()
+        .add(reply);
+    timer.arm(MAX_DELAY_NANOS);
+  }
+
+  void sendReplies(Peer peer) {
+    Pending pending = pendingByPeer.remove(peer);
+    if (pending != null) {
+      pending.replies().forEach(peer::send);
+    }
+  }
+
+  private void sendOverdueReplies() {
+    while (!pendingByPeer.isEmpty()) {
+      var oldest = pendingByPeer.firstEntry();
+      long remainingNanos = oldest.getValue().deadlineNanos() - environment.getNanoTime();
+      if (remainingNanos > 0) {
+        timer.arm(remainingNanos);
+        return;
+      }
+      sendReplies(oldest.getKey());
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package io.sealstore.log.sequencer;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * What the sequencer knows about one gateway incarnation that stages batches. One batch that does
+ * not reach the replicas turns the whole merged entry into a hole, and the sequencer cannot tell
+ * which. So each gateway of that entry gets offsets of its own for a random time, which doubles for
+ * the gateway that fails whenever it returns.
+ */
+final class StagingGateway {
+  private static final long MIN_EXCLUSION_NANOS = MILLISECONDS.toNanos(50);
+  private static final long MAX_EXCLUSION_NANOS = SECONDS.toNanos(10);
+  private static final long PROBATION_NANOS = SECONDS.toNanos(1);
+
+  private long lastRequestId = Long.MIN_VALUE;
+  private long exclusionNanos;
+  private long exclusionEndNanos = Long.MIN_VALUE;
+
+  /** Rules 1 and 9: the filter could refuse a duplicate while the original commits. */
+  boolean tryAcceptRequest(long requestId) {
+    boolean isNew = requestId > lastRequestId;
+    lastRequestId = Math.max(lastRequestId, requestId);
+    return isNew;
+  }
+
+  boolean isExcluded(long nowNanos) {
+    return nowNanos < exclusionEndNanos;
+  }
+
+  void recordHole(long nowNanos, RandomGenerator random) {
+    if (!isExcluded(nowNanos)) {
+      exclusionNanos =
+          nowNanos < exclusionEndNanos + PROBATION_NANOS
+              ? Math.min(2 * exclusionNanos, MAX_EXCLUSION_NANOS)
+              : MIN_EXCLUSION_NANOS;
+      exclusionEndNanos = nowNanos + random.nextLong(exclusionNanos, 3 * exclusionNanos);
+    }
+  }
+}

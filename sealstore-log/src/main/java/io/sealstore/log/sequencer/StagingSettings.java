@@ -1,0 +1,23 @@
+package io.sealstore.log.sequencer;
+
+/**
+ * Which batches a gateway sends to a stripe before they have an offset.
+ *
+ * @param maxBatchBytes a gateway stages the batches below this size, and writes the others itself
+ * @param intervalNanos the minimum time between two rounds of binds of a busy sequencer
+ */
+public record StagingSettings(int maxBatchBytes, long intervalNanos) {
+  /**
+   * Staging saves a hop and most packets, and a paused gateway leaves no hole. It is off until it
+   * has been compared on separate machines. It pays with many gateways, and costs empty entries
+   * with few. See journal/append-path.md.
+   */
+  public static final StagingSettings OFF = new StagingSettings(0, 0);
+
+  /** Full batches come from bulk loads, which must spread over all stripes. */
+  private static final int MAX_BATCH_BYTES = 256 << 10;
+
+  public static StagingSettings ofInterval(long intervalNanos) {
+    return new StagingSettings(MAX_BATCH_BYTES, intervalNanos);
+  }
+}
