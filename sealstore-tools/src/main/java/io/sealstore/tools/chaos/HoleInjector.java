@@ -81,7 +81,7 @@ public final class HoleInjector implements AutoCloseable {
 
   /** The first hole stops all commits, so this program's own start-up would count in the gap. */
   private void warmUp() throws IOException, InterruptedException {
-    takeOffsets(fetchLayout(layoutNodeIds.getFirst()), WARM_UP_OFFSET_COUNT);
+    takeOffsets(fetchLayout(layoutNodeIds.getFirst()), WARM_UP_OFFSET_COUNT, /* entryBytes= */ 0);
     receiveMessages(WARM_UP_OFFSET_COUNT, Filled.class);
   }
 
@@ -90,7 +90,7 @@ public final class HoleInjector implements AutoCloseable {
     String sequencerId = layout.sequencer().nodeId();
     ProcessHandle sequencer = cluster.getNodeProcess(sequencerId).findProcess().orElseThrow();
     long startNanos = System.nanoTime();
-    List<Grant> grants = takeOffsets(layout, holeCount);
+    List<Grant> grants = takeOffsets(layout, holeCount, ANNOUNCED_ENTRY_BYTES);
     Thread.sleep(LATER_WRITE_MILLIS);
     long setUpMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     sequencer.destroyForcibly();
@@ -112,12 +112,12 @@ public final class HoleInjector implements AutoCloseable {
         .formatted(layout.epoch(), grants.size(), setUpMillis);
   }
 
-  private List<Grant> takeOffsets(Layout layout, int count)
+  private List<Grant> takeOffsets(Layout layout, int count, int entryBytes)
       throws IOException, InterruptedException {
     sendRequests(
         layout.sequencer().nodeId(),
         count,
-        id -> new GrantRequest(layout.epoch(), 1, id, ANNOUNCED_ENTRY_BYTES, new byte[0]));
+        id -> new GrantRequest(layout.epoch(), 1, id, entryBytes, new byte[0]));
     return receiveMessages(count, Grant.class);
   }
 
