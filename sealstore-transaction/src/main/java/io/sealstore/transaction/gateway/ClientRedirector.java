@@ -11,16 +11,19 @@ import io.sealstore.protocol.message.ClientMessage.Pong;
 import io.sealstore.protocol.message.ClientMessage.Redirect;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * Sends this gateway's clients to other gateways while it is slow or refuses requests and they do
- * not. If the whole cluster is overloaded, no gateway is better and no client reconnects. A round
- * is one window of the {@link DelayMonitor}. See journal/gateway-failover.md.
+ * Sends this gateway's clients to other gateways while it is slow or refuses requests and most of
+ * them do not. If the whole cluster is overloaded or noisy, no client reconnects. A round is one
+ * window of the {@link DelayMonitor}. See journal/gateway-failover.md.
  */
 final class ClientRedirector {
   /** A smaller delay, or difference between two delays, is of no consequence. */
@@ -29,28 +32,32 @@ final class ClientRedirector {
   private static final int SLOWNESS_FACTOR = 3;
   private static final int MAX_PINGS_PER_ROUND = 8;
 
-  /** A round redirects this fraction of the clients, and twice as many as the one before it. */
+  /** This gateway is judged by the best of its last rounds, and others by the mean of theirs. */
+  private static final int EVIDENCE_ROUND_COUNT = 3;
+
+  private static final int HISTORY_ROUND_COUNT = 8;
+
+  /** The first round redirects this fraction of the clients, and each next one twice as many. */
   private static final int INITIAL_SHARE_DIVISOR = 8;
 
-  /** Bounds the TLS handshakes that a round causes at one gateway. */
-  private static final int MAX_REDIRECTS_PER_TARGET = 512;
+  /** Per round. A TLS handshake takes 1 to 2 ms of the target's event loop. */
+  private static final int MAX_REDIRECTS_PER_TARGET = 64;
 
   /** How long this gateway counts as slow. Within this time a client closes its old connection. */
   private static final long HOLD_NANOS = SECONDS.toNanos(4);
-
-  private record Candidate(String gatewayId, long delayNanos) {}
 
   private final NodeContext context;
   private final Environment environment;
   private final AdmissionControl admission;
   private final DelayMonitor delayMonitor;
   private final Counter redirectCount;
-  private final Map<Long, String> gatewayIdsByPingId = new HashMap<>();
-  private final List<Candidate> candidates = new ArrayList<>();
-  private long previousDelayNanos;
-  private boolean wasOverloaded;
+  private final Map<Long, String> gatewayIdsByPingId = new LinkedHashMap<>();
+  private final Map<Long, Pong> pongsByPingId = new HashMap<>();
+  private final Deque<Long> recentDelaysNanos = new ArrayDeque<>();
+  private long meanDelayNanos;
+  private int overloadedRoundCount;
   private long slowUntilNanos = Long.MIN_VALUE;
-  private int shareDivisor = INITIAL_SHARE_DIVISOR;
+  private int previousRedirectCount;
 
   ClientRedirector(NodeContext context, AdmissionControl admission) {
     this.context = context;
@@ -74,7 +81,9 @@ final class ClientRedirector {
         isHealthy,
         isHealthy && !isSlow() && !admission.isOverloaded(),
         // When all gateways become slow at once, another's median can rise before this one's.
-        Math.max(delayMonitor.getDelayNanos(), delayMonitor.getLastSampleNanos()));
+        Math.max(
+            meanDelayNanos,
+            Math.max(delayMonitor.getDelayNanos(), delayMonitor.getLastSampleNanos())));
   }
 
   private boolean isSlow() {
@@ -82,77 +91,86 @@ final class ClientRedirector {
   }
 
   private void handlePong(Pong pong) {
-    String gatewayId = gatewayIdsByPingId.remove(pong.requestId());
-    if (gatewayId != null && pong.hasSpareCapacity()) {
-      candidates.add(new Candidate(gatewayId, pong.delayNanos()));
+    if (gatewayIdsByPingId.containsKey(pong.requestId())) {
+      pongsByPingId.put(pong.requestId(), pong);
     }
   }
 
-  /** The candidates answered between two windows, and both windows must be worse than they are. */
   private void finishRound() {
     long delayNanos = delayMonitor.getDelayNanos();
-    boolean isOverloaded = admission.isOverloaded();
+    recentDelaysNanos.addFirst(delayNanos);
+    if (recentDelaysNanos.size() > HISTORY_ROUND_COUNT) {
+      recentDelaysNanos.removeLast();
+    }
+    meanDelayNanos = recentDelaysNanos.stream().reduce(0L, Long::sum) / recentDelaysNanos.size();
+    overloadedRoundCount = admission.isOverloaded() ? overloadedRoundCount + 1 : 0;
     redirectToBetterGateways(
-        Math.min(previousDelayNanos, delayNanos), wasOverloaded && isOverloaded);
-    previousDelayNanos = delayNanos;
-    wasOverloaded = isOverloaded;
-    candidates.clear();
+        Collections.min(recentDelaysNanos.stream().limit(EVIDENCE_ROUND_COUNT).toList()));
+    pongsByPingId.clear();
     gatewayIdsByPingId.clear();
-    if (delayNanos > TOLERATED_DELAY_NANOS || isOverloaded) {
+    if (delayNanos > TOLERATED_DELAY_NANOS || overloadedRoundCount > 0) {
       pingGateways();
     }
   }
 
-  private void redirectToBetterGateways(long delayNanos, boolean isOverloaded) {
+  private void redirectToBetterGateways(long delayNanos) {
     List<String> targetIds =
-        findCandidatesBelow(
+        findMajorityBelow(
             Math.max(
                 (delayNanos - 2 * TOLERATED_DELAY_NANOS) / SLOWNESS_FACTOR,
-                isOverloaded ? TOLERATED_DELAY_NANOS : 0));
+                overloadedRoundCount >= EVIDENCE_ROUND_COUNT ? TOLERATED_DELAY_NANOS : 0));
     if (targetIds.isEmpty()) {
-      shareDivisor = INITIAL_SHARE_DIVISOR;
+      previousRedirectCount = 0;
       if (isSlow()) {
         // Without its clients a slow gateway has little delay, but they must not return yet.
-        targetIds = findCandidatesBelow(delayNanos - TOLERATED_DELAY_NANOS);
+        targetIds = findMajorityBelow(delayNanos - TOLERATED_DELAY_NANOS);
       }
     }
     if (!targetIds.isEmpty()) {
       slowUntilNanos = environment.getNanoTime() + HOLD_NANOS;
       redirectClients(targetIds);
-      shareDivisor = Math.max(1, shareDivisor / 2);
     }
   }
 
-  private List<String> findCandidatesBelow(long delayNanos) {
-    return candidates.stream()
-        .filter(candidate -> candidate.delayNanos() < delayNanos)
-        .map(Candidate::gatewayId)
-        .toList();
+  /** A minority is no evidence: of many gateways with noisy delays, one is always fast. */
+  private List<String> findMajorityBelow(long delayNanos) {
+    List<String> gatewayIds = new ArrayList<>();
+    gatewayIdsByPingId.forEach((pingId, gatewayId) -> {
+      Pong pong = pongsByPingId.get(pingId);
+      if (pong != null && pong.hasSpareCapacity() && pong.delayNanos() < delayNanos) {
+        gatewayIds.add(gatewayId);
+      }
+    });
+    return 2 * gatewayIds.size() > pongsByPingId.size() ? gatewayIds : List.of();
   }
 
+  /** Uses as few targets as possible, because the clients of one machine can share packets. */
   private void redirectClients(List<String> targetIds) {
     long nowNanos = environment.getNanoTime();
     List<ClientSession> sessions = new ArrayList<>(admission.getSessions());
     sessions.removeIf(session -> nowNanos < session.nextRedirectNanos);
     Collections.shuffle(sessions, environment.getRandom());
+    int initialCount =
+        Math.min(Math.ceilDiv(sessions.size(), INITIAL_SHARE_DIVISOR), MAX_REDIRECTS_PER_TARGET);
     int count =
         Math.min(
-            Math.ceilDiv(sessions.size(), shareDivisor),
-            MAX_REDIRECTS_PER_TARGET * targetIds.size());
+            Math.max(initialCount, 2 * previousRedirectCount),
+            Math.min(sessions.size(), MAX_REDIRECTS_PER_TARGET * targetIds.size()));
     for (int index = 0; index < count; index++) {
       ClientSession session = sessions.get(index);
       session.nextRedirectNanos = nowNanos + HOLD_NANOS;
-      session.client.send(
-          new Redirect(environment.createRequestId(), targetIds.get(index % targetIds.size())));
+      String targetId = targetIds.get(index / MAX_REDIRECTS_PER_TARGET);
+      session.client.send(new Redirect(environment.createRequestId(), targetId));
     }
+    previousRedirectCount = count;
     redirectCount.add(count);
   }
 
+  /** Asks the next gateways of the cluster file, so each gateway keeps to targets of its own. */
   private void pingGateways() {
     List<String> gatewayIds = new ArrayList<>(context.topology().getNodeIds(Role.GATEWAY));
-    gatewayIds.remove(environment.getSelf().nodeId());
-    Collections.shuffle(gatewayIds, environment.getRandom());
-    for (String gatewayId : gatewayIds.stream().limit(MAX_PINGS_PER_ROUND).toList()) {
+    Collections.rotate(gatewayIds, -gatewayIds.indexOf(environment.getSelf().nodeId()));
+    for (String gatewayId : gatewayIds.stream().skip(1).limit(MAX_PINGS_PER_ROUND).toList()) {
       long pingId = environment.createRequestId();
       gatewayIdsByPingId.put(pingId, gatewayId);
       environment.getPeer(gatewayId).send(new Ping(pingId));
