@@ -41,7 +41,7 @@ Staggering needs no messages. Every reader knows each shard's last start from th
 the later shards' deadlines. A grid of `logBytes mod B` was rejected, because B changes and the error grows with the log.
 
 A chunk holds what the last millisecond of the log has earned, from 32 to 256 KiB, so a slow link gets small entries. A
-step builds at most two. At the 4M records/s of [checkpoints.md](checkpoints.md) that is 0.07 ms for a small chunk and
+step builds at most two unless the checkpoint is late. At the 4M records/s of [checkpoints.md](checkpoints.md) that is 0.07 ms for a small chunk and
 0.6 ms for a full one; the steps were not timed. Readers were never sent chunk bytes: their fragments have tags that only
 a restore asks for.
 
@@ -62,6 +62,11 @@ a restore asks for.
   waits for the trim, and disks that limit the interval are trimmed without delay.
 - **Then it started the newer shards before the oldest**, because they have more chunks ahead of them. A shard now also
   starts if any later one must.
+- **The bounds on a step starved the writer.** The next run at 40M records was offered far more than the machine could
+  commit (195,000 commits/s). The checkpoints started in time, but each got 25 to 35 MB/s where it needed about 70, and the
+  disks were full twice in 200 s, for a few seconds each. The cluster recovered and the audit passed. The inferred cause is
+  two chunks per step and 64 pending ones, on a reader with long steps and a lag; the two were not told apart. A late
+  checkpoint may now write 16 per step, and 512 may be pending.
 
 ## Repair and restore
 

@@ -13,13 +13,20 @@ final class CheckpointPacer {
   /** Bounds the burst after a stall. What it cuts off is spread over the rest of the window. */
   private static final int MAX_CREDIT_CHUNKS = 2;
 
+  /** An overloaded reader has few, long steps. With the usual bound it would let the disks fill. */
+  private static final int MAX_LATE_CREDIT_CHUNKS = 16;
+
+  /** A checkpoint is late when it needs this multiple of the even pace. */
+  private static final double LATE_SPEEDUP = 1.25;
+
   /** Bounds the pace of a late checkpoint, as a multiple of the even pace. */
   private static final double MAX_SPEEDUP = 3;
 
   /** Each later commit waits for the unreleased chunks, so an unpaced checkpoint keeps few. */
   private static final int MAX_UNPACED_PENDING_CHUNKS = 4;
 
-  private static final int MAX_PENDING_CHUNKS = 64;
+  /** A chunk is pending until this reader replays it, which can take a second under overload. */
+  private static final int MAX_PENDING_CHUNKS = 512;
 
   private final CheckpointSettings settings;
   private final CheckpointWriter writer;
@@ -28,6 +35,7 @@ final class CheckpointPacer {
   private long creditedNanos;
   private long creditedLogBytes;
   private double creditBytes;
+  private int maxCreditChunks = MAX_CREDIT_CHUNKS;
 
   CheckpointPacer(CheckpointSettings settings, CheckpointWriter writer, long nowNanos) {
     this.settings = settings;
@@ -57,7 +65,8 @@ final class CheckpointPacer {
     double pace = Math.clamp(requiredPace, evenPace, MAX_SPEEDUP * evenPace);
     double idleBytes = (nowNanos - creditedNanos) / 1e9 * settings.minBytesPerSecond();
     creditBytes += Math.max(idleBytes, pace * (growthBytes - creditedLogBytes));
-    creditBytes = Math.min(creditBytes, MAX_CREDIT_CHUNKS * settings.chunkBytes());
+    maxCreditChunks = pace > LATE_SPEEDUP * evenPace ? MAX_LATE_CREDIT_CHUNKS : MAX_CREDIT_CHUNKS;
+    creditBytes = Math.min(creditBytes, maxCreditChunks * settings.chunkBytes());
     creditedNanos = nowNanos;
     creditedLogBytes = growthBytes;
   }
@@ -67,7 +76,7 @@ final class CheckpointPacer {
     if (isUnpaced && writer.getPendingCount() < MAX_UNPACED_PENDING_CHUNKS) {
       creditBytes = Math.max(creditBytes, settings.chunkBytes());
     }
-    for (int count = 0; count < MAX_CREDIT_CHUNKS && canWriteChunk(); count++) {
+    for (int count = 0; count < maxCreditChunks && canWriteChunk(); count++) {
       long writtenBytes = writer.getWrittenBytes();
       writer.writeChunk((int) Math.min(creditBytes, settings.chunkBytes()));
       creditBytes -= writer.getWrittenBytes() - writtenBytes;

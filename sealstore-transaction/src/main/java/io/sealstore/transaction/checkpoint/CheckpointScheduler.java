@@ -99,6 +99,10 @@ final class CheckpointScheduler {
         "checkpoint_interval_bytes",
         "Growth of the log between two checkpoints",
         () -> cycle.intervalBytes());
+    metrics.setGauge(
+        "checkpoint_pending_chunks",
+        "Chunks that are appended but not replayed",
+        appender::getPendingCount);
     resetTurn();
   }
 
