@@ -66,7 +66,10 @@ a restore asks for.
   commit (195,000 commits/s). The checkpoints started in time, but each got 25 to 35 MB/s where it needed about 70, and the
   disks were full twice in 200 s, for a few seconds each. The cluster recovered and the audit passed. The inferred cause is
   two chunks per step and 64 pending ones, on a reader with long steps and a lag; the two were not told apart. A late
-  checkpoint may now write 16 per step, and 512 may be pending.
+  checkpoint may now write 16 per step, and 512 may be pending. That change has not been run at 40M records.
+
+With all of these, three replicas on a tmpfs of 7,000 MiB took 93,000 commits/s for 110 s (scale 0.05, two shards). They
+used at most 4,345 MiB, and no disk was ever full.
 
 ## Repair and restore
 
