@@ -177,6 +177,25 @@ Removing parts of the work from `ReplayBenchmark 2 2000 true`, at about 850 ns p
 | Batches of 256 writes instead of 64 | -3.0, -3.4, -1.3, -0.5% | No: hardly above the noise, and most entries are smaller |
 | Insert into a hash table in one pass, after checking its last slots | The insertion grew from 9% to 19% of a load's profile | No: the check is a cache miss |
 
+**The whole round, on an idle machine.** [benchmarks.md](../docs/benchmarks.md#readers) has the method and the new figures.
+The commit before the round (dd4ba8f) ran alternately for the restarts, and once for the rest. The newer commit also has other
+changes, among them a young generation of 320 MB instead of 128, which adds about 200 MB to the table above.
+
+| | Before | After |
+|---|---|---|
+| Restore of 20M records | 15.0, 13.9, 13.2 s | 8.8, 8.0, 8.6 s |
+| Replay after it | 694k, 661k, 696k transactions/s | 663k, 758k, 696k |
+| Process after the restart | 5.4 to 5.5 GB | 4.3 GB |
+| Commits/s at 4M and at 40M records | 286k, 231k | 308k, 297k |
+| Catch-up from 5M behind | 680k/s | 709k/s |
+| Load of 36M records | 17.4 s | 18.5 s |
+
+So restore and memory gained, and the load and the catch-up did not. The 36 to 44% of conflict replay are about a tenth of a
+reader's work per transaction, and the shared prefix spends most of that. The populating thread did not help the load there,
+probably because that machine's memory had been touched before. **Two targets are missed:** catch-up is 2.6 times the
+append rate instead of 3 when the cluster runs at its peak, and the process is 1.65 times its data with one shard and 1.94
+with two, instead of 1.5. About 1.7 GB per reader do not depend on the data: undo log, tombstones, replay tables, young
+generation and JVM. Not tried: skipping the undo log while a reader is far behind, and a smaller undo log for small shards.
 
 ## A parallel apply, against two shards
 
