@@ -106,6 +106,15 @@ that can recover (reasoned). So a stopping node now stays, within its 3 s limit,
 and the controller completes that group at once. The symptom then occurred in 0 of 600 seeds. That the original failure
 had this cause is an inference.
 
+## 5,000 holes on real processes
+
+The sequencer fills a hole after 25 ms, so holes reach a failover only if it dies first. `HoleInjector` announces entries
+of 8 MB, for which the sequencer waits 400 ms longer, and kills it 10 ms after the last grant. The first version measured
+gaps of 418 and 464 ms on an oversubscribed machine. We suspected its own cold code, which runs while commits already
+wait, so it now takes 2,000 offsets before the benchmark and reports its share of the gap, about 30 ms. That warm-up at
+first announced large entries too and never got its `Filled` messages, probably because an idle sequencer triples the
+timeout, which then exceeds the 1 s of the stall detector.
+
 ## Where a failover's time goes
 
 Gaps of 250-260 ms after a killed sequencer were measured on an oversubscribed machine. On a quiet 32-core virtual machine

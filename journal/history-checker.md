@@ -83,3 +83,11 @@ acknowledged commits. They found no anomaly, no difference between replicas, no 
 invariant. That is a small sample, at 60 to 1,000 commits/s: the runs shared 18 cores with other work, at load averages
 of 25 to 110. Their timings say little about the product. Outside full restarts, the longest commit gap was 2.9 s, when
 the sequencer was killed in the first round of a new cluster with f=2, and the new epoch took 1.9 s to decide.
+
+## Chaos at a high rate
+
+Raising the recorded workload to 512 clients and a limit of 40,000/s gave 1,500 commits/s and twice as many aborts, because
+of its hot partitions. So `--onsale-rate` adds an unrecorded load with its own audit. Two runs on a shared, busy machine
+passed: four rounds at 17,900 commits/s, and three at 68,200 with a longest gap of 438 ms. Neither had a timeout or an
+unknown outcome in `onsale`. Rounds are few at such rates: the comparison of the log before a checkpoint took about 17 s,
+and the repair of a replacement replica through the proxies 25-35 s.

@@ -114,7 +114,7 @@ other runs had several faults and 3,600 and 34,000 refusals, none of them visibl
 gateways at 120,000 commits/s caused lasting refusals with the backoff, and none in three runs with the queue at 78,000 to
 102,000, which is not the same load. In that run with the backoff, the gaps of a killed, paused and slow gateway were
 102, 164 and 192 ms, and the objective was not met during any of them. A slow gateway keeps its clients, also with three
-gateways; moving them was not built.
+gateways; moving them was [built later](gateway-failover.md).
 
 ## The load generator sustained its own overload
 
