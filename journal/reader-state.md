@@ -194,7 +194,7 @@ So restore and memory gained, and the load and the catch-up did not. The 36 to 4
 reader's work per transaction, and the shared prefix spends most of that. The populating thread did not help the load there,
 probably because that machine's memory had been touched before. **Two targets are missed:** catch-up is 2.6 times the
 append rate instead of 3 when the cluster runs at its peak, and the process is 1.65 times its data with one shard and 1.94
-with two, instead of 1.5. About 1.7 GB per reader do not depend on the data: undo log, tombstones, replay tables, young
+with two, instead of 1.5. By these two runs, about 1.4 GB per reader do not depend on the data: undo log, tombstones, replay tables, young
 generation and JVM. Not tried: skipping the undo log while a reader is far behind, and a smaller undo log for small shards.
 
 ## A parallel apply, against two shards
