@@ -122,6 +122,9 @@ final class AppendPathBenchmark {
 
   /** The messages that one event sends on one link share a packet. */
   private void countMessage(Transmission sent) {
+    if (sent.senderId().equals(sent.receiverId())) {
+      return;
+    }
     countsByName.merge(sent.message().getClass().getSimpleName(), 1L, Long::sum);
     Long nowNanos = simulation.getNanoTime();
     if (!nowNanos.equals(
