@@ -22,5 +22,6 @@ fault benchmark test it, but its constants were not tuned against alternatives.
   grantee is suspended for twice its timeout, which limits the share of time for which it can stall the others.
 - The timeout applies as it is only if the stripe has completed a later offset, which shows that its disks work.
   Otherwise it is tripled.
+- An entry of [staged batches](append-path.md) has no gateway to wait for. All of them share one timeout, from 50 ms.
 - `Filled` tells the grantee at once. It is only a hint: a gateway also appends again when the readers have passed its
   offset without a verdict, so no lost message loses an append.

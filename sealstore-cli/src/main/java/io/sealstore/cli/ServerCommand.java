@@ -1,10 +1,8 @@
 package io.sealstore.cli;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.client.config.ClusterConfig;
-import io.sealstore.log.sequencer.StagingSettings;
 import io.sealstore.server.NodeRoles;
 import io.sealstore.server.NodeServer;
 import io.sealstore.server.NodeSettings;
@@ -34,7 +32,9 @@ final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    NodeSettings settings = NodeSettings.createForMachine().withStaging(loadStagingSettings());
+    NodeSettings settings =
+        NodeSettings.createForMachine()
+            .withBindInterval(ClusterConfig.load(config.clusterFile).bindIntervalMicros());
     var server =
         new NodeServer(
             config.clusterFile,
@@ -50,13 +50,6 @@ final class ServerCommand implements Callable<Integer> {
     }
     // After a signal the JVM is already exiting, with the code of that signal.
     return RESTART_EXIT_CODE;
-  }
-
-  private StagingSettings loadStagingSettings() {
-    Integer intervalMicros = ClusterConfig.load(config.clusterFile).bindIntervalMicros();
-    return intervalMicros == null
-        ? StagingSettings.OFF
-        : StagingSettings.ofInterval(MICROSECONDS.toNanos(intervalMicros));
   }
 
   private static void stopServer(NodeServer server, CountDownLatch stopped) {

@@ -1,5 +1,7 @@
 package io.sealstore.server;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+
 import com.sun.management.OperatingSystemMXBean;
 import io.sealstore.log.layout.LayoutSettings;
 import io.sealstore.log.sequencer.StagingSettings;
@@ -42,6 +44,14 @@ public record NodeSettings(
 
   public NodeSettings withReaderMemoryLimit(long limitBytes) {
     return new NodeSettings(layout, storage, reader.withMemoryLimit(limitBytes), gateway);
+  }
+
+  /** Turns staging on, or off for null. */
+  public NodeSettings withBindInterval(@Nullable Integer intervalMicros) {
+    return withStaging(
+        intervalMicros == null
+            ? StagingSettings.OFF
+            : StagingSettings.ofInterval(MICROSECONDS.toNanos(intervalMicros)));
   }
 
   public NodeSettings withStaging(StagingSettings staging) {
