@@ -61,6 +61,20 @@ class SlowGatewayScenarioTest {
   }
 
   @Test
+  void givesOnlyHalfOfItsClientsToEmptyGatewayAtFirst() {
+    SimulatedNode other = cluster.getNode("gateway-1");
+    other.kill();
+    cluster.waitUntil(() -> countClients() == CLIENT_COUNT, Duration.ofSeconds(1));
+    gateway.getHost().setCongestion(MILLISECONDS.toNanos(30));
+    other.start();
+
+    cluster.waitUntil(() -> countClients() <= CLIENT_COUNT / 2 + 1, Duration.ofSeconds(4));
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(countClients()).isBetween(CLIENT_COUNT / 2 - 2, CLIENT_COUNT / 2 + 1);
+    cluster.waitUntil(() -> countClients() == 0, Duration.ofSeconds(5));
+  }
+
+  @Test
   void staysWhenAllGatewaysAreSlow() {
     cluster.getSequencer().getHost().setCongestion(MILLISECONDS.toNanos(10));
     starveNodes(cluster.getNodes(Role.GATEWAY), Duration.ofSeconds(15));

@@ -101,7 +101,7 @@ class TlsTest {
         .getEnvironment()
         .addMessageHandler(Refusal.class, (peer, refusal) -> refusals.add(refusal));
 
-    client.host.execute(() -> client.host.getPeer(SERVER_ID).send(new Pong(7, true, true, 0)));
+    client.host.execute(() -> client.host.getPeer(SERVER_ID).send(new Pong(7, true, true, 0, 0)));
 
     assertThat(takeNext(refusals).reason()).isEqualTo(Refusal.Reason.PERMISSION_DENIED);
     assertThat(pongs).isEmpty();

@@ -76,7 +76,7 @@ class FailoverTest {
   void returnsToUnhealthyGatewayWithinOneSecondIfNextHandshakeStalls() {
     var result = startRead("a");
     cluster.receiveRequest(ReadRequest.class);
-    cluster.sendReply(new Pong(cluster.receiveRequest(Ping.class).requestId(), false, false, 0));
+    cluster.sendReply(new Pong(cluster.receiveRequest(Ping.class).requestId(), false, false, 0, 0));
     cluster.isHandshakePending = true;
     cluster.receiveRequest(ReadRequest.class);
     assertThat(cluster.getLastGatewayId()).isEqualTo("g1");
@@ -91,7 +91,7 @@ class FailoverTest {
   void leavesUnhealthyGateway() {
     var result = startRead("a");
     cluster.receiveRequest(ReadRequest.class);
-    cluster.sendReply(new Pong(cluster.receiveRequest(Ping.class).requestId(), false, false, 0));
+    cluster.sendReply(new Pong(cluster.receiveRequest(Ping.class).requestId(), false, false, 0, 0));
     cluster.answerRead(SNAPSHOT, createValue("v"));
 
     assertThat(result).isCompleted();
@@ -144,7 +144,7 @@ class FailoverTest {
     ReadRequest first = cluster.receiveRequest(ReadRequest.class);
     ClientMessage next = cluster.receiveRequest(Ping.class);
     while (next instanceof Ping) {
-      cluster.sendReply(new Pong(next.requestId(), true, true, 0));
+      cluster.sendReply(new Pong(next.requestId(), true, true, 0, 0));
       next = cluster.receiveRequest(ClientMessage.class);
     }
     cluster.sendReply(new ReadReply(first.requestId(), SNAPSHOT, List.of(createValue("late"))));
@@ -227,7 +227,7 @@ class FailoverTest {
     cluster.answerRead(SNAPSHOT, createValue("v"));
     cluster.sendReply(new Redirect(0, gatewayId));
     Ping ping = cluster.receiveRequest(Ping.class);
-    cluster.sendReply(new Pong(ping.requestId(), true, hasSpareCapacity, 0));
+    cluster.sendReply(new Pong(ping.requestId(), true, hasSpareCapacity, 0, 0));
     var second = startRead("after");
     cluster.answerRead(SNAPSHOT, createValue("v"));
     assertThat(List.of(first, second)).allMatch(CompletableFuture::isDone);

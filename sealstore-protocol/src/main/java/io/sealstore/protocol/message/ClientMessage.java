@@ -164,9 +164,11 @@ public sealed interface ClientMessage extends Message {
    * @param isHealthy if false, requests are stalled at this gateway and another may do better
    * @param hasSpareCapacity whether it is healthy, refuses nothing, and keeps its own clients
    * @param delayNanos its recent queueing delay
+   * @param clientCount its client connections
    */
   @WireId(11)
-  record Pong(long requestId, boolean isHealthy, boolean hasSpareCapacity, long delayNanos)
+  record Pong(
+      long requestId, boolean isHealthy, boolean hasSpareCapacity, long delayNanos, int clientCount)
       implements ClientMessage {}
 
   /**

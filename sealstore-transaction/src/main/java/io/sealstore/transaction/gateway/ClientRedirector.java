@@ -46,6 +46,11 @@ final class ClientRedirector {
   /** How long this gateway counts as slow. Within this time a client closes its old connection. */
   private static final long HOLD_NANOS = SECONDS.toNanos(4);
 
+  /** Outlasts the backlog and the refusals of a gateway that only had too many clients. */
+  private static final long BALANCE_PAUSE_NANOS = SECONDS.toNanos(2);
+
+  private record Target(String gatewayId, int clientCount) {}
+
   private final NodeContext context;
   private final Environment environment;
   private final AdmissionControl admission;
@@ -57,6 +62,7 @@ final class ClientRedirector {
   private long meanDelayNanos;
   private int overloadedRoundCount;
   private long slowUntilNanos = Long.MIN_VALUE;
+  private long pauseUntilNanos = Long.MIN_VALUE;
   private int previousRedirectCount;
 
   ClientRedirector(NodeContext context, AdmissionControl admission) {
@@ -83,7 +89,8 @@ final class ClientRedirector {
         // When all gateways become slow at once, another's median can rise before this one's.
         Math.max(
             meanDelayNanos,
-            Math.max(delayMonitor.getDelayNanos(), delayMonitor.getLastSampleNanos())));
+            Math.max(delayMonitor.getDelayNanos(), delayMonitor.getLastSampleNanos())),
+        admission.getSessions().size());
   }
 
   private boolean isSlow() {
@@ -114,38 +121,38 @@ final class ClientRedirector {
   }
 
   private void redirectToBetterGateways(long delayNanos) {
-    List<String> targetIds =
+    List<Target> targets =
         findMajorityBelow(
             Math.max(
                 (delayNanos - 2 * TOLERATED_DELAY_NANOS) / SLOWNESS_FACTOR,
                 overloadedRoundCount >= EVIDENCE_ROUND_COUNT ? TOLERATED_DELAY_NANOS : 0));
-    if (targetIds.isEmpty()) {
+    if (targets.isEmpty()) {
       previousRedirectCount = 0;
       if (isSlow()) {
         // Without its clients a slow gateway has little delay, but they must not return yet.
-        targetIds = findMajorityBelow(delayNanos - TOLERATED_DELAY_NANOS);
+        targets = findMajorityBelow(delayNanos - TOLERATED_DELAY_NANOS);
       }
     }
-    if (!targetIds.isEmpty()) {
+    if (!targets.isEmpty() && environment.getNanoTime() >= pauseUntilNanos) {
       slowUntilNanos = environment.getNanoTime() + HOLD_NANOS;
-      redirectClients(targetIds);
+      redirectClients(targets);
     }
   }
 
   /** A minority is no evidence: of many gateways with noisy delays, one is always fast. */
-  private List<String> findMajorityBelow(long delayNanos) {
-    List<String> gatewayIds = new ArrayList<>();
+  private List<Target> findMajorityBelow(long delayNanos) {
+    List<Target> targets = new ArrayList<>();
     gatewayIdsByPingId.forEach((pingId, gatewayId) -> {
       Pong pong = pongsByPingId.get(pingId);
       if (pong != null && pong.hasSpareCapacity() && pong.delayNanos() < delayNanos) {
-        gatewayIds.add(gatewayId);
+        targets.add(new Target(gatewayId, pong.clientCount()));
       }
     });
-    return 2 * gatewayIds.size() > pongsByPingId.size() ? gatewayIds : List.of();
+    return 2 * targets.size() > pongsByPingId.size() ? targets : List.of();
   }
 
   /** Uses as few targets as possible, because the clients of one machine can share packets. */
-  private void redirectClients(List<String> targetIds) {
+  private void redirectClients(List<Target> targets) {
     long nowNanos = environment.getNanoTime();
     List<ClientSession> sessions = new ArrayList<>(admission.getSessions());
     sessions.removeIf(session -> nowNanos < session.nextRedirectNanos);
@@ -155,15 +162,31 @@ final class ClientRedirector {
     int count =
         Math.min(
             Math.max(initialCount, 2 * previousRedirectCount),
-            Math.min(sessions.size(), MAX_REDIRECTS_PER_TARGET * targetIds.size()));
+            Math.min(sessions.size(), MAX_REDIRECTS_PER_TARGET * targets.size()));
+    int surplusCount = getSurplusCount(sessions.size(), targets);
+    previousRedirectCount = count;
+    if (surplusCount > 0 && count >= surplusCount) {
+      // Further moves need evidence that this gateway is worse with no more clients than the
+      // others.
+      count = surplusCount;
+      previousRedirectCount = 0;
+      slowUntilNanos = Long.MIN_VALUE;
+      pauseUntilNanos = nowNanos + BALANCE_PAUSE_NANOS;
+    }
     for (int index = 0; index < count; index++) {
       ClientSession session = sessions.get(index);
       session.nextRedirectNanos = nowNanos + HOLD_NANOS;
-      String targetId = targetIds.get(index / MAX_REDIRECTS_PER_TARGET);
+      String targetId = targets.get(index / MAX_REDIRECTS_PER_TARGET).gatewayId();
       session.client.send(new Redirect(environment.createRequestId(), targetId));
     }
-    previousRedirectCount = count;
     redirectCount.add(count);
+  }
+
+  /** Returns by how much {@code clientCount} exceeds the mean of it and those of the targets. */
+  private int getSurplusCount(int clientCount, List<Target> targets) {
+    // The targets answered before the clients of the previous round had arrived.
+    int totalCount = clientCount + previousRedirectCount + targets.stream().mapToInt(Target::clientCount).sum();
+    return clientCount - Math.ceilDiv(totalCount, targets.size() + 1);
   }
 
   /** Asks the next gateways of the cluster file, so each gateway keeps to targets of its own. */
