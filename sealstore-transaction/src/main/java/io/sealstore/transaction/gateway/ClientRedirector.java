@@ -185,7 +185,8 @@ final class ClientRedirector {
   /** Returns by how much {@code clientCount} exceeds the mean of it and those of the targets. */
   private int getSurplusCount(int clientCount, List<Target> targets) {
     // The targets answered before the clients of the previous round had arrived.
-    int totalCount = clientCount + previousRedirectCount + targets.stream().mapToInt(Target::clientCount).sum();
+    int totalCount =
+        clientCount + previousRedirectCount + targets.stream().mapToInt(Target::clientCount).sum();
     return clientCount - Math.ceilDiv(totalCount, targets.size() + 1);
   }
 
