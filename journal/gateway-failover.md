@@ -33,12 +33,14 @@ The gateway that is worse sends `Redirect`, and the client moves once the target
 3. **Two gateways cannot show the target.** At 70% of their joint capacity, the survivor is saturated: its own delay was
    4-7 ms and the cold p99 stayed at 26-113 ms after all clients had moved, as it did for a paused gateway. The
    [benchmark](../docs/fault-testing.md#what-a-fault-costs) therefore has rows with four.
-
-With the first rule and four connections, a saturated gateway once gave all four to an empty one, because the share
-doubles faster than a backlog drains. They were balanced again after 9 s. The doubling is unchanged.
+4. **A swap instead of a balance.** With four connections, a saturated gateway gave all of them to one that had just
+   recovered, because the share doubles faster than a backlog drains. It happened in both long runs, and cost up to 20 s of
+   refusals. A gateway with more clients than its targets now stops at the mean and pauses for 2 s. In one later run the
+   same situation moved two connections.
 
 ## Cost
 
-A gateway sends about 25 probes a second. Detection takes three windows of five samples, about a second, during which
-clients of a saturated gateway are refused. With two gateways and tens of thousands of clients, the limit of about 200
+A gateway sends about 25 probes a second. Detection takes three windows of five samples, about a second, and took up to
+4 s when the delay was near the threshold. Meanwhile clients of a saturated gateway are refused.
+With two gateways and tens of thousands of clients, the limit of about 200
 handshakes a second per target makes a move take minutes (reasoned).
