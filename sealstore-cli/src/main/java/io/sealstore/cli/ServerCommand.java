@@ -34,7 +34,7 @@ final class ServerCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     NodeSettings settings =
         NodeSettings.createForMachine()
-            .withBindInterval(ClusterConfig.load(config.clusterFile).bindIntervalMicros());
+            .withBindInterval(ClusterConfig.load(config.clusterFile).resolveBindInterval());
     var server =
         new NodeServer(
             config.clusterFile,

@@ -1,7 +1,5 @@
 package io.sealstore.server;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-
 import com.sun.management.OperatingSystemMXBean;
 import io.sealstore.log.layout.LayoutSettings;
 import io.sealstore.log.sequencer.StagingSettings;
@@ -9,6 +7,7 @@ import io.sealstore.log.storage.StorageSettings;
 import io.sealstore.transaction.gateway.GatewaySettings;
 import io.sealstore.transaction.reader.ReaderSettings;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
@@ -46,12 +45,10 @@ public record NodeSettings(
     return new NodeSettings(layout, storage, reader.withMemoryLimit(limitBytes), gateway);
   }
 
-  /** Turns staging on, or off for null. */
-  public NodeSettings withBindInterval(@Nullable Integer intervalMicros) {
+  /** Turns staging on, or off for an {@code interval} of zero. */
+  public NodeSettings withBindInterval(Duration interval) {
     return withStaging(
-        intervalMicros == null
-            ? StagingSettings.OFF
-            : StagingSettings.ofInterval(MICROSECONDS.toNanos(intervalMicros)));
+        interval.isZero() ? StagingSettings.OFF : StagingSettings.ofInterval(interval.toNanos()));
   }
 
   public NodeSettings withStaging(StagingSettings staging) {

@@ -1,6 +1,7 @@
 package io.sealstore.client.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -12,6 +13,8 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,8 +48,8 @@ import tools.jackson.dataformat.toml.TomlMapper;
  * @param shards the number of parts that readers divide the records into
  * @param credentialsDirectory the TLS credentials, as an absolute path or one relative to the
  *     cluster file; without it, connections are neither encrypted nor authenticated
- * @param bindIntervalMicros if set, gateways send batches to a stripe first, and the sequencer
- *     gives each stripe one offset per interval; a node reads it when it starts
+ * @param bindIntervalMicros if positive, gateways send batches to a stripe first, and the sequencer
+ *     gives each stripe one offset per interval; see {@link #resolveBindInterval} for the default
  */
 public record ClusterConfig(
     @JsonProperty(required = true) String clusterId,
@@ -60,6 +63,7 @@ public record ClusterConfig(
   private static final int MAX_TOLERANCE = 7;
   private static final int MAX_STRIPES = 1024;
   private static final int MAX_BIND_INTERVAL_MICROS = 20_000;
+  private static final int DEFAULT_BIND_INTERVAL_MICROS = 2000;
 
   /** Rejects a cluster whose nodes do not suffice for its tolerance, stripes and shards. */
   public ClusterConfig {
@@ -83,7 +87,7 @@ public record ClusterConfig(
     checkTopology(createTopology(clusterId, tolerance, stripes, shards, nodes));
   }
 
-  /** Creates a cluster whose gateways write all entries themselves. */
+  /** Creates a cluster with the default bind interval. */
   public ClusterConfig(
       String clusterId,
       int tolerance,
@@ -137,6 +141,13 @@ public record ClusterConfig(
   /** Returns the part of this configuration that the protocol depends on. */
   public Topology toTopology() {
     return createTopology(clusterId, tolerance, stripes, shards, nodes);
+  }
+
+  /** Returns the bind interval. By default it is zero on one host, where a hop costs little. */
+  public Duration resolveBindInterval() {
+    long hostCount = nodes.stream().map(node -> node.address().host()).distinct().count();
+    int defaultMicros = hostCount == 1 ? 0 : DEFAULT_BIND_INTERVAL_MICROS;
+    return Duration.of(requireNonNullElse(bindIntervalMicros, defaultMicros), ChronoUnit.MICROS);
   }
 
   /** Returns whether all connections use mutual TLS. */

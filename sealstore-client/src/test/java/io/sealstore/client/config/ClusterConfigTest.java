@@ -38,6 +38,18 @@ class ClusterConfigTest {
       """;
 
   @Test
+  void stagesBatchesByDefaultOnlyOnSeveralHosts(@TempDir Path directory) throws IOException {
+    Path file = directory.resolve("cluster.toml");
+
+    Files.writeString(file, TEXT);
+    assertThat(ClusterConfig.load(file).resolveBindInterval()).hasMillis(2);
+    Files.writeString(file, TEXT.replace("[::1]", "127.0.0.1"));
+    assertThat(ClusterConfig.load(file).resolveBindInterval()).isZero();
+    Files.writeString(file, "bind_interval_micros = 0\n" + TEXT);
+    assertThat(ClusterConfig.load(file).resolveBindInterval()).isZero();
+  }
+
+  @Test
   void loadsAndSavesFile(@TempDir Path directory) throws IOException {
     Path file = Files.writeString(directory.resolve("cluster.toml"), TEXT);
     ClusterConfig config = ClusterConfig.load(file);

@@ -8,9 +8,9 @@ package io.sealstore.log.sequencer;
  */
 public record StagingSettings(int maxBatchBytes, long intervalNanos) {
   /**
-   * Staging saves a hop and most packets, and a paused gateway leaves no hole. It is off until it
-   * has been compared on separate machines. It pays with many gateways, and costs empty entries
-   * with few. See journal/append-path.md.
+   * Staging saves a hop and most packets, and a paused gateway leaves no hole. It is off only on a
+   * single host, where hops cost little and every replica would merge on the same CPUs. Turn it on
+   * there if gateways are paused or starved separately. See journal/append-path.md.
    */
   public static final StagingSettings OFF = new StagingSettings(0, 0);
 
