@@ -111,6 +111,7 @@ public final class ConflictFilter implements GrantFilter {
     reservations.releaseKeys(claimant);
     // A resubmission that conflicts is a later copy or will abort, so it writes nothing.
     if (conflict == null) {
+      reservations.releaseWrittenKeys(section, record);
       recordWrites(section, record, position);
     }
     return null;

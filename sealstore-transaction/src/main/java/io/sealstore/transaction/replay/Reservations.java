@@ -135,6 +135,21 @@ final class Reservations {
     }
   }
 
+  /**
+   * Ends the reservations of the keys that {@code record} writes in spite of them. Their holders
+   * have lost the attempt that was protected, or have finished it without a write.
+   */
+  void releaseWrittenKeys(ConflictSection section, RecordView record) {
+    for (int index = record.getWriteStart();
+        index < record.getWriteEnd() && !holdersByHash.isEmpty();
+        index++) {
+      Reservation holder = holdersByHash.get(section.getHashes()[index]);
+      if (holder != null) {
+        releaseKeys(holder.claimant());
+      }
+    }
+  }
+
   @SuppressWarnings("ReferenceEquality") // A displaced reservation must not remove its successor.
   void releaseKeys(Claimant claimant) {
     Reservation reservation =

@@ -132,6 +132,17 @@ class ConflictFilterTest {
   }
 
   @Test
+  void endsReservationWhenHigherPriorityWritesOneOfItsKeys() {
+    submitRecord(createUpdate(1, 0, SEAT));
+    submitRetry(createRecord(2, 0, readKeys(SEAT, OTHER_SEAT), SEAT), STARVING);
+    assertThat(submitRecord(createUpdate(3, 1, OTHER_SEAT))).isNotNull();
+
+    submit(new Submission(createUpdate(1, 1, SEAT), false, Priority.HIGH, Contention.NONE));
+
+    assertThat(submitRecord(createUpdate(3, 1, OTHER_SEAT))).isNull();
+  }
+
+  @Test
   void expiresReservation() {
     submitRecord(createUpdate(1, 0, SEAT));
     submitRetry(createUpdate(2, 0, SEAT), STARVING);
