@@ -45,6 +45,11 @@ public final class StateFile<T extends Record> {
     }
   }
 
+  /** Returns the space that {@link #write} needs beside the previous file. Does not block. */
+  public long computeSizeBytes(T value) {
+    return envelope.encode(value).length;
+  }
+
   /** Durably replaces the value. A crash leaves either the previous value or {@code value}. */
   public void write(Directory directory, T value) throws IOException {
     String temporaryName = name + ".tmp";

@@ -26,8 +26,11 @@ import org.slf4j.LoggerFactory;
 final class AcceptorStore {
   private static final Logger LOG = LoggerFactory.getLogger(AcceptorStore.class);
 
-  /** Half of it holds the two layouts of a state, with a thousand nodes each. */
+  /** Holds the state of a usual cluster. One with thousands of no-ops needs more free space. */
   private static final ReserveFile RESERVE_FILE = new ReserveFile("layout.reserve", 32 << 10);
+
+  /** The file system rounds a file up to whole blocks. */
+  private static final int BLOCK_BYTES = 4 << 10;
 
   private static final long RETRY_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
 
@@ -114,14 +117,15 @@ final class AcceptorStore {
   }
 
   private void writeState(AcceptorState snapshot, Consumer<AcceptorState> onDurable) {
+    long requiredBytes = file.computeSizeBytes(snapshot) + BLOCK_BYTES;
     disk.submit(
         Disk.Queue.LAYOUT,
-        directory -> tryWriteFile(directory, snapshot),
+        directory -> tryWriteFile(directory, snapshot, requiredBytes),
         isWritten -> {
           if (!isWritten && !context.health().isLayoutDiskFull) {
             LOG.error(
                 "The disk is full. This layout server does not vote until it has freeBytes={}",
-                RESERVE_FILE.sizeBytes() / 2);
+                requiredBytes);
           }
           context.health().isLayoutDiskFull = !isWritten;
           if (isWritten) {
@@ -135,9 +139,10 @@ final class AcceptorStore {
   }
 
   /** The write frees the previous file, so the reserve can be taken back for the next one. */
-  private boolean tryWriteFile(Directory directory, AcceptorState snapshot) throws IOException {
+  private boolean tryWriteFile(Directory directory, AcceptorState snapshot, long requiredBytes)
+      throws IOException {
     RESERVE_FILE.releaseIfExhausted(directory);
-    if (directory.getFreeBytes() < RESERVE_FILE.sizeBytes() / 2) {
+    if (directory.getFreeBytes() < requiredBytes) {
       return false;
     }
     file.write(directory, snapshot);

@@ -12,6 +12,7 @@ import io.sealstore.protocol.log.Ballot;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.log.Segment;
 import io.sealstore.protocol.message.LayoutMessage.Accept;
 import io.sealstore.protocol.message.LayoutMessage.Accepted;
 import io.sealstore.protocol.message.LayoutMessage.LayoutQuery;
@@ -24,6 +25,7 @@ import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -103,6 +105,19 @@ class AcceptorTest {
     assertThat(exchangeMessage(new Accept(1, HIGH, proposal)))
         .containsExactly(new NewLayout(proposal));
     assertThat(exchangeMessage(new Prepare(3, HIGH))).isEmpty();
+  }
+
+  @Test
+  void waitsForSpaceIfStateWithManyNoOpsExceedsReserve() {
+    var segment = new Segment(1, 1, 10_001, 1, LongStream.rangeClosed(1, 10_000).toArray());
+    Layout largeProposal = Fixtures.createLayout(2, 10_001, List.of(), segment);
+    directory.capacityBytes = directory.getUsedBytes();
+
+    assertThat(exchangeMessage(new Accept(1, LOW, largeProposal))).isEmpty();
+
+    directory.capacityBytes += 1 << 20;
+    network.advanceTime(300);
+    assertThat(replies).singleElement().isInstanceOf(Accepted.class);
   }
 
   private Member startAcceptor() {
