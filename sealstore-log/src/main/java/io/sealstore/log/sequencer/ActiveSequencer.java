@@ -21,8 +21,6 @@ import java.util.Map;
 /** Grants and releases the offsets of one epoch (rules 1 and 2). */
 final class ActiveSequencer {
   private static final long MIN_HOLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(25);
-  private static final GrantFilter.Decision UNFILTERED =
-      new GrantFilter.Decision(true, new byte[0]);
 
   private final NodeContext context;
   private final Layout layout;
@@ -66,9 +64,7 @@ final class ActiveSequencer {
       return; // The grantee asks again after a timeout.
     }
     GrantFilter.Decision decision =
-        request.filterInput().length == 0
-            ? UNFILTERED
-            : filter.filterRequest(window.getNextOffset(), request.filterInput());
+        filter.filterUnlessEmpty(window.getNextOffset(), request.filterInput());
     long offset = Grant.NO_OFFSET;
     if (decision.needsOffset()) {
       offset =

@@ -80,7 +80,8 @@ final class Binder {
     excludedCount =
         metrics.getCounter("sequencer_excluded_batches", "Staged, but granted after a hole");
     dropCount =
-        metrics.getCounter("sequencer_dropped_batches", "Duplicates, or the window was full");
+        metrics.getCounter(
+            "sequencer_dropped_batches", "Duplicate, invalid, or the window was full");
   }
 
   /** Passes the request of an excluded gateway to {@code grantHandler}. */
@@ -88,7 +89,9 @@ final class Binder {
       Peer sender, BindRequest request, BiConsumer<Peer, GrantRequest> grantHandler) {
     StagingGateway gateway =
         gateways.computeIfAbsent(request.batch().incarnation(), (long _) -> new StagingGateway());
-    if (!gateway.tryAcceptRequest(request.batch().requestId())) {
+    boolean isKnownStripe =
+        request.stripeIndex() >= 0 && request.stripeIndex() < queuesByStripe.size();
+    if (!isKnownStripe || !gateway.tryAcceptRequest(request.batch().requestId())) {
       dropCount.increment();
     } else if (gateway.isExcluded(environment.getNanoTime())) {
       excludedCount.increment();
@@ -142,7 +145,7 @@ final class Binder {
       Waiting waiting = queue.remove();
       waitingCount--;
       GrantRequest batch = waiting.request().batch();
-      GrantFilter.Decision decision = filter.filterRequest(offset, batch.filterInput());
+      GrantFilter.Decision decision = filter.filterUnlessEmpty(offset, batch.filterInput());
       if (decision.needsOffset()) {
         members.add(waiting);
         parts.add(new Bind.Part(batch.incarnation(), batch.requestId(), decision.output()));

@@ -42,7 +42,7 @@ class SequencerTest {
             new GrantFilter() {
               @Override
               public Decision filterRequest(long offset, byte[] input) {
-                return new Decision(input.length == 0, input);
+                return new Decision(false, input);
               }
 
               @Override
@@ -172,6 +172,17 @@ class SequencerTest {
 
     assertThat(gateway.takeMessages(Grant.class)).extracting(Grant::requestId).containsExactly(2L);
     assertThat(takeBoundRequestIds()).containsExactly(List.of(1L), List.of(3L));
+  }
+
+  @Test
+  void dropsBindRequestForUnknownStripe() {
+    for (int stripeIndex : List.of(-1, 1)) {
+      var batch = new GrantRequest(1, 1, stripeIndex, 0, new byte[0]);
+      gateway.sendMessage(sequencer, new BindRequest(batch, stripeIndex, 1, false));
+    }
+    requestBinds(/* recordCount= */ 1, 2);
+
+    assertThat(takeBoundRequestIds()).containsExactly(List.of(2L));
   }
 
   /** The first request finds the sequencer idle, and is bound alone. */

@@ -140,7 +140,13 @@ public sealed interface LayoutMessage extends Message {
    * @param shareCount the number of replicas on the node's file system, the node included
    */
   @WireId(158)
-  record DiskReserve(long checkpointBytes, int shareCount) implements LayoutMessage {}
+  record DiskReserve(long checkpointBytes, int shareCount) implements LayoutMessage {
+    public DiskReserve {
+      if (shareCount < 1) {
+        throw new IllegalArgumentException("shareCount=" + shareCount + " is below 1");
+      }
+    }
+  }
 
   /**
    * Answers some heartbeats of readers.

@@ -1,17 +1,23 @@
 package io.sealstore.simulator.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.netty.buffer.Unpooled;
+import io.sealstore.log.storage.EntryMerger;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.codec.MessageCodec;
+import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.message.LogMessage.GrantRequest;
 import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.simulator.runtime.SimulatedNetwork;
 import io.sealstore.simulator.runtime.Simulation;
+import io.sealstore.transaction.format.BatchEntry;
+import io.sealstore.transaction.format.BatchMerger;
 import io.sealstore.transaction.format.EntryKind;
+import io.sealstore.transaction.format.FilterFormat;
 import io.sealstore.transaction.reader.ReaderSettings;
 import io.sealstore.transaction.replay.ConflictFilter;
 import io.sealstore.transaction.replay.HotKeys;
@@ -74,6 +80,16 @@ final class EntryDecoders {
         throw e;
       }
     }
+  }
+
+  /**
+   * A replica stores the merge without another check, so every reader must be able to decode it.
+   */
+  static void mergeBatch(byte[] input) {
+    var part = new EntryMerger.Part(input, FilterFormat.encodeOutput(List.of()));
+    byte[] merged = new BatchMerger().mergeParts(List.of(part, part));
+    assertThat(Entries.isWellFormed(merged)).isTrue();
+    assertThatNoException().isThrownBy(() -> new BatchEntry(BucketRange.ALL).decodeEntry(merged));
   }
 
   static List<byte[]> listFilterInputs() {

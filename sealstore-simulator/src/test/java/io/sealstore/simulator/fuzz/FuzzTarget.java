@@ -14,6 +14,7 @@ import java.util.function.Supplier;
 enum FuzzTarget {
   MESSAGE(EntryDecoders::listMessages, EntryDecoders::decodeMessage),
   BATCH(EntryDecoders::listBatches, EntryDecoders::replayBatch),
+  STAGED_BATCH(EntryDecoders::listBatches, EntryDecoders::mergeBatch),
   FILTER_INPUT(EntryDecoders::listFilterInputs, EntryDecoders::filterInput),
   CHECKPOINT(CheckpointDecoders::listInputs, CheckpointDecoders::restoreCheckpoint),
   DATA_DIRECTORY(DiskDecoders::listInputs, DiskDecoders::openDamagedDirectory);

@@ -68,6 +68,10 @@ public final class FilterFormat {
     @Nullable Outcome[] outcomes = new Outcome[recordCount];
     if (output.length > 0) {
       for (Refusal refusal : RecordCodec.decode(Refusals.class, output).refusals()) {
+        if (refusal.recordIndex() < 0 || refusal.recordIndex() >= recordCount) {
+          throw new MalformedDataException(
+              "recordIndex=" + refusal.recordIndex() + " is outside recordCount=" + recordCount);
+        }
         outcomes[refusal.recordIndex()] = refusal.outcome();
       }
     }

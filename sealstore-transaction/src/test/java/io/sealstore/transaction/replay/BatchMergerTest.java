@@ -64,6 +64,13 @@ class BatchMergerTest {
         .isInstanceOf(MalformedDataException.class);
   }
 
+  @Test
+  void rejectsRefusalOfUnknownRecord() {
+    assertThatThrownBy(() -> merger.mergeParts(List.of(createPart(1, records, 5))))
+        .isInstanceOf(MalformedDataException.class)
+        .hasMessageContaining("recordIndex=5");
+  }
+
   private static Part createPart(
       long batchId, List<TransactionRecord> batch, int... refusedIndexes) {
     var conflict = new Outcome(Verdict.CONFLICT, 1, 1);
