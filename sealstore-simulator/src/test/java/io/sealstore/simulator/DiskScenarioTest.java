@@ -128,8 +128,7 @@ class DiskScenarioTest extends LoadedScenario {
   @Test
   void namesEntryWhoseDisksAreLostOneEpochAfterAnother() {
     workload.stopOperations();
-    // The one disk that returns must hold the whole log, so nothing may be in flight at its
-    // removal.
+    // The one disk that returns must hold the whole log, so no entry may be in flight.
     cluster.runFor(Duration.ofSeconds(2));
     MessageRule heldRepairs =
         holdMessages(StoredEntries.class, sent -> sent.receiverId().startsWith("storage-"));

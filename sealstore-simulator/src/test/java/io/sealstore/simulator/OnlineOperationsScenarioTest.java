@@ -3,6 +3,7 @@ package io.sealstore.simulator;
 import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
 import io.sealstore.client.TransactionOptions;
@@ -24,6 +25,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OnlineOperationsScenarioTest {
@@ -139,33 +141,16 @@ class OnlineOperationsScenarioTest {
       for (int index = 0; index < RECORD_COUNT; index++) {
         client.commitRecord(index, 1000);
       }
-      // A restored reader lacks snapshots below the manifest, so no checkpoint may become due
-      // later.
-      for (String readerId : List.of("reader-0", "reader-1")) {
-        cluster.getOperator().sendRequest(readerId, CheckpointRequest::new);
-      }
-      cluster.runFor(Duration.ofSeconds(2));
+      // A restored reader lacks snapshots below the manifest, so the scan starts above it.
+      writeCheckpoints(cluster);
       List<Key> scannedKeys = new ArrayList<>();
       var secondPage = new CompletableFuture<Boolean>();
-      var scan =
-          client
-              .getApi()
-              .scanTable(
-                  TransactionOptions.DEFAULT,
-                  ScenarioClient.TABLE,
-                  page -> {
-                    page.forEach(record -> scannedKeys.add(record.key()));
-                    return secondPage;
-                  });
-      cluster.waitUntil(() -> !scannedKeys.isEmpty(), RECOVERY_TIMEOUT);
+      var scan = startScan(cluster, client, scannedKeys, secondPage);
 
       // Readers 0 to 3 move from shards 0, 1, 0, 1 of two to shards 0, 1, 2, 0 of three.
       reloadAndStart(cluster, ClusterSpec.of(1, 1, 3, 0).topology());
       for (SimulatedNode reader : cluster.getNodes(Role.READER).subList(0, 4)) {
-        cluster.waitUntil(() -> isHealthy(cluster), RECOVERY_TIMEOUT);
-        reader.stopGracefully();
-        cluster.waitUntil(() -> reader.findMember() == null, RECOVERY_TIMEOUT);
-        reader.start();
+        restartReader(cluster, reader);
         for (int index = 0; index < RECORD_COUNT; index++) {
           Key key = Key.of(ScenarioClient.TABLE, "record-" + index);
           var read = client.getApi().runReadOnly(view -> view.get(key));
@@ -180,6 +165,71 @@ class OnlineOperationsScenarioTest {
       assertThat(cluster.getNode("reader-2").getHealth().readerBuckets())
           .isEqualTo(BucketRange.ofShard(2, 3));
     }
+  }
+
+  /** Readers 0 and 2 serve the first shard, and readers 1 and 3 the second. */
+  @ParameterizedTest(name = "restarted readers: {0}")
+  @CsvSource({"0 1, true", "2 3, true", "0 1 2 3, false"})
+  void continuesTableScanBelowCheckpointOnlyWhileReaderHasItsSnapshot(
+      String readerIndexes, boolean hasSnapshot) {
+    try (var cluster = SimulatedCluster.startCluster(5, ClusterSpec.of(1, 1, 2, 0))) {
+      var client = new ScenarioClient(cluster);
+      for (int index = 0; index < RECORD_COUNT; index++) {
+        client.commitRecord(index, 1000);
+      }
+      List<Key> scannedKeys = new ArrayList<>();
+      var secondPage = new CompletableFuture<Boolean>();
+      var scan = startScan(cluster, client, scannedKeys, secondPage);
+      writeCheckpoints(cluster);
+
+      for (String readerIndex : readerIndexes.split(" ", -1)) {
+        restartReader(cluster, cluster.getNode("reader-" + readerIndex));
+      }
+      cluster.waitUntil(() -> isHealthy(cluster), RECOVERY_TIMEOUT);
+      secondPage.complete(true);
+
+      if (hasSnapshot) {
+        cluster.waitForResult(scan);
+        assertThat(scannedKeys).doesNotHaveDuplicates().hasSize(RECORD_COUNT);
+      } else {
+        assertThatThrownBy(() -> cluster.waitForResult(scan))
+            .hasMessageContaining("SNAPSHOT_TOO_OLD");
+      }
+    }
+  }
+
+  private static void writeCheckpoints(SimulatedCluster cluster) {
+    for (String readerId : List.of("reader-0", "reader-1")) {
+      cluster.getOperator().sendRequest(readerId, CheckpointRequest::new);
+    }
+    cluster.runFor(Duration.ofSeconds(2));
+  }
+
+  /** Returns after the first page. The scan continues when {@code secondPage} completes. */
+  private static CompletableFuture<?> startScan(
+      SimulatedCluster cluster,
+      ScenarioClient client,
+      List<Key> scannedKeys,
+      CompletableFuture<Boolean> secondPage) {
+    var scan =
+        client
+            .getApi()
+            .scanTable(
+                TransactionOptions.DEFAULT,
+                ScenarioClient.TABLE,
+                page -> {
+                  page.forEach(record -> scannedKeys.add(record.key()));
+                  return secondPage;
+                });
+    cluster.waitUntil(() -> !scannedKeys.isEmpty(), RECOVERY_TIMEOUT);
+    return scan;
+  }
+
+  private static void restartReader(SimulatedCluster cluster, SimulatedNode reader) {
+    cluster.waitUntil(() -> isHealthy(cluster), RECOVERY_TIMEOUT);
+    reader.stopGracefully();
+    cluster.waitUntil(() -> reader.findMember() == null, RECOVERY_TIMEOUT);
+    reader.start();
   }
 
   @Test

@@ -33,6 +33,8 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks traces of the roles against the Promela actions. The drivers stay in target/traces. */
 class ConformanceTest {
@@ -124,7 +126,10 @@ class ConformanceTest {
   void acceptsRandomFaults() {
     LongStream.rangeClosed(1, SEED_COUNT)
         .parallel()
-        .forEach(seed -> checkTrace("seed-" + seed, Scenario.recordRandomTrace(seed)));
+        .forEach(seed -> {
+          checkTrace("seed-" + seed, Scenario.recordRandomTrace(seed, /* isStaged= */ false));
+          checkTrace("staged-seed-" + seed, Scenario.recordRandomTrace(seed, /* isStaged= */ true));
+        });
   }
 
   @Test
@@ -148,13 +153,18 @@ class ConformanceTest {
     assertRejected(LogTranslator.translateTrace(trace), "!= NO_OP");
   }
 
-  @Test
-  void rejectsAcknowledgementOfRestartedNode() {
-    Trace trace =
-        RECOVERY.withReplacedEvents(event ->
-            event.isSend() && event.message() instanceof Acknowledge
-                ? new Event(true, new Member(event.getNodeId(), 1), 1, 0, event.message())
-                : event);
+  /** Disk 0 is the node's intact disk, and disk 1 an empty one. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void rejectsAcknowledgementOfRestartedNode(int diskNumber) {
+    Event first =
+        RECOVERY.events().stream()
+            .filter(event -> event.isSend() && event.message() instanceof Acknowledge)
+            .findFirst()
+            .orElseThrow();
+    var restarted = new Member(first.getNodeId(), 1);
+    var forged = new Event(true, restarted, diskNumber, 0, first.message());
+    Trace trace = RECOVERY.withReplacedEvents(event -> event.equals(first) ? forged : event);
 
     assertRejected(LogTranslator.translateTrace(trace), "IS_SERVING");
   }

@@ -82,10 +82,10 @@ final class Scenario {
     }
   }
 
-  static Trace recordRandomTrace(long seed) {
+  static Trace recordRandomTrace(long seed, boolean isStaged) {
     int stripeCount = seed % 3 == 0 ? 2 : 1;
     int spareCount = seed % 3 == 1 ? 1 : 0;
-    return seed % 2 == 0
+    return isStaged
         ? recordStagedTrace(seed, stripeCount, spareCount, Scenario::injectRandomFaults)
         : recordTrace(seed, stripeCount, spareCount, Scenario::injectRandomFaults);
   }
