@@ -1,0 +1,119 @@
+package io.sealstore.transaction.checkpoint;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.Key;
+import io.sealstore.Position;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.transaction.CounterUpdate;
+import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.RangeRead;
+import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.SortKeyRange;
+import io.sealstore.protocol.transaction.TransactionId;
+import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkHeader;
+import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkList;
+import io.sealstore.transaction.checkpoint.CheckpointEntries.ManifestHeader;
+import io.sealstore.transaction.format.BatchEntry;
+import io.sealstore.transaction.replay.ReplayFormat;
+import io.sealstore.transaction.replay.ReplaySnapshot;
+import io.sealstore.transaction.replay.Replayer;
+import io.sealstore.transaction.store.RecordStore;
+import io.sealstore.transaction.store.StoreSettings;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Compares one entry of each kind with the bytes of format version 1, which existing logs and
+ * backups hold. A difference needs a new version. Through the checkpoint, the comparison also
+ * covers the key hashes, the verdicts and the sizes of {@link ReplayFormat#DEFAULT}.
+ */
+class LogFormatTest {
+  private static final long BATCH_OFFSET = 5;
+  private static final int CHUNK_BYTES = 1 << 20;
+  private static final Key SEAT = Key.of("seat", "A", "1");
+  private static final Key EVENT = Key.of("event", "A");
+  private static final Key STOCK = Key.of("stock", "A", "1").toCounterKey();
+
+  private final List<String> lines = new ArrayList<>();
+
+  @Test
+  void encodesVersionOne() throws IOException {
+    byte[] batch =
+        BatchEntry.encode(/* gatewayIncarnation= */ 7, /* batchId= */ 8, createRecords());
+    addLine("batch", batch);
+    addChunks(batch);
+    byte[] manifest =
+        CheckpointEntries.encodeManifest(
+            new ManifestHeader(BucketRange.ALL, BATCH_OFFSET, batch.length, 1000),
+            new ChunkList(1, new long[] {1, 2}, new long[] {6, 7}));
+    addLine("manifest", manifest);
+    addLine("request", CheckpointEntries.encodeRequest());
+    var catalog = new CheckpointCatalog();
+    catalog.addManifest(/* epoch= */ 2, /* offset= */ 8, manifest);
+    addLine("anchor", catalog.encodeAnchor());
+
+    try (InputStream expected = LogFormatTest.class.getResourceAsStream("/log-format-1.txt")) {
+      assertThat(lines).isEqualTo(new String(expected.readAllBytes(), UTF_8).lines().toList());
+    }
+  }
+
+  private void addChunks(byte[] batch) {
+    var header = new ChunkHeader(BucketRange.ALL, BATCH_OFFSET);
+    var replayer = new Replayer(ReplayFormat.DEFAULT, BucketRange.ALL, new Metrics());
+    try (var store = new RecordStore(StoreSettings.DEFAULT)) {
+      replayer.applyBatch(BATCH_OFFSET, batch, store);
+      for (ReplaySnapshot tables = replayer.takeSnapshot(); tables.hasNextPart(); ) {
+        addLine(
+            "tableChunk",
+            CheckpointEntries.encodeTableChunk(header, tables.exportNextPart(CHUNK_BYTES)));
+      }
+      for (var records = new RecordChunks(store.openVerifyingCursor());
+          records.hasMoreRecords(); ) {
+        var fragments = records.copyNextRecords(CHUNK_BYTES);
+        if (fragments.hasRemaining()) {
+          addLine("recordChunk", CheckpointEntries.encodeRecordChunk(header, fragments));
+        }
+      }
+    }
+  }
+
+  private void addLine(String name, byte[] bytes) {
+    lines.add(name + " " + HexFormat.of().formatHex(bytes));
+  }
+
+  /** Returns a commit with every field, and a record for each verdict that the tables store. */
+  private static List<TransactionRecord> createRecords() {
+    long snapshot = Position.getSnapshotAt(BATCH_OFFSET - 1);
+    var range = new SortKeyRange(new byte[] {'0'}, new byte[] {'9'});
+    var reads =
+        new ReadSet(
+            new long[] {SEAT.getHash(), STOCK.getHash()},
+            List.of(new RangeRead(SEAT.getPartitionHash(), range)));
+    List<Mutation> writes =
+        List.of(
+            Mutation.ofPut(SEAT, new byte[] {1}),
+            Mutation.ofPut(Key.of("seat", "A", "2"), new byte[0]),
+            Mutation.ofDelete(Key.of("seat", "A", "3")),
+            Mutation.ofPut(EVENT, new byte[] {2, 3}));
+    List<CounterUpdate> increment = List.of(new CounterUpdate(STOCK, 10, 0));
+    List<CounterUpdate> decrement = List.of(new CounterUpdate(STOCK, -11, 0));
+    return List.of(
+        new TransactionRecord(createId(1), 0, snapshot, reads, writes, increment),
+        new TransactionRecord(createId(2), snapshot, snapshot, reads, writes, List.of()),
+        new TransactionRecord(createId(3), 0, 0, ReadSet.EMPTY, List.of(), decrement),
+        new TransactionRecord(createId(4), 0, Long.MAX_VALUE, ReadSet.EMPTY, List.of(), increment),
+        TransactionRecord.ofCancellation(createId(5), snapshot));
+  }
+
+  private static TransactionId createId(int slot) {
+    return new TransactionId(/* clientId= */ 9, slot, /* sequence= */ 10L + slot);
+  }
+}
