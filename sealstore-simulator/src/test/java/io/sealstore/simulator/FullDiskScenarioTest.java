@@ -1,29 +1,24 @@
 package io.sealstore.simulator;
 
 import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
+import static io.sealstore.simulator.SmallDiskClusters.COMMIT_INTERVAL;
+import static io.sealstore.simulator.SmallDiskClusters.RECORD_BYTES;
+import static io.sealstore.simulator.SmallDiskClusters.RECORD_COUNT;
+import static io.sealstore.simulator.SmallDiskClusters.startOnSharedFileSystem;
+import static io.sealstore.simulator.SmallDiskClusters.withCheckpointInterval;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
 import io.sealstore.client.NotAppliedException;
-import io.sealstore.log.storage.StorageSettings;
-import io.sealstore.log.storage.file.FileSettings;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
-import io.sealstore.protocol.message.LayoutMessage.DiskBudget;
 import io.sealstore.protocol.message.LayoutMessage.DiskPressure;
-import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.disk.SimulatedDirectory;
 import io.sealstore.simulator.runtime.MessageRule;
-import io.sealstore.simulator.runtime.Simulation;
-import io.sealstore.transaction.checkpoint.CheckpointSettings;
-import io.sealstore.transaction.reader.ReaderSettings;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,15 +27,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 class FullDiskScenarioTest {
   /** Between the space below which only checkpoints are stored and the space that they need. */
   private static final long RESERVE_ONLY_BYTES = 120 << 10;
-
-  private static final int RECORD_COUNT = 500;
-  private static final int RECORD_BYTES = 4000;
-
-  /** The log grows by one checkpoint in 6 s. At 40M records and 200 MB/s that takes 22 s. */
-  private static final Duration COMMIT_INTERVAL = Duration.ofMillis(10);
-
-  /** The minimum free space, the reserve file and the two open log files of a node. */
-  private static final long FIXED_NODE_BYTES = 400 << 10;
 
   @Test
   void refusesCommitsPromptlyServesReadsAndResumes() {
@@ -187,36 +173,6 @@ class FullDiskScenarioTest {
     }
   }
 
-  @Test
-  void writesCheckpointsOfAllShardsAsEvenShareOfLog() {
-    ClusterSpec spec = withCheckpointInterval(ClusterSpec.of(1, 1, 4, 0), 64 << 10);
-    try (var cluster = startOnSharedFileSystem(spec, 100, /* hasBudget= */ true)) {
-      var client = new ScenarioClient(cluster);
-      int sampleCommitCount = RECORD_COUNT / 5;
-      List<Long> sampleBytes = new ArrayList<>();
-      for (int sample = 0; sample < 50; sample++) {
-        long startBytes = sumCheckpointBytes(cluster);
-        for (int index = 0; index < sampleCommitCount; index++) {
-          client.commitRecord((sample * sampleCommitCount + index) % RECORD_COUNT, RECORD_BYTES);
-        }
-        sampleBytes.add(sumCheckpointBytes(cluster) - startBytes);
-      }
-
-      // The starts take three cycles to spread. Unstaggered shards would alternate between 0 and 2
-      // bytes per log byte.
-      assertThat(sampleBytes.subList(35, 50))
-          .allSatisfy(sizeBytes ->
-              assertThat((double) sizeBytes / (sampleCommitCount * RECORD_BYTES))
-                  .isBetween(0.25, 0.75));
-    }
-  }
-
-  private static long sumCheckpointBytes(SimulatedCluster cluster) {
-    return cluster.getNodes(Role.READER).stream()
-        .mapToLong(node -> node.getCounter("checkpoint_written_bytes"))
-        .sum();
-  }
-
   /** With 5.6 checkpoints of space per replica, as for 40M records on 75 GB, and with less. */
   @ParameterizedTest(name = "{0} stripes, {1} shards")
   @CsvSource({"1, 1, 5.6", "1, 2, 5.6", "1, 3, 4.7", "1, 4, 4.5", "6, 8, 7"})
@@ -267,57 +223,5 @@ class FullDiskScenarioTest {
       cluster.runFor(Duration.ofSeconds(1));
       client.commitRecord(0, RECORD_BYTES);
     }
-  }
-
-  private static SimulatedCluster startOnSharedFileSystem(
-      ClusterSpec spec,
-      double checkpointsPerCopy,
-      boolean hasBudget) { // Header and padding take a fifth of the simulator's usual files, unlike
-    // those of a real node.
-    var files = new FileSettings(8 << 10, 128 << 10, 16 << 10, 64 << 10, 24 << 10);
-    var storage =
-        new StorageSettings(
-            files, 1 << 20, 64 << 10, 64 << 10, 128 << 10, 1 << 20, 4 << 20, 64 << 10);
-    NodeSettings settings = spec.settings();
-    var cluster =
-        new SimulatedCluster(
-            new Simulation(5),
-            spec.withSettings(
-                new NodeSettings(
-                    settings.layout(), storage, settings.reader(), settings.gateway())));
-    List<SimulatedDirectory> directories =
-        cluster.getNodes(Role.STORAGE).stream().map(SimulatedNode::getDirectory).toList();
-    long logBytes = (long) (3 * checkpointsPerCopy * RECORD_COUNT * RECORD_BYTES);
-    SimulatedDirectory.shareFileSystem(
-        directories, logBytes + directories.size() * FIXED_NODE_BYTES);
-    if (!hasBudget) {
-      // The readers then plan as if the disks were unlimited.
-      cluster.holdMessages(DiskBudget.class);
-    }
-    cluster.startNodes();
-    cluster.waitUntilServing();
-    return cluster;
-  }
-
-  private static ClusterSpec withCheckpointInterval(ClusterSpec spec, long minLogBytes) {
-    NodeSettings settings = spec.settings();
-    ReaderSettings reader = settings.reader();
-    var checkpoints =
-        new CheckpointSettings(
-            minLogBytes, 16 << 10, 32 << 10, MILLISECONDS.toNanos(100), SECONDS.toNanos(5));
-    return spec.withSettings(
-        new NodeSettings(
-            settings.layout(),
-            settings.storage(),
-            new ReaderSettings(
-                reader.replayFormat(),
-                reader.store(),
-                checkpoints,
-                reader.maxReplyBytes(),
-                reader.maxQueuedBytes(),
-                reader.snapshotRetentionNanos(),
-                reader.digestHistorySize(),
-                /* memoryLimitBytes= */ Long.MAX_VALUE),
-            settings.gateway()));
   }
 }

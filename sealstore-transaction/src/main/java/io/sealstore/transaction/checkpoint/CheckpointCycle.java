@@ -22,8 +22,8 @@ record CheckpointCycle(
   /** The rest of the disks' capacity covers the framing of entries and late checkpoints. */
   private static final double PLANNED_CAPACITY_SHARE = 0.8;
 
-  /** Shorter windows would concentrate the work of many shards on one reader at a time. */
-  private static final int MAX_WINDOWS_PER_INTERVAL = 4;
+  /** Fewer writers at a time would each need too much of a reader's loop and link. */
+  private static final int MAX_SHARDS_PER_WRITER = 4;
 
   /** A small disk shortens the interval to no less than {@code minLogBytes} divided by this. */
   private static final int MAX_INTERVAL_DIVISOR = 16;
@@ -39,11 +39,12 @@ record CheckpointCycle(
    */
   static CheckpointCycle create(
       long minLogBytes, long checkpointBytes, int shardCount, long capacityBytes) {
-    double windowShare = 1.0 / Math.clamp(shardCount, 2, MAX_WINDOWS_PER_INTERVAL);
+    double windowShare = (double) countWriters(shardCount) / Math.max(2, shardCount);
     // Just before a manifest, the log holds an interval and a window of batches, and the chunks
     // that were written meanwhile.
     double peakIntervals = 1 + windowShare;
-    double peakCheckpointBytes = checkpointBytes * (1 + Math.max(windowShare, 1.0 / shardCount));
+    double peakCheckpointBytes =
+        checkpointBytes * (1 + (double) countWriters(shardCount) / shardCount);
     double preferredBytes =
         Math.clamp(
             MAX_REPLAY_BYTES / peakIntervals,
@@ -76,13 +77,8 @@ record CheckpointCycle(
         Arrays.stream(startLogBytesByShard)
             .map(bytes -> bytes == 0 ? firstDelayBytes : bytes)
             .toArray();
-    long ownBytes = startBytesByShard[shard];
     long[] sortedBytes = Arrays.stream(startBytesByShard).sorted().toArray();
-    int rank = 0;
-    for (int other = 0; other < sortedBytes.length; other++) {
-      long otherBytes = startBytesByShard[other];
-      rank += otherBytes < ownBytes || (otherBytes == ownBytes && other < shard) ? 1 : 0;
-    }
+    int rank = computeRank(shard, startBytesByShard);
     long dueBytes = Long.MAX_VALUE;
     for (int later = rank; later < sortedBytes.length; later++) {
       long leadBytes = (later - rank) * intervalBytes / sortedBytes.length;
@@ -92,23 +88,19 @@ record CheckpointCycle(
     return Math.max(dueBytes, startLogBytesByShard[shard] + minDistanceBytes);
   }
 
-  /**
-   * Returns whether {@code shard} must start now, so that it and the shards after it finish within
-   * {@code headroomBytes}. The plan assumes staggered shards, but after simultaneous checkpoints
-   * only the last of them frees space.
-   */
-  boolean lacksHeadroom(
-      int shard, long[] startLogBytesByShard, long checkpointBytes, long headroomBytes) {
-    long[] sortedBytes = Arrays.stream(startLogBytesByShard).sorted().toArray();
-    for (int rank = 0; rank < sortedBytes.length; rank++) {
-      double freedBytes =
-          (sortedBytes[rank] - sortedBytes[0]) * (1 + (double) checkpointBytes / intervalBytes);
-      long chunkBytes = (rank + 1) * checkpointBytes / sortedBytes.length;
-      if (sortedBytes[rank] >= startLogBytesByShard[shard]
-          && headroomBytes + freedBytes < windowBytes + chunkBytes) {
-        return true;
-      }
+  /** Returns how many shards write a checkpoint at the same time. */
+  static int countWriters(int shardCount) {
+    return Math.ceilDiv(shardCount, MAX_SHARDS_PER_WRITER);
+  }
+
+  /** Returns how many shards write their next checkpoint before {@code shard}. */
+  static int computeRank(int shard, long[] startLogBytesByShard) {
+    long ownBytes = startLogBytesByShard[shard];
+    int rank = 0;
+    for (int other = 0; other < startLogBytesByShard.length; other++) {
+      long otherBytes = startLogBytesByShard[other];
+      rank += otherBytes < ownBytes || (otherBytes == ownBytes && other < shard) ? 1 : 0;
     }
-    return false;
+    return rank;
   }
 }

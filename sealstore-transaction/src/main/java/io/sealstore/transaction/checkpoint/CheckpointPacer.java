@@ -16,11 +16,14 @@ final class CheckpointPacer {
   /** An overloaded reader has few, long steps. With the usual bound it would let the disks fill. */
   private static final int MAX_LATE_CREDIT_CHUNKS = 16;
 
-  /** A checkpoint is late when it needs this multiple of the even pace. */
-  private static final double LATE_SPEEDUP = 1.25;
+  /** A checkpoint that is behind its window, on disks with headroom, gets this much faster. */
+  private static final double MAX_CATCH_UP_SPEEDUP = 1.25;
 
-  /** Bounds the pace of a late checkpoint, as a multiple of the even pace. */
-  private static final double MAX_SPEEDUP = 3;
+  /** After this many windows, the time of a restart matters more than the latency of commits. */
+  private static final int MAX_THROTTLED_WINDOWS = 2;
+
+  /** Slow disks release these later, which throttles the checkpoint instead of the commits. */
+  private static final int MAX_THROTTLED_PENDING_CHUNKS = 16;
 
   /** Each later commit waits for the unreleased chunks, so an unpaced checkpoint keeps few. */
   private static final int MAX_UNPACED_PENDING_CHUNKS = 4;
@@ -36,6 +39,7 @@ final class CheckpointPacer {
   private long creditedLogBytes;
   private double creditBytes;
   private int maxCreditChunks = MAX_CREDIT_CHUNKS;
+  private int maxPendingChunks = MAX_THROTTLED_PENDING_CHUNKS;
 
   CheckpointPacer(CheckpointSettings settings, CheckpointWriter writer, long nowNanos) {
     this.settings = settings;
@@ -51,21 +55,23 @@ final class CheckpointPacer {
   }
 
   /**
-   * Earns credit for the time and the batches since the last call, at a pace that ends within both
-   * the window and the {@code headroomBytes} of the disks.
+   * Earns credit for the time and the batches since the last call.
+   *
+   * @param spaceSpeedup the result of {@link SpaceForecast#computeSpeedup}
    */
-  void addCredit(long nowNanos, long windowBytes, long headroomBytes) {
+  void addCredit(long nowNanos, long windowBytes, double spaceSpeedup) {
     long growthBytes = writer.getLogGrowthBytes();
     double evenPace = (double) writer.getEstimatedBytes() / Math.max(1, windowBytes);
-    long remainingBytes =
-        Math.max(minChunkBytes, writer.getEstimatedBytes() - writer.getWrittenBytes());
-    long remainingLogBytes =
-        Math.min(windowBytes - creditedLogBytes, headroomBytes - remainingBytes);
-    double requiredPace = (double) remainingBytes / Math.max(1, remainingLogBytes);
-    double pace = Math.clamp(requiredPace, evenPace, MAX_SPEEDUP * evenPace);
+    double windowSpeedup =
+        writer.getRemainingShare() * windowBytes / Math.max(1, windowBytes - creditedLogBytes);
+    double speedup = Math.max(spaceSpeedup, Math.clamp(windowSpeedup, 1, MAX_CATCH_UP_SPEEDUP));
     double idleBytes = (nowNanos - creditedNanos) / 1e9 * settings.minBytesPerSecond();
-    creditBytes += Math.max(idleBytes, pace * (growthBytes - creditedLogBytes));
-    maxCreditChunks = pace > LATE_SPEEDUP * evenPace ? MAX_LATE_CREDIT_CHUNKS : MAX_CREDIT_CHUNKS;
+    creditBytes += Math.max(idleBytes, speedup * evenPace * (growthBytes - creditedLogBytes));
+    maxCreditChunks = speedup >= MAX_CATCH_UP_SPEEDUP ? MAX_LATE_CREDIT_CHUNKS : MAX_CREDIT_CHUNKS;
+    boolean isUrgent =
+        spaceSpeedup > SpaceForecast.MAX_MARGIN_SPEEDUP
+            || growthBytes > MAX_THROTTLED_WINDOWS * windowBytes;
+    maxPendingChunks = isUrgent ? MAX_PENDING_CHUNKS : MAX_THROTTLED_PENDING_CHUNKS;
     creditBytes = Math.min(creditBytes, maxCreditChunks * settings.chunkBytes());
     creditedNanos = nowNanos;
     creditedLogBytes = growthBytes;
@@ -86,6 +92,6 @@ final class CheckpointPacer {
   private boolean canWriteChunk() {
     return creditBytes >= minChunkBytes
         && writer.hasMoreChunks()
-        && writer.getPendingCount() < MAX_PENDING_CHUNKS;
+        && writer.getPendingCount() < maxPendingChunks;
   }
 }

@@ -10,10 +10,10 @@ import io.sealstore.log.client.LogTailer;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
-import io.sealstore.protocol.message.LayoutMessage.DiskBudget;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkHeader;
+import io.sealstore.transaction.checkpoint.CheckpointEntries.ManifestHeader;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * once, the one with fewer chunks stops.
  */
 final class CheckpointScheduler {
-  /** A checkpoint should end with this much of the disks' capacity left. */
-  private static final double MIN_HEADROOM_SHARE = 0.1;
-
   /** A replica that lags by more offsets would write a checkpoint that is already old. */
   private static final int MAX_LAG = 4096;
 
@@ -39,6 +36,7 @@ final class CheckpointScheduler {
   private final DiskPressureTracker diskPressure;
   private final StateAuditor auditor;
   private final ConfirmingAppender appender;
+  private final SizeEstimator sizeEstimator = new SizeEstimator();
   private final int shardCount;
   private final int replicaIndex;
   private final OnDemandTimer stepTimer;
@@ -56,6 +54,9 @@ final class CheckpointScheduler {
   private long requestOffset;
   private CheckpointCycle cycle = new CheckpointCycle(1, 1, 0, false);
   private boolean isRequested;
+
+  /** The multiple of the cycle's pace that the disks' headroom requires. */
+  private double spaceSpeedup;
 
   /** A replica that writes too slowly keeps its turn only until the log is far too long. */
   private boolean isOverdue;
@@ -117,6 +118,7 @@ final class CheckpointScheduler {
     }
     resetTurn();
     turnNanos += settings.takeoverDelayNanos();
+    sizeEstimator.recordChunk(header.startOffset(), health.checkpointBytes);
     if (!isOwnChunk) {
       otherChunkCount = header.startOffset() == otherStartOffset ? otherChunkCount + 1 : 1;
       otherStartOffset = header.startOffset();
@@ -128,8 +130,10 @@ final class CheckpointScheduler {
   }
 
   /** The catalog must already contain the manifest. */
-  void handleManifest(long epoch, long offset, BucketRange manifestBuckets) {
-    if (manifestBuckets.equals(buckets)) {
+  void handleManifest(long epoch, long offset, ManifestHeader header) {
+    if (header.buckets().equals(buckets)) {
+      sizeEstimator.recordManifest(header, health.checkpointBytes);
+      spaceSpeedup = 0;
       resetTurn();
     }
     if (writer != null && catalog.getReplayOffset(buckets) > writer.getStartOffset()) {
@@ -149,11 +153,19 @@ final class CheckpointScheduler {
     long growthBytes = state.replayer().getLogBytes() - last.header().startLogBytes();
     health.checkpointBytes = state.estimateBytes();
     cycle = createCycle(diskPressure.getBudget().capacityBytes());
+    isOverdue = growthBytes >= (3 + replicaIndex) * createCycle(Long.MAX_VALUE).intervalBytes();
+    int shard = BucketRange.getShard(buckets.from(), shardCount);
+    long[] startLogBytesByShard = catalog.listStartLogBytes(shardCount);
+    if (!isTrimPending) {
+      spaceSpeedup =
+          new SpaceForecast(
+                  cycle, diskPressure.getBudget(), getCheckpointBytes(), startLogBytesByShard)
+              .computeSpeedup(shard, writer == null ? 1 : writer.getRemainingShare());
+    }
     // A cycle that has become longer is no reason to waste the chunks that are written.
     boolean isDue =
-        isDue(state.replayer().getLogBytes(), growthBytes, isTrimPending)
+        isDue(shard, startLogBytesByShard, state.replayer().getLogBytes())
             || (writer != null && last.getStartOffset() == replacedStartOffset);
-    isOverdue = growthBytes >= (3 + replicaIndex) * createCycle(Long.MAX_VALUE).intervalBytes();
     // A full log stops growing, so any batch that a checkpoint would allow to trim is reason
     // enough.
     isRequested =
@@ -179,22 +191,17 @@ final class CheckpointScheduler {
     }
   }
 
-  private boolean isDue(long logBytes, long growthBytes, boolean isTrimPending) {
-    int shard = BucketRange.getShard(buckets.from(), shardCount);
-    long[] startLogBytesByShard = catalog.listStartLogBytes(shardCount);
-
+  private boolean isDue(int shard, long[] startLogBytesByShard, long logBytes) {
+    // Only the oldest checkpoint's successor frees space. Further writers would delay it, and a set
+    // of simultaneous checkpoints needs more space in the next cycle too.
+    int rank = CheckpointCycle.computeRank(shard, startLogBytesByShard);
+    if (rank >= CheckpointCycle.countWriters(shardCount)) {
+      return isOverdue;
+    }
     // Without the least growth, a disk that another program has filled would cause endless
     // checkpoints.
     return logBytes >= cycle.computeDueLogBytes(shard, startLogBytesByShard)
-        || (!isTrimPending
-            && growthBytes >= cycle.windowBytes()
-            && cycle.lacksHeadroom(
-                shard, startLogBytesByShard, getCheckpointBytes(), getHeadroomBytes()));
-  }
-
-  private long getHeadroomBytes() {
-    DiskBudget budget = diskPressure.getBudget();
-    return budget.headroomBytes() - (long) (MIN_HEADROOM_SHARE * budget.capacityBytes());
+        || (spaceSpeedup >= 1 && logBytes - startLogBytesByShard[shard] >= cycle.windowBytes());
   }
 
   private CheckpointCycle createCycle(long capacityBytes) {
@@ -206,7 +213,7 @@ final class CheckpointScheduler {
   private long getCheckpointBytes() {
     long estimatedBytes =
         Math.max(health.checkpointBytes, diskPressure.getBudget().checkpointBytes());
-    return Math.max(catalog.getTotalBytes(), estimatedBytes);
+    return Math.max(catalog.getTotalBytes(), sizeEstimator.correctEstimate(estimatedBytes));
   }
 
   private boolean isTurn() {
@@ -218,8 +225,14 @@ final class CheckpointScheduler {
   }
 
   private void startWriting(CheckpointedState state) {
-    writer = new CheckpointWriter(appender, auditor, buckets, getAppliedOffset(), state);
-
+    writer =
+        new CheckpointWriter(
+            appender,
+            auditor,
+            buckets,
+            getAppliedOffset(),
+            state,
+            sizeEstimator.correctEstimate(state.estimateBytes()));
     pacer = new CheckpointPacer(settings, writer, environment.getNanoTime());
     replacedStartOffset = catalog.getOldestCheckpoint(buckets).getStartOffset();
     startCounter.increment();
@@ -234,7 +247,7 @@ final class CheckpointScheduler {
     }
     if (current.hasMoreChunks()) {
       long writtenBytes = current.getWrittenBytes();
-      pacer.addCredit(environment.getNanoTime(), cycle.windowBytes(), getHeadroomBytes());
+      pacer.addCredit(environment.getNanoTime(), cycle.windowBytes(), spaceSpeedup);
       pacer.writeChunks(isRequested);
       writtenBytesCounter.add(current.getWrittenBytes() - writtenBytes);
     } else {

@@ -39,7 +39,8 @@ final class CheckpointWriter {
       StateAuditor auditor,
       BucketRange buckets,
       long startOffset,
-      CheckpointedState state) {
+      CheckpointedState state,
+      long estimatedBytes) {
     this.appender = appender;
     this.auditor = auditor;
 
@@ -48,7 +49,7 @@ final class CheckpointWriter {
     this.startLogBytes = replayer.getLogBytes();
     this.tables = replayer.takeSnapshot();
     this.records = new RecordChunks(state.store().openVerifyingCursor());
-    this.estimatedBytes = state.estimateBytes();
+    this.estimatedBytes = estimatedBytes;
   }
 
   long getStartOffset() {
@@ -62,6 +63,11 @@ final class CheckpointWriter {
 
   long getEstimatedBytes() {
     return estimatedBytes;
+  }
+
+  /** Returns the estimated part of the checkpoint that is not written, from 0 to 1. */
+  double getRemainingShare() {
+    return Math.max(0, 1 - (double) writtenBytes / Math.max(1, estimatedBytes));
   }
 
   long getWrittenBytes() {

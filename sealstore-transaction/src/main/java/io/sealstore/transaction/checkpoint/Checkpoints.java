@@ -100,8 +100,7 @@ public final class Checkpoints {
           scheduler.handleChunk(epoch, offset, CheckpointEntries.decodeChunkHeader(entry));
       case CHECKPOINT_MANIFEST -> {
         catalog.addManifest(epoch, offset, entry);
-        scheduler.handleManifest(
-            epoch, offset, CheckpointEntries.decodeManifestHeader(entry).buckets());
+        scheduler.handleManifest(epoch, offset, CheckpointEntries.decodeManifestHeader(entry));
       }
       case CHECKPOINT_REQUEST -> {
         requests.handleEntry(epoch, offset);

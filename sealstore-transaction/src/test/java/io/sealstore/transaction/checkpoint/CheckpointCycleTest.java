@@ -48,16 +48,6 @@ class CheckpointCycleTest {
   }
 
   @Test
-  void needsHeadroomForAllShardsOnlyAfterSimultaneousCheckpoints() {
-    var cycle = new CheckpointCycle(600, 200, 0, false);
-
-    assertThat(cycle.lacksHeadroom(2, new long[] {0, 0, 0}, 600, 799)).isTrue();
-    assertThat(cycle.lacksHeadroom(2, new long[] {0, 0, 0}, 600, 800)).isFalse();
-    assertThat(cycle.lacksHeadroom(0, new long[] {0, 200, 400}, 600, 399)).isTrue();
-    assertThat(cycle.lacksHeadroom(1, new long[] {0, 200, 400}, 600, 399)).isFalse();
-  }
-
-  @Test
   void spreadsShardsEvenlyAfterSimultaneousCheckpoints() {
     var cycle = new CheckpointCycle(800, 200, 0, false);
     long[] startLogBytesByShard = new long[8];

@@ -1,6 +1,7 @@
 package io.sealstore.log.storage.file;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Directory;
@@ -22,6 +23,9 @@ final class SpaceMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(SpaceMonitor.class);
   private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
+  /** A full disk has space again after each trim or deleted file, and that is not logged. */
+  private static final long MIN_RECOVERY_NANOS = SECONDS.toNanos(10);
+
   /** Covers the framing of chunks, an error of the estimate, and the commits in flight. */
   private static final double CHECKPOINT_RESERVE_FACTOR = 1.125;
 
@@ -40,6 +44,8 @@ final class SpaceMonitor {
 
   private long bytesUsedDuringPoll;
   private boolean hasReserveFile;
+  private boolean isLoggedAsFull;
+  private long lastFullNanos;
 
   SpaceMonitor(NodeContext context, Disk disk, FileSettings settings, FileCatalog catalog) {
     this.context = context;
@@ -110,14 +116,27 @@ final class SpaceMonitor {
   void recordUsage(long sizeBytes) {
     freeBytes -= sizeBytes;
     bytesUsedDuringPoll += sizeBytes;
-    if (!isDiskFull() && getUsableBytes() < getRequiredBytes()) {
+    if (getUsableBytes() < getRequiredBytes()) {
       context.health().isDiskFull = true;
+    }
+    logStateChange();
+  }
 
+  private void logStateChange() {
+    long nowNanos = context.environment().getNanoTime();
+    if (isDiskFull()) {
+      lastFullNanos = nowNanos;
+    }
+    if (isDiskFull() && !isLoggedAsFull) {
+      isLoggedAsFull = true;
       LOG.error(
           "The disk is full: freeBytes={} is below requiredBytes={}. Only checkpoint entries are"
               + " accepted until a trim or the operator frees space",
           getUsableBytes(),
           getRequiredBytes());
+    } else if (isLoggedAsFull && nowNanos - lastFullNanos >= MIN_RECOVERY_NANOS) {
+      isLoggedAsFull = false;
+      LOG.info("The disk has space again: freeBytes={}", freeBytes);
     }
   }
 
@@ -140,7 +159,6 @@ final class SpaceMonitor {
     // The margin keeps the health from changing with every poll.
     if (isDiskFull() && getUsableBytes() >= getRequiredBytes() + settings.minFreeBytes()) {
       context.health().isDiskFull = false;
-      LOG.info("The disk has space again: freeBytes={}", freeBytes);
     }
     recordUsage(0);
     long capacityBytes = Math.max(0, getTotalBytes() - getRequiredBytes());

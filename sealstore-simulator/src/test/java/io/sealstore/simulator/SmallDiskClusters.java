@@ -1,0 +1,80 @@
+package io.sealstore.simulator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.sealstore.log.storage.StorageSettings;
+import io.sealstore.log.storage.file.FileSettings;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.message.LayoutMessage.DiskBudget;
+import io.sealstore.server.NodeSettings;
+import io.sealstore.simulator.disk.SimulatedDirectory;
+import io.sealstore.simulator.runtime.Simulation;
+import io.sealstore.transaction.checkpoint.CheckpointSettings;
+import io.sealstore.transaction.reader.ReaderSettings;
+import java.time.Duration;
+import java.util.List;
+
+/** Starts clusters whose disks hold only a few checkpoints. */
+final class SmallDiskClusters {
+  static final int RECORD_COUNT = 500;
+  static final int RECORD_BYTES = 4000;
+
+  /** The log grows by one checkpoint in 6 s. At 40M records and 200 MB/s that takes 22 s. */
+  static final Duration COMMIT_INTERVAL = Duration.ofMillis(10);
+
+  /** The minimum free space, the reserve file and the two open log files of a node. */
+  private static final long FIXED_NODE_BYTES = 400 << 10;
+
+  private SmallDiskClusters() {}
+
+  static SimulatedCluster startOnSharedFileSystem(
+      ClusterSpec spec, double checkpointsPerCopy, boolean hasBudget) {
+    // Header and padding take a fifth of the simulator's usual files, unlike those of a real node.
+    var files = new FileSettings(8 << 10, 128 << 10, 16 << 10, 64 << 10, 24 << 10);
+    var storage =
+        new StorageSettings(
+            files, 1 << 20, 64 << 10, 64 << 10, 128 << 10, 1 << 20, 4 << 20, 64 << 10);
+    NodeSettings settings = spec.settings();
+    var cluster =
+        new SimulatedCluster(
+            new Simulation(5),
+            spec.withSettings(
+                new NodeSettings(
+                    settings.layout(), storage, settings.reader(), settings.gateway())));
+    List<SimulatedDirectory> directories =
+        cluster.getNodes(Role.STORAGE).stream().map(SimulatedNode::getDirectory).toList();
+    long logBytes = (long) (3 * checkpointsPerCopy * RECORD_COUNT * RECORD_BYTES);
+    SimulatedDirectory.shareFileSystem(
+        directories, logBytes + directories.size() * FIXED_NODE_BYTES);
+    if (!hasBudget) {
+      // The readers then plan as if the disks were unlimited.
+      cluster.holdMessages(DiskBudget.class);
+    }
+    cluster.startNodes();
+    cluster.waitUntilServing();
+    return cluster;
+  }
+
+  static ClusterSpec withCheckpointInterval(ClusterSpec spec, long minLogBytes) {
+    NodeSettings settings = spec.settings();
+    ReaderSettings reader = settings.reader();
+    var checkpoints =
+        new CheckpointSettings(
+            minLogBytes, 16 << 10, 32 << 10, MILLISECONDS.toNanos(100), SECONDS.toNanos(5));
+    return spec.withSettings(
+        new NodeSettings(
+            settings.layout(),
+            settings.storage(),
+            new ReaderSettings(
+                reader.replayFormat(),
+                reader.store(),
+                checkpoints,
+                reader.maxReplyBytes(),
+                reader.maxQueuedBytes(),
+                reader.snapshotRetentionNanos(),
+                reader.digestHistorySize(),
+                /* memoryLimitBytes= */ Long.MAX_VALUE),
+            settings.gateway()));
+  }
+}
