@@ -1,0 +1,63 @@
+# 40M records on one machine
+
+The goal was 500,000 commits/s of `onsale` on 32 CPUs within the latency objective, and at least 250,000. Neither is
+met. All figures are single runs on a quiet virtual machine with touched memory, and only the one marked was audited.
+Three earlier obstacles have their own pages: the [load generator](overload.md#the-load-generator-sustained-its-own-overload),
+[new memory](garbage-collection.md#nineteen-nodes-on-one-machine) and [socket writes](socket-io.md#lingering-again-at-twice-the-load).
+
+## Budget per commit
+
+Microseconds of user + system time. The compiler is still at work in the short runs.
+
+| | 2 connections | 256 connections | 60,000 connections |
+|---|---|---|---|
+| Shards, gateways | 1, 2 | 4, 8 | 2, 12 |
+| Records, commits/s | 4M, 242,000 | 8M, 267,000 | 40M, 93,000 with a burst |
+| Gateways | 4.9 + 2.8 | 10.5 + 9.9 | 32.4 + 66.6 |
+| Readers | 6.8 + 1.3 | 16.0 + 4.2 | 14.1 + 5.5 |
+| Storage | 2.5 + 4.7 | 2.9 + 5.8 | 5.4 + 12.8 |
+| Sequencer and layout servers | 1.1 + 0.8 | 1.0 + 0.9 | 2.3 + 1.5 |
+| Compiler and collector | 2.8 | 5.3 | 11.4 |
+| **Servers** | **27.8** | **56.5** | **152.1** |
+| Load generator | 6.9 + 1.0 | 12.3 + 6.4 | 35.4 + 52.7 |
+| Socket writes of gateways | 0.14 | 0.64 | 4.4 |
+
+- The generator's user time nearly doubles from the first column to the second with the same code. Its profile is flat
+  and led by the first access to each request, so cache misses are the likely cause. No counters were available.
+- Each of eight readers replays every conflict section, and a read of seats and their hold goes to two shards.
+- At 70 us per commit with the generator, 32 CPUs end near 450,000 commits/s (computed). In a burst of three times the
+  rate, commits reached 389,000/s, and refusals ended within two seconds of the burst.
+- With separate connections a commit is about four round trips, at 23 us in the gateway and 20 us in the generator, two
+  thirds of it in the kernel. 130,000 commits/s would take 31 cores. A burst reached 109,000.
+
+## The disk is the limit at 40M records
+
+At 420,000 visits/s for 120 s, good and bad phases alternated with the period of the checkpoints, about 36 s. A third of
+the CPUs was idle, and no thread averaged more than 71%. A storage node was inside fsync 99% of the time, for 4.4 ms each.
+
+| Phase | Written to the disk | Commits/s | Cold p99 |
+|---|---|---|---|
+| Good | 850-1,400 MB/s | about 247,000 | from 37 ms |
+| Bad, about 24 s at a time | 380-500 MB/s | 133,000-249,000 | 200-790 ms, and refusals |
+
+The mean was about 700 MB/s. The log is about 250 MB/s of that, and the rest is checkpoints, which never stop when each
+replica has 25 GB. The flat rate of the bad phases suggests that the disk sustains only about 430 MB/s. That was not
+confirmed with the disk alone. At 270,000 visits/s the same happened at 380-440 MB/s for the first 22 s and again in the
+last 10 s. In between, the cluster committed 168,000/s at a cold p99 of 21-28 ms and about 440 MB/s.
+
+A checkpoint's pace follows the log and its unreleased chunks are ahead of every commit, so a slow disk slows the commits.
+The guess was that a limit of 8 unreleased chunks, rising to 512 as a checkpoint falls behind, would bridge the bad
+phases. It gave 207,000 commits/s (audited) against 214,000 and was not kept, probably because the checkpoint soon is
+behind. What would help is fewer checkpoint bytes per commit: a larger disk, a disk per replica, or checkpoints of only
+what has changed. None was tried.
+
+## Pacing the loops
+
+At 280,000 commits/s and 8M records, with `ClientFlusher`. CPU is in microseconds per commit.
+
+| `LoopPacer` period: gateways and clients; other nodes | Gateways | Generator | Median of the seconds' cold p99 |
+|---|---|---|---|
+| 500 us; 500 us | 22.7 | 20.8 | 26 ms |
+| 1 ms; none | 21.7 | 19.7 | 31 ms |
+| none; 1 ms | 25.5 | 23.0 | 39 ms |
+| 1 ms; 1 ms, with staged appends | 20.9 | 19.4 | 32 ms |
