@@ -53,12 +53,16 @@ class OnlineOperationsTest {
   @Test
   void resizesLocalCluster() throws Exception {
     try (var cluster = ProcessCluster.startCluster(directory, /* tolerance= */ 0)) {
+      Path clusterFile = cluster.getClusterFile();
+      Files.writeString(
+          clusterFile, "bind_interval_micros = 1500\n" + Files.readString(clusterFile));
       for (int gatewayCount : new int[] {2, 1}) {
         CommandResult.runCommand("local", "start", "--dir", directory, "--gateways", gatewayCount)
             .assertSuccess();
 
         assertThat(cluster.fetchStatus().get("nodes")).hasSize(3 + gatewayCount);
         assertThat(cluster.findProcess("gateway-2").isPresent()).isEqualTo(gatewayCount == 2);
+        assertThat(ClusterConfig.load(clusterFile).bindIntervalMicros()).isEqualTo(1500);
       }
       cluster.runSubcommand("restart", "gateway-1").assertFailure("no other node has role=GATEWAY");
       cluster.runSubcommand("drain", "storage-1").assertFailure("add a replacement first");

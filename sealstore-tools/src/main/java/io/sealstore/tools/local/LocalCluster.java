@@ -205,10 +205,7 @@ public final class LocalCluster {
       return config;
     }
     if (existing.withBasePort(topology.basePort()).equals(topology) && findProcesses().isEmpty()) {
-      return saveConfig(
-          topology
-              .createConfig(config.clusterId())
-              .withCredentialsDirectory(config.credentialsDirectory()));
+      return saveConfig(topology.reshapeConfig(config));
     }
     throw new IllegalArgumentException(
         "dir=%s holds a cluster with %s, not %s; the tolerance cannot change, stripes cannot decrease, and the base port can change only alone and while the cluster is stopped"

@@ -66,10 +66,7 @@ final class LocalResize {
 
   /** Existing nodes keep their addresses, and new ones take the ports after the highest in use. */
   private static ClusterConfig createTargetConfig(ClusterConfig current, LocalTopology topology) {
-    ClusterConfig template =
-        topology
-            .createConfig(current.clusterId())
-            .withCredentialsDirectory(current.credentialsDirectory());
+    ClusterConfig template = topology.reshapeConfig(current);
     int port = current.nodes().stream().mapToInt(node -> node.address().port()).max().orElseThrow();
     int portsPerNode = template.nodes().get(1).address().port() - topology.basePort();
     List<NodeConfig> nodes = new ArrayList<>();

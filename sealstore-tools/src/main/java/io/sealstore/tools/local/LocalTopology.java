@@ -110,6 +110,18 @@ public record LocalTopology(
     return new ClusterConfig(clusterId, tolerance, stripeCount, shardCount, null, nodes);
   }
 
+  /** Returns a configuration with this shape and all other settings of {@code current}. */
+  ClusterConfig reshapeConfig(ClusterConfig current) {
+    return new ClusterConfig(
+        current.clusterId(),
+        tolerance,
+        stripeCount,
+        shardCount,
+        current.credentialsDirectory(),
+        current.bindIntervalMicros(),
+        createConfig(current.clusterId()).nodes());
+  }
+
   private void addNode(List<NodeConfig> nodes, String id, @Nullable Integer shard, Role... roles) {
     int port = basePort + PORTS_PER_NODE * nodes.size();
     var address = new Address("127.0.0.1", port);
