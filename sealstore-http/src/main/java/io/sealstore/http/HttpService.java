@@ -5,6 +5,7 @@ import io.netty.channel.EventLoopGroup;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.ClientConnection;
 import io.sealstore.client.config.Address;
+import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.http.api.ApiRoutes;
 import io.sealstore.http.monitoring.NodeRoutes;
@@ -17,6 +18,7 @@ import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.transport.AdminClient;
 import io.sealstore.transport.ClusterAddresses;
 import io.sealstore.transport.EventLoops;
+import io.sealstore.transport.security.Credentials;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,29 +39,28 @@ public final class HttpService implements AutoCloseable {
   private final EventLoopGroup eventLoops;
   private final Metrics metrics = new Metrics();
   private final Supplier<ClientConfig> currentConfig;
-  private final ClusterAddresses addresses;
+  private final @Nullable Credentials credentials;
   private final NodeConfig node;
   private @Nullable AdminClient admin;
 
   /**
    * Starts to listen on {@code address}.
    *
-   * @param addresses the result of {@link ClientConfig#toClusterAddresses}, with the node's
-   *     credentials
+   * @param credentials those of the node, or null without TLS
    */
   public HttpService(
       Supplier<ClientConfig> currentConfig,
-      ClusterAddresses addresses,
+      @Nullable Credentials credentials,
       NodeConfig node,
       Address address,
       HttpLimits limits)
       throws IOException {
     this.currentConfig = currentConfig;
-    this.addresses = addresses;
+    this.credentials = credentials;
     this.node = node;
     this.eventLoops = EventLoops.createGroup("http", computeThreadCount(node));
     try {
-      new HttpListener(address, addresses.credentials(), limits, metrics, this::createRoutes)
+      new HttpListener(address, credentials, limits, metrics, this::createRoutes)
           .listen(eventLoops);
     } catch (IOException e) {
       close();
@@ -81,7 +82,7 @@ public final class HttpService implements AutoCloseable {
     return node.hasRole(Role.GATEWAY) ? Math.clamp(count, 1, MAX_THREAD_COUNT) : 1;
   }
 
-  private synchronized AdminClient getAdminClient() {
+  private synchronized AdminClient getAdminClient(ClusterAddresses addresses) {
     if (admin == null) {
       admin = new AdminClient(addresses);
     }
@@ -96,13 +97,16 @@ public final class HttpService implements AutoCloseable {
 
   /** Runs at the first connection, so that a node's start loads no JSON or HTTP classes. */
   private List<Route> createRoutes(EventLoop eventLoop) {
-    AdminClient adminClient = getAdminClient();
+    ClientConfig config = currentConfig.get();
+    ClusterConfig cluster = config.cluster();
+    var addresses =
+        new ClusterAddresses(cluster.clusterId(), cluster.toSocketAddresses(), credentials);
+    AdminClient adminClient = getAdminClient(addresses);
     List<Route> routes = new ArrayList<>();
     routes.addAll(new NodeRoutes(node.id(), adminClient, metrics, eventLoop).getRoutes());
     routes.addAll(new StatusRoutes(currentConfig, adminClient).getRoutes());
     if (node.hasRole(Role.GATEWAY)) {
-      var connection =
-          ClientConnection.openOnEventLoop(eventLoop, currentConfig.get(), addresses, node.id());
+      var connection = ClientConnection.openOnEventLoop(eventLoop, config, addresses, node.id());
       routes.addAll(ApiRoutes.createRoutes(connection::createClient, eventLoop));
     }
     return routes;

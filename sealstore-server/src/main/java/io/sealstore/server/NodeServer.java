@@ -152,7 +152,7 @@ public final class NodeServer {
     Address address = node.httpAddress();
     return address == null
         ? null
-        : new HttpService(reloader::getConfig, addresses, node, address, httpLimits);
+        : new HttpService(reloader::getConfig, addresses.credentials(), node, address, httpLimits);
   }
 
   private static long getDescriptorCount() {

@@ -2,6 +2,12 @@ package io.sealstore.systemtest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealstore.client.ClientConfig;
+import io.sealstore.client.config.Address;
+import io.sealstore.client.config.NodeConfig;
+import io.sealstore.http.HttpService;
+import io.sealstore.http.server.HttpLimits;
+import io.sealstore.protocol.Role;
 import io.sealstore.tools.admin.Polling;
 import io.sealstore.tools.local.LocalTopology;
 import java.nio.file.Path;
@@ -13,6 +19,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -113,6 +120,46 @@ class HttpFaultTest {
     cluster.runSubcommand("checkpoint").assertSuccess();
 
     gateway.getPath("/v1/changes?after=0").assertError(410, "position_trimmed", "not_applied");
+  }
+
+  @Test
+  void reachesGatewayThatWasAddedBeforeFirstConnection() throws Exception {
+    ClientConfig current = ClientConfig.load(cluster.getClusterFile());
+    int port = PortRanges.reserveRange();
+    var httpAddress = new Address("127.0.0.1", port + 1);
+    var stoppedNode =
+        new NodeConfig(
+            "stopped",
+            new Address("127.0.0.1", port),
+            List.of(Role.GATEWAY),
+            "data/stopped",
+            null,
+            null,
+            httpAddress);
+    var config = new AtomicReference<>(addNode(current, stoppedNode, /* removedId= */ "gateway-1"));
+    var limits = HttpLimits.ofResources(128 << 20, /* descriptorCount= */ 16);
+
+    try (var _ =
+        new HttpService(config::get, /* credentials= */ null, stoppedNode, httpAddress, limits)) {
+      config.set(addNode(current, stoppedNode, /* removedId= */ null));
+
+      new HttpEndpoint("http://" + httpAddress)
+          .postJson("/v1/read", Map.of("counters", List.of(COUNTER)))
+          .parseJson(200);
+    }
+  }
+
+  private static ClientConfig addNode(
+      ClientConfig config, NodeConfig added, @Nullable String removedId) {
+    List<NodeConfig> nodes = new ArrayList<>(config.cluster().nodes());
+    nodes.removeIf(node -> node.id().equals(removedId));
+    nodes.add(added);
+    return new ClientConfig(
+        config.cluster().withNodes(nodes),
+        config.clusterFile(),
+        config.identityName(),
+        false,
+        null);
   }
 
   private static long readCounter() throws Exception {
