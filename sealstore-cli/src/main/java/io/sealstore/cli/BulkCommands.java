@@ -1,8 +1,9 @@
 package io.sealstore.cli;
 
 import io.sealstore.Key;
-import io.sealstore.client.NotAppliedException;
+import io.sealstore.Position;
 import io.sealstore.client.SealstoreClient;
+import io.sealstore.client.VersionedRecord;
 import io.sealstore.tools.backup.LogTableSource;
 import io.sealstore.tools.bulk.Progress;
 import io.sealstore.tools.bulk.TableExport;
@@ -12,8 +13,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -82,7 +85,11 @@ final class BulkCommands {
       }
       Key key = Key.of(table, "");
       String tableName = (isCounters ? key.toCounterKey() : key).getTable();
-      TableExport.Result result = isFromLog ? exportFromLog(tableName) : exportFromScan(tableName);
+      TableExport.Result result =
+          isFromLog
+              ? TableExport.exportTable(this::replayLog, tableName, file, progress)
+              : TableExport.exportWithFallback(
+                  this::scanTable, this::replayLog, tableName, file, progress);
       output.printResult(
           result,
           "Exported %,d records as of position %d."
@@ -90,28 +97,20 @@ final class BulkCommands {
       return ExitCode.OK;
     }
 
-    private TableExport.Result exportFromScan(String tableName)
-        throws IOException, InterruptedException {
+    private Position scanTable(String tableName, Consumer<List<VersionedRecord>> pageHandler) {
       try (var client = SealstoreClient.connect(config.loadClientConfig(Access.READ_ONLY))) {
-        return new TableExport(progress).exportTable(client::scanTable, tableName, file);
-      } catch (NotAppliedException e) {
-        if (e.getReason() != NotAppliedException.Reason.SNAPSHOT_TOO_OLD) {
-          throw e;
-        }
+        return client.scanTable(tableName, pageHandler);
       }
-      progress.printLine("The scan's snapshot expired; starting again with --from-log");
-      return exportFromLog(tableName);
     }
 
-    private TableExport.Result exportFromLog(String tableName)
+    private Position replayLog(String tableName, Consumer<List<VersionedRecord>> pageHandler)
         throws IOException, InterruptedException {
-      var source =
-          new LogTableSource(
+      return new LogTableSource(
               config.loadClientConfig(Access.ADMIN),
               file.toAbsolutePath().resolveSibling("."),
               passes.getSettings(),
-              progress);
-      return new TableExport(progress).exportTable(source, tableName, file);
+              progress)
+          .readTable(tableName, pageHandler);
     }
   }
 }

@@ -2,10 +2,17 @@ package io.sealstore.systemtest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.sealstore.Key;
 import io.sealstore.Limits;
+import io.sealstore.client.ClientConfig;
 import io.sealstore.client.SealstoreClient;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.tools.backup.BackupReplay;
+import io.sealstore.tools.backup.LogTableSource;
+import io.sealstore.tools.bulk.Progress;
+import io.sealstore.tools.bulk.TableExport;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -116,6 +124,51 @@ class ImportExportTest {
         .hasSize(isCounters ? 1 : 2999)
         .isEqualTo(Files.readAllLines(scanFile).stream().sorted().toList());
     assertThat(outputDirectory.toFile().list()).containsOnly("scan.jsonl", "log.jsonl");
+  }
+
+  @Test
+  void startsAgainFromTheLogWhenTheScanExpires(@TempDir Path outputDirectory) throws Exception {
+    int recordCount = 100;
+    for (int index = 0; index < recordCount; index++) {
+      Key key = Key.of("expiring", "p" + index);
+      client.commitConditionally(Map.of(), writes -> writes.put(key, new byte[100_000]));
+    }
+    var scannedPageCount = new AtomicInteger();
+    TableExport.Source scan =
+        (table, pageHandler) ->
+            client.scanTable(
+                TransactionOptions.DEFAULT.withTimeout(ProcessCluster.TIMEOUT),
+                table,
+                page -> {
+                  pageHandler.accept(page);
+                  if (scannedPageCount.incrementAndGet() == 1) {
+                    assertThatCode(() -> deleteAndExpire(page.getFirst().key()))
+                        .doesNotThrowAnyException();
+                  }
+                });
+    var progress = new Progress();
+    var log =
+        new LogTableSource(
+            ClientConfig.load(cluster.getClusterFile()),
+            directory,
+            new BackupReplay.Settings(1),
+            progress);
+    Path file = outputDirectory.resolve("expiring.jsonl");
+
+    TableExport.Result result =
+        TableExport.exportWithFallback(scan, log, "expiring", file, progress);
+
+    assertThat(result.recordCount()).isEqualTo(recordCount - 1);
+    assertThat(Files.readAllLines(file).stream().distinct().count()).isEqualTo(recordCount - 1);
+    assertThat(outputDirectory.toFile().list()).containsOnly("expiring.jsonl");
+  }
+
+  /** A reader that has loaded a checkpoint has no earlier snapshot. */
+  private static void deleteAndExpire(Key key) throws Exception {
+    client.commitConditionally(Map.of(), writes -> writes.delete(key));
+    cluster.runSubcommand("checkpoint").assertSuccess();
+    cluster.killNode("reader-1");
+    cluster.startNodes();
   }
 
   private static void writeRecords(int step) {

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.sealstore.Position;
+import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.VersionedRecord;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -38,12 +39,34 @@ public final class TableExport {
   private final Queue<CompletableFuture<byte[]>> pendingPages = new ArrayDeque<>();
   private long recordCount;
 
-  public TableExport(Progress progress) {
+  private TableExport(Progress progress) {
     this.progress = progress;
   }
 
   /** Exports {@code table}, which may be the table of a {@linkplain Key#isCounter counter key}. */
-  public Result exportTable(Source source, String table, Path file)
+  public static Result exportTable(Source source, String table, Path file, Progress progress)
+      throws IOException, InterruptedException {
+    return new TableExport(progress).writeFile(source, table, file);
+  }
+
+  /**
+   * Exports from {@code scan}, and starts again with {@code log} if the scan's snapshot expires.
+   */
+  public static Result exportWithFallback(
+      Source scan, Source log, String table, Path file, Progress progress)
+      throws IOException, InterruptedException {
+    try {
+      return exportTable(scan, table, file, progress);
+    } catch (NotAppliedException e) {
+      if (e.getReason() != NotAppliedException.Reason.SNAPSHOT_TOO_OLD) {
+        throw e;
+      }
+    }
+    progress.printLine("The scan's snapshot expired; starting again with --from-log");
+    return exportTable(log, table, file, progress);
+  }
+
+  private Result writeFile(Source source, String table, Path file)
       throws IOException, InterruptedException {
     if (Files.exists(file)) {
       throw new IOException("file=" + file + " already exists");
