@@ -17,7 +17,7 @@ final class JvmSizing {
   private static final long MIN_HEAP_LIMIT_MEBIBYTES = 2048;
 
   /** As in {@code bin/sealstore}. */
-  private static final long YOUNG_GENERATION_MEBIBYTES = 128;
+  private static final long YOUNG_GENERATION_MEBIBYTES = 320;
 
   private JvmSizing() {}
 
