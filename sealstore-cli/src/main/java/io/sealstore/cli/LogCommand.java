@@ -50,7 +50,6 @@ final class LogCommand {
 
     @Override
     public Integer call() throws IOException {
-
       try (var inspector = new LogInspector(config.loadClientConfig(Access.ADMIN))) {
         List<LogEntry> entries = inspector.readLog(nodeId, from, count);
         output.printResult(Map.of("entries", entries), formatEntries(entries));

@@ -87,7 +87,7 @@ class HoleScenarioTest extends LoadedScenario {
     lostWrites.dropMessages();
   }
 
-  /** Takes offsets that nobody will write, and returns the offset after them. */
+  /** Takes offsets that no client will write, and returns the offset after them. */
   private long abandonOffsets() {
     SimulatedNode sequencer = cluster.getSequencer();
     long endOffset = sequencer.getHealth().nextOffset() + HOLE_COUNT;

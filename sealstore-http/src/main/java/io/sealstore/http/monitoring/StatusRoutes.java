@@ -76,9 +76,9 @@ public final class StatusRoutes {
     Map<String, List<Role>> roles = new LinkedHashMap<>();
     cluster.nodes().forEach(node -> roles.put(node.id(), node.roles()));
     var metrics =
-        askNodes(
+        queryNodes(
             findNodes(cluster, Role.READER, Role.GATEWAY), MetricsRequest::new, MetricsReply.class);
-    return askNodes(findNodes(cluster, Role.LAYOUT), StatusRequest::new, StatusReply.class)
+    return queryNodes(findNodes(cluster, Role.LAYOUT), StatusRequest::new, StatusReply.class)
         .thenCombine(
             metrics,
             (statusReplies, metricsReplies) ->
@@ -94,7 +94,7 @@ public final class StatusRoutes {
                     PrometheusFormat.getBoundsSeconds()));
   }
 
-  /** The inspector blocks, and its threads would be idle on a node whose page nobody opens. */
+  /** The inspector blocks, and its threads would be idle on a node whose page is never opened. */
   private CompletableFuture<List<LogInspector.HotKey>> fetchHotKeys() {
     return CompletableFuture.supplyAsync(
         () -> {
@@ -115,7 +115,7 @@ public final class StatusRoutes {
   }
 
   /** Returns the replies of the nodes that answer in time. */
-  private <R extends AdminMessage> CompletableFuture<List<R>> askNodes(
+  private <R extends AdminMessage> CompletableFuture<List<R>> queryNodes(
       List<String> nodeIds, LongFunction<Message> requestFactory, Class<R> replyType) {
     List<CompletableFuture<Optional<R>>> replies =
         nodeIds.stream()

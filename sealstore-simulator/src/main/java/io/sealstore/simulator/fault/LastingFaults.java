@@ -39,7 +39,7 @@ public final class LastingFaults {
 
   private final SimulatedCluster cluster;
   private final Simulation simulation;
-  private final List<String> victimIds = new ArrayList<>();
+  private final List<String> faultyNodeIds = new ArrayList<>();
   private final List<String> unresponsiveIds = new ArrayList<>();
   private final List<Runnable> pendingRepairs = new ArrayList<>();
 
@@ -54,12 +54,12 @@ public final class LastingFaults {
       List<SimulatedNode> candidates =
           cluster.getNodes().stream().filter(this::isRedundant).toList();
       if (!candidates.isEmpty()) {
-        SimulatedNode victim =
+        SimulatedNode faultyNode =
             candidates.contains(cluster.getSequencer()) && simulation.drawBoolean(0.3)
                 ? cluster.getSequencer()
                 : simulation.drawElement(candidates);
-        victimIds.add(victim.getId());
-        pendingRepairs.add(startFault(simulation.drawElement(List.of(Kind.values())), victim));
+        faultyNodeIds.add(faultyNode.getId());
+        pendingRepairs.add(startFault(simulation.drawElement(List.of(Kind.values())), faultyNode));
       }
     }
     scheduleQuorumCheck();
@@ -114,9 +114,10 @@ public final class LastingFaults {
     Topology topology = cluster.getSpec().topology();
     List<Topology.Node> others =
         topology.nodes().stream()
-            .filter(node -> !node.id().equals(candidate.getId()) && !victimIds.contains(node.id()))
+            .filter(
+                node -> !node.id().equals(candidate.getId()) && !faultyNodeIds.contains(node.id()))
             .toList();
-    return !victimIds.contains(candidate.getId())
+    return !faultyNodeIds.contains(candidate.getId())
         && others.stream().anyMatch(node -> node.hasRole(Role.SEQUENCER))
         && others.stream().anyMatch(node -> node.hasRole(Role.GATEWAY))
         && IntStream.range(0, topology.shardCount())

@@ -114,7 +114,7 @@ public final class LogOracle {
     byte[] candidate = candidates.get(new LogPosition(epoch, offset));
     SINGLE_ENTRY.check(
         candidate != null && Arrays.equals(Entries.selectFragments(candidate, tags), entry),
-        "a node returned an entry for epoch=%s offset=%s that nobody wrote there",
+        "a node returned an entry for epoch=%s offset=%s that no client wrote",
         epoch,
         offset);
   }
@@ -160,7 +160,7 @@ public final class LogOracle {
         offset == getEndOffset(), "offset=%s is decided before offset=%s", offset, getEndOffset());
     byte[] entry = isNoOp ? null : candidates.get(new LogPosition(epoch, offset));
     SINGLE_ENTRY.check(
-        isNoOp || entry != null, "nobody wrote the decided epoch=%s offset=%s", epoch, offset);
+        isNoOp || entry != null, "no client wrote the decided epoch=%s offset=%s", epoch, offset);
     var decision = new Decision(epoch, offset, entry);
     decisions.add(decision);
     listener.accept(decision);

@@ -1,32 +1,21 @@
 package io.sealstore.simulator.conformance;
 
-import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Member;
-import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.LayoutMessage.Accepted;
 import io.sealstore.protocol.message.LayoutMessage.Copied;
-import io.sealstore.protocol.message.LayoutMessage.LayoutQuery;
 import io.sealstore.protocol.message.LayoutMessage.LayoutReport;
 import io.sealstore.protocol.message.LayoutMessage.Promise;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import io.sealstore.protocol.message.LogMessage.Acknowledge;
 import io.sealstore.protocol.message.LogMessage.Bind;
 import io.sealstore.protocol.message.LogMessage.Release;
-import io.sealstore.protocol.message.LogMessage.Write;
-import io.sealstore.protocol.message.LogMessage.WriteMarkers;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.message.ReaderMessage.Verdicts;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Verdict;
-import io.sealstore.simulator.SimulatedCluster;
-import io.sealstore.simulator.SimulatedNode;
-import io.sealstore.simulator.disk.SimulatedDirectory;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,11 +28,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Checks traces of the roles against the Promela actions. The drivers stay in target/traces. */
 class ConformanceTest {
   private static final int SEED_COUNT = Integer.getInteger("conformance.seedCount", 9);
-  private static final Trace RECOVERY = Scenario.recordTrace(1, 1, 0, ConformanceTest::runRecovery);
+  private static final Trace RECOVERY = Scenario.recordTrace(1, 1, 0, FaultScripts::runRecovery);
   private static final Trace STAGED_RECOVERY =
-      Scenario.recordStagedTrace(1, 2, 0, ConformanceTest::runRecovery);
+      Scenario.recordStagedTrace(1, 2, 0, FaultScripts::runRecovery);
   private static final Trace LAYOUT_FAULTS =
-      Scenario.recordTrace(2, 1, 1, ConformanceTest::runLayoutFaults);
+      Scenario.recordTrace(2, 1, 1, FaultScripts::runLayoutFaults);
 
   @Test
   void acceptsHolesCopiesRestartsAndEmptyDisk() {
@@ -82,7 +71,7 @@ class ConformanceTest {
 
   @Test
   void acceptsTwoStripes() {
-    assertThat(checkTrace("stripes", Scenario.recordTrace(3, 2, 0, ConformanceTest::runRecovery)))
+    assertThat(checkTrace("stripes", Scenario.recordTrace(3, 2, 0, FaultScripts::runRecovery)))
         .contains("handle_Write(5", "handle_Copied", "layouts[2].first_offset");
   }
 
@@ -95,19 +84,19 @@ class ConformanceTest {
 
   @Test
   void acceptsPowerLossDuringFsync() {
-    assertThat(checkTrace("fsync", Scenario.recordTrace(5, 1, 0, ConformanceTest::runPowerLoss)))
+    assertThat(checkTrace("fsync", Scenario.recordTrace(5, 1, 0, FaultScripts::runPowerLoss)))
         .contains("restart_node(0)", "restart_node(1)", "restart_node(2)", "reported_entries");
   }
 
   @Test
   void acceptsTrimBeforeSeal() {
-    assertThat(checkTrace("trim", Scenario.recordTrace(6, 1, 0, ConformanceTest::runTrim)))
+    assertThat(checkTrace("trim", Scenario.recordTrace(6, 1, 0, FaultScripts::runTrim)))
         .containsPattern("handle_Trim.*sealed_trim_offset == [1-9]");
   }
 
   @Test
   void acceptsOldDisk() {
-    assertThat(checkTrace("old-disk", Scenario.recordTrace(7, 1, 0, ConformanceTest::runOldDisk)))
+    assertThat(checkTrace("old-disk", Scenario.recordTrace(7, 1, 0, FaultScripts::runOldDisk)))
         .containsPattern("restart_with_backup.*HAS_START_RECORD\\(0, 1\\) == false.*layouts.2");
   }
 
@@ -216,96 +205,6 @@ class ConformanceTest {
                     old.batchId(), old.offset(), old.outcomes().stream().map(commit).toList()));
 
     assertRejected(ReplayTranslator.translateTrace(trace), "resultVerdict == COMMITTED");
-  }
-
-  private static void runRecovery(Scenario scenario) {
-    SimulatedCluster cluster = scenario.cluster;
-    scenario.submitBatches(3);
-    var lostWrites = cluster.getNetwork().holdMessages(sent -> isWrite(sent.message()));
-    scenario.submitBatches(1);
-    lostWrites.dropMessages();
-    cluster.runFor(Duration.ofMillis(300));
-
-    // One replica of each stripe stores the next entries, and no replica stores their markers.
-    List<String> holderIds =
-        cluster.getLayout().stripes().stream().map(group -> group.getNodeIds().getFirst()).toList();
-    List<SimulatedNode> stoppedNodes = new ArrayList<>(List.of(cluster.getSequencer()));
-    cluster
-        .getLayout()
-        .stripes()
-        .forEach(group -> stoppedNodes.add(cluster.getNode(group.getNodeIds().getLast())));
-    var rule =
-        cluster
-            .getNetwork()
-            .holdMessages(sent ->
-                sent.message() instanceof WriteMarkers
-                    || (isWrite(sent.message()) && !holderIds.contains(sent.receiverId())));
-    scenario.submitBatches(2);
-    stoppedNodes.forEach(SimulatedNode::losePower);
-    scenario.waitForNextEpoch();
-    rule.releaseMessages();
-    scenario.healCluster();
-
-    scenario.submitBatches(2);
-    scenario.emptyDisk(cluster.getReplicas(0).getFirst());
-    scenario.submitBatches(2);
-  }
-
-  private static void runTrim(Scenario scenario) {
-    SimulatedCluster cluster = scenario.cluster;
-    scenario.submitBatches(3);
-    cluster.getOperator().sendRequest("reader-0", CheckpointRequest::new);
-    SimulatedNode replica = cluster.getReplicas(0).getFirst();
-    cluster.waitUntil(() -> replica.getHealth().trimOffset() > 1, RECOVERY_TIMEOUT);
-    scenario.submitBatches(2);
-    cluster.getSequencer().kill();
-    scenario.waitForNextEpoch();
-  }
-
-  /** The backup lacks an epoch change, and so the start record of the epoch that it returns in. */
-  private static void runOldDisk(Scenario scenario) {
-    SimulatedNode replica = scenario.cluster.getReplicas(0).getFirst();
-    scenario.submitBatches(2);
-    scenario.cluster.runFor(Duration.ofMillis(100));
-    SimulatedDirectory backup = scenario.recorder.takeBackup(replica);
-    scenario.submitBatches(2);
-    scenario.cluster.getSequencer().kill();
-    scenario.waitForNextEpoch();
-    scenario.submitBatches(2);
-    replica.replaceDirectory(backup);
-  }
-
-  private static boolean isWrite(Message message) {
-    return message instanceof Write || message instanceof Bind;
-  }
-
-  private static void runPowerLoss(Scenario scenario) {
-    List<SimulatedNode> replicas = scenario.cluster.getReplicas(0);
-    scenario.submitBatches(1);
-    replicas.forEach(node -> node.setDiskLatency(Duration.ofSeconds(10).toNanos()));
-    scenario.submitBatches(3);
-    for (SimulatedNode node : replicas) {
-      node.losePower();
-      node.setDiskLatency(scenario.cluster.getSpec().diskLatencyNanos());
-    }
-  }
-
-  private static void runLayoutFaults(Scenario scenario) {
-    SimulatedCluster cluster = scenario.cluster;
-    var replies = cluster.holdMessages(Accepted.class);
-    cluster.getSequencer().kill();
-    cluster.waitUntil(() -> replies.getHeldMessages().size() >= 2, RECOVERY_TIMEOUT);
-    replies.dropMessages();
-    cluster.getNodes(Role.LAYOUT).forEach(SimulatedNode::losePower);
-    // Until their queries are answered, the restarted servers must not vote.
-    var queries = cluster.holdMessages(LayoutQuery.class);
-    cluster.getNodes().forEach(SimulatedNode::start);
-    cluster.runFor(Duration.ofSeconds(2));
-    queries.dropMessages();
-    scenario.healCluster();
-    scenario.submitBatches(2);
-    scenario.emptyDisk(
-        cluster.getNode(cluster.getLayout().layoutServers().getNodeIds().getFirst()));
   }
 
   /** Returns the steps that the three models accepted. */

@@ -8,7 +8,7 @@ import java.util.Map;
 
 /**
  * Numbers the nodes and incarnations of one model. A restart becomes a step when the new
- * incarnation first acts, because until then nobody can tell it from a silent old one.
+ * incarnation first acts, because until then it is indistinguishable from a silent old one.
  */
 final class ModelNodes {
   /** The models hold sets of nodes and of incarnations in one byte. */

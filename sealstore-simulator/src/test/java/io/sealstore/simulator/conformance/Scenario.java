@@ -166,16 +166,16 @@ final class Scenario {
   private static ClusterSpec createSpec(int stripeCount, int spareCount) {
     var spec = ClusterSpec.of(1, stripeCount, 1, spareCount);
     NodeSettings settings = spec.settings();
-    ReaderSettings tiny = settings.reader();
+    ReaderSettings defaults = settings.reader();
     var reader =
         new ReaderSettings(
             RecordSource.FORMAT,
-            tiny.store(),
+            defaults.store(),
             CheckpointSettings.DEFAULT,
-            tiny.maxReplyBytes(),
-            tiny.maxQueuedBytes(),
-            tiny.snapshotRetentionNanos(),
-            tiny.digestHistorySize(),
+            defaults.maxReplyBytes(),
+            defaults.maxQueuedBytes(),
+            defaults.snapshotRetentionNanos(),
+            defaults.digestHistorySize(),
             /* memoryLimitBytes= */ Long.MAX_VALUE);
     return spec.withSettings(
         new NodeSettings(settings.layout(), settings.storage(), reader, settings.gateway()));
