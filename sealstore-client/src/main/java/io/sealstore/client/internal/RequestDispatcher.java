@@ -201,11 +201,15 @@ final class RequestDispatcher {
       return;
     }
     removeRequest(request);
+    // After a move, the previous gateway's refusals say nothing about the current one.
+    boolean isFromCurrentGateway = request.session.connection.isCurrent(sender);
     if (request.isThrottleable) {
       boolean isOverloaded =
           reply instanceof Refusal refusal && refusal.reason() == Refusal.Reason.OVERLOADED;
       Throttle throttle = request.session.connection.throttle;
-      throttle.recordAnswer(!isOverloaded);
+      if (isFromCurrentGateway) {
+        throttle.recordAnswer(!isOverloaded);
+      }
       if (!(reply instanceof Refusal)) {
         throttle.recordDelay((tick - request.sendTick) * TICK_NANOS);
       }
@@ -213,7 +217,7 @@ final class RequestDispatcher {
       sendWaitingRequests(throttle);
     }
     if (reply instanceof Refusal refusal) {
-      handleRefusal(request, refusal);
+      handleRefusal(request, refusal, isFromCurrentGateway);
     } else {
       request.session.connection.recordReply(tick, true);
       request.session.refillRetryBudget();
@@ -221,7 +225,7 @@ final class RequestDispatcher {
     }
   }
 
-  private void handleRefusal(Request request, Refusal refusal) {
+  private void handleRefusal(Request request, Refusal refusal, boolean isFromCurrentGateway) {
     counters.refusals.increment();
     GatewayConnection connection = request.session.connection;
     connection.recordReply(tick, false);
@@ -229,7 +233,7 @@ final class RequestDispatcher {
     // A failover resends all of the connection's requests, so one refusal is not enough for it.
     if (refusal.reason() == Refusal.Reason.UNAVAILABLE
         && request.refusalCount > 0
-        && request.connectionGeneration == connection.getGeneration()) {
+        && isFromCurrentGateway) {
       connection.leaveUnhealthyGateway();
     }
     if (!request.isRefusalFinal()) {

@@ -19,6 +19,7 @@ import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Redirect;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.runtime.Peer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -105,6 +106,33 @@ class FailoverTest {
     assertThat(cluster.hasRequests()).isFalse();
     cluster.advanceTime(3000);
     assertThat(redirectConnection("g1", /* hasSpareCapacity= */ true)).isEqualTo("g1");
+  }
+
+  @Test
+  void keepsNewGatewayWhenPreviousOneIsUnavailable() {
+    var result = startRead("a");
+    cluster.refuseRequest(ReadRequest.class, Refusal.Reason.UNAVAILABLE);
+    ReadRequest request = cluster.receiveRequest(ReadRequest.class);
+    Peer previousGateway = followRedirect("g1", /* hasSpareCapacity= */ true);
+    refuseRequest(previousGateway, request, Refusal.Reason.UNAVAILABLE);
+    cluster.answerRead(SNAPSHOT, createValue("v"));
+
+    assertThat(result).isCompleted();
+    assertThat(cluster.getLastGatewayId()).isEqualTo("g1");
+  }
+
+  @Test
+  void ignoresOverloadOfPreviousGatewayInAdmissionRate() {
+    List<ReadRequest> requests = new ArrayList<>();
+    for (int count = 0; count < 20; count++) {
+      var unused = startRead("a");
+      requests.add(cluster.receiveRequest(ReadRequest.class));
+    }
+    Peer previousGateway = followRedirect("g1", /* hasSpareCapacity= */ true);
+    requests.forEach(request -> refuseRequest(previousGateway, request, Refusal.Reason.OVERLOADED));
+    var unused = startRead("b");
+
+    assertThat(cluster.connection.core.getAdmissionRate("g1").isThrottling()).isFalse();
   }
 
   @Test
@@ -225,13 +253,24 @@ class FailoverTest {
   private String redirectConnection(String gatewayId, boolean hasSpareCapacity) {
     var first = startRead("before");
     cluster.answerRead(SNAPSHOT, createValue("v"));
-    cluster.sendReply(new Redirect(0, gatewayId));
-    Ping ping = cluster.receiveRequest(Ping.class);
-    cluster.sendReply(new Pong(ping.requestId(), true, hasSpareCapacity, 0, 0));
+    followRedirect(gatewayId, hasSpareCapacity);
     var second = startRead("after");
     cluster.answerRead(SNAPSHOT, createValue("v"));
     assertThat(List.of(first, second)).allMatch(CompletableFuture::isDone);
     return cluster.getLastGatewayId();
+  }
+
+  /** Returns the gateway that sent the redirect. */
+  private Peer followRedirect(String gatewayId, boolean hasSpareCapacity) {
+    Peer sender = cluster.getLastPeer();
+    cluster.sendReply(new Redirect(0, gatewayId));
+    Ping ping = cluster.receiveRequest(Ping.class);
+    cluster.sendReply(new Pong(ping.requestId(), true, hasSpareCapacity, 0, 0));
+    return sender;
+  }
+
+  private void refuseRequest(Peer gateway, ReadRequest request, Refusal.Reason reason) {
+    cluster.environment.deliverMessage(gateway, new Refusal(request.requestId(), reason, ""));
   }
 
   private CompletableFuture<Optional<byte[]>> startRead(String partitionKey) {

@@ -139,6 +139,10 @@ final class ScriptedCluster implements Scheduler, ClientHost {
     return timers.size();
   }
 
+  Peer getLastPeer() {
+    return lastPeer;
+  }
+
   String getLastGatewayId() {
     return lastPeer.gatewayId;
   }
