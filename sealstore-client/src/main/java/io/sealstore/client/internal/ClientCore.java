@@ -68,6 +68,13 @@ public final class ClientCore {
     gatewayIds = List.copyOf(newGatewayIds);
   }
 
+  /** Returns a new peer whose pongs, redirects and disconnect go to {@code connection}. */
+  Peer openPeer(String gatewayId, GatewayConnection connection) {
+    Peer peer = host.createPeer(gatewayId);
+    connectionsByPeer.put(peer, connection);
+    return peer;
+  }
+
   AdmissionRate getAdmissionRate(String gatewayId) {
     return admissionRatesByGatewayId.computeIfAbsent(gatewayId, id -> new AdmissionRate());
   }
@@ -111,7 +118,7 @@ public final class ClientCore {
     if (connection != null
         && connection.isCurrent(sender)
         && gatewayIds.contains(redirect.gatewayId())) {
-      connection.handleRedirect(redirect.gatewayId());
+      connection.mover.handleRedirect(redirect.gatewayId());
     }
   }
 

@@ -1,8 +1,5 @@
 package io.sealstore.client.internal;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.protocol.message.ClientMessage.Ping;
 import io.sealstore.protocol.message.ClientMessage.Pong;
@@ -33,33 +30,17 @@ public final class GatewayConnection {
    */
   private static final int MAX_STALL_SHIFT = 3;
 
-  private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(20);
-  private static final int MAX_BACKOFF_SHIFT = 5;
   private static final long NO_PING = 0;
 
-  /** How often a connection that has left its home gateway tests whether it can return. */
-  private static final long RETURN_INTERVAL_NANOS = SECONDS.toNanos(5);
-
-  private static final int MAX_RETURN_SHIFT = 6;
-
-  /** How long a peer stays open for its replies: the pong, or those sent before a move. */
-  private static final long RETIRED_PEER_NANOS = SECONDS.toNanos(3);
-
-  /** A gateway to which this connection moves if its pong shows spare capacity. */
-  private record Candidate(String gatewayId, Peer peer) {}
-
   final ClientCore core;
-  private final int homeIndex;
   final Throttle throttle = new Throttle();
+  final GatewayMover mover;
+  private final int homeIndex;
   private final @Nullable String preferredGatewayId;
   private int gatewayIndex;
   private @Nullable Peer peer;
   private String gatewayId = "";
-  private @Nullable Candidate candidate;
-  private long nextRedirectNanos = Long.MIN_VALUE;
   private long returnNanos;
-  private long lastReturnNanos;
-  private int returnCount;
   private @Nullable String lastFailure;
   private int generation;
   private int failureCount;
@@ -78,6 +59,7 @@ public final class GatewayConnection {
 
   GatewayConnection(ClientCore core, int homeIndex, @Nullable String preferredGatewayId) {
     this.core = core;
+    this.mover = new GatewayMover(core, this);
     this.homeIndex = homeIndex;
     this.preferredGatewayId = preferredGatewayId;
   }
@@ -90,22 +72,23 @@ public final class GatewayConnection {
   /** Returns the current gateway, or null during the backoff after a failure. */
   @Nullable Peer getPeer(long nowNanos) {
     if (peer == null && nowNanos >= reconnectNanos) {
-      gatewayId = generation == 0 ? getHomeId() : core.getGatewayId(gatewayIndex);
-      peer = core.host.createPeer(gatewayId);
-      throttle.changeGateway(core.getAdmissionRate(gatewayId));
-      core.connectionsByPeer.put(peer, this);
+      String newGatewayId = generation == 0 ? getHomeId() : core.getGatewayId(gatewayIndex);
+      useGateway(newGatewayId, core.openPeer(newGatewayId, this), nowNanos);
       connectTick = core.dispatcher.getTick();
-      scheduleReturn(nowNanos);
     } else if (peer != null && nowNanos >= returnNanos) {
-      scheduleReturn(nowNanos);
+      returnNanos = mover.drawReturnNanos(nowNanos);
       // Without returns, a rolling restart would leave the last gateway without connections.
-      pingCandidate(getHomeId());
+      mover.pingCandidate(getHomeId());
     }
     return peer;
   }
 
   boolean isCurrent(Peer other) {
     return other.equals(peer);
+  }
+
+  String getGatewayId() {
+    return gatewayId;
   }
 
   /** Returns a number that changes whenever the requests in flight are lost. */
@@ -162,11 +145,8 @@ public final class GatewayConnection {
   }
 
   void handlePong(Peer sender, Pong pong) {
-    if (candidate != null && sender.equals(candidate.peer())) {
-      if (pong.hasSpareCapacity() && peer != null) {
-        moveToCandidate(peer, candidate);
-      }
-      candidate = null;
+    if (mover.isCandidate(sender)) {
+      mover.handlePong(pong);
     } else if (pong.requestId() == pingId) {
       recordReply(core.dispatcher.getTick(), false);
       if (!pong.isHealthy()) {
@@ -175,11 +155,17 @@ public final class GatewayConnection {
     }
   }
 
-  /** The interval bounds the connections that gateways can cause by redirecting to each other. */
-  void handleRedirect(String targetId) {
-    if (core.environment.getNanoTime() >= nextRedirectNanos) {
-      nextRedirectNanos = core.environment.getNanoTime() + RETURN_INTERVAL_NANOS / 2;
-      pingCandidate(targetId);
+  /** The generation stays, because the requests in flight are still answered on the old peer. */
+  void moveToGateway(String targetId, Peer targetPeer) {
+    if (peer != null) {
+      core.counters.gatewayMoves.increment();
+      mover.retirePeer(peer);
+      pingId = NO_PING;
+      long nowNanos = core.environment.getNanoTime();
+      if (targetId.equals(getHomeId())) {
+        mover.recordReturn(nowNanos);
+      }
+      useGateway(targetId, targetPeer, nowNanos);
     }
   }
 
@@ -196,7 +182,7 @@ public final class GatewayConnection {
     core.counters.failovers.increment();
     core.connectionsByPeer.remove(peer);
     peer = null;
-    candidate = null;
+    mover.cancelMove();
     throttle.changeGateway(new AdmissionRate());
     lastFailure = cause;
     pingId = NO_PING;
@@ -209,8 +195,8 @@ public final class GatewayConnection {
     if (gatewayCount > 1) {
       gatewayIndex = core.gatewayIds.indexOf(gatewayId) + random.nextInt(1, gatewayCount);
     }
-    long maxBackoffNanos = MIN_BACKOFF_NANOS << Math.min(failureCount++, MAX_BACKOFF_SHIFT);
-    reconnectNanos = core.environment.getNanoTime() + random.nextLong(maxBackoffNanos);
+    reconnectNanos =
+        core.environment.getNanoTime() + Backoff.drawDelayNanos(random, failureCount++);
   }
 
   private String getHomeId() {
@@ -225,50 +211,11 @@ public final class GatewayConnection {
     return ticks << Math.min(handshakeTimeoutCount, MAX_STALL_SHIFT);
   }
 
-  /** The interval doubles with each recent return, because the home gateway may keep failing. */
-  private void scheduleReturn(long nowNanos) {
-    if (nowNanos - lastReturnNanos > RETURN_INTERVAL_NANOS << (MAX_RETURN_SHIFT + 1)) {
-      returnCount = 0;
-    }
-    long intervalNanos = RETURN_INTERVAL_NANOS << Math.min(returnCount, MAX_RETURN_SHIFT);
-    returnNanos =
-        nowNanos + core.environment.getRandom().nextLong(intervalNanos, 2 * intervalNanos);
-  }
-
-  private void pingCandidate(String candidateId) {
-    if (!candidateId.equals(gatewayId)) {
-      Peer candidatePeer = core.host.createPeer(candidateId);
-      candidate = new Candidate(candidateId, candidatePeer);
-      core.connectionsByPeer.put(candidatePeer, this);
-      candidatePeer.send(new Ping(core.environment.createRequestId()));
-      retirePeer(candidatePeer);
-    }
-  }
-
-  /** The generation stays, because the requests in flight are still answered on the old peer. */
-  private void moveToCandidate(Peer oldPeer, Candidate target) {
-    core.counters.gatewayMoves.increment();
-    retirePeer(oldPeer);
-    peer = target.peer();
-    gatewayId = target.gatewayId();
-    pingId = NO_PING;
+  private void useGateway(String newGatewayId, Peer newPeer, long nowNanos) {
+    gatewayId = newGatewayId;
+    peer = newPeer;
     throttle.changeGateway(core.getAdmissionRate(gatewayId));
-    long nowNanos = core.environment.getNanoTime();
-    if (gatewayId.equals(getHomeId())) {
-      returnCount++;
-      lastReturnNanos = nowNanos;
-    }
-    scheduleReturn(nowNanos);
-  }
-
-  private void retirePeer(Peer retiredPeer) {
-    core.environment.schedule(
-        RETIRED_PEER_NANOS,
-        () -> {
-          if (!isCurrent(retiredPeer) && core.connectionsByPeer.remove(retiredPeer) != null) {
-            retiredPeer.disconnect();
-          }
-        });
+    returnNanos = mover.drawReturnNanos(nowNanos);
   }
 
   private void closePeer(String cause) {

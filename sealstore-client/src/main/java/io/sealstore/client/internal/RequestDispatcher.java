@@ -30,8 +30,6 @@ final class RequestDispatcher {
   private static final long RESEND_TICKS = 200;
 
   private static final int MAX_RESEND_SHIFT = 3;
-  private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(20);
-  private static final int MAX_BACKOFF_SHIFT = 5;
 
   /** Outlasts the failover from a paused gateway or sequencer. */
   private static final long MAX_WINDOW_WAIT_NANOS = MILLISECONDS.toNanos(1500);
@@ -99,11 +97,10 @@ final class RequestDispatcher {
         });
   }
 
-  /** Sends {@code request} again after an exponential backoff with full jitter. */
+  /** Sends {@code request} again after a {@link Backoff}. */
   void resendAfterBackoff(Request request) {
-    long maxBackoffNanos = MIN_BACKOFF_NANOS << Math.min(request.refusalCount++, MAX_BACKOFF_SHIFT);
-    addRequest(
-        request, environment.getNanoTime() + environment.getRandom().nextLong(maxBackoffNanos));
+    long delayNanos = Backoff.drawDelayNanos(environment.getRandom(), request.refusalCount++);
+    addRequest(request, environment.getNanoTime() + delayNanos);
   }
 
   /** Makes the next tick visit all slow requests, because some may have to be sent again. */

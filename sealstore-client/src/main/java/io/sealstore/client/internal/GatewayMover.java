@@ -1,0 +1,95 @@
+package io.sealstore.client.internal;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.sealstore.protocol.message.ClientMessage.Ping;
+import io.sealstore.protocol.message.ClientMessage.Pong;
+import io.sealstore.protocol.runtime.Peer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves a working {@link GatewayConnection} to the target of a redirect, or back to its home
+ * gateway, after that gateway has shown spare capacity.
+ */
+final class GatewayMover {
+  /** How often a connection that has left its home gateway tests whether it can return. */
+  private static final long RETURN_INTERVAL_NANOS = SECONDS.toNanos(5);
+
+  private static final int MAX_RETURN_SHIFT = 6;
+
+  /** How long a peer stays open for its replies: the pong, or those sent before a move. */
+  private static final long RETIRED_PEER_NANOS = SECONDS.toNanos(3);
+
+  /** A gateway to which this connection moves if its pong shows spare capacity. */
+  private record Candidate(String gatewayId, Peer peer) {}
+
+  private final ClientCore core;
+  private final GatewayConnection connection;
+  private @Nullable Candidate candidate;
+  private long nextRedirectNanos = Long.MIN_VALUE;
+  private long lastReturnNanos;
+  private int returnCount;
+
+  GatewayMover(ClientCore core, GatewayConnection connection) {
+    this.core = core;
+    this.connection = connection;
+  }
+
+  /** The interval bounds the connections that gateways can cause by redirecting to each other. */
+  void handleRedirect(String targetId) {
+    if (core.environment.getNanoTime() >= nextRedirectNanos) {
+      nextRedirectNanos = core.environment.getNanoTime() + RETURN_INTERVAL_NANOS / 2;
+      pingCandidate(targetId);
+    }
+  }
+
+  void pingCandidate(String candidateId) {
+    if (!candidateId.equals(connection.getGatewayId())) {
+      Peer peer = core.openPeer(candidateId, connection);
+      candidate = new Candidate(candidateId, peer);
+      peer.send(new Ping(core.environment.createRequestId()));
+      retirePeer(peer);
+    }
+  }
+
+  boolean isCandidate(Peer peer) {
+    return candidate != null && peer.equals(candidate.peer());
+  }
+
+  /** Receives the candidate's answer. */
+  void handlePong(Pong pong) {
+    if (candidate != null && pong.hasSpareCapacity()) {
+      connection.moveToGateway(candidate.gatewayId(), candidate.peer());
+    }
+    candidate = null;
+  }
+
+  void cancelMove() {
+    candidate = null;
+  }
+
+  void recordReturn(long nowNanos) {
+    returnCount++;
+    lastReturnNanos = nowNanos;
+  }
+
+  /** The interval doubles with each recent return, because the home gateway may keep failing. */
+  long drawReturnNanos(long nowNanos) {
+    if (nowNanos - lastReturnNanos > RETURN_INTERVAL_NANOS << (MAX_RETURN_SHIFT + 1)) {
+      returnCount = 0;
+    }
+    long intervalNanos = RETURN_INTERVAL_NANOS << Math.min(returnCount, MAX_RETURN_SHIFT);
+    return nowNanos + core.environment.getRandom().nextLong(intervalNanos, 2 * intervalNanos);
+  }
+
+  /** Closes {@code peer} after {@link #RETIRED_PEER_NANOS}, unless the connection then uses it. */
+  void retirePeer(Peer peer) {
+    core.environment.schedule(
+        RETIRED_PEER_NANOS,
+        () -> {
+          if (!connection.isCurrent(peer) && core.connectionsByPeer.remove(peer) != null) {
+            peer.disconnect();
+          }
+        });
+  }
+}
