@@ -50,7 +50,7 @@ final class WriteBuffer implements WriteOperations {
     }
     CounterUpdate previous = counterUpdates.get(update.key());
     if (previous == null) {
-      reserveCapacity(1, update.key().getEncoded().length + 2L * Long.BYTES);
+      reserveCapacity(1, update.getSizeBytes());
     }
     counterUpdates.put(update.key(), previous == null ? update : mergeUpdates(previous, update));
   }

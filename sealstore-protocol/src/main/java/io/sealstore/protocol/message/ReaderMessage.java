@@ -32,7 +32,7 @@ public sealed interface ReaderMessage extends Message {
    * on this connection for the entries of the gateway with {@code gatewayIncarnation}.
    */
   @WireId(43)
-  record PollReader(long gatewayIncarnation, boolean wantsVerdicts) implements ReaderMessage {}
+  record PollReader(long gatewayIncarnation, boolean isSubscribed) implements ReaderMessage {}
 
   /**
    * The reader holds {@code buckets} and has applied the log through {@code snapshot}. While {@code

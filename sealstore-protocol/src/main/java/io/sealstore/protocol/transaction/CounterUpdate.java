@@ -1,6 +1,7 @@
 package io.sealstore.protocol.transaction;
 
 import io.sealstore.Key;
+import io.sealstore.Limits;
 
 /**
  * Adds {@code delta} to a counter, which starts at 0. The transaction aborts if the sum would be
@@ -13,5 +14,10 @@ public record CounterUpdate(Key key, long delta, long minimum) {
     if (!key.isCounter()) {
       throw new IllegalArgumentException("key=" + key + " is not a counter key");
     }
+  }
+
+  /** Returns what this update counts towards {@link Limits#MAX_TRANSACTION_BYTES}. */
+  public int getSizeBytes() {
+    return key.getEncoded().length + 2 * Long.BYTES;
   }
 }

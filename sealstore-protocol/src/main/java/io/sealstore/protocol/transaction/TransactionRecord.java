@@ -55,7 +55,7 @@ public record TransactionRecord(
       sizeBytes += mutation.getSizeBytes();
     }
     for (CounterUpdate update : counterUpdates) {
-      sizeBytes += update.key().getEncoded().length + 2L * Long.BYTES;
+      sizeBytes += update.getSizeBytes();
     }
     return sizeBytes;
   }

@@ -3,7 +3,6 @@ package io.sealstore.transaction.format;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.transaction.TransactionRecord;
-import io.sealstore.transaction.format.ConflictSection.RecordView;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -30,7 +29,7 @@ public final class BatchEntry {
     this.payload = new Payload(buckets, section);
   }
 
-  public static byte[] encode(
+  public static byte[] encodeEntry(
       long gatewayIncarnation, long batchId, List<TransactionRecord> records) {
     var origins = List.of(new BatchOrigin(gatewayIncarnation, batchId, 0, records.size()));
     ByteBuffer output =

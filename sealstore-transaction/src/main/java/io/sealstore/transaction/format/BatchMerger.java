@@ -7,7 +7,6 @@ import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.log.FragmentCursor;
 import io.sealstore.protocol.transaction.Outcome;
-import io.sealstore.transaction.format.ConflictSection.RecordView;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

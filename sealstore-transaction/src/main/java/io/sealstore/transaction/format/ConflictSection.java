@@ -17,7 +17,6 @@ import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.RangeRead;
 import io.sealstore.protocol.transaction.SortKeyRange;
-import io.sealstore.protocol.transaction.TransactionId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -28,109 +27,7 @@ import java.util.List;
  * runs and non-empty sort key lists are each numbered across the records of the section.
  */
 public final class ConflictSection {
-  private static final int SLOT_OFFSET = 8;
-  private static final int SEQUENCE_OFFSET = 12;
-  private static final int SNAPSHOT_OFFSET = 20;
   private static final int INITIAL_KEY_CAPACITY = 64;
-
-  /** The fields of one record, valid until the next section is decoded. */
-  public final class RecordView {
-    private int recordOffset;
-    private int endOffset;
-    private int flags;
-    private long originPosition;
-    private int readStart;
-    private int readEnd;
-    private int writeStart;
-    private int writeEnd;
-    private int runStart;
-    private int runEnd;
-    private int listStart;
-    private int listEnd;
-    private List<RangeRead> ranges = List.of();
-    private List<CounterUpdate> counterUpdates = List.of();
-
-    /** Returns the offset of this record, which refers to nothing outside its own bytes. */
-    public int getOffset() {
-      return recordOffset;
-    }
-
-    public int getEndOffset() {
-      return endOffset;
-    }
-
-    public long getClientId() {
-      return Bytes.getLong(bytes, recordOffset);
-    }
-
-    public int getSlot() {
-      return Bytes.getInt(bytes, recordOffset + SLOT_OFFSET);
-    }
-
-    public long getSequence() {
-      return Bytes.getLong(bytes, recordOffset + SEQUENCE_OFFSET);
-    }
-
-    public TransactionId getId() {
-      return new TransactionId(getClientId(), getSlot(), getSequence());
-    }
-
-    public long getSnapshot() {
-      return Bytes.getLong(bytes, recordOffset + SNAPSHOT_OFFSET);
-    }
-
-    public long getOriginPosition() {
-      return originPosition;
-    }
-
-    public int getReadStart() {
-      return readStart;
-    }
-
-    public int getReadEnd() {
-      return readEnd;
-    }
-
-    public int getWriteStart() {
-      return writeStart;
-    }
-
-    public int getWriteEnd() {
-      return writeEnd;
-    }
-
-    public int getRunStart() {
-      return runStart;
-    }
-
-    public int getRunEnd() {
-      return runEnd;
-    }
-
-    public int getListStart() {
-      return listStart;
-    }
-
-    public int getListEnd() {
-      return listEnd;
-    }
-
-    public List<RangeRead> getRanges() {
-      return ranges;
-    }
-
-    public List<CounterUpdate> getCounterUpdates() {
-      return counterUpdates;
-    }
-
-    public boolean hasCounterUpdates() {
-      return flags != 0 && !counterUpdates.isEmpty();
-    }
-
-    public boolean isCancellation() {
-      return writeStart == writeEnd && !hasCounterUpdates();
-    }
-  }
 
   private RecordView[] records = {};
   private byte[] bytes = {};
@@ -159,7 +56,7 @@ public final class ConflictSection {
       Limits.checkLimit("recordCount", recordCount, Position.MAX_RECORDS_PER_ENTRY);
       if (records.length < recordCount) {
         records = new RecordView[2 * recordCount];
-        Arrays.setAll(records, _ -> new RecordView());
+        Arrays.setAll(records, _ -> new RecordView(this));
       }
       for (int index = 0; index < recordCount; index++) {
         decodeRecord(records[index]);

@@ -10,7 +10,6 @@ import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.log.FragmentCursor;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.TransactionRecord;
-import io.sealstore.transaction.format.ConflictSection.RecordView;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;

@@ -181,7 +181,7 @@ final class CommitBatcher {
       for (Commit commit : commits) {
         transactions.add(commit.submission().transaction());
       }
-      return BatchEntry.encode(environment.getSelf().incarnation(), batchId, transactions);
+      return BatchEntry.encodeEntry(environment.getSelf().incarnation(), batchId, transactions);
     }
 
     @Override

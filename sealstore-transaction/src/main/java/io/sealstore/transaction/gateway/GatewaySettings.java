@@ -11,6 +11,7 @@ import io.sealstore.log.sequencer.StagingSettings;
  * @param barrierIntervalNanos the minimum time between two read barrier rounds
  * @param maxBatchBytes the size at which a batch is full
  * @param maxInFlightBytes the memory that admitted requests may hold
+ * @param staging which batches go to a stripe before they have an offset
  */
 public record GatewaySettings(
     long batchIntervalNanos,

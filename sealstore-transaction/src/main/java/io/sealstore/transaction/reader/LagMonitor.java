@@ -43,8 +43,8 @@ final class LagMonitor {
     return isCaughtUp;
   }
 
-  /** Forgets the measurements, because the reader continues at an earlier offset. */
-  void reset() {
+  /** Is called when the reader continues at an earlier offset. */
+  void clearMeasurements() {
     targetOffset = NO_TARGET;
     isCaughtUp = false;
   }

@@ -115,7 +115,7 @@ public final class Reader {
     state.close();
     state = createEmptyState();
     isServing = false;
-    lagMonitor.reset();
+    lagMonitor.clearMeasurements();
     checkpoints.startRestore(trimOffset, state.getReplayer(), state.getStore());
   }
 

@@ -11,7 +11,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
 
-/** Sends the verdicts of a batch to the gateway that appended it, if that gateway subscribed. */
+/** Sends each subscribed gateway the verdicts of its records in an entry. */
 final class VerdictPublisher {
   private final Long2ObjectHashMap<Peer> peersByIncarnation = new Long2ObjectHashMap<>();
 
@@ -37,7 +37,7 @@ final class VerdictPublisher {
 
   private void updateSubscription(Peer gateway, PollReader poll) {
     removeSubscription(gateway);
-    if (poll.wantsVerdicts()) {
+    if (poll.isSubscribed()) {
       incarnationsByPeer.put(gateway, poll.gatewayIncarnation());
       peersByIncarnation.put(poll.gatewayIncarnation(), gateway);
     }

@@ -1,7 +1,7 @@
 package io.sealstore.transaction.replay;
 
 import io.sealstore.protocol.transaction.Contention;
-import io.sealstore.transaction.format.ConflictSection.RecordView;
+import io.sealstore.transaction.format.RecordView;
 
 /** One attempt of a transaction, as it competes for {@link Reservations}. */
 record Claimant(long clientId, int priorityLevel, Contention contention) {

@@ -4,7 +4,7 @@ import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.format.ConflictSection;
-import io.sealstore.transaction.format.ConflictSection.RecordView;
+import io.sealstore.transaction.format.RecordView;
 import org.jspecify.annotations.Nullable;
 
 /** The last sequence and outcome of each recently used {@code (clientId, slot)} (rule 9). */

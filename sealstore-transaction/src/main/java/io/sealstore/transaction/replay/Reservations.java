@@ -12,7 +12,7 @@ import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.RangeRead;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.format.ConflictSection;
-import io.sealstore.transaction.format.ConflictSection.RecordView;
+import io.sealstore.transaction.format.RecordView;
 import io.sealstore.transaction.format.SortKeyLists;
 import java.util.Arrays;
 import java.util.LinkedHashMap;

@@ -3,14 +3,12 @@ package io.sealstore.transaction.store;
 import static io.sealstore.transaction.store.NativeMemory.NULL;
 
 import io.sealstore.Key;
-import io.sealstore.Limits;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.transaction.SortKeyRange;
 import io.sealstore.protocol.transaction.VersionedValue;
 import io.sealstore.transaction.format.MutationSink;
 import io.sealstore.transaction.store.RecordWriter.Operation;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,19 +67,17 @@ public final class RecordStore implements MutationSink, AutoCloseable {
           "position=" + position + " is below lastPosition=" + lastPosition);
     }
     lastPosition = position;
-    if (valueSize == DELETE) {
-      addWrite(Operation.DELETE, bytes, prefixOffset, sortKeyOffset, sortKeySize, 0, 0, position);
-    } else {
-      addWrite(
-          Operation.PUT,
-          bytes,
-          prefixOffset,
-          sortKeyOffset,
-          sortKeySize,
-          valueOffset,
-          valueSize,
-          position);
-    }
+    checkOpen();
+    boolean isDelete = valueSize == DELETE;
+    writer.addWrite(
+        isDelete ? Operation.DELETE : Operation.PUT,
+        bytes,
+        prefixOffset,
+        sortKeyOffset,
+        sortKeySize,
+        valueOffset,
+        isDelete ? 0 : valueSize,
+        position);
   }
 
   /**
@@ -99,7 +95,8 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     if (version <= 0) {
       throw new IllegalArgumentException("version=" + version + " is not positive");
     }
-    addWrite(
+    checkOpen();
+    writer.addWrite(
         Operation.RESTORE,
         source,
         prefixOffset,
@@ -245,31 +242,6 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     if (snapshot < horizon) {
       throw new IllegalStateException("snapshot=" + snapshot + " is below horizon=" + horizon);
     }
-  }
-
-  private void addWrite(
-      Operation operation,
-      byte[] source,
-      int prefixOffset,
-      int sortKeyOffset,
-      int sortKeySize,
-      int valueOffset,
-      int valueSize,
-      long position) {
-    checkOpen();
-    Limits.checkLimit("sortKeySize", sortKeySize, Limits.MAX_SORT_KEY_BYTES);
-    Limits.checkLimit("valueSize", valueSize, Limits.MAX_VALUE_BYTES);
-    Objects.checkFromIndexSize(sortKeyOffset, sortKeySize, source.length);
-    Objects.checkFromIndexSize(valueOffset, valueSize, source.length);
-    writer.addWrite(
-        operation,
-        source,
-        prefixOffset,
-        sortKeyOffset,
-        sortKeySize,
-        valueOffset,
-        valueSize,
-        position);
   }
 
   private void checkOpen() {

@@ -3,6 +3,7 @@ package io.sealstore.transaction.store;
 import static io.sealstore.transaction.store.NativeMemory.NULL;
 
 import io.sealstore.Key;
+import io.sealstore.Limits;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -55,6 +56,8 @@ final class RecordWriter {
       int valueOffset,
       int valueSize,
       long position) {
+    checkSlice("sortKeySize", source, sortKeyOffset, sortKeySize, Limits.MAX_SORT_KEY_BYTES);
+    checkSlice("valueSize", source, valueOffset, valueSize, Limits.MAX_VALUE_BYTES);
     Write write = writes[locators.size];
     KeySlice previousKey = writes[Math.max(0, locators.size - 1)].key;
     if (previousKey.prefixOffset == prefixOffset && previousKey.bytes == source) {
@@ -93,6 +96,11 @@ final class RecordWriter {
       write.key.bytes = KeySlice.NO_BYTES;
     }
     locators.size = 0;
+  }
+
+  private static void checkSlice(String name, byte[] source, int offset, int size, int maxSize) {
+    Limits.checkLimit(name, size, maxSize);
+    Objects.checkFromIndexSize(offset, size, source.length);
   }
 
   private void applyDelete(Write write, long record) {

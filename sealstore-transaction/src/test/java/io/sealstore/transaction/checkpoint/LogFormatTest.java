@@ -47,7 +47,7 @@ class LogFormatTest {
   @Test
   void encodesVersionOne() throws IOException {
     byte[] batch =
-        BatchEntry.encode(/* gatewayIncarnation= */ 7, /* batchId= */ 8, createRecords());
+        BatchEntry.encodeEntry(/* gatewayIncarnation= */ 7, /* batchId= */ 8, createRecords());
     addLine("batch", batch);
     addChunks(batch);
     byte[] manifest =

@@ -74,7 +74,7 @@ final class ReaderCluster implements AutoCloseable {
   }
 
   void appendBatch(List<TransactionRecord> batch) {
-    byte[] entry = BatchEntry.encode(1, 1, batch);
+    byte[] entry = BatchEntry.encodeEntry(1, 1, batch);
     referenceReplayer.applyBatch(log.getNextOffset(), entry, referenceStore);
     referenceStore.flushWrites();
     referenceDigestsByOffset.put(log.getNextOffset(), referenceStore.getDigest());

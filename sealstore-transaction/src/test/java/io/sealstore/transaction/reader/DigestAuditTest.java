@@ -85,7 +85,7 @@ class DigestAuditTest extends ReaderFixture {
 
   private static byte[] encodeCancellation(long clientId) {
     var id = new TransactionId(clientId, 0, 1);
-    return BatchEntry.encode(1, 1, List.of(TransactionRecord.ofCancellation(id, 0)));
+    return BatchEntry.encodeEntry(1, 1, List.of(TransactionRecord.ofCancellation(id, 0)));
   }
 
   private void corruptRecords(int readerIndex) {

@@ -60,7 +60,7 @@ abstract class ReaderFixture {
         Arrays.stream(keys).map(key -> Mutation.ofPut(key, new byte[valueSize])).toList();
     var id = new TransactionId(++lastClientId, 0, 1);
     var record = new TransactionRecord(id, 0, 0, ReadSet.EMPTY, mutations, List.of());
-    cluster.appendEntry(BatchEntry.encode(GATEWAY_INCARNATION, lastClientId, List.of(record)));
+    cluster.appendEntry(BatchEntry.encodeEntry(GATEWAY_INCARNATION, lastClientId, List.of(record)));
   }
 
   void sendMessage(Message message) {

@@ -30,7 +30,8 @@ class BatchMergerTest {
   void equalsBatchOfPassedRecords() {
     byte[] merged = merger.mergeParts(List.of(createPart(1, records, 0, 2, 4)));
 
-    assertThat(merged).isEqualTo(BatchEntry.encode(7, 1, List.of(records.get(1), records.get(3))));
+    assertThat(merged)
+        .isEqualTo(BatchEntry.encodeEntry(7, 1, List.of(records.get(1), records.get(3))));
   }
 
   @Test
@@ -75,7 +76,7 @@ class BatchMergerTest {
       long batchId, List<TransactionRecord> batch, int... refusedIndexes) {
     var conflict = new Outcome(Verdict.CONFLICT, 1, 1);
     return new Part(
-        BatchEntry.encode(/* gatewayIncarnation= */ 7, batchId, batch),
+        BatchEntry.encodeEntry(/* gatewayIncarnation= */ 7, batchId, batch),
         FilterFormat.encodeOutput(
             IntStream.of(refusedIndexes)
                 .mapToObj(index -> new FilterFormat.Refusal(index, conflict))

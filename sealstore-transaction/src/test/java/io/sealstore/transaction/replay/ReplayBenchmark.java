@@ -112,7 +112,7 @@ final class ReplayBenchmark {
       for (int index = 0; index < BATCH_SIZE; index++) {
         batch.add(generator.createRecord(snapshot));
       }
-      entries.add(Entries.selectFragments(BatchEntry.encode(1, offset, batch), tags));
+      entries.add(Entries.selectFragments(BatchEntry.encodeEntry(1, offset, batch), tags));
     }
     return entries;
   }

@@ -154,7 +154,7 @@ class ReplayerTest {
 
   @Test
   void rejectsEveryTruncationWithoutEffect() {
-    byte[] entry = BatchEntry.encode(1, 1, createMixedBatch());
+    byte[] entry = BatchEntry.encodeEntry(1, 1, createMixedBatch());
     for (int size = 0; size < entry.length; size++) {
       byte[] truncated = Arrays.copyOf(entry, size);
 
@@ -169,7 +169,7 @@ class ReplayerTest {
 
   @Test
   void appliesCorruptedEntryWhollyOrNotAtAll() {
-    byte[] entry = BatchEntry.encode(1, 1, createMixedBatch());
+    byte[] entry = BatchEntry.encodeEntry(1, 1, createMixedBatch());
     int rejectionCount = 0;
     for (int bit = 0; bit < entry.length * Byte.SIZE; bit++) {
       byte[] corrupted = entry.clone();

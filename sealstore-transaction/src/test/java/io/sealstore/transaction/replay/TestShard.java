@@ -26,7 +26,7 @@ final class TestShard implements MutationSink {
   }
 
   List<Outcome> applyBatch(long offset, List<TransactionRecord> batch) {
-    byte[] entry = BatchEntry.encode(1, offset, batch);
+    byte[] entry = BatchEntry.encodeEntry(1, offset, batch);
     var tags = new TagRange(buckets.from(), buckets.to());
     replayer.applyBatch(offset, Entries.selectFragments(entry, tags), this);
     return replayer.collectOutcomes();

@@ -1,0 +1,119 @@
+package io.sealstore.transaction.format;
+
+import io.sealstore.protocol.transaction.CounterUpdate;
+import io.sealstore.protocol.transaction.RangeRead;
+import io.sealstore.protocol.transaction.TransactionId;
+import java.util.List;
+
+/**
+ * One record of a {@link ConflictSection}, valid until the next section is decoded. Its starts and
+ * ends are indexes of the section's key hashes, runs and sort key lists.
+ */
+public final class RecordView {
+  private static final int SLOT_OFFSET = 8;
+  private static final int SEQUENCE_OFFSET = 12;
+  private static final int SNAPSHOT_OFFSET = 20;
+
+  private final ConflictSection section;
+
+  // The section sets the remaining fields.
+  int recordOffset;
+  int endOffset;
+  int flags;
+  long originPosition;
+  int readStart;
+  int readEnd;
+  int writeStart;
+  int writeEnd;
+  int runStart;
+  int runEnd;
+  int listStart;
+  int listEnd;
+  List<RangeRead> ranges = List.of();
+  List<CounterUpdate> counterUpdates = List.of();
+
+  RecordView(ConflictSection section) {
+    this.section = section;
+  }
+
+  /** Returns the offset of this record, which refers to nothing outside its own bytes. */
+  int getOffset() {
+    return recordOffset;
+  }
+
+  int getEndOffset() {
+    return endOffset;
+  }
+
+  public long getClientId() {
+    return Bytes.getLong(section.getBytes(), recordOffset);
+  }
+
+  public int getSlot() {
+    return Bytes.getInt(section.getBytes(), recordOffset + SLOT_OFFSET);
+  }
+
+  public long getSequence() {
+    return Bytes.getLong(section.getBytes(), recordOffset + SEQUENCE_OFFSET);
+  }
+
+  public TransactionId getId() {
+    return new TransactionId(getClientId(), getSlot(), getSequence());
+  }
+
+  public long getSnapshot() {
+    return Bytes.getLong(section.getBytes(), recordOffset + SNAPSHOT_OFFSET);
+  }
+
+  public long getOriginPosition() {
+    return originPosition;
+  }
+
+  public int getReadStart() {
+    return readStart;
+  }
+
+  public int getReadEnd() {
+    return readEnd;
+  }
+
+  public int getWriteStart() {
+    return writeStart;
+  }
+
+  public int getWriteEnd() {
+    return writeEnd;
+  }
+
+  int getRunStart() {
+    return runStart;
+  }
+
+  int getRunEnd() {
+    return runEnd;
+  }
+
+  public int getListStart() {
+    return listStart;
+  }
+
+  public int getListEnd() {
+    return listEnd;
+  }
+
+  public List<RangeRead> getRanges() {
+    return ranges;
+  }
+
+  public List<CounterUpdate> getCounterUpdates() {
+    return counterUpdates;
+  }
+
+  public boolean hasCounterUpdates() {
+    return flags != 0 && !counterUpdates.isEmpty();
+  }
+
+  public boolean isCancellation() {
+    return writeStart == writeEnd && !hasCounterUpdates();
+  }
+}
