@@ -54,6 +54,13 @@ needs few.
 A mutant without the duplicate check passed 200 seeds, because the client table hides a second copy unless the filter
 judges the two differently. The oracle now requires that no batch is in the log twice, and the mutant fails within 12 seeds.
 
+A review then found that the model was narrower than the code. It bound a request in the step that accepted it, so
+the batches of one gateway were always bound in the order of their ids. The sequencer queues them by stripe, and a later
+one can get the earlier offset. The conformance test could not show this, because it numbers requests as they are bound.
+With the two steps separated, every property still holds. The searches with 3 replicas and 2 offsets passed 31 million
+states without finishing. Since all replicas are sent the same `Stage` and `Bind`, one flag per batch and per offset
+replaces one per replica, and they finish with 0.5 and 6.5 million.
+
 ## In the simulator
 
 `AppendPathBenchmark`: 33 gateways, 5 stripes, 12 readers, round trips of 2 ms, 30,000 blind writes a second for 5 s, timed at

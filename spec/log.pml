@@ -36,6 +36,7 @@ proctype run_sequencer(byte self) {
     ANY(BATCH_COUNT, handle_GrantRequest, self)
 #ifdef WITH_STAGING
     ANY(BATCH_COUNT, handle_BindRequest, self)
+    ANY(BATCH_COUNT, bind_queued_batch, self)
     ANY(BATCH_COUNT, grant_BindRequest, self)
     STEP(send_Bind(self, EMPTY_ENTRY))
 #endif

@@ -13,7 +13,7 @@
 #ifdef WITH_STAGING
 #include "log_staging.pml"
 #else
-#define HAS_WRITE(node, epoch, offset) true
+#define HAS_WRITE(epoch, offset) true
 #endif
 #include "log_storage.pml"
 #include "log_recovery.pml"

@@ -2,20 +2,23 @@
  * Staged appends (rule 1). A gateway sends Stage to the replicas of a stripe and BindRequest to the sequencer,
  * whose Bind tells the replicas what to store at an offset. The batches of one Bind share one outcome, so one
  * of them stands for all. A replica that has evicted a batch behaves like one that never received it.
+ *
+ * State reduction: all replicas of a stripe are sent the same Stage and Bind, so what one has staged or merged
+ * counts for all. One that lacks either message behaves like one that loses its Write.
  */
 typedef Staging {
     byte next_request_id[2];               /* by gateway incarnation: lower request ids are dropped */
+    bool is_queued[BATCH_COUNT];           /* accepted, and waiting for an offset of its stripe */
     bool is_bound[OFFSET_COUNT];
-    byte assembling_nodes[OFFSET_COUNT]    /* the set of nodes that have built the entry */
+    bool is_merged[OFFSET_COUNT]
 }
 
 Staging staging[EPOCH_COUNT];
-bool is_staged[SERVER_COUNT * BATCH_COUNT];
-hidden byte assembled_entry, each_batch;
+bool is_staged[BATCH_COUNT];
+hidden byte merged_entry, each_batch;
 
-#define IS_STAGED(node, batch) is_staged[(node) * BATCH_COUNT + (batch)]
-#define HAS_WRITE(node, epoch, offset) \
-    (!staging[epoch].is_bound[offset] || CONTAINS(staging[epoch].assembling_nodes[offset], node))
+#define IS_STAGED(node, batch) (is_staged[batch] && batches[batch].staged_stripe == STRIPE_OF(node))
+#define HAS_WRITE(epoch, offset) (!staging[epoch].is_bound[offset] || staging[epoch].is_merged[offset])
 
 /* The request has an effect without the gateway, so it is sent once, to the sequencer of one epoch. */
 inline send_BindRequest(batch, epoch, stripe) {
@@ -26,9 +29,8 @@ inline send_BindRequest(batch, epoch, stripe) {
 }
 
 inline handle_Stage(node, batch) {
-    batches[batch].bind_epoch != NONE && batches[batch].staged_stripe == STRIPE_OF(node) &&
-    !IS_STAGED(node, batch) ->
-    IS_STAGED(node, batch) = true
+    batches[batch].bind_epoch != NONE && batches[batch].staged_stripe == STRIPE_OF(node) ->
+    is_staged[batch] = true
 }
 
 #ifdef MUTANT_RULE_1_BIND_IN_ANY_EPOCH
@@ -55,9 +57,16 @@ inline send_Bind(epoch, entry) {
 }
 
 inline handle_BindRequest(epoch, batch) {
-    MAY_GRANT(epoch) && IS_NEW_REQUEST(epoch, batch) &&
-    STRIPE_OF(NEXT_OFFSET(epoch)) == batches[batch].staged_stripe ->
+    MAY_GRANT(epoch) && IS_NEW_REQUEST(epoch, batch) ->
     NEXT_REQUEST_ID(epoch, batch) = batches[batch].request_id + 1;
+    staging[epoch].is_queued[batch] = true
+}
+
+/* A later request can get an earlier offset: through the queue of another stripe, or through a Grant. */
+inline bind_queued_batch(epoch, batch) {
+    MAY_GRANT(epoch) && staging[epoch].is_queued[batch] &&
+    STRIPE_OF(NEXT_OFFSET(epoch)) == batches[batch].staged_stripe ->
+    staging[epoch].is_queued[batch] = false;
     send_Bind(epoch, batch)
 }
 
@@ -77,16 +86,16 @@ inline grant_BindRequest(epoch, batch) {
 
 /* A replica builds the entry only if it holds every named batch, and then handles it as a Write. */
 inline handle_Bind(node, epoch, offset) {
-    !HAS_WRITE(node, epoch, offset) && STRIPE_OF(node) == STRIPE_OF(offset) ->
+    staging[epoch].is_bound[offset] && STRIPE_OF(node) == STRIPE_OF(offset) ->
 #ifdef MUTANT_RULE_1_BIND_OMITS_MISSING_BATCH
-    assembled_entry = EMPTY_ENTRY;
+    merged_entry = EMPTY_ENTRY;
 #else
-    assembled_entry = (candidate_entry[AT(epoch, offset)] == EMPTY_ENTRY -> EMPTY_ENTRY : NONE);
+    merged_entry = (candidate_entry[AT(epoch, offset)] == EMPTY_ENTRY -> EMPTY_ENTRY : NONE);
 #endif
     for (each_batch : 0 .. BATCH_COUNT - 1) {
-        assembled_entry = (candidate_entry[AT(epoch, offset)] != EMPTY_ENTRY && IS_STAGED(node, each_batch) &&
-            HAS_SAME_NAME(each_batch, candidate_entry[AT(epoch, offset)]) -> each_batch : assembled_entry)
+        merged_entry = (candidate_entry[AT(epoch, offset)] != EMPTY_ENTRY && IS_STAGED(node, each_batch) &&
+            HAS_SAME_NAME(each_batch, candidate_entry[AT(epoch, offset)]) -> each_batch : merged_entry)
     }
-    CHECK(promise4_write_once, assembled_entry == NONE || assembled_entry == candidate_entry[AT(epoch, offset)]);
-    ADD_IF(assembled_entry != NONE, staging[epoch].assembling_nodes[offset], node)
+    CHECK(promise4_write_once, merged_entry == NONE || merged_entry == candidate_entry[AT(epoch, offset)]);
+    staging[epoch].is_merged[offset] = (staging[epoch].is_merged[offset] || merged_entry != NONE)
 }

@@ -5,7 +5,7 @@
 #define HAS_MARKER(node, epoch, offset) nodes[node].disk.has_marker[AT(epoch, offset)]
 
 inline handle_Write(node, epoch, offset) {
-    candidate_entry[AT(epoch, offset)] != NONE && HAS_WRITE(node, epoch, offset) && !are_writes_lost &&
+    candidate_entry[AT(epoch, offset)] != NONE && HAS_WRITE(epoch, offset) && !are_writes_lost &&
     IS_SERVING(node, epoch) && STORES(node, offset) && !nodes[node].is_buffered[AT(epoch, offset)] &&
     (!HAS_ENTRY(node, epoch, offset) || NEEDS_ENTRY_ACK(node, epoch, offset)) ->
     nodes[node].is_buffered[AT(epoch, offset)] = true;

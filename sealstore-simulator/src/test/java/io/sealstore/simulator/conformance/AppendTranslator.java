@@ -131,6 +131,7 @@ final class AppendTranslator {
       batches.add(requests.getFirst());
     }
     driver.addAction("handle_BindRequest", epoch, batch);
+    driver.addAction("bind_queued_batch", epoch, batch);
   }
 
   /** A replica sends itself the entry that it has merged. */
