@@ -6,13 +6,13 @@ import io.sealstore.protocol.Role;
 import io.sealstore.protocol.runtime.Environment;
 
 /**
- * Spaces out the batches that a gateway sends to the sequencer. A message costs far more CPU than a
- * record, so a busy sender waits briefly for a larger batch, while an idle one does not wait at
- * all.
+ * Spaces out the batches of a gateway, or the binds of the sequencer. A message costs far more CPU
+ * than a record, so a busy sender waits briefly for a larger batch, while an idle one does not wait
+ * at all.
  *
- * <p>Time is also divided into slots of at most one batch each. They grow with the gateway count,
- * which bounds the sequencer's packet rate in a cluster of any size. All pacers of a node have the
- * same slots, so their batches share packets. See journal/scale-out.md.
+ * <p>On a gateway, time is also divided into slots of at most one batch each. They grow with the
+ * gateway count, which bounds the sequencer's packet rate in a cluster of any size. All pacers of a
+ * node have the same slots, so their batches share packets. See journal/scale-out.md.
  */
 public final class Pacer {
   /** A smaller batch shows that there is little to wait for, and shortens the next interval. */

@@ -65,7 +65,9 @@ public final class NodeRoles {
   }
 
   private static StorageNode createStorage(NodeContext context, Disk disk, NodeSettings settings) {
-    var _ = new StagingArea(context.environment(), settings.storage(), new BatchMerger());
+    var _ =
+        new StagingArea(
+            context.environment(), settings.storage().maxBacklogBytes(), new BatchMerger());
     return new StorageNode(context, disk, settings.storage());
   }
 

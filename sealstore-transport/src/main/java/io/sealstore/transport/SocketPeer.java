@@ -36,7 +36,7 @@ abstract class SocketPeer implements Peer {
   private int nextBufferBytes = MIN_BUFFER_BYTES;
   private boolean isFlushRequested;
 
-  /** Spares the cache misses of asking a channel whose socket has taken all of its output. */
+  /** Avoids the cache misses of asking a channel whose socket has taken all of its output. */
   private boolean mayHaveUnsentBytes;
 
   private long pacerWindowEndNanos;

@@ -7,7 +7,6 @@ import io.sealstore.log.NodeContext;
 import io.sealstore.log.OnDemandTimer;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Layout;
-import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.log.Segment;
 import io.sealstore.protocol.message.LogMessage.BindRequest;
 import io.sealstore.protocol.message.LogMessage.Bound;
@@ -73,15 +72,15 @@ public final class LogAppender {
   }
 
   /** {@code staged} is {@code append} if it was sent to a stripe, and otherwise null. */
-  private record AwaitingGrant(
+  private record PendingRequest(
       Append append, @Nullable StagedAppend staged, long sendNanos, long timeoutNanos) {}
 
-  private record Written(long epoch, long offset) {}
+  private record LogPosition(long epoch, long offset) {}
 
   private final NodeContext context;
   private final Environment environment;
-  private final Map<Long, AwaitingGrant> requests = new LinkedHashMap<>();
-  private final Map<Append, Written> writes = new LinkedHashMap<>();
+  private final Map<Long, PendingRequest> requests = new LinkedHashMap<>();
+  private final Map<Append, LogPosition> writes = new LinkedHashMap<>();
   private final AdaptiveTimeout bindTimeout =
       new AdaptiveTimeout(MIN_GRANT_TIMEOUT_NANOS, MAX_GRANT_TIMEOUT_NANOS);
   private final OnDemandTimer timer;
@@ -102,7 +101,7 @@ public final class LogAppender {
     environment.addMessageHandler(Grant.class, this::handleGrant);
     environment.addMessageHandler(
         Filled.class,
-        (_, filled) -> reportLosses(new Written(filled.epoch(), filled.offset())::equals));
+        (_, filled) -> reportLosses(new LogPosition(filled.epoch(), filled.offset())::equals));
     context.layouts().addListener(this::handleLayout);
   }
 
@@ -118,9 +117,7 @@ public final class LogAppender {
       int stripeIndex = selectStripeIndex(layout.stripes().size());
       var stage =
           new Stage(environment.getSelf().incarnation(), requestId, append.createStagedEntry());
-      for (Member replica : layout.stripes().get(stripeIndex).members()) {
-        environment.getPeer(replica.nodeId()).send(stage);
-      }
+      environment.sendToGroup(layout.stripes().get(stripeIndex), stage);
       sendToSequencer(
           new BindRequest(
               createRequest(append, requestId),
@@ -174,7 +171,7 @@ public final class LogAppender {
   private long addRequest(Append append, @Nullable StagedAppend staged, long timeoutNanos) {
     long requestId = environment.createRequestId();
     requests.put(
-        requestId, new AwaitingGrant(append, staged, environment.getNanoTime(), timeoutNanos));
+        requestId, new PendingRequest(append, staged, environment.getNanoTime(), timeoutNanos));
     timer.arm(CHECK_INTERVAL_NANOS);
     return requestId;
   }
@@ -187,7 +184,7 @@ public final class LogAppender {
   }
 
   /** Rule 9: the sequencer may have bound a staged batch, so the caller must mark its copy. */
-  private void retryRequest(AwaitingGrant request, long timeoutNanos) {
+  private void retryRequest(PendingRequest request, long timeoutNanos) {
     if (request.staged() == null) {
       requestGrant(request.append(), timeoutNanos);
     } else {
@@ -201,7 +198,7 @@ public final class LogAppender {
       return;
     }
     // A new layout replaces every request, so a known request is of the current epoch.
-    AwaitingGrant request = requests.remove(grant.requestId());
+    PendingRequest request = requests.remove(grant.requestId());
     if (request == null) {
       return;
     }
@@ -210,47 +207,45 @@ public final class LogAppender {
   }
 
   private void handleBound(Bound bound) {
-    AwaitingGrant request = requests.remove(bound.requestId());
+    PendingRequest request = requests.remove(bound.requestId());
     if (request != null && request.staged() != null) {
       recordReply(request);
       if (bound.offset() != Grant.NO_OFFSET) {
-        writes.put(request.append(), new Written(bound.epoch(), bound.offset()));
+        writes.put(request.append(), new LogPosition(bound.epoch(), bound.offset()));
       }
       request.staged().handleFilterOutput(bound.filterOutput());
     }
   }
 
-  private void recordReply(AwaitingGrant request) {
+  private void recordReply(PendingRequest request) {
     bindTimeout.recordLatency(environment.getNanoTime() - request.sendNanos());
   }
 
   private void writeEntry(Append append, Grant grant) {
     byte[] entry = append.createEntry(grant);
     if (grant.offset() != Grant.NO_OFFSET) {
-      writes.put(append, new Written(grant.epoch(), grant.offset()));
+      writes.put(append, new LogPosition(grant.epoch(), grant.offset()));
       var write = new Write(grant.epoch(), grant.offset(), entry, append.mayUseReserve());
-      for (Member replica : context.layouts().getLayout().getStripe(grant.offset()).members()) {
-        environment.getPeer(replica.nodeId()).send(write);
-      }
+      environment.sendToGroup(context.layouts().getLayout().getStripe(grant.offset()), write);
     }
   }
 
   private void handleLayout(Layout layout) {
-    for (AwaitingGrant request : removeRequests(_ -> true)) {
+    for (PendingRequest request : removeRequests(_ -> true)) {
       retryRequest(request, MIN_GRANT_TIMEOUT_NANOS);
     }
-    reportLosses(written -> {
-      Segment segment = layout.findSegment(written.offset());
-      return written.epoch() < layout.epoch()
+    reportLosses(position -> {
+      Segment segment = layout.findSegment(position.offset());
+      return position.epoch() < layout.epoch()
           && (segment == null
-              || segment.epoch() != written.epoch()
-              || segment.isNoOp(written.offset()));
+              || segment.epoch() != position.epoch()
+              || segment.isNoOp(position.offset()));
     });
   }
 
   private void checkTimeouts() {
     long nowNanos = environment.getNanoTime();
-    for (AwaitingGrant request :
+    for (PendingRequest request :
         removeRequests(request -> nowNanos - request.sendNanos() >= request.timeoutNanos())) {
       // The requests of one round expire together, and count as one timeout.
       if (request.staged() != null && request.timeoutNanos() >= bindTimeout.getTimeoutNanos()) {
@@ -261,19 +256,19 @@ public final class LogAppender {
     // The delay of one check lets a completion arrive from a second, slightly slower source.
     long overdueOffset = appliedOffsetAtLastCheck;
     appliedOffsetAtLastCheck = appliedOffset;
-    reportLosses(written -> written.offset() <= overdueOffset);
+    reportLosses(position -> position.offset() <= overdueOffset);
     if (!requests.isEmpty() || !writes.isEmpty()) {
       timer.arm(CHECK_INTERVAL_NANOS);
     }
   }
 
-  private List<AwaitingGrant> removeRequests(Predicate<AwaitingGrant> predicate) {
-    List<AwaitingGrant> removed = new ArrayList<>();
+  private List<PendingRequest> removeRequests(Predicate<PendingRequest> predicate) {
+    List<PendingRequest> removed = new ArrayList<>();
     requests.values().removeIf(request -> predicate.test(request) && removed.add(request));
     return removed;
   }
 
-  private void reportLosses(Predicate<Written> isLost) {
+  private void reportLosses(Predicate<LogPosition> isLost) {
     List<Append> lost = new ArrayList<>();
     writes.entrySet().removeIf(write -> isLost.test(write.getValue()) && lost.add(write.getKey()));
     lossCount.add(lost.size());

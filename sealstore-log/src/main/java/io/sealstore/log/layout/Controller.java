@@ -15,7 +15,6 @@ import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import io.sealstore.protocol.message.LogMessage.StoredEntries;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -30,8 +29,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Controller {
   private static final Logger LOG = LoggerFactory.getLogger(Controller.class);
-  private static final int MAX_BACKOFF_STEPS = 3;
-  private static final long NOT_WAITING = Long.MIN_VALUE;
 
   private final NodeContext context;
   private final Environment environment;
@@ -45,17 +42,11 @@ final class Controller {
   private final RestartQuery restartQuery;
   private final LayoutSettings settings;
   private final ControllerMetrics metrics;
+  private final ControllerTurn turn;
   private @Nullable Reconfiguration attempt;
   private @Nullable Problem refusal;
   private boolean isBootstrapRequested;
   private long highestRound;
-
-  /** Counts only this controller's attempts in this epoch, so the deaths of others add no delay. */
-  private int backoffStepCount;
-
-  private long waitStartNanos = NOT_WAITING;
-  private boolean isWaitingInOutage;
-  private double jitter;
   private long nextPlanNanos;
 
   Controller(
@@ -80,7 +71,8 @@ final class Controller {
     this.store = store;
     this.restartQuery = restartQuery;
     this.settings = settings;
-    metrics = ControllerMetrics.register(environment.getMetrics());
+    metrics = ControllerMetrics.registerCounters(environment.getMetrics());
+    turn = new ControllerTurn(environment, cluster, monitor, detector, settings);
     for (Class<? extends Message> type :
         List.of(Promise.class, Accepted.class, Sealed.class, StoredEntries.class, Copied.class)) {
       environment.addMessageHandler(type, (_, reply) -> handleReply(reply));
@@ -126,7 +118,7 @@ final class Controller {
 
   private void startAttemptIfDue() {
     // Placement is most of an idle server's work, and only an urgent change needs it on every tick.
-    if (waitStartNanos == NOT_WAITING
+    if (!turn.isWaiting()
         && environment.getNanoTime() < nextPlanNanos
         && !planner.isChangeUrgent()) {
       return;
@@ -134,20 +126,8 @@ final class Controller {
     nextPlanNanos = environment.getNanoTime() + settings.heartbeatIntervalNanos();
     Optional<Planner.Plan> plan = mayControl() ? createPlan() : Optional.empty();
     if (plan.isEmpty() || detector.findPeerReconfiguration().isPresent()) {
-      waitStartNanos = NOT_WAITING;
-      return;
-    }
-    boolean isOutage = plan.get().urgency() == Planner.Urgency.OUTAGE;
-    if (waitStartNanos == NOT_WAITING || isOutage != isWaitingInOutage) {
-      // Failures of optional changes must not delay a failover.
-      backoffStepCount = isOutage && !isWaitingInOutage ? 0 : backoffStepCount;
-      isWaitingInOutage = isOutage;
-      waitStartNanos = environment.getNanoTime();
-      jitter = environment.getRandom().nextDouble();
-    }
-    long planDelayNanos =
-        plan.get().urgency() == Planner.Urgency.REPAIR ? settings.replacementDelayNanos() : 0;
-    if (environment.getNanoTime() - waitStartNanos >= planDelayNanos + getTurnDelayNanos()) {
+      turn.cancelWait();
+    } else if (turn.pollTurn(plan.get().urgency(), isBootstrapRequested)) {
       startAttempt(plan.get());
     }
   }
@@ -177,28 +157,6 @@ final class Controller {
             Planner.Urgency.OUTAGE,
             "an earlier epoch change was unfinished",
             Membership.of(store.getState().acceptedLayout())));
-  }
-
-  /**
-   * The first live layout server starts at once. One that misses live nodes goes later, because it
-   * would leave them out of the next layout. After a failure, a controller goes last.
-   */
-  private long getTurnDelayNanos() {
-    List<String> serverIds = cluster.getLayout().layoutServers().getNodeIds();
-    if (backoffStepCount > 0) {
-      return (long)
-          (settings.takeoverDelayNanos() * serverIds.size() * (1 + jitter * backoffStepCount));
-    }
-    String selfId = environment.getSelf().nodeId();
-    long rank =
-        isBootstrapRequested
-            ? 0
-            : serverIds.stream()
-                .sorted(Comparator.comparingLong(detector::countUnreachableNodes))
-                .takeWhile(nodeId -> !nodeId.equals(selfId))
-                .filter(monitor::isUp)
-                .count();
-    return rank == 0 ? 0 : (long) (settings.takeoverDelayNanos() * (rank + jitter / 2));
   }
 
   private void startAttempt(Planner.Plan plan) {
@@ -250,7 +208,7 @@ final class Controller {
     } else if (current.getPhase() == Reconfiguration.Phase.ABORTED) {
       abortAttempt(current);
     } else if (environment.getNanoTime() - current.getProgressNanos()
-        >= settings.phaseTimeoutNanos() << backoffStepCount) {
+        >= turn.getPhaseTimeoutNanos()) {
       metrics.timeouts().increment();
       LOG.warn(
           "The change of epoch={} timed out in phase={}",
@@ -270,10 +228,9 @@ final class Controller {
       LOG.error("Refusing to end epoch={}: {}", cluster.getLayout().epoch(), newRefusal.cause());
       refusal = newRefusal;
     }
-    backoffStepCount = Math.min(backoffStepCount + 1, MAX_BACKOFF_STEPS);
+    turn.backOff();
     isBootstrapRequested = false;
     attempt = null;
-    waitStartNanos = NOT_WAITING;
     publishSuspicions();
   }
 
@@ -296,8 +253,7 @@ final class Controller {
     attempt = null;
     refusal = null;
     isBootstrapRequested = false;
-    backoffStepCount = 0;
-    waitStartNanos = NOT_WAITING;
+    turn.resetBackoff();
   }
 
   private void publishSuspicions() {

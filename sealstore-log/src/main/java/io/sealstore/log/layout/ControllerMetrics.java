@@ -12,7 +12,7 @@ record ControllerMetrics(
     Metrics.Counter adoptedProposals,
     Metrics.Counter copiedEntries,
     Metrics.Counter sealedNoOps) {
-  static ControllerMetrics register(Metrics metrics) {
+  static ControllerMetrics registerCounters(Metrics metrics) {
     return new ControllerMetrics(
         metrics.getCounter("layout_attempts", "Epoch changes that this controller started"),
         metrics.getCounter("layout_decisions", "Epoch changes that this controller finished"),

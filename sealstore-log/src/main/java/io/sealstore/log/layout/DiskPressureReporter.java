@@ -39,7 +39,6 @@ final class DiskPressureReporter {
       for (Member replica : stripe.members()) {
         Health health =
             monitor.isUp(replica) ? monitor.getHealth(replica.nodeId()) : Health.UNKNOWN;
-
         if (health.isDiskFull() && !planner.hasDiskSpace(stripe)) {
           fullNodeIds.add(replica.nodeId());
         }

@@ -82,7 +82,7 @@ final class Reconfiguration {
     layout = cluster.getLayout();
     namedReplicas = new LinkedHashSet<>(Membership.of(layout).getReplicas());
     planned = plan.membership();
-    metrics = ControllerMetrics.register(environment.getMetrics());
+    metrics = ControllerMetrics.registerCounters(environment.getMetrics());
     proposer = new Proposer(layout, ballot, monitor::sendMessage);
     sealRound = new SealRound(layout, environment.createRequestId(), monitor::sendMessage);
     probeId = environment.createRequestId();
@@ -172,8 +172,7 @@ final class Reconfiguration {
       metrics.adoptedProposals().increment();
       enterPhase(Phase.ACCEPTING);
     } else if (plan.urgency() == Planner.Urgency.OUTAGE) {
-      // Nodes that failed together with the sequencer may have been detected since the plan was
-      // made.
+      // Nodes that failed together with the sequencer may have been detected after the plan.
       planned = planner.placeMembers(plan.urgency()).orElse(planned);
       startSealing();
     } else {

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.sealstore.Position;
 import io.sealstore.log.Pacer;
 import io.sealstore.protocol.log.Layout;
-import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.LogMessage.Bind;
 import io.sealstore.protocol.message.LogMessage.BindRequest;
 import io.sealstore.protocol.message.LogMessage.Bound;
@@ -28,13 +27,13 @@ import org.agrona.collections.Long2ObjectHashMap;
  * acknowledgements, pushes and releases then do not grow with the number of gateways.
  */
 final class Binder {
-  private static final int MAX_PENDING_INPUT_BYTES = 1 << 20;
+  private static final int MAX_QUEUED_INPUT_BYTES = 1 << 20;
   private static final int MAX_MERGED_BYTES = 1 << 20;
 
   /** A hole discards the batches of many gateways, and a paused gateway causes none. */
   private static final long MIN_HOLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(50);
 
-  private record Waiting(Peer sender, StagingGateway gateway, BindRequest request) {}
+  private record QueuedRequest(Peer sender, StagingGateway gateway, BindRequest request) {}
 
   private final Environment environment;
   private final Layout layout;
@@ -43,20 +42,22 @@ final class Binder {
   private final GrantFilter filter;
   private final Pacer pacer;
   private final DeferredReplies replies;
-  private final Grantee self = new Grantee(MIN_HOLE_TIMEOUT_NANOS);
+
+  /** The hole timeout of all bound offsets. */
+  private final Grantee grantee = new Grantee(MIN_HOLE_TIMEOUT_NANOS);
 
   /** By incarnation, because a duplicate can outlive the connection of its original. */
   private final Long2ObjectHashMap<StagingGateway> gateways = new Long2ObjectHashMap<>();
 
-  private final List<Queue<Waiting>> queuesByStripe = new ArrayList<>();
+  private final List<Queue<QueuedRequest>> queuesByStripe = new ArrayList<>();
   private final Counter batchCount;
   private final Counter entryCount;
   private final Counter emptyEntryCount;
   private final Counter excludedCount;
   private final Counter dropCount;
-  private int waitingCount;
-  private int pendingInputBytes;
-  private int pendingRecordCount;
+  private int queuedCount;
+  private int queuedInputBytes;
+  private int queuedRecordCount;
 
   Binder(
       Environment environment,
@@ -97,11 +98,11 @@ final class Binder {
       excludedCount.increment();
       grantHandler.accept(sender, request.batch());
     } else {
-      queuesByStripe.get(request.stripeIndex()).add(new Waiting(sender, gateway, request));
-      waitingCount++;
-      pendingRecordCount += request.recordCount();
-      pendingInputBytes += request.batch().filterInput().length;
-      if (pendingInputBytes >= MAX_PENDING_INPUT_BYTES) {
+      queuesByStripe.get(request.stripeIndex()).add(new QueuedRequest(sender, gateway, request));
+      queuedCount++;
+      queuedRecordCount += request.recordCount();
+      queuedInputBytes += request.batch().filterInput().length;
+      if (queuedInputBytes >= MAX_QUEUED_INPUT_BYTES) {
         bindAllRequests();
       }
     }
@@ -113,27 +114,28 @@ final class Binder {
   }
 
   void bindIfDue() {
-    if (waitingCount > 0 && pacer.tryStartBatch(pendingRecordCount)) {
+    if (queuedCount > 0 && pacer.tryStartBatch(queuedRecordCount)) {
       bindAllRequests();
     }
   }
 
   private void bindAllRequests() {
-    while (waitingCount > 0 && !window.isFull()) {
+    while (queuedCount > 0 && !window.isFull()) {
       bindNextOffset();
     }
     // A gateway submits the records of a dropped request again after a timeout.
-    dropCount.add(waitingCount);
+    dropCount.add(queuedCount);
     queuesByStripe.forEach(Queue::clear);
-    waitingCount = 0;
-    pendingInputBytes = 0;
-    pendingRecordCount = 0;
+    queuedCount = 0;
+    queuedInputBytes = 0;
+    queuedRecordCount = 0;
   }
 
   private void bindNextOffset() {
     long offset = window.getNextOffset();
-    Queue<Waiting> queue = queuesByStripe.get(Layout.getStripeIndex(offset, queuesByStripe.size()));
-    List<Waiting> members = new ArrayList<>();
+    Queue<QueuedRequest> queue =
+        queuesByStripe.get(Layout.getStripeIndex(offset, queuesByStripe.size()));
+    List<QueuedRequest> boundRequests = new ArrayList<>();
     List<Bind.Part> parts = new ArrayList<>();
     int recordCount = 0;
     int entryBytes = 0;
@@ -142,56 +144,57 @@ final class Binder {
         && (parts.isEmpty()
             || recordCount + queue.element().request().recordCount()
                 <= Position.MAX_RECORDS_PER_ENTRY)) {
-      Waiting waiting = queue.remove();
-      waitingCount--;
-      GrantRequest batch = waiting.request().batch();
+      QueuedRequest queued = queue.remove();
+      queuedCount--;
+      GrantRequest batch = queued.request().batch();
       GrantFilter.Decision decision = filter.filterUnlessEmpty(offset, batch.filterInput());
       if (decision.needsOffset()) {
-        members.add(waiting);
+        boundRequests.add(queued);
         parts.add(new Bind.Part(batch.incarnation(), batch.requestId(), decision.output()));
-        recordCount += waiting.request().recordCount();
+        recordCount += queued.request().recordCount();
         entryBytes += batch.entryBytes();
       }
-      sendReply(waiting, decision.needsOffset() ? offset : Grant.NO_OFFSET, decision.output());
+      sendReply(queued, decision.needsOffset() ? offset : Grant.NO_OFFSET, decision.output());
     }
     // Offsets are dense, so an empty entry is the only way to reach another stripe.
-    if (!parts.isEmpty() || waitingCount > 0) {
-      sendBind(members, parts, entryBytes);
+    if (!parts.isEmpty() || queuedCount > 0) {
+      sendBind(boundRequests, parts, entryBytes);
     }
   }
 
-  private void sendReply(Waiting waiting, long offset, byte[] filterOutput) {
-    long requestId = waiting.request().batch().requestId();
-    replies.addReply(waiting.sender(), new Bound(layout.epoch(), requestId, offset, filterOutput));
+  private void sendReply(QueuedRequest queued, long offset, byte[] filterOutput) {
+    long requestId = queued.request().batch().requestId();
+    replies.addReply(queued.sender(), new Bound(layout.epoch(), requestId, offset, filterOutput));
     if (filterOutput.length > 0) {
-      replies.sendReplies(waiting.sender());
+      replies.sendReplies(queued.sender());
     }
   }
 
-  private void sendBind(List<Waiting> members, List<Bind.Part> parts, int entryBytes) {
+  private void sendBind(List<QueuedRequest> boundRequests, List<Bind.Part> parts, int entryBytes) {
     long offset =
         window.addGrant(
             new GrantedOffset(
-                self, hole -> reportHole(members, hole), environment.getNanoTime(), entryBytes));
+                grantee,
+                hole -> reportHole(boundRequests, hole),
+                environment.getNanoTime(),
+                entryBytes));
     holeFiller.watchWindow();
     batchCount.add(parts.size());
     (parts.isEmpty() ? emptyEntryCount : entryCount).increment();
     // Like a marker, an empty entry only keeps later ones from waiting for a full disk.
     boolean mayUseReserve = parts.isEmpty();
-    for (Waiting member : members) {
-      mayUseReserve |= member.request().mayUseReserve();
+    for (QueuedRequest bound : boundRequests) {
+      mayUseReserve |= bound.request().mayUseReserve();
     }
     var bind = new Bind(layout.epoch(), offset, parts, mayUseReserve);
-    for (Member replica : layout.getStripe(offset).members()) {
-      environment.getPeer(replica.nodeId()).send(bind);
-    }
+    environment.sendToGroup(layout.getStripe(offset), bind);
   }
 
-  private void reportHole(List<Waiting> members, long offset) {
-    for (Waiting member : members) {
-      member.gateway().recordHole(environment.getNanoTime(), environment.getRandom());
-      replies.sendReplies(member.sender());
-      member.sender().send(new Filled(layout.epoch(), offset));
+  private void reportHole(List<QueuedRequest> boundRequests, long offset) {
+    for (QueuedRequest bound : boundRequests) {
+      bound.gateway().recordHole(environment.getNanoTime(), environment.getRandom());
+      replies.sendReplies(bound.sender());
+      bound.sender().send(new Filled(layout.epoch(), offset));
     }
   }
 }

@@ -18,10 +18,10 @@ import java.util.SequencedMap;
 final class DeferredReplies {
   private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(20);
 
-  private record Pending(long deadlineNanos, List<Bound> replies) {}
+  private record PendingReplies(long deadlineNanos, List<Bound> replies) {}
 
   private final Environment environment;
-  private final SequencedMap<Peer, Pending> pendingByPeer = new LinkedHashMap<>();
+  private final SequencedMap<Peer, PendingReplies> pendingByPeer = new LinkedHashMap<>();
   private final OnDemandTimer timer;
 
   DeferredReplies(Environment environment) {
@@ -32,14 +32,15 @@ final class DeferredReplies {
   void addReply(Peer peer, Bound reply) {
     pendingByPeer
         .computeIfAbsent(
-            peer, _ -> new Pending(environment.getNanoTime() + MAX_DELAY_NANOS, new ArrayList<>()))
+            peer,
+            _ -> new PendingReplies(environment.getNanoTime() + MAX_DELAY_NANOS, new ArrayList<>()))
         .replies()
         .add(reply);
     timer.arm(MAX_DELAY_NANOS);
   }
 
   void sendReplies(Peer peer) {
-    Pending pending = pendingByPeer.remove(peer);
+    PendingReplies pending = pendingByPeer.remove(peer);
     if (pending != null) {
       pending.replies().forEach(peer::send);
     }

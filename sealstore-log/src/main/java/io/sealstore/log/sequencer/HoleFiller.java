@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.OnDemandTimer;
 import io.sealstore.protocol.log.Layout;
-import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.LogMessage.WriteMarkers;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
@@ -97,9 +96,7 @@ final class HoleFiller {
 
   private void sendMarkers(int stripeIndex, LongArrayList offsets) {
     var message = new WriteMarkers(layout.epoch(), offsets.toLongArray());
-    for (Member replica : layout.stripes().get(stripeIndex).members()) {
-      environment.getPeer(replica.nodeId()).send(message);
-    }
+    environment.sendToGroup(layout.stripes().get(stripeIndex), message);
   }
 
   private int getStripeIndex(long offset) {

@@ -71,11 +71,11 @@ public final class Sequencer {
         .addMessageHandler(
             type,
             (sender, message) ->
-                dispatch(epochGetter.applyAsLong(message), handler, sender, message));
+                dispatchMessage(epochGetter.applyAsLong(message), handler, sender, message));
   }
 
   /** Drops a message of an old epoch: its sender learns the new layout from the layout servers. */
-  private <M> void dispatch(long epoch, EpochHandler<M> handler, Peer sender, M message) {
+  private <M> void dispatchMessage(long epoch, EpochHandler<M> handler, Peer sender, M message) {
     long knownEpoch = context.layouts().getLayout().epoch();
     if (epoch > knownEpoch) {
       int payloadBytes =
@@ -86,7 +86,8 @@ public final class Sequencer {
           };
       context
           .layouts()
-          .deferUntilNextLayout(payloadBytes, () -> dispatch(epoch, handler, sender, message));
+          .deferUntilNextLayout(
+              payloadBytes, () -> dispatchMessage(epoch, handler, sender, message));
     } else if (epoch == knownEpoch && active != null) {
       handler.handleMessage(active, sender, message);
     }

@@ -14,7 +14,9 @@ import java.util.random.RandomGenerator;
 final class StagingGateway {
   private static final long MIN_EXCLUSION_NANOS = MILLISECONDS.toNanos(50);
   private static final long MAX_EXCLUSION_NANOS = SECONDS.toNanos(10);
-  private static final long PROBATION_NANOS = SECONDS.toNanos(1);
+
+  /** A hole within this time after an exclusion doubles the next one. */
+  private static final long BACKOFF_RESET_NANOS = SECONDS.toNanos(1);
 
   private long lastRequestId = Long.MIN_VALUE;
   private long exclusionNanos;
@@ -34,7 +36,7 @@ final class StagingGateway {
   void recordHole(long nowNanos, RandomGenerator random) {
     if (!isExcluded(nowNanos)) {
       exclusionNanos =
-          nowNanos < exclusionEndNanos + PROBATION_NANOS
+          nowNanos < exclusionEndNanos + BACKOFF_RESET_NANOS
               ? Math.min(2 * exclusionNanos, MAX_EXCLUSION_NANOS)
               : MIN_EXCLUSION_NANOS;
       exclusionEndNanos = nowNanos + random.nextLong(exclusionNanos, 3 * exclusionNanos);

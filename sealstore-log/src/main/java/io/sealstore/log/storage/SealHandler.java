@@ -55,7 +55,7 @@ final class SealHandler {
       backlogSealCount.increment();
     }
     pendingReplyCount++;
-    log.seal(
+    log.sealEpoch(
         seal.epoch(),
         () -> {
           pendingReplyCount--;

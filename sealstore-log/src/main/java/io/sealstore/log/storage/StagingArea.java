@@ -26,25 +26,25 @@ public final class StagingArea {
 
   private static final int SLOT_OVERHEAD_BYTES = 128;
 
-  private record Name(long incarnation, long requestId) {}
+  private record StageKey(long incarnation, long requestId) {}
 
-  /** Holds either the entry with a name, or the bind that lacks it. */
+  /** Holds either the staged entry of a batch, or the bind that lacks it. */
   private record Slot(
       byte @Nullable [] entry, @Nullable Bind bind, long sizeBytes, long addNanos) {}
 
   private final Environment environment;
   private final EntryMerger merger;
   private final long maxBytes;
-  private final SequencedMap<Name, Slot> slots = new LinkedHashMap<>();
+  private final SequencedMap<StageKey, Slot> slots = new LinkedHashMap<>();
   private final Counter earlyBindCount;
   private final Counter evictionCount;
   private final Counter malformedCount;
   private long sizeBytes;
 
-  public StagingArea(Environment environment, StorageSettings settings, EntryMerger merger) {
+  public StagingArea(Environment environment, long maxBytes, EntryMerger merger) {
     this.environment = environment;
     this.merger = merger;
-    this.maxBytes = settings.maxBacklogBytes();
+    this.maxBytes = maxBytes;
     Metrics metrics = environment.getMetrics();
     earlyBindCount = metrics.getCounter("storage_early_binds", "Waits for a staged batch");
     evictionCount = metrics.getCounter("storage_staging_evictions", "Unmatched batches and binds");
@@ -55,9 +55,9 @@ public final class StagingArea {
   }
 
   private void handleStage(Stage stage) {
-    var name = new Name(stage.incarnation(), stage.requestId());
-    Slot previous = removeSlot(name);
-    addSlot(name, stage.entry(), null, stage.entry().length);
+    var key = new StageKey(stage.incarnation(), stage.requestId());
+    Slot previous = removeSlot(key);
+    addSlot(key, stage.entry(), null, stage.entry().length);
     if (previous != null && previous.bind() != null) {
       handleBind(previous.bind());
     }
@@ -66,16 +66,16 @@ public final class StagingArea {
   private void handleBind(Bind bind) {
     List<EntryMerger.Part> parts = new ArrayList<>(bind.parts().size());
     for (Bind.Part part : bind.parts()) {
-      Slot slot = slots.get(getName(part));
+      Slot slot = slots.get(getKey(part));
       if (slot == null || slot.entry() == null) {
         earlyBindCount.increment();
-        removeSlot(getName(part));
-        addSlot(getName(part), null, bind, computeSizeBytes(bind));
+        removeSlot(getKey(part));
+        addSlot(getKey(part), null, bind, computeSizeBytes(bind));
         return;
       }
       parts.add(new EntryMerger.Part(slot.entry(), part.filterOutput()));
     }
-    bind.parts().forEach(part -> removeSlot(getName(part)));
+    bind.parts().forEach(part -> removeSlot(getKey(part)));
     try {
       var write =
           new Write(bind.epoch(), bind.offset(), merger.mergeParts(parts), bind.mayUseReserve());
@@ -85,7 +85,8 @@ public final class StagingArea {
     }
   }
 
-  private void addSlot(Name name, byte @Nullable [] entry, @Nullable Bind bind, long payloadBytes) {
+  private void addSlot(
+      StageKey key, byte @Nullable [] entry, @Nullable Bind bind, long payloadBytes) {
     long nowNanos = environment.getNanoTime();
     var slot = new Slot(entry, bind, SLOT_OVERHEAD_BYTES + payloadBytes, nowNanos);
     while (!slots.isEmpty()
@@ -94,12 +95,12 @@ public final class StagingArea {
       evictionCount.increment();
       removeSlot(slots.firstEntry().getKey());
     }
-    slots.put(name, slot);
+    slots.put(key, slot);
     sizeBytes += slot.sizeBytes();
   }
 
-  private @Nullable Slot removeSlot(Name name) {
-    Slot slot = slots.remove(name);
+  private @Nullable Slot removeSlot(StageKey key) {
+    Slot slot = slots.remove(key);
     sizeBytes -= slot == null ? 0 : slot.sizeBytes();
     return slot;
   }
@@ -112,7 +113,7 @@ public final class StagingArea {
     return totalBytes;
   }
 
-  private static Name getName(Bind.Part part) {
-    return new Name(part.incarnation(), part.requestId());
+  private static StageKey getKey(Bind.Part part) {
+    return new StageKey(part.incarnation(), part.requestId());
   }
 }

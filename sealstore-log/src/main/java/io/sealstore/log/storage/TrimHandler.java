@@ -40,10 +40,11 @@ final class TrimHandler {
     this.releases = releases;
 
     environment.addMessageHandler(
-        Trim.class, (_, trim) -> log.trim(trim.trimOffset(), trim.anchorOffset(), trim.anchor()));
+        Trim.class,
+        (_, trim) -> log.trimBelow(trim.trimOffset(), trim.anchorOffset(), trim.anchor()));
     environment.addMessageHandler(
         Anchor.class,
-        (_, reply) -> log.trim(reply.trimOffset(), reply.anchorOffset(), reply.anchor()));
+        (_, reply) -> log.trimBelow(reply.trimOffset(), reply.anchorOffset(), reply.anchor()));
     environment.addMessageHandler(AnchorRequest.class, this::handleAnchorRequest);
     environment.scheduleRepeatedly(TICK_NANOS, this::pollAnotherNode);
   }

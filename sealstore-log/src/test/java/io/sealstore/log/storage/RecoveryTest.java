@@ -51,7 +51,7 @@ class RecoveryTest {
     node.disk.losePower(new SplittableRandom(syncCount));
 
     Node restarted = node.restart();
-    Sealed sealed = restarted.seal(1);
+    Sealed sealed = restarted.sealEpoch(1);
     assertThat(sealed.hasStartRecord(node.getSelf())).isTrue();
     assertThat(sealed.trimOffset()).isGreaterThanOrEqualTo(node.health.trimOffset);
     for (long offset : node.takeAcknowledgedOffsets()) {
@@ -68,7 +68,7 @@ class RecoveryTest {
     Node restarted = node.restart();
     assertThat(restarted.getMetric("storage_scanned_files_total")).isEqualTo(2);
     assertThat(node.disk.readBytes).isLessThan(1000 * ENTRY_BYTES / 3);
-    assertThat(restarted.seal(1).entryRuns()).containsExactly(1, 1, 1000);
+    assertThat(restarted.sealEpoch(1).entryRuns()).containsExactly(1, 1, 1000);
   }
 
   /** The distances hit the salt, epoch, offset, size (twice) and checksum fields, and the entry. */
@@ -79,7 +79,7 @@ class RecoveryTest {
     node.disk.corruptEntry(createEntry(1, 2), distance);
 
     Node restarted = node.restart();
-    assertThat(restarted.seal(1).entryRuns()).containsExactly(1, 1, 1, 3, 1, 1);
+    assertThat(restarted.sealEpoch(1).entryRuns()).containsExactly(1, 1, 1, 3, 1, 1);
     assertThat(restarted.getMetric("storage_skipped_ranges_total")).isEqualTo(1);
   }
 
@@ -90,7 +90,7 @@ class RecoveryTest {
     node.disk.openFile(name).flipBit(14);
     node.disk.openFile(name + ".index").flipBit(40);
 
-    Sealed sealed = node.restart().seal(1);
+    Sealed sealed = node.restart().sealEpoch(1);
     assertThat(sealed.entryRuns()).containsExactly(1, 1, 20);
     assertThat(sealed.hasStartRecord(node.getSelf())).isTrue();
   }
@@ -100,7 +100,7 @@ class RecoveryTest {
     node.writeEntries(1, 1, 21);
     node.disk.openFile(node.disk.listLogFiles().getFirst()).truncate(4096 + 1500);
 
-    Sealed sealed = node.restart().restart().seal(1);
+    Sealed sealed = node.restart().restart().sealEpoch(1);
     assertThat(sealed.entryRuns()).containsExactly(1, 1, 1, 4, 1, 17);
     assertThat(sealed.hasStartRecord(node.getSelf())).isFalse();
   }
@@ -112,19 +112,19 @@ class RecoveryTest {
 
     Node restarted = node.restart();
     assertThat(restarted.getMetric("storage_lost_files_total")).isEqualTo(1);
-    assertThat(restarted.seal(1).hasStartRecord(node.getSelf())).isFalse();
+    assertThat(restarted.sealEpoch(1).hasStartRecord(node.getSelf())).isFalse();
   }
 
   @Test
   void keepsStartRecordIfLostFileHeldOnlyEarlierEpochs() {
     node.writeEntries(1, 1, 21);
-    node.seal(1);
+    node.sealEpoch(1);
     node.deliver(fixture.createLayout(2, List.of(new Segment(1, 1, 21, 1, new long[0])), node));
     node.disk.deleteFile(node.disk.listLogFiles().getFirst());
 
     Node restarted = node.restart();
-    assertThat(restarted.seal(1).hasStartRecord(node.getSelf())).isFalse();
-    assertThat(restarted.seal(2).hasStartRecord(node.getSelf())).isTrue();
+    assertThat(restarted.sealEpoch(1).hasStartRecord(node.getSelf())).isFalse();
+    assertThat(restarted.sealEpoch(2).hasStartRecord(node.getSelf())).isTrue();
   }
 
   @Test
@@ -132,7 +132,7 @@ class RecoveryTest {
     node.writeEntries(1, 1, 21);
     node.disk.openFile("storage.state").flipBit(30);
 
-    Sealed sealed = node.restart().seal(1);
+    Sealed sealed = node.restart().sealEpoch(1);
     assertThat(sealed.entryRuns()).containsExactly(1, 1, 20);
     assertThat(sealed.hasStartRecord(node.getSelf())).isFalse();
   }
@@ -155,7 +155,7 @@ class RecoveryTest {
     node.disk.openFile(name).unreadablePosition = 0;
     node.disk.openFile(name + ".index").unreadablePosition = 0;
 
-    assertThat(node.restart().seal(1).entryRuns()).containsExactly(1, 1, 20);
+    assertThat(node.restart().sealEpoch(1).entryRuns()).containsExactly(1, 1, 20);
   }
 
   /** The index of 1,000 markers is three times as large as the reserve file. */
@@ -165,7 +165,7 @@ class RecoveryTest {
     fixture.runFor(10);
     node.disk.capacityBytes = node.disk.getUsedBytes() + 4096;
 
-    Sealed sealed = node.restart().restart().seal(1);
+    Sealed sealed = node.restart().restart().sealEpoch(1);
 
     assertThat(sealed.markerOffsets()).hasSize(1000);
     assertThat(sealed.hasStartRecord(node.getSelf())).isTrue();

@@ -34,7 +34,7 @@ class RepairTest {
 
     fixture.runFor(800);
     assertThat(spare.health.repairedEpoch).isEqualTo(2);
-    assertThat(spare.seal(1).entryRuns()).containsExactly(2, 2, 4, 12, 2, 195);
+    assertThat(spare.sealEpoch(1).entryRuns()).containsExactly(2, 2, 4, 12, 2, 195);
     assertThat(spare.readEntries(1, 400)).containsExactly(createEntry(1, 400));
   }
 
@@ -79,7 +79,7 @@ class RepairTest {
     fixture.runFor(3000);
     assertThat(member.health.repairedEpoch).isEqualTo(1);
     assertThat(member.takeAcknowledgedOffsets()).isEmpty();
-    assertThat(member.seal(1).entryRuns()).containsExactly(2, 1, 1);
+    assertThat(member.sealEpoch(1).entryRuns()).containsExactly(2, 1, 1);
   }
 
   @Test
@@ -94,7 +94,7 @@ class RepairTest {
 
     assertThat(spare.health.repairedEpoch).isEqualTo(2);
     assertThat(spare.sendRequest(new AnchorRequest(1), Anchor.class).anchor()).containsExactly(7);
-    assertThat(spare.seal(1).entryRuns()).containsExactly(80, 1, 21);
+    assertThat(spare.sealEpoch(1).entryRuns()).containsExactly(80, 1, 21);
   }
 
   @Test
@@ -158,7 +158,7 @@ class RepairTest {
   void endsIncarnationOnceForDamageInUndecidedSegment() {
     Node member = fixture.startMember(SETTINGS);
     member.writeEntries(1, 1, 21);
-    member.seal(1);
+    member.sealEpoch(1);
     member.disk.corruptEntry(createEntry(1, 2), 100);
 
     fixture.expectsFailure = true;
@@ -169,7 +169,7 @@ class RepairTest {
     Node restarted = member.restart();
     restarted.deliver(fixture.createLayout(1, List.of(), member));
     fixture.runFor(1000);
-    assertThat(restarted.seal(1).entryRuns()).containsExactly(1, 1, 1, 3, 1, 18);
+    assertThat(restarted.sealEpoch(1).entryRuns()).containsExactly(1, 1, 1, 3, 1, 18);
   }
 
   private static Segment createSegment(long endOffset) {

@@ -57,34 +57,34 @@ class SealTest {
   @Test
   void keepsStartRecordAcrossRestartsAndRepeatedSeals() {
     Node restarted = node.restart();
-    restarted.seal(0);
-    restarted.seal(1);
+    restarted.sealEpoch(0);
+    restarted.sealEpoch(1);
 
-    assertThat(restarted.restart().seal(1).hasStartRecord(node.getSelf())).isTrue();
+    assertThat(restarted.restart().sealEpoch(1).hasStartRecord(node.getSelf())).isTrue();
   }
 
   @Test
   void lacksStartRecordOnEmptyDiskDespiteDelayedAndRepeatedSeals() {
     Node wiped = fixture.startNode("a");
-    wiped.seal(0);
+    wiped.sealEpoch(0);
 
-    assertThat(wiped.seal(1).hasStartRecord(node.getSelf())).isFalse();
-    assertThat(wiped.seal(1).hasStartRecord(node.getSelf())).isFalse();
-    assertThat(wiped.restart().seal(1).hasStartRecord(node.getSelf())).isFalse();
+    assertThat(wiped.sealEpoch(1).hasStartRecord(node.getSelf())).isFalse();
+    assertThat(wiped.sealEpoch(1).hasStartRecord(node.getSelf())).isFalse();
+    assertThat(wiped.restart().sealEpoch(1).hasStartRecord(node.getSelf())).isFalse();
   }
 
   @Test
   void lacksStartRecordOnDiskFromEarlierEpoch() {
-    assertThat(node.seal(2).hasStartRecord(node.getSelf())).isFalse();
-    assertThat(node.restart().seal(2).hasStartRecord(node.getSelf())).isFalse();
+    assertThat(node.sealEpoch(2).hasStartRecord(node.getSelf())).isFalse();
+    assertThat(node.restart().sealEpoch(2).hasStartRecord(node.getSelf())).isFalse();
   }
 
   @Test
   void revealsExistingDataToBootstrap() {
-    assertThat(node.seal(0).highestEpoch()).isZero();
+    assertThat(node.sealEpoch(0).highestEpoch()).isZero();
     node.writeEntries(1, 1, 2);
 
-    assertThat(node.restart().seal(0).highestEpoch()).isEqualTo(1);
+    assertThat(node.restart().sealEpoch(0).highestEpoch()).isEqualTo(1);
   }
 
   @Test
@@ -96,7 +96,7 @@ class SealTest {
     member.deliver(new Trim(11, 20, new byte[] {1}));
     fixture.runFor(5);
 
-    Sealed sealed = member.seal(1);
+    Sealed sealed = member.sealEpoch(1);
     assertThat(sealed.trimOffset()).isEqualTo(11);
     assertThat(sealed.entryRuns()).containsExactly(12, 2, 1244, 2502, 2, 4);
   }
@@ -120,7 +120,7 @@ class SealTest {
   @Test
   void keepsEntriesOfDifferentEpochsAtOneOffsetApart() {
     node.writeEntries(1, 1, 3);
-    node.seal(1);
+    node.sealEpoch(1);
     node.deliver(fixture.createLayout(2, List.of(new Segment(1, 1, 2, 1, new long[0])), node));
     node.writeEntries(2, 2, 4);
 

@@ -151,7 +151,7 @@ final class StorageFixture {
       }
     }
 
-    Sealed seal(long epoch) {
+    Sealed sealEpoch(long epoch) {
       return sendRequest(new Seal(1, epoch), Sealed.class);
     }
 
@@ -290,7 +290,7 @@ final class StorageFixture {
   /** Starts node "a" as a member of epoch 1. */
   Node startMember(StorageSettings settings) {
     Node node = startNode("a", new MemoryDirectory(), settings);
-    node.seal(0);
+    node.sealEpoch(0);
     node.deliver(createLayout(1, List.of(), node));
     return node;
   }

@@ -61,7 +61,7 @@ class TrimTest {
     // Without the trim offset, only the salt hides the previous records.
     node.disk.deleteFile("storage.state");
 
-    long[] runs = node.restart().seal(1).entryRuns();
+    long[] runs = node.restart().sealEpoch(1).entryRuns();
     assertThat(runs).hasSize(3);
     assertThat(runs[0]).isGreaterThan(70);
   }
@@ -115,7 +115,7 @@ class TrimTest {
     node.deliver(new Write(1, 101, createEntry(1, 101), /* mayUseReserve= */ true));
 
     assertThat(node.health.isDiskFull).isTrue();
-    assertThat(node.seal(1).entryRuns()).containsExactly(1, 1, 100);
+    assertThat(node.sealEpoch(1).entryRuns()).containsExactly(1, 1, 100);
     node.deliver(new Trim(90, 95, ANCHOR));
     fixture.runFor(200);
     assertThat(node.disk.getFreeBytes()).isGreaterThan(50_000);

@@ -79,7 +79,7 @@ class WriteTest {
 
   @Test
   void defersWriteUntilItsLayoutArrives() {
-    node.seal(1);
+    node.sealEpoch(1);
     node.writeEntries(2, 1, 2);
     assertThat(node.takeAcknowledgedOffsets()).isEmpty();
 

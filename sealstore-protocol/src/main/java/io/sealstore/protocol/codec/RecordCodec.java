@@ -15,7 +15,7 @@ public final class RecordCodec {
         @Override
         protected TypeCodec computeValue(Class<?> type) {
           try {
-            return TypeCodec.compose(type).castTo(Object.class);
+            return TypeCodec.composeCodec(type).castTo(Object.class);
           } catch (ReflectiveOperationException e) {
             throw new IllegalArgumentException("type=" + type + " is not a public record", e);
           }

@@ -34,9 +34,9 @@ record TypeCodec(MethodHandle reader, MethodHandle writer) {
           String.class, "String",
           Key.class, "Key");
 
-  static TypeCodec compose(Type type) throws ReflectiveOperationException {
+  static TypeCodec composeCodec(Type type) throws ReflectiveOperationException {
     if (type instanceof ParameterizedType list && list.getRawType() == List.class) {
-      return composeList(compose(list.getActualTypeArguments()[0]).castTo(Object.class));
+      return composeList(composeCodec(list.getActualTypeArguments()[0]).castTo(Object.class));
     }
     if (type instanceof Class<?> rawType) {
       if (rawType.isRecord()) {
@@ -83,7 +83,7 @@ record TypeCodec(MethodHandle reader, MethodHandle writer) {
     MethodHandle writer = MethodHandles.empty(methodType(void.class, ByteBuf.class, type));
     // foldArguments runs its second argument first, so the writer is built from the last field.
     for (int index = components.length - 1; index >= 0; index--) {
-      TypeCodec field = compose(components[index].getGenericType());
+      TypeCodec field = composeCodec(components[index].getGenericType());
       MethodHandle accessor = LOOKUP.unreflect(components[index].getAccessor());
       fieldReaders[index] = field.reader;
       writer =

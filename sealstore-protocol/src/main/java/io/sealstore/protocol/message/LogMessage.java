@@ -15,35 +15,6 @@ public sealed interface LogMessage extends Message {
       long epoch, long incarnation, long requestId, int entryBytes, byte[] filterInput)
       implements LogMessage {}
 
-  /** Gives a replica an entry that has no offset yet, to keep in memory for a {@link Bind}. */
-  @WireId(95)
-  record Stage(long incarnation, long requestId, byte[] entry) implements LogMessage {}
-
-  /**
-   * Asks for an offset of the stripe at which {@code batch} is staged. The reply is {@link Bound},
-   * or a {@link Grant}. It can take effect without a reply, so it is never sent twice.
-   */
-  @WireId(96)
-  record BindRequest(GrantRequest batch, int stripeIndex, int recordCount, boolean mayUseReserve)
-      implements LogMessage {
-    public long getEpoch() {
-      return batch.epoch();
-    }
-  }
-
-  /** The candidate entry of {@code offset} is the merge of these staged entries (rule 1). */
-  @WireId(97)
-  record Bind(long epoch, long offset, List<Part> parts, boolean mayUseReserve)
-      implements LogMessage {
-    /** Names a {@link Stage}, and says which of its records the filter refused. */
-    public record Part(long incarnation, long requestId, byte[] filterOutput) {}
-  }
-
-  /** Tells a gateway the offset of its staged batch, or {@link Grant#NO_OFFSET}. */
-  @WireId(98)
-  record Bound(long epoch, long requestId, long offset, byte[] filterOutput)
-      implements LogMessage {}
-
   /** Grants {@code offset} to one request of one incarnation (rule 1). */
   @WireId(71)
   record Grant(long epoch, long incarnation, long requestId, long offset, byte[] filterOutput)
@@ -148,5 +119,34 @@ public sealed interface LogMessage extends Message {
   /** {@code anchorOffset} is 0 if the node has no anchor. */
   @WireId(88)
   record Anchor(long requestId, long trimOffset, long anchorOffset, byte[] anchor)
+      implements LogMessage {}
+
+  /** Gives a replica an entry that has no offset yet, to keep in memory for a {@link Bind}. */
+  @WireId(95)
+  record Stage(long incarnation, long requestId, byte[] entry) implements LogMessage {}
+
+  /**
+   * Asks for an offset of the stripe at which {@code batch} is staged. The reply is {@link Bound},
+   * or a {@link Grant}. It can take effect without a reply, so it is never sent twice.
+   */
+  @WireId(96)
+  record BindRequest(GrantRequest batch, int stripeIndex, int recordCount, boolean mayUseReserve)
+      implements LogMessage {
+    public long getEpoch() {
+      return batch.epoch();
+    }
+  }
+
+  /** The candidate entry of {@code offset} is the merge of these staged entries (rule 1). */
+  @WireId(97)
+  record Bind(long epoch, long offset, List<Part> parts, boolean mayUseReserve)
+      implements LogMessage {
+    /** Names a {@link Stage}, and says which of its records the filter refused. */
+    public record Part(long incarnation, long requestId, byte[] filterOutput) {}
+  }
+
+  /** Tells a gateway the offset of its staged batch, or {@link Grant#NO_OFFSET}. */
+  @WireId(98)
+  record Bound(long epoch, long requestId, long offset, byte[] filterOutput)
       implements LogMessage {}
 }

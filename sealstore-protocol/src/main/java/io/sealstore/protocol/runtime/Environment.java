@@ -1,5 +1,6 @@
 package io.sealstore.protocol.runtime;
 
+import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.Message;
 import java.util.ArrayList;
@@ -45,6 +46,13 @@ public final class Environment {
 
   public Peer getPeer(String nodeId) {
     return network.getPeer(nodeId);
+  }
+
+  /** Sends {@code message} to the node of each member of {@code group}. */
+  public void sendToGroup(Group group, Message message) {
+    for (Member member : group.members()) {
+      getPeer(member.nodeId()).send(message);
+    }
   }
 
   public RandomGenerator getRandom() {

@@ -54,7 +54,8 @@ final class DamageHandler {
     }
     if (!location.file().equals(lastDamagedFile)) {
       lastDamagedFile = location.file();
-      LOG.warn("{}; damaged entries of this file are dropped and repaired", describe(location));
+      LOG.warn(
+          "{}; damaged entries of this file are dropped and repaired", describeDamage(location));
       disk.submit(Disk.Queue.BACKGROUND, directory -> forceScan(directory, location), _ -> {});
     }
     index.removeEntry(location.epoch(), location.offset());
@@ -67,7 +68,8 @@ final class DamageHandler {
         Disk.Queue.BACKGROUND,
         directory -> forceScan(directory, location),
         _ -> {
-          throw new DamagedEntryException(describe(location) + " before its segment was decided");
+          throw new DamagedEntryException(
+              describeDamage(location) + " before its segment was decided");
         });
   }
 
@@ -86,7 +88,7 @@ final class DamageHandler {
     return location;
   }
 
-  private static String describe(EntryLocation location) {
+  private static String describeDamage(EntryLocation location) {
     return "The entry of epoch=%d offset=%d in file=%s at position=%d failed its checksum"
         .formatted(
             location.epoch(), location.offset(), location.file().getName(), location.getPosition());

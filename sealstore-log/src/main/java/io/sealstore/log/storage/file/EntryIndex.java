@@ -186,7 +186,7 @@ public final class EntryIndex {
     getOrCreatePage(epoch, offset).setSlot(getSlot(offset), null, ABSENT);
   }
 
-  void trim(long newTrimOffset) {
+  void trimBelow(long newTrimOffset) {
     trimOffset = newTrimOffset;
     lastUsedPage = null;
     pages.values().removeIf(page -> page.getOffset(PAGE_SLOTS - 1) < trimOffset);

@@ -64,7 +64,7 @@ final class FileCatalog {
         Disk.Queue.BACKGROUND,
         directory -> {
           fileIndex.write(directory, file, owner);
-          return fileIndex.summarize(file);
+          return fileIndex.createSummary(file);
         },
         finishedFile -> {
           files.add(finishedFile);

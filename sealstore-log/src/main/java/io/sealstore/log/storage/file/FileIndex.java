@@ -120,7 +120,7 @@ public final class FileIndex {
     return findMaximum(EPOCH_FIELD);
   }
 
-  FinishedFile summarize(LogFile file) {
+  FinishedFile createSummary(LogFile file) {
     return new FinishedFile(file, findMaximum(OFFSET_FIELD), getEndPosition());
   }
 

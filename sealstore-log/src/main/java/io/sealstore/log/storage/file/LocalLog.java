@@ -96,7 +96,7 @@ public final class LocalLog {
     return state.getDurableState();
   }
 
-  /** Returns true from the call of {@link #seal} on, before the seal is durable. */
+  /** Returns true from the call of {@link #sealEpoch} on, before the seal is durable. */
   public boolean isSealed(long epoch) {
     return epoch <= state.getLatestState().sealedEpoch();
   }
@@ -138,7 +138,7 @@ public final class LocalLog {
   }
 
   /** Seals {@code epoch}, and runs {@code onDurable} after the seal and all records before it. */
-  public void seal(long epoch, Runnable onDurable) {
+  public void sealEpoch(long epoch, Runnable onDurable) {
     var record = new SealRecord(epoch, context.environment().getSelf().incarnation());
     state.updateState(
         old -> old.withSeal(record),
@@ -149,7 +149,7 @@ public final class LocalLog {
   }
 
   /** Keeps the highest trim offset and anchor. Nothing is discarded before they are durable. */
-  public void trim(long trimOffset, long anchorOffset, byte[] anchor) {
+  public void trimBelow(long trimOffset, long anchorOffset, byte[] anchor) {
     StorageState latest = state.getLatestState();
     if (trimOffset > latest.trimOffset() || anchorOffset > latest.anchorOffset()) {
       state.updateState(old -> old.withTrim(trimOffset, anchorOffset, anchor), this::applyTrim);
@@ -167,7 +167,7 @@ public final class LocalLog {
   }
 
   private void applyTrim() {
-    index.trim(state.getDurableState().trimOffset());
+    index.trimBelow(state.getDurableState().trimOffset());
     catalog.retireTrimmedFiles();
     publishHealth();
   }

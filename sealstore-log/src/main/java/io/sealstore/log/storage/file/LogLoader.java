@@ -55,7 +55,7 @@ final class LogLoader {
     this.storedState = StateStore.createFile(owner).read(directory).orElse(StorageState.EMPTY);
     this.expectedFiles = Set.copyOf(storedState.files());
     this.index = new EntryIndex(stripeCount);
-    index.trim(storedState.trimOffset());
+    index.trimBelow(storedState.trimOffset());
   }
 
   Result loadLog(FileSettings settings) throws IOException {
@@ -117,7 +117,7 @@ final class LogLoader {
       FileIndex fileIndex =
           storedIndex.isPresent() && !isTruncated ? storedIndex.get() : scanFile(handle, file);
       fileIndex.copyTo(index, file);
-      files.add(fileIndex.summarize(file));
+      files.add(fileIndex.createSummary(file));
     }
   }
 
