@@ -127,6 +127,19 @@ class CheckpointTest {
   }
 
   @Test
+  void boundsUnreleasedChunksUntilCheckpointIsTwoWindowsOld() {
+    cluster.startReaders(1, 1);
+    appendUntil(() -> getMetric(FIRST_REPLICA, "checkpoint_starts_total") == 1);
+    long startBytes = cluster.log.getStoredBytes();
+    cluster.log.lostWriteInterval = 1;
+
+    appendUntil(() -> getMetric(FIRST_REPLICA, "checkpoint_pending_chunks") > 16);
+
+    // With one shard, two windows are one interval.
+    assertThat(cluster.log.getStoredBytes() - startBytes).isGreaterThan(MIN_LOG_BYTES * 9 / 10);
+  }
+
+  @Test
   void restartsRestoreThatTrimOvertakes() {
     cluster.startReaders(1, 2);
     appendUntilTrimmed();
