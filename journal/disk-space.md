@@ -66,10 +66,55 @@ a restore asks for.
   commit (195,000 commits/s). The checkpoints started in time, but each got 25 to 35 MB/s where it needed about 70, and the
   disks were full twice in 200 s, for a few seconds each. The cluster recovered and the audit passed. The inferred cause is
   two chunks per step and 64 pending ones, on a reader with long steps and a lag; the two were not told apart. A late
-  checkpoint may now write 16 per step, and 512 may be pending. That change has not been run at 40M records.
+  checkpoint may now write 16 per step, and 512 may be pending. The next section has the run at 40M records.
 
 With all of these, three replicas on a tmpfs of 7,000 MiB took 93,000 commits/s for 110 s (scale 0.05, two shards). They
 used at most 4,345 MiB, and no disk was ever full.
+
+## Bursts that sustained themselves
+
+On virtual machines with 40M records, three shards and three stripes of 7.8 GiB, all three shards twice wrote 90 to 115 MB/s
+each for 7 to 10 s. Commits then took 100 ms instead of 19. No disk was full.
+
+That is nine times the planned pace, and it had three causes:
+
+- The rule "a shard also starts if any later one must" started all shards together.
+- Each writer compared its own remainder with the headroom and tripled its pace. The formula had a pole at the 10% margin,
+  not at the refusal, so it reached its maximum with a tenth of the capacity unused.
+- Simultaneous checkpoints free nothing until the last one ends, in the next cycle too. One burst thus caused the next.
+
+`CheckpointPaceScenarioTest` reproduces it with as many stripes as shards. It samples the checkpoint bytes per batch byte
+each time the log has grown by C / 10. "Steps" doubles and halves the pause between commits every 1.5 C.
+
+| Mean / peak | Space per copy | Before | Forecast alone | Forecast and order |
+|---|--:|--:|--:|--:|
+| 3 shards, steady | 4.2 C | 3.82 / 6.89 | 1.86 / 4.38 | 1.61 / 2.13 |
+| 3 shards, steady | 4.6 C | 2.94 / 6.64 | | 1.14 / 1.56 |
+| 3 shards, steps | 4.6 C | 2.60 / 6.67 | 1.44 / 3.23 | 1.18 / 1.69 |
+| 3 shards, steady | 5.5 C | 0.79 / 1.69 | | 0.72 / 0.89 |
+| 3 shards, steps | 5.5 C | 0.76 / 1.64 | 0.90 / 2.11 | 0.72 / 0.95 |
+| 6 shards, steady | 4.6 C | 3.70 / 8.36 | 1.42 / 3.35 | 1.11 / 1.44 |
+| 6 shards, steps | 5.5 C | 0.76 / 2.26 | | 0.81 / 1.26 |
+| 6 shards, steps | 8 C | 0.53 / 1.50 | 0.53 / 1.26 | 0.50 / 0.90 |
+
+No run refused a commit, which is why the earlier tests had missed it. The test keeps five of the rows, with bounds set from
+these results.
+
+- **Forecast.** `SpaceForecast` finds the lowest constant pace at which each of the next checkpoints ends in time, given what
+  the earlier ones free. The margin is added to the work instead of subtracted from the space, which moves the pole to the
+  refusal. The "forecast alone" column also lacks the bound on unreleased chunks below.
+- **Order.** Only the shards with the oldest checkpoints write. The manifests give that order, so it needs no messages. One
+  writer for any shard count was rejected by arithmetic: it sends three copies, which at 80 MB/s exceeds a link of 220 MB/s.
+  Six shards now have w = 1/3, because w = 1/4 alternated between one writer and two.
+- **Unreleased chunks** are bounded at 16 unless a refusal is near, so a disk that slows down delays the checkpoint. A unit
+  test checks the bound; its effect on latency was not measured by itself.
+- **The schedule corrects the size estimate** by the shard's last checkpoint. The first guess was that the estimate, about
+  6 GB, was far too high and the main cause. The checkpoints have 5.3 GB, and the simulator showed the bursts with records
+  that share no prefix. The correction lengthened the interval below from 6.6 to 6.9 GB.
+
+One run at 40M records, with three shards and three replicas on 77 GB, was offered more than it could commit for 240 s. It
+took 196,000 commits/s, refused no entry, and passed the audit. One shard wrote at a time, at a mean of 60 MB/s and between
+27 and 97 MB/s in samples of 3 s. The log peaked at about 18 GB of a capacity of 20.5 GB.
 
 ## Repair and restore
 
@@ -94,7 +139,9 @@ At 10,000 visits/s on disks of 4.5 C, checkpoints alone saturated that link, and
 
 ## Limits
 
-- The reserve holds one checkpoint. If its writer dies late while the disk is full, the next may not fit.
+- The reserve holds one checkpoint. If its writer dies late while the disk is full, the next may not fit. The chunks of
+  the incomplete one cannot be dropped, because a trim removes only a prefix and they share files with batches. Another
+  replica cannot continue them, because it lacks the tables as of their start. `status` and the manual name the cause.
 - `sealstore checkpoint` is not paced, and needs C of unused capacity.
 - The size estimate ignores shared key prefixes, so the reserve is somewhat too large.
 - A restore or catch-up still takes all the bandwidth that it can get; only its replies are smaller.
