@@ -37,6 +37,10 @@ The gateway that is worse sends `Redirect`, and the client moves once the target
    recovered, because the share doubles faster than a backlog drains. It happened in both long runs, and cost up to 20 s of
    refusals. A gateway with more clients than its targets now stops at the mean and pauses for 2 s. In one later run the
    same situation moved two connections.
+5. **Refusals charged to the wrong gateway.** Requests in flight are answered by the gateway that a connection has left,
+   which is the overloaded or stopping one. The client counted those refusals against the new gateway: `OVERLOADED` lowered
+   its admission rate for the whole thread, and a second `UNAVAILABLE` closed the new connection. A code review found
+   this, and two cases in `FailoverTest` reproduce it; its cost under load was not measured.
 
 ## Cost
 
