@@ -1,16 +1,17 @@
 package io.sealstore.transport;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Limits the event loop of a busy host with many peers to one iteration per millisecond. Otherwise
+ * Limits the event loop of a busy host with many peers to two iterations per millisecond. Otherwise
  * it wakes up for nearly every packet and answers each with a packet of its own, which on a virtual
  * machine costs several times the work itself. See journal/scale-out.md.
  */
 final class LoopPacer {
-  static final long PERIOD_NANOS = MILLISECONDS.toNanos(1);
+  static final long PERIOD_NANOS = MICROSECONDS.toNanos(500);
   static final long WINDOW_NANOS = MILLISECONDS.toNanos(100);
 
   /** With fewer peers, messages share packets by themselves, and a delay would gain nothing. */
