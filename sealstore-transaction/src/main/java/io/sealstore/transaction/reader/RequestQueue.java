@@ -38,7 +38,13 @@ final class RequestQueue<R> {
 
   private static final int WAITER_BYTES = 256;
   private static final long TICK_NANOS = MILLISECONDS.toNanos(5);
-  private static final long PREFERRED_TIMEOUT_TICKS = 4;
+
+  /**
+   * Exceeds the time from a grant to its release even under load, because a retry that reads any
+   * earlier loses the same conflict again. See journal/fairness.md.
+   */
+  private static final long PREFERRED_TIMEOUT_TICKS = 20;
+
   private static final long TIMEOUT_TICKS = 200;
 
   private final long maxBytes;

@@ -90,7 +90,7 @@ class ReaderTest extends ReaderFixture {
 
     writeValue(1, KEY);
     assertThat(takeReply(ReadReply.class).snapshot()).isEqualTo(getSnapshotAt(1));
-    cluster.advanceMillis(15);
+    cluster.advanceMillis(95);
     assertThat(takeReply(ReadReply.class).snapshot()).isEqualTo(getSnapshotAt(1));
   }
 
