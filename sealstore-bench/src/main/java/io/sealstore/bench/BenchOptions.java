@@ -35,7 +35,7 @@ public record BenchOptions(
     }
 
     /** Returns the factor for the measured {@code second}, which counts from 0. */
-    double getFactor(int second) {
+    double getFactor(long second) {
       return second >= startSecond && second - startSecond < durationSeconds ? factor : 1;
     }
   }
@@ -63,8 +63,13 @@ public record BenchOptions(
     }
   }
 
-  /** The rate rises during the first half of the warm-up, while the JVMs compile their code. */
-  double getWarmUpFactor(int second) {
-    return Math.min(1, 2.0 * (second + 1) / warmUp.toSeconds());
+  /**
+   * Returns the factor of the rate for {@code second}, which counts from the start of the warm-up.
+   * The rate rises during its first half, while the JVMs compile their code.
+   */
+  double getRateFactor(long second) {
+    return second < warmUp.toSeconds()
+        ? Math.min(1, 2.0 * (second + 1) / warmUp.toSeconds())
+        : burst.getFactor(second - warmUp.toSeconds());
   }
 }

@@ -18,7 +18,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
-import java.util.function.IntToDoubleFunction;
 
 /** One generator's part in a run: load, connect, warm up, measure, drain and audit. */
 public final class Benchmark {
@@ -71,15 +70,17 @@ public final class Benchmark {
 
     long warmUpStartNanos = System.nanoTime();
     double visitsPerClientSecond = options.visitsPerSecond() / options.clientCount();
-    drivers.values().forEach(driver -> driver.startVisits(visitsPerClientSecond));
-    observeSeconds("warm-up", warmUpStartNanos, options.warmUp(), options::getWarmUpFactor);
+    drivers
+        .values()
+        .forEach(driver ->
+            driver.startVisits(visitsPerClientSecond, warmUpStartNanos, options::getRateFactor));
+    observeSeconds("warm-up", warmUpStartNanos, options.warmUp());
 
     long startNanos = warmUpStartNanos + SECONDS.toNanos(options.warmUp().toSeconds());
     takeMinCommitCount();
     measureUsage();
     progress.accept("measurement started");
-    List<byte[]> seconds =
-        observeSeconds("run", startNanos, options.duration(), options.burst()::getFactor);
+    List<byte[]> seconds = observeSeconds("run", startNanos, options.duration());
     long endNanos = System.nanoTime();
     long minCommitCount = takeMinCommitCount();
     Store.Usage usage = measureUsage();
@@ -147,13 +148,10 @@ public final class Benchmark {
   }
 
   /** Returns the encoded statistics of each second. */
-  private List<byte[]> observeSeconds(
-      String phase, long startNanos, Duration duration, IntToDoubleFunction rateFactors)
+  private List<byte[]> observeSeconds(String phase, long startNanos, Duration duration)
       throws InterruptedException {
     List<byte[]> seconds = new ArrayList<>();
     for (int second = 1; second <= duration.toSeconds(); second++) {
-      double rateFactor = rateFactors.applyAsDouble(second - 1);
-      drivers.values().forEach(driver -> driver.setRateFactor(rateFactor));
       NANOSECONDS.sleep(startNanos + SECONDS.toNanos(second) - System.nanoTime());
       Statistics statistics = takeStatistics();
       seconds.add(statistics.encode());

@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.LongToDoubleFunction;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -44,7 +45,8 @@ public final class Driver {
   private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
   private Statistics statistics = new Statistics();
   private double meanArrivalGapNanos;
-  private double rateFactor = 1;
+  private LongToDoubleFunction rateFactors = _ -> 1;
+  private long firstArrivalNanos;
   private double nextArrivalNanos;
   private long stopNanos = Long.MAX_VALUE;
   private boolean isStopping;
@@ -94,11 +96,6 @@ public final class Driver {
     visitors.add(workload.createVisitor(sessions.getLast()));
   }
 
-  /** Multiplies the rate that {@link #startVisits} has set by {@code factor}. */
-  void setRateFactor(double factor) {
-    eventLoop.execute(() -> rateFactor = factor);
-  }
-
   /** Returns the fewest commits of any client since the previous call. */
   CompletableFuture<Long> takeMinCommitCount() {
     return callOnEventLoop(() -> {
@@ -108,14 +105,21 @@ public final class Driver {
     });
   }
 
-  /** Starts Poisson arrivals at {@code visitsPerClientSecond}, or with 0 a closed loop. */
-  void startVisits(double visitsPerClientSecond) {
+  /**
+   * Starts Poisson arrivals at {@code visitsPerClientSecond}, or with 0 a closed loop.
+   *
+   * @param factorsBySecond multiplies the rate in each second since {@code startNanos}
+   */
+  void startVisits(
+      double visitsPerClientSecond, long startNanos, LongToDoubleFunction factorsBySecond) {
     eventLoop.execute(() -> {
       if (visitsPerClientSecond == 0) {
         visitors.forEach(visitor -> startVisit(visitor, System.nanoTime()));
       } else {
         meanArrivalGapNanos = SECONDS.toNanos(1) / (visitsPerClientSecond * visitors.size());
-        nextArrivalNanos = (double) (System.nanoTime() - originNanos);
+        firstArrivalNanos = startNanos - originNanos;
+        nextArrivalNanos = (double) firstArrivalNanos;
+        rateFactors = factorsBySecond;
         startDueVisits();
       }
     });
@@ -201,8 +205,11 @@ public final class Driver {
     }
   }
 
+  /** The rate is that of the scheduled time, so a backlog keeps all the arrivals of a burst. */
   private void drawNextArrival() {
-    nextArrivalNanos += meanArrivalGapNanos / rateFactor * random.nextExponential();
+    long second = NANOSECONDS.toSeconds((long) nextArrivalNanos - firstArrivalNanos);
+    nextArrivalNanos +=
+        meanArrivalGapNanos / rateFactors.applyAsDouble(second) * random.nextExponential();
   }
 
   private void startVisit(Visitor visitor, long arrivalNanos) {

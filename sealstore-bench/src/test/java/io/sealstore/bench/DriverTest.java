@@ -1,11 +1,16 @@
 package io.sealstore.bench;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.bench.store.MemoryStore;
 import io.sealstore.bench.store.Store;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -41,16 +46,9 @@ class DriverTest implements Workload {
   void startsVisitBeyondLimitWithItsScheduledArrival() {
     try (var store = new MemoryStore()) {
       Store.Connection connection = store.createConnection();
-      var driver =
-          new Driver(
-              connection.getEventLoop(),
-              new SplittableRandom(1),
-              new Violations(),
-              System.nanoTime(),
-              /* hotShare= */ 0);
-      driver.addClient(this, connection.createClient());
+      Driver driver = createDriver(connection);
 
-      driver.startVisits(/* visitsPerClientSecond= */ 1e9);
+      driver.startVisits(/* visitsPerClientSecond= */ 1e9, System.nanoTime(), _ -> 1);
       Visitor visitor = limitReached.join();
       connection.getEventLoop().execute(() -> driver.finishVisit(visitor, System.nanoTime()));
 
@@ -59,5 +57,41 @@ class DriverTest implements Workload {
       var _ = driver.takeStatistics().join();
       assertThat(arrivalsNanos).hasSize(Driver.MAX_OPEN_VISITS + 1);
     }
+  }
+
+  @Test
+  void startsLateArrivalsAtTheRateOfTheirScheduledTime() {
+    try (var store = new MemoryStore()) {
+      Store.Connection connection = store.createConnection();
+      Driver driver = createDriver(connection);
+      long startNanos = System.nanoTime() - SECONDS.toNanos(2);
+
+      driver.startVisits(
+          /* visitsPerClientSecond= */ 200, startNanos, second -> second == 0 ? 8 : 1);
+
+      Map<Long, Long> countsBySecond =
+          CompletableFuture.supplyAsync(
+                  () ->
+                      arrivalsNanos.stream()
+                          .collect(
+                              groupingBy(
+                                  nanos -> NANOSECONDS.toSeconds(nanos - startNanos), counting())),
+                  connection.getEventLoop())
+              .join();
+      assertThat(countsBySecond.get(0L)).isBetween(1400L, 1800L);
+      assertThat(countsBySecond.get(1L)).isBetween(140L, 260L);
+    }
+  }
+
+  private Driver createDriver(Store.Connection connection) {
+    var driver =
+        new Driver(
+            connection.getEventLoop(),
+            new SplittableRandom(1),
+            new Violations(),
+            System.nanoTime(),
+            /* hotShare= */ 0);
+    driver.addClient(this, connection.createClient());
+    return driver;
   }
 }
