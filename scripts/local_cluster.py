@@ -4,6 +4,7 @@ import contextlib
 import json
 import subprocess
 import tempfile
+import threading
 from pathlib import Path
 
 SEALSTORE = Path(__file__).resolve().parent.parent / "bin" / "sealstore"
@@ -14,6 +15,32 @@ def run_sealstore(*arguments):
     if result.returncode != 0:
         raise SystemExit(result.stderr + result.stdout[:1000])
     return result.stdout
+
+
+def start_sealstore(*arguments):
+    return subprocess.Popen(
+        [SEALSTORE, *map(str, arguments)], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True
+    )
+
+
+def start_measurement(*arguments):
+    """Runs `sealstore bench` with arguments, and returns its process when the warm-up is over."""
+    process = start_sealstore("bench", *arguments, "--json")
+    if "measurement started\n" not in process.stderr:
+        raise SystemExit("bench ended before its measurement: " + process.stdout.read())
+    # A full pipe would block the benchmark's progress output.
+    threading.Thread(target=process.stderr.read, daemon=True).start()
+    return process
+
+
+def wait_for_report(process):
+    report = json.load(process.stdout)
+    process.wait()
+    return report
+
+
+def list_arguments(options):
+    return [word for option in options.items() for word in option]
 
 
 @contextlib.contextmanager
@@ -37,4 +64,17 @@ def meets_objective(second):
         and second["coldP99Millis"] <= 25
         and second["hotP99Millis"] <= 50
         and second["p999Millis"] <= 250
+    )
+
+
+def count_seconds_until_objective(seconds):
+    """Returns the index of the first second that meets the latency objective, or a dash."""
+    return next((index for index, second in enumerate(seconds) if meets_objective(second)), "-")
+
+
+def find_longest_gap(report, from_second, to_second):
+    """Returns the longest commit gap that starts in the given seconds of the measurement."""
+    return max(
+        (gap for gap in report["commitGaps"] if from_second <= gap["startMillis"] / 1000 < to_second),
+        key=lambda gap: gap["durationMillis"],
     )
