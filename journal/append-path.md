@@ -116,7 +116,26 @@ every 0.9 s. The paths alternated on 8 CPUs of a shared machine with a load aver
 | Longest commit gap, ms | 137, 55, 30 | 24, 14, 112 |
 | Server CPU per commit, us | 562, 587, 536 | 560, 587, 616 |
 
+## On separate machines
+
+24 gateways, 3 stripes, TLS, 40M records and 60,000 connections. The path changed every 7 s while the load ran. Two of the
+gateways lost half of their CPU time to the host. Each figure is the mean commit latency at the gateways in ms, and in
+parentheses the median over generators and seconds of the cold p99.
+
+| Commits/s | Direct | Staged, 1 ms | Staged, 2 ms |
+|---|---|---|---|
+| 39,000 | 21.5 (65) | 14.0 (50) | |
+| 72,000 | 19.5 (94), 29.3 (86) | 17.6 (114) | 15.7 (61) |
+| 105,000 | 41.2 (150), 40.0 (132) | 21.3 (78), 32.9 (122) | 33.0 (111) |
+| 143,000 offered | 125 (416), 62.7 (225); 124,000 and 134,000 committed | 54.0 (196) | 39.3 (162) |
+| 73,000, three more gateways stopped for 40 ms each second | 24.8 (77), 19.2 (64), 19.7 (57) | | 19.0 (80), 19.0 (60), 10.9 (41) |
+
+The direct path left 3 to 114 holes a second, and staging 0 to 7. One further staged sample, 101 ms with 105 holes a second,
+fell into a burst of checkpoints. On an earlier cluster, two starved gateways had raised every client's commit latency on the
+direct path from about 24 to 70 ms.
+
 ## Decision
 
-Both paths exist, and `bind_interval_micros` turns staging on. The default waits for a comparison on separate machines. The
-direct path stays in any case, for checkpoints, full batches and gateways that have just caused a hole.
+Staging at 2 ms is the default when the nodes are on several hosts. On one host the direct path stays the default, since
+there a hop costs almost nothing and three replicas would merge on the same CPUs; `bind_interval_micros` overrides both. The
+direct path is needed in any case, for checkpoints, full batches and gateways that have just caused a hole.

@@ -33,3 +33,24 @@ Reservations cost up to 9% of a key's throughput, because the oldest client wins
 slow client commits 36 times and each of the ten fast ones 105 or 106 times, so its turns cost the key another 18%. While
 a key is reserved, the other writers retry with no position to wait for, which loads the gateways but not the log.
 [hot-records.md](hot-records.md) has what that cost on a real cluster, and the backoff that followed.
+
+## Reservations that blocked `onsale` on separate machines
+
+With 24 gateways and two starved load generators, the hot p99 of `onsale` was 0.5 to 4 s while the cold p99 was near 100 ms.
+The filter made 300 reservations a second, 70% of which expired, and they caused 40% of all refusals.
+
+| At 174,000 commits/s, 48 gateways; one sample of 4 s each | Hot p99, ms | Refusals for a reservation, a second |
+|---|---|---|
+| As it was | 135 | not recorded |
+| A reservation ends when another transaction writes its key | 162, 108 | 6,100, 2,700 |
+| That, and eight losses instead of three | 82 | 150 |
+| No reservations | 73 | 0 |
+
+The first guess was the expiry: a hold that finds its seat taken ends without a write, and its reservation blocks the seat
+after the release. Ending it then cut the expiries to 5-13% (35% in overload), but gained no latency that these samples show.
+
+The cause was upstream. A retry waited at most 20 ms for the position that it had lost to, and there a release takes 20 to
+60 ms. So it read the old value, lost the same conflict again, and had its three losses within one commit of the winner.
+Up to 6,000 waits a second timed out. The timeout is now 100 ms, and in later runs at 116,000 and 250,000 commits/s none did.
+It costs nothing unless the position is never reached, which needs a failover of an otherwise idle cluster. The threshold
+stays at three, because a higher one would lengthen real starvation.

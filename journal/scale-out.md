@@ -21,7 +21,8 @@ now send the leader their expectations, 9 bytes per booking, and there is one sc
 
 | Messages per second, idle | 70 nodes (6, 8, 27) | 999 nodes (100, 100, 490) | Grows with |
 |---|--:|--:|---|
-| `PollReader` and its reply | 43,200 | 9,800,000 | gateways x readers |
+| `PollReader` and its reply, before | 43,200 | 9,800,000 | gateways x readers |
+| `PollReader` and its reply, now | 7,776 | 196,000 | gateways |
 | `SubscribeEntries` | 384 | 80,000 | readers x stripes |
 | `Heartbeat` | 3,850 | 54,945 | nodes x layout nodes |
 | `Trim`, before | not run | 60,600 (292 MB/s) | readers x storage nodes x shards |
@@ -31,8 +32,9 @@ now send the leader their expectations, 9 bytes per booking, and there is one sc
 **Trims** were the surprise: each carries the anchor, which lists every shard's checkpoint. A storage node now hears from
 the readers of one shard, and already copied missed trims from its peers.
 
-**Polls** remain. At 70 nodes a reader answers 1,350 a second. At 999 it would be 24,500, which is most of a core, so
-that cluster is not usable as it is. A gateway would have to poll only the readers that it is waiting for.
+**Polls** at 999 nodes were 24,500 a second for each reader, which is most of a core. A gateway now polls its two verdict
+sources, the readers that it waits for without signs of progress, and two others in turn. The first version judged a
+reader's lag from any reply, but a table scan's replies carry an old snapshot, so only a poll's reply can show lag.
 
 **A seal is cheap.** From killing the sequencer to the next commit took 7 simulated ms with 6 stripes and with 100:
 one `Sealed` of 88 bytes per replica, in parallel. Announcing the layout costs more, 6.5 MB in one run and 19 MB in
@@ -42,10 +44,10 @@ count only round trips and fsyncs. It needed three minutes for the 999-node run.
 **Each entry** causes one `PushEntry` per reader, and the number of entries grows with the gateways. That product is the
 one that matters under load.
 
-## On separate machines: the target is missed
+## On separate machines: 35,000 commits/s at first
 
-The goal was 250,000 commits/s on 128 server cores. The best sustained figures are in [sizing](../docs/sizing.md), and
-are about a seventh of that. The machines were virtual, on shared hosts, and their network is a tunnel that runs on
+The goal was 250,000 commits/s on 128 server cores. The first attempt sustained 35,500 for 240 s on 64 machines of 2
+cores, at a cold p99 of 330 ms. The machines were virtual, on shared hosts, and their network is a tunnel that runs on
 their own cores. All experiments below used TLS and a connection per client. They ran on a build whose intervals and
 arrival rate could be changed while it ran. Each figure is one sample of 4 to 6 s without an audit, and p99 is the median
 of the per-second cold p99 values of the generators (in the first two tables, of one generator, whose commit rate is
@@ -87,7 +89,7 @@ separated.
 
 ### 64 machines of 2 cores
 
-The cluster of [sizing](../docs/sizing.md). With 33 gateways an entry holds two to six records, and the sequencer's
+3 layout, 12 storage, 16 readers, 33 gateways; 24 generators. With 33 gateways an entry holds two to six records, and the sequencer's
 machine saturates at about 13,000 sent messages/s even at 18,000 commits/s. So pacing was tried again:
 
 | p99 in ms, at visits/s | 30,000 | 60,000 | 75,000, alternating | 105,000 | 150,000 |
@@ -111,7 +113,7 @@ eight shards at once, and the audit of 40M records on the 64 machines takes 65 s
 
 - **The disks filled.** The log is trimmed only after the next checkpoint is complete, and a checkpoint starts when the
   log has grown by twice its size. With 8 GiB disks in four stripes, the checkpoint (13 MB/s per reader on average) took
-  the free space down to the 2.8 GB reserve, and commits were refused for 3.7 s. Not fixed; it needs larger disks.
+  the free space down to the 2.8 GB reserve, and commits were refused for 3.7 s. See [disk space](disk-space.md).
 - **A checkpoint doubles p99** (137 to 272 ms), because all shards write at once: 57 MB/s per storage node against 5.
 - **Overload halves the throughput.** At 400,000 visits/s the cluster committed 30,300 a second, against about 58,000
   at 105,000. A refusal costs a gateway the same packets as an answer, which is the likely cause.
@@ -129,12 +131,58 @@ eight shards at once, and the audit of 40M records on the 64 machines takes 65 s
   0.9 of a core. Garbage collection adds to it: in the 240 s run, gateways paused for 7 ms at the median and up to
   38 ms, and readers for 8 ms and up to 152 ms.
 
-### Next
+## What a packet costs there
 
-1. Send a batch to its stripe together with the grant request, so that a slow gateway leaves no hole and stalls nobody.
-2. Let a grant carry the watermark, so that a busy gateway's barrier needs no packets of its own at the sequencer.
-3. Have a gateway prefer one replica per shard, which halves its links and lets reads share packets.
-4. Stagger the shards' checkpoints, and start them earlier on small disks.
-5. Repeat the pacing comparison in runs of minutes, and the whole measurement on a network that costs no CPU.
+All of the tuning above had been blind, because the cost of the network was a guess. So it was measured by itself, with a
+C echo server on epoll and 200-byte messages, in samples of 4 to 5 s. The tunnel is one thread per machine, and it merges
+what is sent to one machine at about the same time into one outer packet.
 
-Not run: a scaling curve within the latency objective, ten minutes of load, the other faults under load, and 1,000 machines.
+| Server | Peers | Connections | Offered round trips/s | p99, ms | Outer packets/s, in | Machine, % of a core |
+|---|--:|--:|--:|---|--:|--:|
+| 2 cores | 4 | 4 | 2,000 | 4.5 | 1,900 | 45 |
+| 2 cores | 16 | 16 | 8,000 | 15 | 7,100 | 96 |
+| 4 cores | 16 | 16 | 32,000 | 7 | 15,400 | 189 |
+| 2 cores | 16 | 1,600 | 30,000 | 314, saturated | 4,500 | 103, and 37 stolen |
+| 2 cores, two machines | 1 | 2,000 | 30,000 | 42, 157 | 3,900, 1,800 | 111, 125 |
+| 3 cores, two machines | 1 | 2,000 | 30,000 | 5, 10 | 3,600, 2,500 | 135, 127 |
+| 3 to 6 cores, six machines | 1 | 3,750 | 45,000 | 9 to 20 | 2,200 to 3,500 | 129 to 162 |
+| 3 to 6 cores, six machines | 1 | 3,750 | 60,000 | 112 to 701, saturated | | tunnel thread 69 to 99 |
+
+- **Peers cost more than messages.** An outer round trip costs the machine 120 to 220 us, and an inner one about 30 us.
+  The first attempt had spread every generator's clients over all gateways, so hardly any two packets were merged.
+- **No machine exceeds about 45,000 round trips/s,** however many cores it has. I had begun to design a gateway with
+  several socket threads; this made it pointless.
+- **Two cores are too few.** The host's work for a machine counts against its cores, so it is throttled above about 110%.
+- The probe's first version accepted one connection per iteration, and its 900 ms tails were wrongly blamed on drops.
+
+**The roofline.** `onsale` needs 3.3 to 3.9 client round trips per commit. 250,000 commits/s would take 19 to 22 machines of 3
+cores even for the C program, with no TLS, no log and no readers. A gateway needs 38 us of its loop per round trip (system
+calls 17, TLS 9, Netty 7, its own code 5) and saturates near 6,000 commits/s, so it takes 42 machines, or 126 cores, for the
+gateways alone.
+
+## Redesign for fewer packets
+
+24 gateways of 3 cores, 3 stripes, 3 or 4 shards, 40M records, 60,000 TLS connections, and one generator per gateway.
+Samples of 4 to 7 s on a build that could be changed while it ran; p99 is the median over generators and seconds.
+
+| Change | Gain by itself |
+|---|---|
+| A machine's clients prefer one gateway, and gateways have 3 cores | Not separated from the slots. Together: from 35,500 commits/s at 330 ms to 79,500 at 62 ms, and saturation from about 58,000 to 125,000 |
+| Batches and barriers in shared slots of 4 ms instead of every 1 ms | At 106,000: p99 from 102, 93, 94 to 78, 85, 86 ms. 6 ms gave 84; 2 ms gave 72 against 62 ms at 79,000 |
+| Barriers overlap, and ask only f+1 replicas | Not measured alone. Without the overlap, a round longer than a slot would skip the next one |
+| One loop iteration per millisecond (`LoopPacer`) | **A loss:** p99 from 74, 76, 71 to 78, 85, 86 ms, for 6 to 12% less CPU. The first sample had shown a gain, while two gateways were starved. It stays, at 500 us, for its gain [on one machine](single-host.md#pacing-the-loops) |
+| The same for storage nodes, which have few peers | None: 84, 87, 89 against 78, 85, 86 ms |
+| One verdict source instead of two | None: 96 against 87 ms |
+| Holds that skip the barrier | None at 62,000 (65 against 59 ms), a loss at 90,000 (88 against 70 ms), since each decline then needs a validation |
+| Reads without a barrier also wait for the slot (48 gateways) | Unclear: 78 against 66 ms at 119,000, and 60 against 80 ms at 176,000. Not kept |
+| [Staged appends](append-path.md#decision) | Commit latency a fifth to a third lower, and immunity to a starved gateway |
+
+Two things that had just been added for faults made overload worse, and only the large cluster showed it: gateways
+[redirected clients to each other](gateway-failover.md), and late checkpoints [wrote 100 MB/s per shard](disk-space.md).
+
+Reasoned and not built, because none would close a gap of 2x:
+
+- Returning fresh values with a conflict would save the retry's read, about 9% of the round trips.
+- A client could serve `pay` from its own last commit and let replay validate it, about 13%. Real customers pay minutes
+  after the hold, when that snapshot is too old, so it would mostly help the benchmark.
+- The sequencer could send the watermark to the reader instead of the gateway, which saves one hop of a read's four.
