@@ -1,0 +1,116 @@
+package io.sealstore.systemtest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.Key;
+import io.sealstore.Position;
+import io.sealstore.client.SealstoreClient;
+import io.sealstore.client.config.ClusterConfig;
+import io.sealstore.client.config.NodeConfig;
+import io.sealstore.protocol.Role;
+import io.sealstore.systemtest.FormatSample.StoredValue;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Opens data that version 1 of the formats wrote. A failure means that a change has broken the
+ * promise in docs/formats.md: fix the change, and never regenerate the archive.
+ */
+class ReleasedFormatTest {
+  private static final Path ARCHIVE = Path.of("src/test/resources/formats/version-1.tar.gz");
+
+  @TempDir Path directory;
+
+  @Test
+  void startsNodesOnReleasedDataDirectories() throws Exception {
+    FormatSample sample = FormatSample.extractArchive(ARCHIVE, directory);
+    var topology = FormatSample.createTopology(/* gatewayCount= */ 1);
+    try (var cluster = new ProcessCluster(directory, topology)) {
+      ClusterConfig config =
+          topology.withBasePort(cluster.getBasePort()).createConfig(sample.clusterId());
+      config.save(cluster.getClusterFile());
+      Map<String, Long> unindexedCounts = new TreeMap<>();
+      for (String nodeId : config.toTopology().getNodeIds(Role.STORAGE)) {
+        unindexedCounts.put(nodeId, countUnindexedFiles(config.getNode(nodeId)));
+      }
+
+      cluster.startNodes();
+
+      try (var client = cluster.connectClient()) {
+        assertThat(FormatSample.readRecords(client)).isEqualTo(sample.records());
+        checkCounters(client, sample);
+        sample
+            .positionsByTransactionId()
+            .forEach((id, position) ->
+                assertThat(client.resolveOutcome(id)).contains(new Position(position)));
+        assertThat(client.resolveOutcome(sample.abortedTransactionId())).isEmpty();
+      }
+      assertThat(
+              FormatSample.formatEntries(
+                  FormatSample.readLog(cluster, sample.firstOffset(), sample.lastOffset())))
+          .isEqualTo(sample.entries());
+      checkNothingWasDamaged(cluster, config, unindexedCounts);
+    }
+  }
+
+  @Test
+  void restoresReleasedBackup(@TempDir Path clusterDirectory) throws Exception {
+    FormatSample sample = FormatSample.extractArchive(ARCHIVE, directory);
+    try (var cluster = ProcessCluster.startCluster(clusterDirectory, /* tolerance= */ 0);
+        var client = cluster.connectClient()) {
+      cluster.runSubcommand("restore", "--from", directory.resolve("backup")).assertSuccess();
+
+      assertThat(removeVersions(FormatSample.readRecords(client)))
+          .isEqualTo(removeVersions(sample.records()));
+      checkCounters(client, sample);
+    }
+  }
+
+  /** A node survives an unreadable index file or header, which would hide a change of either. */
+  private static void checkNothingWasDamaged(
+      ProcessCluster cluster, ClusterConfig config, Map<String, Long> unindexedCounts)
+      throws Exception {
+    for (NodeConfig node : config.nodes()) {
+      assertThat(cluster.getNodeProcess(node.id()).getLogFile())
+          .content()
+          .doesNotContain("damaged", "checksum");
+      if (node.hasRole(Role.STORAGE)) {
+        assertThat(HttpEndpoint.ofNode(cluster, node.id()).getPath("/metrics").body())
+            .contains(
+                "\nsealstore_storage_scanned_files_total "
+                    + unindexedCounts.get(node.id())
+                    + ".0\n");
+      }
+    }
+  }
+
+  private long countUnindexedFiles(NodeConfig node) {
+    List<String> names = List.of(directory.resolve(node.dataDirectory()).toFile().list());
+    assertThat(names).anyMatch(name -> name.endsWith(".index"));
+    return names.stream()
+        .filter(name -> name.endsWith(".log") && !names.contains(name + ".index"))
+        .count();
+  }
+
+  private static void checkCounters(SealstoreClient client, FormatSample sample) {
+    assertThat(sample.counters())
+        .isNotEmpty()
+        .allSatisfy((name, value) ->
+            assertThat(
+                    client
+                        .runReadOnly(view -> view.getCounter(Key.of(FormatSample.TABLE, name)))
+                        .value())
+                .isEqualTo(value));
+  }
+
+  /** A restore gives every record a new version. */
+  private static Map<String, String> removeVersions(Map<String, StoredValue> records) {
+    Map<String, String> values = new TreeMap<>();
+    records.forEach((key, value) -> values.put(key, value.hexValue()));
+    return values;
+  }
+}
