@@ -136,6 +136,12 @@ started them, so the state was stable whatever the servers did.
 These were not measured apart. Together, on the busy machine and just above capacity, refusals lasted 11 s and then ended
 by themselves, with commits never below 160,000/s and a p99 of at most 390 ms.
 
+Drawing arrivals late had a flaw that a review found: a late one got the rate of the moment at which it was drawn. A
+generator that fell behind in a burst thus offered less of it, and would recover too soon. The rate is now that of the
+scheduled time. The burst figures above are not affected: their refusals took about 50 ms from the schedule, so the
+generator was at most that late (reasoned). One run afterwards, on a busy machine, committed 121% of the capacity and met
+the objective after 3 s.
+
 Two more costs grew with the overload itself. Both were found by reading profiles, and neither gain was measured alone.
 
 - The client's throttle was per connection, so with 60,000 connections it never saw enough answers, and every refusal

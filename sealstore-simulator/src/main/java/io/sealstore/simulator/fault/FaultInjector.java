@@ -43,7 +43,8 @@ public final class FaultInjector {
           FaultKind.DELETED_FILE,
           FaultKind.OLD_DISK);
 
-  private static final List<Class<? extends Message>> AIMED_TYPES =
+  /** Sending one of these can trigger a fault at that moment. */
+  private static final List<Class<? extends Message>> TRIGGER_TYPES =
       List.of(
           LayoutMessage.Promise.class,
           LayoutMessage.Seal.class,
@@ -70,7 +71,7 @@ public final class FaultInjector {
   private final List<Runnable> pendingRepairs = new ArrayList<>();
   private final long meanGapNanos;
   private final long maxDurationMillis;
-  private final double aimRate;
+  private final double triggerRate;
   private boolean isRunning = true;
 
   private FaultInjector(SimulatedCluster cluster, boolean exceedsTolerance) {
@@ -81,7 +82,7 @@ public final class FaultInjector {
     this.diskFaults = new DiskFaults(cluster, exceedsTolerance);
     this.meanGapNanos = MILLISECONDS.toNanos(simulation.drawLogUniform(80, 700));
     this.maxDurationMillis = simulation.drawElement(List.of(200, 800, 2500));
-    this.aimRate = simulation.drawElement(List.of(0.0, 0.02, 0.05, 0.15));
+    this.triggerRate = simulation.drawElement(List.of(0.0, 0.02, 0.05, 0.15));
     double kindRate = simulation.drawElement(List.of(0.1, 0.25, 0.5, 1.0));
     kinds.add(
         simulation.drawElement(List.of(FaultKind.KILL, FaultKind.PAUSE, FaultKind.ISOLATION)));
@@ -98,7 +99,7 @@ public final class FaultInjector {
   public static FaultInjector startFaults(SimulatedCluster cluster, boolean exceedsTolerance) {
     var injector = new FaultInjector(cluster, exceedsTolerance);
     injector.pendingRepairs.add(injector.networkFaults.startMessageFaults());
-    cluster.getNetwork().observeSends(injector::aimFault);
+    cluster.getNetwork().observeSends(injector::triggerFault);
     injector.scheduleFault();
     injector.takeBackups();
     return injector;
@@ -140,10 +141,10 @@ public final class FaultInjector {
     return simulation.drawElement(cluster.getNetwork().getHostIds());
   }
 
-  private void aimFault(Transmission sent) {
+  private void triggerFault(Transmission sent) {
     if (isRunning
-        && AIMED_TYPES.contains(sent.message().getClass())
-        && simulation.drawBoolean(aimRate / (1 + pendingRepairs.size()))) {
+        && TRIGGER_TYPES.contains(sent.message().getClass())
+        && simulation.drawBoolean(triggerRate / (1 + pendingRepairs.size()))) {
       String hostId = simulation.drawBoolean(0.5) ? sent.senderId() : sent.receiverId();
       long stepNanos =
           3 * cluster.getSpec().networkLatencyNanos() + cluster.getSpec().diskLatencyNanos();
