@@ -40,7 +40,8 @@ class OnlineOperationsTest {
           var client = cluster.connectClient();
           var increments = new IncrementLoop(client)) {
         addStripeAndShard(cluster, supervisor);
-        // Only the sequencer is certain to be a member: a spare replaces a slow restart.
+        // A stall can take any one node out of the layout, but two stripes keep four members.
+        reloadWithReplacedNodes(cluster, "node-[2-5]").assertFailure("still needs node=node-");
         removeNode(cluster, supervisor, cluster.fetchStatus().get("sequencer").asString());
         increments.finishAndCheck();
         workload.finishHistory();
@@ -66,6 +67,7 @@ class OnlineOperationsTest {
       }
       cluster.runSubcommand("restart", "gateway-1").assertFailure("no other node has role=GATEWAY");
       cluster.runSubcommand("drain", "storage-1").assertFailure("add a replacement first");
+      reloadWithReplacedNodes(cluster, "storage-1").assertFailure("still needs node=storage-1");
     }
   }
 
@@ -85,22 +87,23 @@ class OnlineOperationsTest {
 
   private void removeNode(ProcessCluster cluster, LocalCluster supervisor, String nodeId)
       throws Exception {
-    String withNode = Files.readString(cluster.getClusterFile());
-    nodes.removeIf(node -> node.id().equals(nodeId));
-    saveConfig(cluster, /* stripeAndShardCount= */ 2);
-    String withoutNode = Files.readString(cluster.getClusterFile());
-    try {
-      cluster.runSubcommand("reload").assertFailure("still needs node=" + nodeId);
-    } finally {
-      Files.writeString(cluster.getClusterFile(), withNode);
-    }
-
     cluster.runSubcommand("drain", nodeId).assertSuccess();
     supervisor.terminateNode(nodeId);
     assertThat(supervisor.getNodeProcess(nodeId).getLogFile()).content().endsWith("Stopped\n");
-    Files.writeString(cluster.getClusterFile(), withoutNode);
+    nodes.removeIf(node -> node.id().equals(nodeId));
+    saveConfig(cluster, /* stripeAndShardCount= */ 2);
     JsonNode reload = cluster.runSubcommand("reload", "--json").parseJson();
     assertThat(reload.get("nodesToRestart")).isEmpty();
+  }
+
+  /** Runs reload with a file that has a new node instead of each whose id matches the pattern. */
+  private CommandResult reloadWithReplacedNodes(ProcessCluster cluster, String nodeIdPattern)
+      throws Exception {
+    Path changedFile = directory.resolve("changed.toml");
+    Files.writeString(
+        changedFile,
+        Files.readString(cluster.getClusterFile()).replaceAll(nodeIdPattern, "new-$0"));
+    return CommandResult.runCommand("reload", "--config", changedFile);
   }
 
   /** Each node has all roles, which keeps the number of processes small. */
