@@ -8,6 +8,7 @@ import threading
 from pathlib import Path
 
 SEALSTORE = Path(__file__).resolve().parent.parent / "bin" / "sealstore"
+LOAD_FRACTION = 0.7
 
 
 def run_sealstore(*arguments):
@@ -31,6 +32,12 @@ def start_measurement(*arguments):
     # A full pipe would block the benchmark's progress output.
     threading.Thread(target=process.stderr.read, daemon=True).start()
     return process
+
+
+def measure_capacity(*arguments):
+    """Returns the commits/s of `sealstore bench` in a closed loop, and the visits/s to offer."""
+    report = json.loads(run_sealstore("bench", *arguments, "--json", "--warm-up", 15, "--duration", 10))
+    return report["commitsPerSecond"], round(LOAD_FRACTION * report["finishedVisitsPerSecond"])
 
 
 def wait_for_report(process):

@@ -1,5 +1,7 @@
 package io.sealstore.tools.chaos;
 
+import static io.sealstore.tools.chaos.ProxyNetwork.INFINITE_DELAY;
+
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.tools.chaos.ProxyNetwork.Rule;
@@ -21,7 +23,6 @@ import java.util.random.RandomGenerator;
 
 /** Applies the faults of a round to a cluster, and ends them. */
 final class FaultInjector {
-  private static final Duration INFINITE_DELAY = Duration.ofDays(1);
   private static final int MAX_CHUNK_DELAY_MILLIS = 300;
   private static final int MAX_RESET_INTERVAL_MILLIS = 300;
 
@@ -75,8 +76,7 @@ final class FaultInjector {
   private void injectFault(Fault fault) throws IOException, InterruptedException {
     String nodeId = fault.nodeId();
     var random = new SplittableRandom(fault.seed());
-    BiPredicate<String, String> allLinks =
-        (senderId, receiverId) -> senderId.equals(nodeId) || receiverId.equals(nodeId);
+    BiPredicate<String, String> allLinks = ProxyNetwork.selectLinks(nodeId);
     switch (fault.kind()) {
       case KILL, WIPE, CORRUPT -> restartNode(fault);
       case ROLLBACK -> {

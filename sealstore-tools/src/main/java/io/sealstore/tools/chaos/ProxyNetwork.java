@@ -28,6 +28,8 @@ final class ProxyNetwork implements AutoCloseable {
   /** The endpoint of all clients. No node can have this id. */
   static final String CLIENTS = "(clients)";
 
+  static final Duration INFINITE_DELAY = Duration.ofDays(1);
+
   private static final int BUFFER_BYTES = 32 << 10;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 
@@ -48,6 +50,11 @@ final class ProxyNetwork implements AutoCloseable {
 
   ProxyNetwork(ClusterConfig cluster) {
     this.cluster = cluster;
+  }
+
+  /** Returns the selector of all bytes from or to {@code nodeId}. */
+  static BiPredicate<String, String> selectLinks(String nodeId) {
+    return (senderId, receiverId) -> senderId.equals(nodeId) || receiverId.equals(nodeId);
   }
 
   /** Returns the configuration through which {@code sourceId} reaches every other node by proxy. */
