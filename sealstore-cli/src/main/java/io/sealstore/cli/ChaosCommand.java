@@ -53,6 +53,12 @@ final class ChaosCommand implements Callable<Integer> {
   int onsaleRate;
 
   @Option(
+      names = "--bind-interval-micros",
+      paramLabel = "N",
+      description = "Stage batches, as a cluster on several hosts does with 2000 (default: 0).")
+  int bindIntervalMicros;
+
+  @Option(
       names = "--faults",
       split = ",",
       paramLabel = "KIND",
@@ -67,7 +73,8 @@ final class ChaosCommand implements Callable<Integer> {
             kinds,
             workloadOptions.getDuration(),
             workloadOptions.createSettings(),
-            onsaleRate);
+            onsaleRate,
+            bindIntervalMicros);
     Path directory = createDirectory();
     var cluster = new LocalCluster(directory);
     cluster.stopNodesAtExit(/* shouldDeleteDirectory= */ false);

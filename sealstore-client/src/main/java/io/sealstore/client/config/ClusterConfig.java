@@ -170,6 +170,12 @@ public record ClusterConfig(
         clusterId, tolerance, stripes, shards, directory, bindIntervalMicros, nodes);
   }
 
+  /** Returns this cluster with another bind interval. */
+  public ClusterConfig withBindIntervalMicros(int intervalMicros) {
+    return new ClusterConfig(
+        clusterId, tolerance, stripes, shards, credentialsDirectory, intervalMicros, nodes);
+  }
+
   /** Returns this cluster with other nodes. */
   public ClusterConfig withNodes(List<NodeConfig> newNodes) {
     return new ClusterConfig(

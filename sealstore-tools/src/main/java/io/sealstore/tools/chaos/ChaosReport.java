@@ -72,7 +72,7 @@ final class ChaosReport {
 
   private static String formatSettings(ChaosRun.Settings settings) {
     LocalTopology topology = settings.topology();
-    return "--seed %d --tolerance %d --stripes %d --spares %d --shards %d --clients %d --rate %d"
+    return "--seed %d --tolerance %d --stripes %d --spares %d --shards %d --clients %d --rate %d --bind-interval-micros %d"
         .formatted(
             settings.load().seed(),
             topology.tolerance(),
@@ -80,7 +80,8 @@ final class ChaosReport {
             topology.spareCount(),
             topology.shardCount(),
             settings.load().clientCount(),
-            settings.load().rate());
+            settings.load().rate(),
+            settings.bindIntervalMicros());
   }
 
   private static String formatRow(int number, Round round, long gapNanos) {

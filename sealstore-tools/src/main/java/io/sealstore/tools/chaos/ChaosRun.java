@@ -50,13 +50,15 @@ public final class ChaosRun {
    * The inputs of a run. The seed of the workload also selects the faults.
    *
    * @param onsaleRate the visits per second of an additional {@code onsale} load, or 0
+   * @param bindIntervalMicros the setting of the cluster file
    */
   public record Settings(
       LocalTopology topology,
       List<FaultKind> kinds,
       Duration duration,
       Workload.Settings load,
-      int onsaleRate) {}
+      int onsaleRate,
+      int bindIntervalMicros) {}
 
   private final Path directory;
   private final LocalCluster cluster;
@@ -81,7 +83,11 @@ public final class ChaosRun {
 
   /** Leaves the nodes running, and a report, even if a check fails. */
   public ChaosResult runChaos() throws IOException, InterruptedException {
-    ClusterConfig config = cluster.prepareConfig(settings.topology(), /* isTlsRequired= */ false);
+    ClusterConfig config =
+        cluster
+            .prepareConfig(settings.topology(), /* isTlsRequired= */ false)
+            .withBindIntervalMicros(settings.bindIntervalMicros());
+    config.save(cluster.getClusterFile());
     try (var network = new ProxyNetwork(config)) {
       for (NodeConfig node : config.nodes()) {
         network.createProxiedConfig(node.id()).save(cluster.getOverrideFile(node.id()));
