@@ -30,6 +30,9 @@ public final class GatewayConnection {
    */
   private static final int MAX_STALL_SHIFT = 3;
 
+  private static final int MAX_IMMEDIATE_MOVE_COUNT = 3;
+  private static final int MIN_STAY_TICKS = 200;
+
   private static final long NO_PING = 0;
 
   final ClientCore core;
@@ -169,9 +172,17 @@ public final class GatewayConnection {
     }
   }
 
-  /** Moves to another gateway, if there is one. */
+  /**
+   * Moves to another gateway, if there is one. When several in a row were unhealthy, the cluster is
+   * probably down, and the handshakes of all its clients would keep it from recovering. Each stay
+   * then lasts twice as long as the one before.
+   */
   void leaveUnhealthyGateway() {
-    if (core.gatewayIds.size() > 1) {
+    long minStayTicks =
+        stallCount < MAX_IMMEDIATE_MOVE_COUNT
+            ? 0
+            : MIN_STAY_TICKS << Math.min(stallCount - MAX_IMMEDIATE_MOVE_COUNT, MAX_STALL_SHIFT);
+    if (core.gatewayIds.size() > 1 && core.dispatcher.getTick() - connectTick >= minStayTicks) {
       stallCount++;
       closePeer("gateway " + peer + " cannot serve requests");
       hasLeftUnhealthyGateway = true;
