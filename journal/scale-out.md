@@ -186,3 +186,23 @@ Reasoned and not built, because none would close a gap of 2x:
 - A client could serve `pay` from its own last commit and let replay validate it, about 13%. Real customers pay minutes
   after the hold, when that snapshot is too old, so it would mostly help the benchmark.
 - The sequencer could send the watermark to the reader instead of the gateway, which saves one hop of a read's four.
+
+## The audited runs after the redesign
+
+The figures are in [sizing](../docs/sizing.md). All three clusters ran at the same time, on 251 machines.
+
+- **They were slower than the samples.** The full cluster's median cold p99 over 600 s was 152 ms at 117,000 commits/s, where
+  an earlier cluster of the same shape had given 95 ms at 116,000, and 131 ms at 143,000. The machines had more steal time, and
+  checkpoints now run all the time. The causes were not separated. A few samples met the objective (41 ms at 75,000), no run did.
+- **The hot partition is a hot shard.** With 4 shards of 2 replicas and 48 gateways, the ceiling was 227,000 commits/s: one
+  reader answered 330,000 requests/s and the others about 70,000. Three replicas moved it to about 255,000.
+- **Replay slows down with latency.** It took 1.4 to 2.2 us per commit there. A generation of the conflict table covers 70 ms at
+  this rate, so a snapshot of 100 to 200 ms searches several, and only the newest is prefetched. That was a seventh of a reader's
+  time. Prefetching the others is the next step towards a higher ceiling.
+- **Reads move too readily.** At the ceiling, gateways moved 85,000 reads a second from readers that were 20 to 40 ms behind,
+  which only added load.
+- **A power loss of every server** left the cluster in overload for a minute after it could serve; see
+  [gateway failover](gateway-failover.md).
+
+Not run: faults at 250,000 commits/s, since the cluster has no reserve there; several storage nodes per machine in the final
+runs; and 1,000 machines, which was to follow a run that meets the objective.

@@ -125,3 +125,10 @@ client can send.
 
 10,000 seeds took 1,244 CPU-seconds, compilation by the JVM included, for 76,754 simulated seconds: 0.12 s per seed. A
 profile was flat: the event queue took about 16% and the controllers' periodic planning 14%.
+
+## A second run of 100,000 seeds
+
+After the staged append path, the new entry format and the new checkpoint schedule, seeds 1,000,000 to 1,099,999 ran on
+b9f3125, about half of them staged. All passed: 778,000 simulated seconds in 22 minutes on 16 threads. Of the counters that
+no seed reached, most need a fault that the model excludes (malformed input, a diverged reader, a denied permission); the
+others are the reader's memory limit, the reservation limits and a feed position that was trimmed.
