@@ -129,6 +129,6 @@ profile was flat: the event queue took about 16% and the controllers' periodic p
 ## A second run of 100,000 seeds
 
 After the staged append path, the new entry format and the new checkpoint schedule, seeds 1,000,000 to 1,099,999 ran on
-b9f3125, about half of them staged. All passed: 778,000 simulated seconds in 22 minutes on 16 threads. Of the counters that
-no seed reached, most need a fault that the model excludes (malformed input, a diverged reader, a denied permission); the
-others are the reader's memory limit, the reservation limits and a feed position that was trimmed.
+b9f3125, about half of them staged. All passed: 778,000 simulated seconds in 22 minutes on 16 threads. Twelve counters stayed
+at 0. Most need a fault that the model excludes (malformed input, a diverged reader, a denied permission) or name a refusal
+that no reader sends; the others are the reader's memory limit and the reservation limits.
