@@ -48,3 +48,51 @@ A gateway sends about 25 probes a second. Detection takes three windows of five 
 4 s when the delay was near the threshold. Meanwhile clients of a saturated gateway are refused.
 With two gateways and tens of thousands of clients, the limit of about 200
 handshakes a second per target makes a move take minutes (reasoned).
+
+## Reconnects after an outage of the whole cluster (open)
+
+Seen three times on virtual machines, with 54 gateways, 60,000 TLS clients with a connection each, and an open loop at 70%
+of capacity that continued through a power loss of all servers. The gateways were back in 4 s and the readers in 35-57 s.
+Commits then stayed at about 10% of the offered rate for another 50 s, with latencies of 10-35 s. The gateways' loops ran
+53 iterations a second with queued handshakes, the generators' threads were 85-93% busy, and each client opened about 100
+connections. Staying 2 to 16 s at each unhealthy gateway cut that to about 55, but did not shorten the slow phase.
+
+### The scaled-down run did not reproduce it
+
+One shard, four gateways on two CPUs, 4,400 TLS connections, and 7,500 visits/s against a capacity of 11,000 commits/s. All
+nodes were killed and restarted, the readers 30 s later. The slow phase lasted 12 s and averaged two thirds of the offered
+rate. Each column is one run from the same data on a shared, busy machine. The candidate is described below.
+
+| | Current client | Candidate |
+|---|---|---|
+| Start of the readers to the first commit | 14 s | 14 s |
+| Start of the readers to a steady 7,000 commits/s | 26 s | 24 s |
+| Commits in the first 10 s with any | 47,900 | 57,800 |
+| Connection attempts refused, before the gateways listened | 114,900 | 108,000 |
+| Reconnects after an unhealthy answer | 13,400 | 17,000 |
+| Reconnects after a handshake timeout | 10,500 | 9,500 |
+| Reconnects after a ping timeout or a TCP timeout | 0 | 0 |
+| Pings of another gateway, each on a new connection | 9,500 | 3,300 |
+
+Of about 35 connection attempts per client, 26 were refused and cost no handshake, so a count of opened connections
+overstates the gateways' work.
+
+### Three causes of excess load
+
+Each was measured with one connection on the scripted clock of `FailoverTest`.
+
+| Cause | Current client | Candidate |
+|---|---|---|
+| One served reply resets the stall count: moves in 25 s while one shard is unavailable and another serves | 73 | 6 |
+| Each refused request has its own backoff of at most 640 ms: resends of 100 requests in 4 s | 1,264 | 6-10 |
+| Failed pings of the home gateway never back off: pings in 120 s | 14 | 3-5 |
+
+The first is the likeliest cause on the virtual machines (reasoned): readers of different shards return at different times,
+and from the first of them on, the longer stays no longer apply. A cluster with one shard cannot show this, so the next
+reproduction needs several, restarted at different times.
+
+The candidate treats three moves in a row as an outage, which ends only when no gateway has been unhealthy for 5 s. During
+it, a connection resends one refused request every 500 ms and does not ping its home gateway; after it, those pings back
+off. It is not adopted, because its gain in the run above is within the noise. A first version that paced resends and pings
+outside outages too failed two scenarios: a commit took 382 ms during a gateway's restart, and a client did not return to a
+recovered gateway within 15 s.

@@ -6,6 +6,7 @@ import static io.sealstore.client.internal.ScriptedCluster.createValue;
 import static io.sealstore.client.internal.ScriptedCluster.encodeText;
 import static io.sealstore.client.internal.ScriptedCluster.getFailure;
 import static io.sealstore.client.internal.ScriptedCluster.getValue;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,6 +21,7 @@ import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Redirect;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.runtime.Peer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -164,6 +166,28 @@ class FailoverTest {
 
     assertThat(result).isCompleted();
     assertThat(cluster.getLastGatewayId()).isEqualTo("g1");
+  }
+
+  @Test
+  void staysLongerAtEachGatewayWhileAllAreUnavailable() {
+    var options = DEFAULT.withTimeout(Duration.ofSeconds(60));
+    var unused = cluster.client.beginTransaction(options).get(Key.of("seat", "a"));
+    List<Long> moveMillis = new ArrayList<>();
+    String gatewayId = "g0";
+    while (cluster.getNanoTime() < SECONDS.toNanos(25)) {
+      cluster.refuseRequest(ReadRequest.class, Refusal.Reason.UNAVAILABLE);
+      if (!cluster.getLastGatewayId().equals(gatewayId)) {
+        gatewayId = cluster.getLastGatewayId();
+        moveMillis.add(NANOSECONDS.toMillis(cluster.getNanoTime()));
+      }
+    }
+
+    assertThat(moveMillis).hasSize(6);
+    assertThat(moveMillis.get(2)).isLessThan(1000);
+    // The backoffs of the resend and of the reconnect add up to 1.3 s to each stay.
+    assertThat(moveMillis.get(3) - moveMillis.get(2)).isBetween(2000L, 3300L);
+    assertThat(moveMillis.get(4) - moveMillis.get(3)).isBetween(4000L, 5300L);
+    assertThat(moveMillis.get(5) - moveMillis.get(4)).isBetween(8000L, 9300L);
   }
 
   @Test
