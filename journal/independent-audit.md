@@ -3,6 +3,7 @@
 This audit was run and written by a model that had written none of the code. It installed the distribution archive on
 virtual machines, injected faults under load, and compared what clients received with each promise. It found no lost
 commit and no wrong answer. It found one failover bug, which is fixed, and several [missed targets](#targets).
+A [second audit](#second-audit) repeated it after the append path and the formats had changed.
 
 ## Setup
 
@@ -142,3 +143,93 @@ prints "The cluster is bootstrapped." for a cluster that refuses to serve. `cli.
 - Backup and restore, import and export, the HTTP API, access control, certificate rotation, `reload`, `drain`, `restart`,
   resharding, size limits, Java 17, and the claims about the models and the simulator.
 - Any build after C.
+
+## Second audit
+
+Another model that had written none of the code audited `92fc8cd`, which has the staged append path, overlapping read
+barriers, the released formats and redirects. It found no lost commit and no wrong answer. It corrected two statements
+in the manual, and found that a gateway which cannot reach its stripe [delays all commits](#second-findings).
+
+The cluster had 18 virtual machines of 2 cores: 3 layout servers, 2 stripes, 2 shards of 2 readers, 8 gateways on 4 machines,
+and a spare that was added online near the end. TLS and all settings were the defaults, and the sequencer's counters
+confirmed that batches were staged. Two runs of about 330 s used the same data. `onsale` ran at scale 0.1 with 25,000 visits/s,
+which gave 12,000 to 19,000 commits/s between faults and nearly saturated the gateways' machines. The first run never
+trimmed, because its first checkpoint did not finish. For the second, each storage disk was reduced to 3,000 MiB and
+later to 1,500 MiB, and the trim offset advanced at least seven times.
+
+### Method
+
+A new ledger client, which is not in the repository, recorded every call of 48 Java writers, 24 Java readers, 10 HTTPS
+writers and both change feeds, on one machine with one monotonic clock. A transaction increments two of 192 chain heads,
+inserts a row, replaces two markers and adds 1 to a counter. Every read includes that counter, which names the prefix of
+commits that it saw without relying on the reported position. A tenth of the commits have a timeout of at most 41 ms, to
+produce unknown outcomes. Those are resolved, by Java clients twice, or repeated with an idempotency key at a random gateway.
+
+A Python checker compared the record with a final table scan. As a control, the real record was edited in 13 ways, such
+as a removed row, a lost update, a stale read and a gap in the feed, and the checker reported the expected anomaly for each.
+
+The record has 226,492 commits, 240,094 reads and 14,853 unknown outcomes. `sealstore check` found no anomaly in another
+211,605 commits, and both `onsale` audits passed, over 6.9 million commits.
+
+| Promise | How it was checked | Result |
+|---|---|---|
+| 1. An acknowledged commit survives | Its row has the acknowledged position and value; no refused or cancelled transaction has a row | Held |
+| 2. Serializable in log order and real time | Each chain counts 1 to n in version order; a commit is above all that any client knew before its call | Held |
+| 3. One committed prefix, with own commits | Each read and range scan equals the state at its position; strict reads include all that any client knew | Held |
+| `STALE` reads include own commits and `minimumPosition` | The same; 1,121 of them missed other commits, as they may | Held |
+| 4. One entry per position | No two commits share a position; `log verify` during the faults | No difference in 301,000 copies; see [coverage](#second-audit-not-checked) |
+| 5. No append is lost silently | Every unknown outcome with an id or a key was decided, and agrees with the table | Held |
+| An idempotency key commits once | 10,540 duplicates, all with the position of the row | Held |
+| Deletes and counters are atomic with their transaction | One marker per chain; the counter equals the number of rows | Held |
+| Feeds have each commit once and in order | 211,651 Java and 214,040 HTTP events, against the rows in each page's range | Held |
+| A rolled-back disk does not count; a full disk applies nothing | The faults below; 15,684 `DISK_FULL` answers | Held |
+
+On one machine, with the same topology and ledger and a build from earlier that day, these also held: the size limits of keys,
+values and transactions at and just above their values, access control, the HTTP checks of origin and content type, `restart` of one node of
+each role, certificate renewal, and the repair of bit flips in five log files. A backup under load, restored to an inner position
+in a cluster of another shape, had exactly the 37,665 rows up to that position.
+
+### Faults
+
+The gap is the longest time in which no ledger writer got a commit. Gaps below 200 ms were not listed. Each figure is one event.
+
+| Fault | Gap |
+|---|---|
+| Sequencer: power loss; pause; cannot receive | 570; 523; 912 ms |
+| Sequencer killed, with clocks 3 h ahead and behind; during a repair | < 200; 235 ms |
+| The sequencer's minority of six machines cut off, with the same skew | 615 ms |
+| Storage machine: power loss; pause; destroyed and replaced; destroyed with a spare | < 200 ms |
+| Gateway machine: pause; does not hear the layout servers; 5% loss and 40 to 60 ms delay | < 200 ms |
+| Reader paused for 40 s, until trim had overtaken it | < 200 ms; it restored in 4 s |
+| 2% loss, delay, reordering and duplicates on all servers | < 200 ms |
+| Four gateways cut off from one stripe for 10 s | 351, 767 and 336 ms |
+| Two gateways cannot send to any storage node for 6 s | 335, 802 and 684 ms |
+| Two replicas of a stripe cannot send to gateways and readers for 5 s | Nine gaps, up to 525 ms |
+| Power loss of all servers; with full disks, one storage and one layout disk then emptied; with slow disks | 22; 16; 16 s |
+| One replica lags, the second loses power and is rolled back, the third is cut off for 18 s | 18.7 s |
+| One replica is excluded, and the second is down for 55 s and then rolled back | 60 s |
+
+The last two are beyond the tolerance. In the first of them only the cut-off replica could have the latest commits, and
+the other two ran; `status` reported "no recovery quorum" until it returned. In the second, a bug in the audit's script
+failed to restart the node, so the faults planned for that minute were repeated in the second run. A gateway machine
+also lost power, but while the disks were full, so its gap is unknown.
+
+### Second findings
+
+- **A gateway that cannot reach its stripe delays every client (open).** Gaps of 0.3 to 0.8 s recurred while the partition
+  lasted, against a target of 100 ms for a gateway's failure. Throughput fell by up to 85% in single seconds. The likely
+  cause, which was not traced, is that each of its batches leaves a hole that blocks the release until the hole timeout.
+- **Clocks can stop new connections.** The manual said that a cluster serves under any clock jump. A machine that was set
+  back by three days accepted no new connection, because certificates are valid from one day before their issue. The manual now says so.
+- **`log verify` does not always read every untrimmed offset.** While all readers replayed after a power loss, it
+  reported `complete` for 20,189 of about 97,000 offsets, because it ends at the leading reader. The manual now says so.
+- Disks of 3.7 times a stripe's checkpoint refused commits three times, for 4 to 11 s, and resumed unaided. The manual
+  predicts that below 4.5 times.
+
+### Second audit: not checked
+
+- A complete `log verify` of the final state. It took 58 s for the first 10,656 offsets, and did not finish 1.2 GB
+  of idle log within a limit of 125 s. Of the eight that returned, five lacked a node and one had an empty range.
+- Redirects were exercised but not measured: the counters restart with each power loss, and showed six after the last.
+- Tolerance 2, 40 million records, 60,000 clients, a lag of 5 million entries, latency objectives and starvation on hot records.
+- Torn sectors, failed fsyncs, `MEMORY_FULL`, `drain`, resharding, retiring an authority, and the 24 hours of idempotency keys.
