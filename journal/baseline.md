@@ -32,7 +32,21 @@ disk. The later version is `fc04532`, which still filled log files with zeros un
 | `fc04532` | 76,067; 179,405; 105,166 | 168; 15; 74 | 47; 32; 37 |
 
 CPU per commit fell by about 30%, but the median throughput did not rise: in the slow runs both clusters stalled
-together, which led to the change in `storage-fsync.md`. The baseline has not been run against that change.
+together, which led to the change in `storage-fsync.md`.
+
+`b9f3125` has that change. It alternated with the baseline on a quiet machine, and all six audits passed:
+
+```sh
+scripts/throughput-benchmark baseline --launcher CHECKOUT/bin/sealstore
+```
+
+| | Commits/s | Cold p99, ms | Hot p99, ms | p99.9, ms | Server CPU per commit, us |
+|---|---|---|---|---|---|
+| Baseline | 183,084; 186,032; 191,706 | 10.6; 10.5; 10.2 | 14.5; 13.9; 13.7 | 16.2; 15.7; 15.7 | 34.7; 33.7; 32.8 |
+| `b9f3125` | 222,309; 223,378; 226,102 | 11.5; 11.3; 11.5 | 11.1; 11.1; 11.3 | 20.2; 18.4; 19.8 | 25.8; 25.7; 25.3 |
+
+The medians show 20% more commits for 24% less CPU per commit. The cold p99 is 1 ms worse and the p99.9 is 4 ms worse. The
+baseline itself is much faster here than in the first table, with a longer warm-up and with memory touched beforehand.
 
 ## The cost of the operational features
 

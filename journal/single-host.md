@@ -1,7 +1,9 @@
 # 40M records on one machine
 
 The goal was 500,000 commits/s of `onsale` on 32 CPUs within the latency objective, and at least 250,000. Neither is
-met. All figures are single runs on a quiet virtual machine with touched memory, and only the one marked was audited.
+met: 250,000 is reached, but not within the objective ([figures](../docs/benchmarks.md#one-machine-of-32-cpus)). All
+figures are single runs on a quiet virtual machine with touched memory. Only [the last section](#the-five-minute-runs) is
+from `b9f3125`; the others are from before `73f6b11`, and unaudited unless marked.
 Three earlier obstacles have their own pages: the [load generator](overload.md#the-load-generator-sustained-its-own-overload),
 [new memory](garbage-collection.md#nineteen-nodes-on-one-machine) and [socket writes](socket-io.md#lingering-again-at-twice-the-load).
 
@@ -41,15 +43,15 @@ the CPUs was idle, and no thread averaged more than 71%. A storage node was insi
 | Bad, about 24 s at a time | 380-500 MB/s | 133,000-249,000 | 200-790 ms, and refusals |
 
 The mean was about 700 MB/s. The log is about 250 MB/s of that, and the rest is checkpoints, which never stop when each
-replica has 25 GB. The flat rate of the bad phases suggests that the disk sustains only about 430 MB/s. That was not
-confirmed with the disk alone. At 270,000 visits/s the same happened at 380-440 MB/s for the first 22 s and again in the
+replica has 25 GB. The flat rate of the bad phases suggests that the disk sustains only about 430 MB/s. The disk alone
+later showed the same. At 270,000 visits/s the same happened at 380-440 MB/s for the first 22 s and again in the
 last 10 s. In between, the cluster committed 168,000/s at a cold p99 of 21-28 ms and about 440 MB/s.
 
 A checkpoint's pace follows the log and its unreleased chunks are ahead of every commit, so a slow disk slows the commits.
 The guess was that a limit of 8 unreleased chunks, rising to 512 as a checkpoint falls behind, would bridge the bad
 phases. It gave 207,000 commits/s (audited) against 214,000 and was not kept, probably because the checkpoint soon is
 behind. What would help is fewer checkpoint bytes per commit: a larger disk, a disk per replica, or checkpoints of only
-what has changed. None was tried.
+what has changed. `73f6b11` then cut the checkpoint bytes by pacing alone.
 
 ## Pacing the loops
 
@@ -61,3 +63,32 @@ At 280,000 commits/s and 8M records, with `ClientFlusher`. CPU is in microsecond
 | 1 ms; none | 21.7 | 19.7 | 31 ms |
 | none; 1 ms | 25.5 | 23.0 | 39 ms |
 | 1 ms; 1 ms, with staged appends | 20.9 | 19.4 | 32 ms |
+
+## The five-minute runs
+
+**The disk alone.** The guess was that never-written blocks of the virtual disk are slow. It was wrong. Three `dd`
+processes with direct writes filled 75 GB at 2,493, 2,838, 1,203, 526, 498, 509 and then 930 to 2,631 MB/s for each 5 GB.
+Overwriting the first 15 GB right afterwards gave 492 to 551 MB/s. So the disk falls to about 500 MB/s for 30 s at a time,
+on old and new blocks alike, and writing the free space beforehand cannot help.
+
+| Setup, offered visits/s | `shared`, 430,000 | `shared`, 280,000 | `separate`, 120,000 |
+|---|--:|--:|--:|
+| Written to the disk, MB/s over 15 s | 460-640 | 340-460 | 200-250 |
+| Idle CPU | 33-40% | 38-48% | 33-41% |
+| Gateways, us per commit | 22.7 | 30.2 | 95.3 |
+| Readers | 20.5 | 25.7 | 24.0 |
+| Storage | 8.6 | 12.7 | 20.4 |
+| Sequencer and layout servers | 2.1 | 3.2 | 4.9 |
+| Load generator | 21.6 | 25.8 | 78.7 |
+| Virtual CPUs waited for the host, s | 111 | 152 | 35 |
+
+- At 430,000, no role's thread was saturated in three samples of 40 s. The busiest reader used 78% of a core, gateway 74%,
+  generator 67%, storage node 54% and sequencer 45%. The demand on the disk is above its slow rate, and half of the
+  15 s intervals had refusals. A run of 40 s showed the link: 260,000 commits/s at a cold p99 of 21 to 41 ms while the disk
+  took 650 MB/s, and 179,000 to 238,000 with refusals while it took 410 to 490.
+- Those thread figures put the CPU limit near 330,000 commits/s in this topology (computed), so a faster disk alone
+  would not reach 500,000.
+- The other two runs wrote less than the slow rate and refused nothing, yet single seconds had a cold p99 of up to 190 and
+  226 ms. The cause was not found. Waits for the host, slow fsyncs and collector pauses are the candidates.
+- With separate connections, servers and generator take 223 us per commit, so 130,000 commits/s would need 29 of the
+  32 CPUs (computed).
