@@ -83,8 +83,8 @@ on old and new blocks alike, and writing the free space beforehand cannot help.
 | Virtual CPUs waited for the host, s | 111 | 152 | 35 |
 
 - At 430,000, no role's thread was saturated in three samples of 40 s. The busiest reader used 78% of a core, gateway 74%,
-  generator 67%, storage node 54% and sequencer 45%. The demand on the disk is above its slow rate, and half of the
-  15 s intervals had refusals. A run of 40 s showed the link: 260,000 commits/s at a cold p99 of 21 to 41 ms while the disk
+  generator 67%, storage node 54% and sequencer 45%. The demand on the disk is above its slow rate, and 9 of the 20
+  intervals of 15 s had refusals. A run of 40 s showed the link: 260,000 commits/s at a cold p99 of 21 to 41 ms while the disk
   took 650 MB/s, and 179,000 to 238,000 with refusals while it took 410 to 490.
 - Those thread figures put the CPU limit near 330,000 commits/s in this topology (computed), so a faster disk alone
   would not reach 500,000.
