@@ -78,6 +78,19 @@ class TrimTest {
   }
 
   @Test
+  void spreadsDeletionsOfOneTrim() {
+    node.writeEntries(1, 1, 501);
+    fixture.runFor(30_000);
+    int fileCount = node.disk.listLogFiles().size();
+    node.deliver(new Trim(501, 501, ANCHOR));
+
+    fixture.runFor(10_000);
+    assertThat(node.disk.listLogFiles()).hasSizeBetween(fileCount / 3, fileCount * 2 / 3);
+    fixture.runFor(10_100);
+    assertThat(node.disk.listLogFiles()).hasSize(2);
+  }
+
+  @Test
   void preallocatesLittleForIdleNode() {
     fixture.runFor(60_000);
 

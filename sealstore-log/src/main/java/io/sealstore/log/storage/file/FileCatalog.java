@@ -78,7 +78,7 @@ final class FileCatalog {
             RECYCLING_WINDOW_NANOS,
             () -> {
               recentFileCount--;
-              deleteRecyclableFiles(recentFileCount);
+              deleteSurplusFile();
             });
   }
 
@@ -114,8 +114,14 @@ final class FileCatalog {
         () -> disk.submit(Disk.Queue.READ, _ -> trimmedFiles, this::releaseFiles));
   }
 
-  void deleteRecyclableFiles(int retainedCount) {
-    while (recyclableFiles.size() > retainedCount) {
+  void deleteRecyclableFiles() {
+    while (!recyclableFiles.isEmpty()) {
+      deleteFile(recyclableFiles.remove());
+    }
+  }
+
+  private void deleteSurplusFile() {
+    if (recyclableFiles.size() > recentFileCount) {
       deleteFile(recyclableFiles.remove());
     }
   }
@@ -128,7 +134,13 @@ final class FileCatalog {
         deleteFile(file);
       }
     }
-    deleteRecyclableFiles(recentFileCount);
+    // Freeing many blocks at once delays the fsyncs of commits, so the deletions are spread out.
+    int surplusCount = recyclableFiles.size() - recentFileCount;
+    for (int index = 0; index < surplusCount; index++) {
+      context
+          .environment()
+          .schedule(RECYCLING_WINDOW_NANOS * index / surplusCount, this::deleteSurplusFile);
+    }
   }
 
   private void deleteFile(FinishedFile trimmedFile) {

@@ -164,7 +164,7 @@ final class SpaceMonitor {
     long capacityBytes = Math.max(0, getTotalBytes() - getRequiredBytes());
     context.health().disk = new DiskSpace(fileSystemId, catalog.getStoredBytes(), capacityBytes);
     if (!hasAmpleSpace()) {
-      catalog.deleteRecyclableFiles(0);
+      catalog.deleteRecyclableFiles();
     }
   }
 
