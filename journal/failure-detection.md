@@ -118,7 +118,7 @@ timeout, which then exceeds the 1 s of the stall detector.
 ## Where a failover's time goes
 
 Gaps of 250-260 ms after a killed sequencer were measured on an oversubscribed machine. On a quiet 32-core virtual machine
-they are [69-107 ms](../docs/fault-testing.md#what-a-fault-costs), with no change to the failover. Three kills on the busy
+they were 69-107 ms, with no change to the failover. Three kills on the busy
 machine, with gaps of 90, 103 and 115 ms, divide as follows by the nodes' logs.
 
 | Step | Time |
@@ -132,3 +132,11 @@ The third step was not divided further, and nothing was changed, because the gap
 
 The benchmark at first paused a gateway 6 s after restarting it. Its connections had not returned, so the fault cost 6 ms
 and measured nothing. Gateway faults now lie 39 s apart.
+
+## The suite on a busier machine
+
+On that quiet machine, with 14 CPUs per cluster, killed and paused storage nodes had cost gaps of 12-30 ms, and a killed
+gateway 20-36 ms without refusals. The [later runs](../docs/fault-testing.md#what-a-fault-costs) had 12 CPUs, other work
+beside them, and a host that stole CPU time. In one, a second cluster was started on the same CPUs by mistake for 30 s,
+around the pauses of a gateway and a storage node; it has the gap of 180 ms. Both had refusals after a gateway was killed,
+which lasted into the next fault, 6 s after its restart. The likely cause is that one gateway still had all clients then.

@@ -128,3 +128,10 @@ An idle controller now computes a placement every 100 ms instead of every 25 ms 
 replicas poll the sequencer a quarter as often. The two were measured only together: the sequencer's event loop went
 from 4.0% of a core and 291 wake-ups per second to 3.3% and 231. The JIT compiler added 1.6% in the process's second
 minute, when this was measured.
+
+## A test that assumed a member
+
+`OnlineOperationsTest` failed in 2 of 9 runs on two starved cores. It expected `reload` to refuse a file without the node
+that `status` had just named as the sequencer. Pausing that node for 2.5 s between the commands reproduced the failure: it
+returned as a spare of a fully replicated cluster, which `reload` rightly lets go. The test now omits four of the seven
+nodes of two stripes, and the only storage node of another cluster. Both cases fail when the membership check is removed.

@@ -78,3 +78,25 @@ A 5-minute run at 40M records and 350,000 visits/s put three replicas on one fil
 need. It filled completely, and at the end of the run nothing committed and requests were refused as `OVERLOADED`, not
 as `DISK_FULL`. The node logs were not kept, so the cause is inferred: each node reserves room for one checkpoint, and all
 three count the same free bytes. [disk-space.md](disk-space.md) confirms the cause and has the fix.
+
+## Deleting trimmed files
+
+In a 30-minute run at 95,000 commits/s, on a shared machine, we expected the slow seconds to be those of the checkpoints.
+Of the seconds in which the host stole less than 0.3 CPUs, 2 of 541 with a checkpoint missed the latency objective, and 56
+of 505 without one. Commits stopped for 36 to 58 ms every 30 s, in the second in which disk use fell. A node kept only
+the files that it would reuse within 20 s, so each trim deleted about 1.6 GB on the three replicas, and the same cycle
+allocated them again. The file system was ext4 with `discard`; that the discards delay the fsyncs is a guess.
+
+| Trimmed files | Seconds | Commits/s | Gap after a trim | Seconds that miss the objective |
+|---|--:|--:|---|--:|
+| Surplus deleted at once | first 1,560 | 95,000 | 36-58 ms | 163 |
+| Surplus deleted evenly over 20 s | 180 | 103,000 | several of 22-58 ms | 18 |
+| All kept while the log fills files (chosen) | 130 | 132,000 | at most 16 ms | 0 |
+
+Spreading was the wrong guess: one deletion seems to cost nearly as much as many. Each row is one run, and the machine
+was quietest in the last, so only the gaps at the trims compare well. Disk use now stays at the peak of the cycle, and
+deleted values [remain longer](../docs/backup.md#when-deleted-data-is-gone) on a busy node. A node that is short of space
+still deletes at once.
+
+The last four minutes of the long run were spoiled by a cluster of 150 processes that we started on the other CPUs: 122
+seconds missed the objective, with one gap of 504 ms and 34,138 refusals, but no epoch change.

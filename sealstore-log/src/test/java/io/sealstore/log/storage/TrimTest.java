@@ -78,16 +78,18 @@ class TrimTest {
   }
 
   @Test
-  void spreadsDeletionsOfOneTrim() {
+  void deletesNoTrimmedFileWhileLogFillsFiles() {
     node.writeEntries(1, 1, 501);
     fixture.runFor(30_000);
-    int fileCount = node.disk.listLogFiles().size();
+    node.writeEntries(1, 501, 601);
+    fixture.runFor(1000);
+    long deletionCount = node.getMetric("storage_deleted_files_total");
     node.deliver(new Trim(501, 501, ANCHOR));
-
     fixture.runFor(10_000);
-    assertThat(node.disk.listLogFiles()).hasSizeBetween(fileCount / 3, fileCount * 2 / 3);
-    fixture.runFor(10_100);
-    assertThat(node.disk.listLogFiles()).hasSize(2);
+
+    // Only the first files are too small for recycling.
+    assertThat(node.getMetric("storage_deleted_files_total") - deletionCount).isLessThan(3);
+    assertThat(node.disk.listLogFiles()).hasSizeGreaterThan(10);
   }
 
   @Test

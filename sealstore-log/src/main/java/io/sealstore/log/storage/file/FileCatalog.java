@@ -15,8 +15,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The finished log files. A trimmed one is kept for recycling if the recent append rate will use it
- * soon, and is deleted otherwise.
+ * The finished log files. Trimmed ones are kept for recycling while the log fills files, because a
+ * deletion can delay the fsyncs of commits by tens of milliseconds.
  */
 final class FileCatalog {
   private static final long RECYCLING_WINDOW_NANOS = SECONDS.toNanos(20);
@@ -78,7 +78,7 @@ final class FileCatalog {
             RECYCLING_WINDOW_NANOS,
             () -> {
               recentFileCount--;
-              deleteSurplusFile();
+              deleteRecyclableFilesIfIdle();
             });
   }
 
@@ -120,9 +120,9 @@ final class FileCatalog {
     }
   }
 
-  private void deleteSurplusFile() {
-    if (recyclableFiles.size() > recentFileCount) {
-      deleteFile(recyclableFiles.remove());
+  private void deleteRecyclableFilesIfIdle() {
+    if (recentFileCount == 0) {
+      deleteRecyclableFiles();
     }
   }
 
@@ -134,13 +134,7 @@ final class FileCatalog {
         deleteFile(file);
       }
     }
-    // Freeing many blocks at once delays the fsyncs of commits, so the deletions are spread out.
-    int surplusCount = recyclableFiles.size() - recentFileCount;
-    for (int index = 0; index < surplusCount; index++) {
-      context
-          .environment()
-          .schedule(RECYCLING_WINDOW_NANOS * index / surplusCount, this::deleteSurplusFile);
-    }
+    deleteRecyclableFilesIfIdle();
   }
 
   private void deleteFile(FinishedFile trimmedFile) {
