@@ -1,5 +1,8 @@
 package io.sealstore.client.internal;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.protocol.message.ClientMessage.Ping;
 import io.sealstore.protocol.message.ClientMessage.Pong;
@@ -33,6 +36,11 @@ public final class GatewayConnection {
   private static final int MAX_IMMEDIATE_MOVE_COUNT = 3;
   private static final int MIN_STAY_TICKS = 200;
 
+  /** An outage ends when no gateway has been unhealthy for this long. */
+  private static final long OUTAGE_END_NANOS = SECONDS.toNanos(5);
+
+  private static final long UNAVAILABLE_RESEND_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+
   private static final long NO_PING = 0;
 
   final ClientCore core;
@@ -51,6 +59,16 @@ public final class GatewayConnection {
   private int handshakeTimeoutCount;
   private boolean hasLeftUnhealthyGateway;
   private long reconnectNanos;
+
+  /** A served reply does not reset this, because shards recover one at a time. */
+  private int outageMoveCount;
+
+  private long outageEndNanos = Long.MIN_VALUE;
+
+  /** Whether a request has been refused as unavailable, and none has been served since. */
+  private boolean isUnavailable;
+
+  private long nextResendNanos = Long.MIN_VALUE;
 
   /** Until its first reply, such a gateway is probably busy with the handshakes of others. */
   private boolean wasHandshakeSlow;
@@ -81,7 +99,11 @@ public final class GatewayConnection {
     } else if (peer != null && nowNanos >= returnNanos) {
       returnNanos = mover.drawReturnNanos(nowNanos);
       // Without returns, a rolling restart would leave the last gateway without connections.
-      mover.pingCandidate(getHomeId());
+      if (outageMoveCount < MAX_IMMEDIATE_MOVE_COUNT) {
+        mover.pingCandidate(getHomeId());
+      } else if (nowNanos >= outageEndNanos) {
+        returnAfterOutage(nowNanos);
+      }
     }
     return peer;
   }
@@ -108,12 +130,34 @@ public final class GatewayConnection {
     lastReplyTick = tick;
     wasHandshakeSlow = false;
     pingId = NO_PING;
+    isUnavailable &= !isServed;
     if (isServed && failureCount > 0) {
       failureCount = 0;
       stallCount = 0;
       handshakeTimeoutCount = 0;
       lastFailure = null;
     }
+  }
+
+  void recordUnavailable() {
+    isUnavailable = true;
+  }
+
+  /**
+   * Returns whether a refused request may be sent again now. One request at a time detects the end
+   * of an outage, whereas the refusals of the whole backlog would saturate the gateways.
+   */
+  boolean tryAcquireResend(long nowNanos) {
+    if (!isUnavailable
+        || outageMoveCount < MAX_IMMEDIATE_MOVE_COUNT
+        || nowNanos >= outageEndNanos) {
+      return true;
+    }
+    if (nowNanos < nextResendNanos) {
+      return false;
+    }
+    nextResendNanos = nowNanos + UNAVAILABLE_RESEND_INTERVAL_NANOS;
+    return true;
   }
 
   /**
@@ -178,12 +222,20 @@ public final class GatewayConnection {
    * then lasts twice as long as the one before.
    */
   void leaveUnhealthyGateway() {
+    long nowNanos = core.environment.getNanoTime();
+    if (nowNanos >= outageEndNanos) {
+      outageMoveCount = 0;
+    }
+    outageEndNanos = nowNanos + OUTAGE_END_NANOS;
+    outageMoveCount = Math.max(stallCount, outageMoveCount);
     long minStayTicks =
-        stallCount < MAX_IMMEDIATE_MOVE_COUNT
+        outageMoveCount < MAX_IMMEDIATE_MOVE_COUNT
             ? 0
-            : MIN_STAY_TICKS << Math.min(stallCount - MAX_IMMEDIATE_MOVE_COUNT, MAX_STALL_SHIFT);
+            : MIN_STAY_TICKS
+                << Math.min(outageMoveCount - MAX_IMMEDIATE_MOVE_COUNT, MAX_STALL_SHIFT);
     if (core.gatewayIds.size() > 1 && core.dispatcher.getTick() - connectTick >= minStayTicks) {
       stallCount++;
+      outageMoveCount++;
       closePeer("gateway " + peer + " cannot serve requests");
       hasLeftUnhealthyGateway = true;
     }
@@ -199,6 +251,7 @@ public final class GatewayConnection {
     pingId = NO_PING;
     wasHandshakeSlow = false;
     hasLeftUnhealthyGateway = false;
+    nextResendNanos = Long.MIN_VALUE;
     generation++;
     core.dispatcher.recordDisconnect();
     RandomGenerator random = core.environment.getRandom();
@@ -208,6 +261,17 @@ public final class GatewayConnection {
     }
     reconnectNanos =
         core.environment.getNanoTime() + Backoff.drawDelayNanos(random, failureCount++);
+  }
+
+  /** Nearly all clients have left their home gateways, which cannot take their pings at once. */
+  private void returnAfterOutage(long nowNanos) {
+    if (gatewayId.equals(getHomeId())) {
+      outageMoveCount = 0;
+    } else {
+      mover.recordPingAfterOutage();
+      returnNanos = mover.drawReturnNanos(nowNanos);
+      mover.pingCandidate(getHomeId());
+    }
   }
 
   private String getHomeId() {

@@ -16,6 +16,7 @@ final class GatewayMover {
   private static final long RETURN_INTERVAL_NANOS = SECONDS.toNanos(5);
 
   private static final int MAX_RETURN_SHIFT = 6;
+  private static final int MAX_PROBE_SHIFT = 3;
 
   /** How long a peer stays open for its replies: the pong, or those sent before a move. */
   private static final long RETIRED_PEER_NANOS = SECONDS.toNanos(3);
@@ -29,6 +30,9 @@ final class GatewayMover {
   private long nextRedirectNanos = Long.MIN_VALUE;
   private long lastReturnNanos;
   private int returnCount;
+
+  /** The pings of the home gateway after an outage that have led to no return. */
+  private int probeCount;
 
   GatewayMover(ClientCore core, GatewayConnection connection) {
     this.core = core;
@@ -68,17 +72,26 @@ final class GatewayMover {
     candidate = null;
   }
 
+  void recordPingAfterOutage() {
+    probeCount++;
+  }
+
   void recordReturn(long nowNanos) {
     returnCount++;
+    probeCount = 0;
     lastReturnNanos = nowNanos;
   }
 
-  /** The interval doubles with each recent return, because the home gateway may keep failing. */
+  /**
+   * The interval doubles with each recent return, because the home gateway may keep failing, and
+   * with each ping after an outage, because their handshakes may be what overloads it.
+   */
   long drawReturnNanos(long nowNanos) {
     if (nowNanos - lastReturnNanos > RETURN_INTERVAL_NANOS << (MAX_RETURN_SHIFT + 1)) {
       returnCount = 0;
     }
-    long intervalNanos = RETURN_INTERVAL_NANOS << Math.min(returnCount, MAX_RETURN_SHIFT);
+    int shift = returnCount + Math.min(probeCount, MAX_PROBE_SHIFT);
+    long intervalNanos = RETURN_INTERVAL_NANOS << Math.min(shift, MAX_RETURN_SHIFT);
     return nowNanos + core.environment.getRandom().nextLong(intervalNanos, 2 * intervalNanos);
   }
 

@@ -134,6 +134,10 @@ final class RequestDispatcher {
       addRequest(request, recentNanos);
       return;
     }
+    if (request.refusalCount > 0 && !connection.tryAcquireResend(recentNanos)) {
+      resendAfterBackoff(request);
+      return;
+    }
     addRequest(request, recentNanos + SLOW_REQUEST_NANOS);
     request.recipient = peer;
     connection.throttle.addUnanswered(request.isThrottleable ? 1 : 0);
@@ -227,11 +231,12 @@ final class RequestDispatcher {
     GatewayConnection connection = request.session.connection;
     connection.recordReply(tick, false);
     request.lastRefusal = refusal;
-    // A failover resends all of the connection's requests, so one refusal is not enough for it.
-    if (refusal.reason() == Refusal.Reason.UNAVAILABLE
-        && request.refusalCount > 0
-        && isFromCurrentGateway) {
-      connection.leaveUnhealthyGateway();
+    if (refusal.reason() == Refusal.Reason.UNAVAILABLE && isFromCurrentGateway) {
+      connection.recordUnavailable();
+      // A failover resends all of the connection's requests, so one refusal is not enough for it.
+      if (request.refusalCount > 0) {
+        connection.leaveUnhealthyGateway();
+      }
     }
     if (!request.isRefusalFinal()) {
       resendAfterBackoff(request);

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Failure detection, resending and the pairing of replies. */
@@ -170,24 +171,69 @@ class FailoverTest {
 
   @Test
   void staysLongerAtEachGatewayWhileAllAreUnavailable() {
-    var options = DEFAULT.withTimeout(Duration.ofSeconds(60));
-    var unused = cluster.client.beginTransaction(options).get(Key.of("seat", "a"));
-    List<Long> moveMillis = new ArrayList<>();
-    String gatewayId = "g0";
-    while (cluster.getNanoTime() < SECONDS.toNanos(25)) {
-      cluster.refuseRequest(ReadRequest.class, Refusal.Reason.UNAVAILABLE);
-      if (!cluster.getLastGatewayId().equals(gatewayId)) {
-        gatewayId = cluster.getLastGatewayId();
-        moveMillis.add(NANOSECONDS.toMillis(cluster.getNanoTime()));
-      }
-    }
+    List<Long> moveMillis = runOutage(/* isOtherShardServing= */ false);
 
     assertThat(moveMillis).hasSize(6);
     assertThat(moveMillis.get(2)).isLessThan(1000);
-    // The backoffs of the resend and of the reconnect add up to 1.3 s to each stay.
-    assertThat(moveMillis.get(3) - moveMillis.get(2)).isBetween(2000L, 3300L);
-    assertThat(moveMillis.get(4) - moveMillis.get(3)).isBetween(4000L, 5300L);
-    assertThat(moveMillis.get(5) - moveMillis.get(4)).isBetween(8000L, 9300L);
+    // The backoffs of the resend and of the reconnect, and the resend interval, add up to 1.8 s.
+    assertThat(moveMillis.get(3) - moveMillis.get(2)).isBetween(1900L, 3800L);
+    assertThat(moveMillis.get(4) - moveMillis.get(3)).isBetween(3900L, 5800L);
+    assertThat(moveMillis.get(5) - moveMillis.get(4)).isBetween(7900L, 9800L);
+  }
+
+  @Test
+  void staysLongerAtEachGatewayWhileOneShardIsUnavailable() {
+    assertThat(runOutage(/* isOtherShardServing= */ true)).hasSize(6);
+  }
+
+  @Test
+  void leavesUnavailableGatewayAtOnceAfterOutageHasEnded() {
+    runOutage(/* isOtherShardServing= */ false);
+    serveRequests(6000);
+    String gatewayId = cluster.getLastGatewayId();
+    var unused = startRead("a");
+    cluster.refuseRequest(ReadRequest.class, Refusal.Reason.UNAVAILABLE);
+    cluster.refuseRequest(ReadRequest.class, Refusal.Reason.UNAVAILABLE);
+    cluster.receiveRequest(ReadRequest.class);
+
+    assertThat(cluster.getLastGatewayId()).isNotEqualTo(gatewayId);
+  }
+
+  @Test
+  void resendsOneRefusedRequestPerIntervalDuringOutage() {
+    var results = IntStream.range(0, 100).mapToObj(index -> startRead("a" + index)).toList();
+    int refusalCount = 0;
+    while (cluster.getNanoTime() < SECONDS.toNanos(5)) {
+      cluster.refuseRequest(ReadRequest.class, Refusal.Reason.UNAVAILABLE);
+      refusalCount += cluster.getNanoTime() >= SECONDS.toNanos(1) ? 1 : 0;
+    }
+    assertThat(refusalCount).isBetween(6, 10);
+
+    serveRequests(1500);
+    assertThat(results).allMatch(CompletableFuture::isDone);
+    assertThat(results).noneMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  @Test
+  void pingsHomeGatewayAtGrowingIntervalsAfterOutage() {
+    runOutage(/* isOtherShardServing= */ false);
+    cluster.disconnectGateway();
+    serveRequests(3000);
+    assertThat(cluster.getLastGatewayId()).isEqualTo("g1");
+    int pingCount = 0;
+    for (int second = 0; second < 120; second++) {
+      cluster.advanceTime(1000);
+      var unused = startRead("a");
+      ClientMessage request = cluster.receiveRequest(ClientMessage.class);
+      if (request instanceof Ping) {
+        pingCount++;
+        cluster.sendReply(new Pong(request.requestId(), true, false, 0, 0));
+        request = cluster.receiveRequest(ReadRequest.class);
+      }
+      cluster.sendReply(new ReadReply(request.requestId(), SNAPSHOT, List.of(createValue("v"))));
+    }
+
+    assertThat(pingCount).isBetween(3, 5);
   }
 
   @Test
@@ -270,6 +316,36 @@ class FailoverTest {
     assertThat(cluster.getTimerCount()).isEqualTo(1);
     for (int index = 0; index < results.size(); index++) {
       assertThat(getValue(results.get(index))).contains(encodeText(Integer.toString(index)));
+    }
+  }
+
+  /** Refuses a read as unavailable for 25 s, and returns the time of each change of gateway. */
+  private List<Long> runOutage(boolean isOtherShardServing) {
+    var options = DEFAULT.withTimeout(Duration.ofSeconds(60));
+    var unused = cluster.client.beginTransaction(options).get(Key.of("seat", "a"));
+    List<Long> moveMillis = new ArrayList<>();
+    String gatewayId = "g0";
+    while (cluster.getNanoTime() < SECONDS.toNanos(25)) {
+      ReadRequest request = cluster.receiveRequest(ReadRequest.class);
+      if (!cluster.getLastGatewayId().equals(gatewayId)) {
+        gatewayId = cluster.getLastGatewayId();
+        moveMillis.add(NANOSECONDS.toMillis(cluster.getNanoTime()));
+      }
+      if (isOtherShardServing) {
+        unused = startRead("b");
+        cluster.answerRead(SNAPSHOT, createValue("v"));
+      }
+      refuseRequest(cluster.getLastPeer(), request, Refusal.Reason.UNAVAILABLE);
+    }
+    return moveMillis;
+  }
+
+  private void serveRequests(long durationMillis) {
+    for (long millis = 0; millis < durationMillis; millis += 10) {
+      cluster.advanceTime(10);
+      while (cluster.hasRequests()) {
+        cluster.answerRead(SNAPSHOT, createValue("v"));
+      }
     }
   }
 
