@@ -93,6 +93,11 @@ reproduction needs several, restarted at different times.
 
 The candidate treats three moves in a row as an outage, which ends only when no gateway has been unhealthy for 5 s. During
 it, a connection resends one refused request every 500 ms and does not ping its home gateway; after it, those pings back
-off. It is not adopted, because its gain in the run above is within the noise. A first version that paced resends and pings
+off. Its gain in the run above is within the noise. A first version that paced resends and pings
 outside outages too failed two scenarios: a commit took 382 ms during a gateway's restart, and a client did not return to a
 recovered gateway within 15 s.
+
+It was adopted after one run of each on virtual machines, side by side: 20 gateways, 3 shards, 20M records, 30,000 TLS
+connections, 68,000 commits/s. Both made their first commits 24 to 26 s after the restart. The full rate was back after 37 s
+without the change and after 31 s with it, 11,486 against 5,496 outcomes stayed unknown, and both audits passed. That cluster's
+slow phase was much shorter than the large one's to begin with, so the cure of the large case is not shown.

@@ -44,6 +44,10 @@ count only round trips and fsyncs. It needed three minutes for the 999-node run.
 **Each entry** causes one `PushEntry` per reader, and the number of entries grows with the gateways. That product is the
 one that matters under load.
 
+**150 real processes** (30 stripes, 12 shards, 32 gateways) ran on 20 shared CPUs in 21.7 GB. They started in 58 s, with two
+extra epoch changes, and passed an audit at 1,135 commits/s. Half a minute after the start an idle node still used 6% of a core,
+a layout server 18% and the sequencer 27%, so the CPUs were nearly saturated. The longest gap, probably a sequencer kill, was 1.6 s.
+
 ## On separate machines: 35,000 commits/s at first
 
 The goal was 250,000 commits/s on 128 server cores. The first attempt sustained 35,500 for 240 s on 64 machines of 2
@@ -204,5 +208,4 @@ The figures are in [sizing](../docs/sizing.md). All three clusters ran at the sa
 - **A power loss of every server** left the cluster in overload for a minute after it could serve; see
   [gateway failover](gateway-failover.md).
 
-Not run: faults at 250,000 commits/s, since the cluster has no reserve there; several storage nodes per machine in the final
-runs; and 1,000 machines, which was to follow a run that meets the objective.
+Not run: faults at 250,000 commits/s, since the cluster has no reserve there, and 1,000 machines, which was to follow a run that meets the objective.
