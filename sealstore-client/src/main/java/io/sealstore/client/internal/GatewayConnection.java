@@ -1,8 +1,5 @@
 package io.sealstore.client.internal;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.protocol.message.ClientMessage.Ping;
 import io.sealstore.protocol.message.ClientMessage.Pong;
@@ -11,8 +8,8 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects one gateway at a time and detects its failure. It measures silence in the dispatcher's
- * ticks, which stop while this process is paused, so its own pause causes no failover.
+ * Selects one gateway at a time and detects its failure. It measures silence in the timer's ticks,
+ * which stop while this process is paused, so its own pause causes no failover.
  */
 public final class GatewayConnection {
   private static final int PING_DELAY_TICKS = 15;
@@ -33,18 +30,11 @@ public final class GatewayConnection {
    */
   private static final int MAX_STALL_SHIFT = 3;
 
-  private static final int MAX_IMMEDIATE_MOVE_COUNT = 3;
-  private static final int MIN_STAY_TICKS = 200;
-
-  /** An outage ends when no gateway has been unhealthy for this long. */
-  private static final long OUTAGE_END_NANOS = SECONDS.toNanos(5);
-
-  private static final long UNAVAILABLE_RESEND_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
-
   private static final long NO_PING = 0;
 
   final ClientCore core;
   final Throttle throttle = new Throttle();
+  final OutageTracker outage = new OutageTracker();
   final GatewayMover mover;
   private final int homeIndex;
   private final @Nullable String preferredGatewayId;
@@ -59,16 +49,6 @@ public final class GatewayConnection {
   private int handshakeTimeoutCount;
   private boolean hasLeftUnhealthyGateway;
   private long reconnectNanos;
-
-  /** A served reply does not reset this, because shards recover one at a time. */
-  private int outageMoveCount;
-
-  private long outageEndNanos = Long.MIN_VALUE;
-
-  /** Whether a request has been refused as unavailable, and none has been served since. */
-  private boolean isUnavailable;
-
-  private long nextResendNanos = Long.MIN_VALUE;
 
   /** Until its first reply, such a gateway is probably busy with the handshakes of others. */
   private boolean wasHandshakeSlow;
@@ -95,15 +75,9 @@ public final class GatewayConnection {
     if (peer == null && nowNanos >= reconnectNanos) {
       String newGatewayId = generation == 0 ? getHomeId() : core.getGatewayId(gatewayIndex);
       useGateway(newGatewayId, core.openPeer(newGatewayId, this), nowNanos);
-      connectTick = core.dispatcher.getTick();
+      connectTick = core.dispatcher.timer.getTick();
     } else if (peer != null && nowNanos >= returnNanos) {
-      returnNanos = mover.drawReturnNanos(nowNanos);
-      // Without returns, a rolling restart would leave the last gateway without connections.
-      if (outageMoveCount < MAX_IMMEDIATE_MOVE_COUNT) {
-        mover.pingCandidate(getHomeId());
-      } else if (nowNanos >= outageEndNanos) {
-        returnAfterOutage(nowNanos);
-      }
+      probeHomeGateway(nowNanos);
     }
     return peer;
   }
@@ -130,34 +104,15 @@ public final class GatewayConnection {
     lastReplyTick = tick;
     wasHandshakeSlow = false;
     pingId = NO_PING;
-    isUnavailable &= !isServed;
+    if (isServed) {
+      outage.recordServedReply();
+    }
     if (isServed && failureCount > 0) {
       failureCount = 0;
       stallCount = 0;
       handshakeTimeoutCount = 0;
       lastFailure = null;
     }
-  }
-
-  void recordUnavailable() {
-    isUnavailable = true;
-  }
-
-  /**
-   * Returns whether a refused request may be sent again now. One request at a time detects the end
-   * of an outage, whereas the refusals of the whole backlog would saturate the gateways.
-   */
-  boolean tryAcquireResend(long nowNanos) {
-    if (!isUnavailable
-        || outageMoveCount < MAX_IMMEDIATE_MOVE_COUNT
-        || nowNanos >= outageEndNanos) {
-      return true;
-    }
-    if (nowNanos < nextResendNanos) {
-      return false;
-    }
-    nextResendNanos = nowNanos + UNAVAILABLE_RESEND_INTERVAL_NANOS;
-    return true;
   }
 
   /**
@@ -195,7 +150,7 @@ public final class GatewayConnection {
     if (mover.isCandidate(sender)) {
       mover.handlePong(pong);
     } else if (pong.requestId() == pingId) {
-      recordReply(core.dispatcher.getTick(), false);
+      recordReply(core.dispatcher.timer.getTick(), false);
       if (!pong.isHealthy()) {
         leaveUnhealthyGateway();
       }
@@ -216,26 +171,13 @@ public final class GatewayConnection {
     }
   }
 
-  /**
-   * Moves to another gateway, if there is one. When several in a row were unhealthy, the cluster is
-   * probably down, and the handshakes of all its clients would keep it from recovering. Each stay
-   * then lasts twice as long as the one before.
-   */
+  /** Moves to another gateway, if there is one and no outage requires a longer stay. */
   void leaveUnhealthyGateway() {
-    long nowNanos = core.environment.getNanoTime();
-    if (nowNanos >= outageEndNanos) {
-      outageMoveCount = 0;
-    }
-    outageEndNanos = nowNanos + OUTAGE_END_NANOS;
-    outageMoveCount = Math.max(stallCount, outageMoveCount);
-    long minStayTicks =
-        outageMoveCount < MAX_IMMEDIATE_MOVE_COUNT
-            ? 0
-            : MIN_STAY_TICKS
-                << Math.min(outageMoveCount - MAX_IMMEDIATE_MOVE_COUNT, MAX_STALL_SHIFT);
-    if (core.gatewayIds.size() > 1 && core.dispatcher.getTick() - connectTick >= minStayTicks) {
+    outage.recordUnhealthyGateway(core.environment.getNanoTime(), stallCount);
+    long stayTicks = core.dispatcher.timer.getTick() - connectTick;
+    if (core.gatewayIds.size() > 1 && stayTicks >= outage.getMinStayTicks()) {
       stallCount++;
-      outageMoveCount++;
+      outage.recordMove();
       closePeer("gateway " + peer + " cannot serve requests");
       hasLeftUnhealthyGateway = true;
     }
@@ -251,9 +193,9 @@ public final class GatewayConnection {
     pingId = NO_PING;
     wasHandshakeSlow = false;
     hasLeftUnhealthyGateway = false;
-    nextResendNanos = Long.MIN_VALUE;
+    outage.recordDisconnect();
     generation++;
-    core.dispatcher.recordDisconnect();
+    core.dispatcher.timer.recordDisconnect();
     RandomGenerator random = core.environment.getRandom();
     int gatewayCount = core.gatewayIds.size();
     if (gatewayCount > 1) {
@@ -263,13 +205,18 @@ public final class GatewayConnection {
         core.environment.getNanoTime() + Backoff.drawDelayNanos(random, failureCount++);
   }
 
-  /** Nearly all clients have left their home gateways, which cannot take their pings at once. */
-  private void returnAfterOutage(long nowNanos) {
-    if (gatewayId.equals(getHomeId())) {
-      outageMoveCount = 0;
-    } else {
-      mover.recordPingAfterOutage();
-      returnNanos = mover.drawReturnNanos(nowNanos);
+  /** Without returns, a rolling restart would leave the last gateway without connections. */
+  private void probeHomeGateway(long nowNanos) {
+    if (outage.hasEnded(nowNanos)) {
+      if (gatewayId.equals(getHomeId())) {
+        outage.resetMoveCount();
+      } else {
+        // Nearly all clients have left their home gateways, which cannot take their pings at once.
+        mover.recordPingAfterOutage();
+      }
+    }
+    returnNanos = mover.drawReturnNanos(nowNanos);
+    if (!outage.isOngoing(nowNanos)) {
       mover.pingCandidate(getHomeId());
     }
   }

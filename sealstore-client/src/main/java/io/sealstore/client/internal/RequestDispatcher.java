@@ -14,22 +14,12 @@ import io.sealstore.protocol.message.ClientMessage.ValidateReply;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.transaction.Priority;
-import java.util.List;
 
-/**
- * Sends requests, pairs them with replies, and resends them after a loss or a refusal. One timer,
- * which ticks only while requests are outstanding, visits those that are slow or waiting.
- */
+/** Sends requests through their connection's {@link Throttle}, and pairs them with replies. */
 final class RequestDispatcher {
   static final String CLOSED_DETAIL = "the client is closed";
 
-  private static final long TICK_NANOS = MILLISECONDS.toNanos(10);
   private static final long SLOW_REQUEST_NANOS = MILLISECONDS.toNanos(50);
-
-  /** Covers a message that was lost although its connection works. Doubles with each resend. */
-  private static final long RESEND_TICKS = 200;
-
-  private static final int MAX_RESEND_SHIFT = 3;
 
   /** Outlasts the failover from a paused gateway or sequencer. */
   private static final long MAX_WINDOW_WAIT_NANOS = MILLISECONDS.toNanos(1500);
@@ -37,19 +27,18 @@ final class RequestDispatcher {
   /** With one more frame this stays below the size at which the transport closes a connection. */
   private static final long MAX_QUEUED_BYTES = 32 << 20;
 
+  final RequestTimer timer;
   private final Environment environment;
   private final ClientCounters counters;
   private final RequestTable table;
-  private long tick;
   private long recentNanos;
-  private boolean isTickScheduled;
-  private boolean hasNewDisconnect;
   private boolean isClosed;
 
   RequestDispatcher(Environment environment, ClientCounters counters) {
     this.environment = environment;
     this.counters = counters;
     this.table = new RequestTable(environment);
+    this.timer = new RequestTimer(environment, counters, table, this);
     environment.addMessageHandler(ReadReply.class, this::handleReply);
     environment.addMessageHandler(ScanReply.class, this::handleReply);
     environment.addMessageHandler(TableScanReply.class, this::handleReply);
@@ -59,8 +48,9 @@ final class RequestDispatcher {
     environment.addMessageHandler(Refusal.class, this::handleReply);
   }
 
-  long getTick() {
-    return tick;
+  long readClock() {
+    recentNanos = environment.getNanoTime();
+    return recentNanos;
   }
 
   /** Returns the time of the last submission or tick, which saves a clock read per reply. */
@@ -72,7 +62,7 @@ final class RequestDispatcher {
     request.resendCount = 0;
     request.refusalCount = 0;
     request.lastRefusal = null;
-    recentNanos = environment.getNanoTime();
+    readClock();
     sendRequest(request);
   }
 
@@ -84,8 +74,7 @@ final class RequestDispatcher {
       return;
     }
     // The table fails the request on close, but its ticks are too coarse for this delay.
-    recentNanos = environment.getNanoTime();
-    addRequest(request, recentNanos + delayNanos);
+    addRequest(request, readClock() + delayNanos);
     long requestId = request.requestId;
     environment.schedule(
         delayNanos,
@@ -103,11 +92,6 @@ final class RequestDispatcher {
     addRequest(request, environment.getNanoTime() + delayNanos);
   }
 
-  /** Makes the next tick visit all slow requests, because some may have to be sent again. */
-  void recordDisconnect() {
-    hasNewDisconnect = true;
-  }
-
   void close() {
     isClosed = true;
     for (Request request : table.collectAllRequests()) {
@@ -116,13 +100,14 @@ final class RequestDispatcher {
     }
   }
 
-  private void sendRequest(Request request) {
+  void sendRequest(Request request) {
     if (isClosed) {
       request.handleFailure(Reason.CLOSED, CLOSED_DETAIL);
       return;
     }
     if (recentNanos >= request.deadlineNanos) {
-      failAtDeadline(request);
+      counters.timeouts.increment();
+      RefusalPolicy.failAtDeadline(request);
       return;
     }
     GatewayConnection connection = request.session.connection;
@@ -134,7 +119,7 @@ final class RequestDispatcher {
       addRequest(request, recentNanos);
       return;
     }
-    if (request.refusalCount > 0 && !connection.tryAcquireResend(recentNanos)) {
+    if (request.refusalCount > 0 && !connection.outage.tryAcquireResend(recentNanos)) {
       resendAfterBackoff(request);
       return;
     }
@@ -142,7 +127,7 @@ final class RequestDispatcher {
     request.recipient = peer;
     connection.throttle.addUnanswered(request.isThrottleable ? 1 : 0);
     request.connectionGeneration = connection.getGeneration();
-    request.sendTick = tick;
+    request.sendTick = timer.getTick();
     request.lastRefusal = null;
     peer.send(request.createMessage(request.requestId));
   }
@@ -164,7 +149,7 @@ final class RequestDispatcher {
     return false;
   }
 
-  private void sendWaitingRequests(Throttle throttle) {
+  void sendWaitingRequests(Throttle throttle) {
     for (Request request = throttle.findReadyRequest(recentNanos);
         request != null;
         request = throttle.findReadyRequest(recentNanos)) {
@@ -175,11 +160,11 @@ final class RequestDispatcher {
 
   private void addRequest(Request request, long dueNanos) {
     table.addRequest(request, Math.min(dueNanos, request.deadlineNanos));
-    scheduleTick();
+    timer.scheduleTick();
   }
 
   /** Removes {@code request} before an answer, so a late reply to its copy matches nothing. */
-  private void withdrawRequest(Request request) {
+  void withdrawRequest(Request request) {
     request.hasUnansweredCopy |= request.recipient != null;
     removeRequest(request);
   }
@@ -212,7 +197,7 @@ final class RequestDispatcher {
         throttle.recordAnswer(!isOverloaded);
       }
       if (!(reply instanceof Refusal)) {
-        throttle.recordDelay((tick - request.sendTick) * TICK_NANOS);
+        throttle.recordDelay((timer.getTick() - request.sendTick) * RequestTimer.TICK_NANOS);
       }
       request.isThrottleable = isOverloaded;
       sendWaitingRequests(throttle);
@@ -220,7 +205,7 @@ final class RequestDispatcher {
     if (reply instanceof Refusal refusal) {
       handleRefusal(request, refusal, isFromCurrentGateway);
     } else {
-      request.session.connection.recordReply(tick, true);
+      request.session.connection.recordReply(timer.getTick(), true);
       request.session.refillRetryBudget();
       request.handleReply(reply);
     }
@@ -229,102 +214,17 @@ final class RequestDispatcher {
   private void handleRefusal(Request request, Refusal refusal, boolean isFromCurrentGateway) {
     counters.refusals.increment();
     GatewayConnection connection = request.session.connection;
-    connection.recordReply(tick, false);
+    connection.recordReply(timer.getTick(), false);
     request.lastRefusal = refusal;
     if (refusal.reason() == Refusal.Reason.UNAVAILABLE && isFromCurrentGateway) {
-      connection.recordUnavailable();
+      connection.outage.recordUnavailable();
       // A failover resends all of the connection's requests, so one refusal is not enough for it.
       if (request.refusalCount > 0) {
         connection.leaveUnhealthyGateway();
       }
     }
-    if (!request.isRefusalFinal()) {
+    if (!RefusalPolicy.failIfFinal(request, refusal)) {
       resendAfterBackoff(request);
-      return;
     }
-    switch (refusal.reason()) {
-      case UNAVAILABLE -> resendAfterBackoff(request);
-      case OVERLOADED -> {
-        if (request.priority == Priority.HIGH || request.session.trySpendRetryBudget()) {
-          resendAfterBackoff(request);
-        } else {
-          request.handleFailure(
-              Reason.OVERLOADED, "the retry budget is exhausted: " + refusal.detail());
-        }
-      }
-      case SNAPSHOT_TOO_OLD -> request.handleFailure(Reason.SNAPSHOT_TOO_OLD, refusal.detail());
-      case POSITION_TRIMMED -> request.handleFailure(Reason.POSITION_TRIMMED, refusal.detail());
-      case DISK_FULL -> request.handleFailure(Reason.DISK_FULL, refusal.detail());
-      case MEMORY_FULL -> request.handleFailure(Reason.MEMORY_FULL, refusal.detail());
-      case PERMISSION_DENIED -> request.handleFailure(Reason.PERMISSION_DENIED, refusal.detail());
-      case INVALID_REQUEST -> request.handleFailure(Reason.INVALID_REQUEST, refusal.detail());
-    }
-  }
-
-  private void scheduleTick() {
-    if (!isTickScheduled) {
-      isTickScheduled = true;
-      environment.schedule(TICK_NANOS, this::handleTick);
-    }
-  }
-
-  private void handleTick() {
-    isTickScheduled = false;
-    tick++;
-    recentNanos = environment.getNanoTime();
-    List<Request> dueRequests = table.collectDueRequests(recentNanos, hasNewDisconnect);
-    hasNewDisconnect = false;
-    for (Request request : dueRequests) {
-      checkRequest(request);
-    }
-    // Only now, because sending can complete a request that the first loop has yet to visit.
-    for (Request request : dueRequests) {
-      sendWaitingRequests(request.session.connection.throttle);
-    }
-    if (!table.isEmpty()) {
-      scheduleTick();
-    }
-  }
-
-  private void checkRequest(Request request) {
-    if (request.isThrottled
-        || (request.isWaitingForWindow && recentNanos < request.deadlineNanos)) {
-      counters.throttledRequests.increment();
-      withdrawRequest(request);
-      request.handleFailure(Reason.OVERLOADED, "the gateway cannot take more new transactions");
-      return;
-    }
-    if (request.recipient != null && recentNanos < request.deadlineNanos) {
-      GatewayConnection connection = request.session.connection;
-      // The recipient can be a gateway that the connection has moved from.
-      if (request.connectionGeneration == connection.getGeneration()
-          && connection.core.connectionsByPeer.containsKey(request.recipient)) {
-        if (tick - request.sendTick
-            < RESEND_TICKS << Math.min(request.resendCount, MAX_RESEND_SHIFT)) {
-          postponeCheck(request, connection.checkHealth(tick, request.sendTick));
-          return;
-        }
-        request.resendCount++;
-      }
-      counters.resentRequests.increment();
-    }
-    withdrawRequest(request);
-    sendRequest(request);
-  }
-
-  /** Under overload most requests are slow, and visiting each on every tick would add to it. */
-  private void postponeCheck(Request request, long tickCount) {
-    table.postponeRequest(
-        request, Math.min(recentNanos + tickCount * TICK_NANOS, request.deadlineNanos));
-  }
-
-  private void failAtDeadline(Request request) {
-    counters.timeouts.increment();
-    Refusal refusal = request.lastRefusal;
-    String cause = refusal != null ? refusal.detail() : request.session.connection.getLastFailure();
-    boolean isOverloaded = refusal != null && refusal.reason() == Refusal.Reason.OVERLOADED;
-    request.handleFailure(
-        isOverloaded ? Reason.OVERLOADED : Reason.TIMEOUT,
-        "the deadline has passed" + (cause == null ? "" : "; " + cause));
   }
 }
