@@ -98,5 +98,10 @@ was quietest in the last, so only the gaps at the trims compare well. Disk use n
 deleted values [remain longer](../docs/backup.md#when-deleted-data-is-gone) on a busy node. A node that is short of space
 still deletes at once.
 
+Reading that code again showed a gap in the accounting: a deleted file counted neither as trimmed nor, until the next
+poll, as free. A disk that a trim had just freed was therefore full again for up to 100 ms. In `TrimTest` it acknowledged
+8 of the next 100 writes. The first version of that test passed, because the reserve of a fifth shrank with the same error.
+Deleted files now count as trimmed until the next measurement.
+
 The last four minutes of the long run were spoiled by a cluster of 150 processes that we started on the other CPUs: 122
 seconds missed the objective, with one gap of 504 ms and 34,138 refusals, but no epoch change.

@@ -122,6 +122,22 @@ class TrimTest {
   }
 
   @Test
+  void acceptsWritesBetweenDeletionOfTrimmedFilesAndNextPoll() {
+    node.disk.capacityBytes = 1_000_000;
+    node.deliver(new DiskReserve(/* checkpointBytes= */ 250_000, /* shareCount= */ 1));
+    node.writeEntries(1, 1, 1001);
+    assertThat(node.health.isDiskFull).isTrue();
+    node.deliver(new Trim(1001, 1001, ANCHOR));
+    for (int millis = 0; millis < 200 && node.health.isDiskFull; millis++) {
+      fixture.runFor(1);
+    }
+    var _ = node.takeAcknowledgedOffsets();
+
+    node.writeEntries(1, 1001, 1101);
+    assertThat(node.takeAcknowledgedOffsets()).hasSize(100);
+  }
+
+  @Test
   void sealsAndTrimsAfterAnotherProgramFillsFileSystem() {
     node.writeEntries(1, 1, 101);
     fixture.runFor(10);

@@ -30,6 +30,7 @@ final class FileCatalog {
   private final Counter deletionCount;
   private long storedBytes;
   private long trimmedBytes;
+  private long unmeasuredDeletedBytes;
   private int recentFileCount;
 
   FileCatalog(
@@ -52,9 +53,14 @@ final class FileCatalog {
     return storedBytes;
   }
 
-  /** Returns the size of the trimmed files that are neither reused nor deleted yet. */
+  /** Returns the size of the unreused trimmed files that the last measurement counted as used. */
   long getTrimmedBytes() {
-    return trimmedBytes;
+    return trimmedBytes + unmeasuredDeletedBytes;
+  }
+
+  /** Called with each measurement of the free space, which shares the queue of the deletions. */
+  void recordMeasurement() {
+    unmeasuredDeletedBytes = 0;
   }
 
   /** Takes over {@code file}, whose records are all durable, from the writer. */
@@ -149,6 +155,7 @@ final class FileCatalog {
         _ -> {
           deletionCount.increment();
           trimmedBytes -= trimmedFile.sizeBytes();
+          unmeasuredDeletedBytes += trimmedFile.sizeBytes();
         });
   }
 }

@@ -154,6 +154,7 @@ final class SpaceMonitor {
   }
 
   private void handleMeasurement(long measuredBytes) {
+    catalog.recordMeasurement();
     hasReserveFile = canCreateReserveFile(measuredBytes);
     freeBytes = measuredBytes / reserve.shareCount() - bytesUsedDuringPoll;
     // The margin keeps the health from changing with every poll.
