@@ -1,43 +1,26 @@
 package io.sealstore.client.config;
 
+import static io.sealstore.client.config.ConfigChecks.checkDistinct;
+import static io.sealstore.client.config.ConfigChecks.checkRange;
+import static io.sealstore.client.config.ConfigChecks.checkTopology;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.sealstore.protocol.BucketRange;
-import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.exc.StreamReadException;
-import tools.jackson.databind.DeserializationFeature;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.MapperFeature;
-import tools.jackson.databind.PropertyNamingStrategies;
-import tools.jackson.databind.cfg.CoercionAction;
-import tools.jackson.databind.cfg.CoercionInputShape;
-import tools.jackson.databind.cfg.EnumFeature;
-import tools.jackson.databind.node.ObjectNode;
-import tools.jackson.databind.type.LogicalType;
-import tools.jackson.dataformat.toml.TomlMapper;
 
 /**
  * The TOML file that describes a cluster to its servers, clients and tools. Keys are the snake_case
@@ -105,37 +88,12 @@ public record ClusterConfig(
    * @throws UncheckedIOException if the file cannot be read
    */
   public static ClusterConfig load(Path file) {
-    try {
-      TomlMapper mapper = createMapper();
-      JsonNode tree = mapper.readTree(Files.readString(file));
-      checkKeys("", tree, ClusterConfig.class);
-      for (int index = 0; index < tree.path("nodes").size(); index++) {
-        checkKeys("nodes[" + index + "].", tree.path("nodes").path(index), NodeConfig.class);
-      }
-      return mapper.treeToValue(tree, ClusterConfig.class);
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot read cluster file=" + file + ": " + e, e);
-    } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException("invalid cluster file=" + file + ": " + e.getMessage(), e);
-    } catch (JacksonException e) {
-      throw new IllegalArgumentException(
-          "invalid cluster file=" + file + ": " + describeError(e), e);
-    }
+    return ClusterFile.readConfig(file);
   }
 
   /** Writes this configuration to {@code file} in the format of {@link #load}. */
   public void save(Path file) {
-    // The library writes an array of tables on a single line, which an operator cannot edit.
-    TomlMapper mapper = createMapper();
-    var text =
-        new StringBuilder(
-            mapper.writeValueAsString(mapper.<ObjectNode>valueToTree(this).without("nodes")));
-    nodes.forEach(node -> text.append("\n[[nodes]]\n").append(mapper.writeValueAsString(node)));
-    try {
-      Files.writeString(file, text);
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot write cluster file=" + file + ": " + e, e);
-    }
+    ClusterFile.writeConfig(file, this);
   }
 
   /** Returns the part of this configuration that the protocol depends on. */
@@ -214,107 +172,5 @@ public record ClusterConfig(
       String clusterId, int tolerance, int stripes, int shards, List<NodeConfig> nodes) {
     List<Topology.Node> topologyNodes = nodes.stream().map(NodeConfig::toTopologyNode).toList();
     return new Topology(clusterId, tolerance, stripes, shards, topologyNodes);
-  }
-
-  private static void checkTopology(Topology topology) {
-    int groupSize = 2 * topology.tolerance() + 1;
-    checkGroups(topology, Role.LAYOUT, 1, groupSize);
-    checkGroups(topology, Role.STORAGE, topology.stripeCount(), groupSize);
-    checkGroups(topology, Role.SEQUENCER, 1, 1);
-    checkGroups(topology, Role.GATEWAY, 1, 1);
-    Set<Integer> servedShards = new HashSet<>();
-    for (Topology.Node reader : topology.getNodes(Role.READER)) {
-      checkRange(
-          "node id=" + reader.id() + ": shard", reader.shard(), 0, topology.shardCount() - 1);
-      servedShards.add(reader.shard());
-    }
-    for (int shard = 0; shard < topology.shardCount(); shard++) {
-      if (!servedShards.contains(shard)) {
-        throw new IllegalArgumentException("no node has role=READER and shard=" + shard);
-      }
-    }
-  }
-
-  /** A failure domain can contribute at most one node to each group. */
-  private static void checkGroups(Topology topology, Role role, int groupCount, int groupSize) {
-    var countsByDomain = new LinkedHashMap<String, Integer>();
-    topology
-        .getNodes(role)
-        .forEach(node -> countsByDomain.merge(node.failureDomain(), 1, Integer::sum));
-    int usableCount =
-        countsByDomain.values().stream().mapToInt(count -> Math.min(count, groupCount)).sum();
-    if (usableCount < groupCount * groupSize) {
-      throw new IllegalArgumentException(
-          "role=%s needs %d group(s) of %d node(s) in distinct failure domains, but its node counts by domain are %s"
-              .formatted(role, groupCount, groupSize, countsByDomain));
-    }
-  }
-
-  private static void checkRange(String key, int value, int minimum, int maximum) {
-    if (value < minimum || value > maximum) {
-      throw new IllegalArgumentException(
-          key + "=" + value + " is not in " + minimum + ".." + maximum);
-    }
-  }
-
-  private static void checkDistinct(String key, Stream<?> values) {
-    Set<Object> seenValues = new HashSet<>();
-    for (Object value : values.filter(Objects::nonNull).toList()) {
-      if (!seenValues.add(value)) {
-        throw new IllegalArgumentException(key + "=" + value + " is used more than once");
-      }
-    }
-  }
-
-  /** The library would report a misspelled key only as the absence of the correct one. */
-  private static void checkKeys(String prefix, JsonNode table, Class<? extends Record> type) {
-    List<String> knownKeys =
-        Stream.of(type.getRecordComponents())
-            .map(component ->
-                component.getName().replaceAll("([A-Z])", "_$1").toLowerCase(Locale.ROOT))
-            .toList();
-    for (String key : table.propertyNames()) {
-      if (!knownKeys.contains(key)) {
-        throw new IllegalArgumentException(
-            "unknown key=" + prefix + key + "; the known keys are " + knownKeys);
-      }
-    }
-  }
-
-  private static String describeError(JacksonException error) {
-    if (error instanceof StreamReadException && error.getLocation() != null) {
-      return "TOML syntax error at line=%d, column=%d: %s"
-          .formatted(
-              error.getLocation().getLineNr(),
-              error.getLocation().getColumnNr(),
-              error.getOriginalMessage());
-    }
-    var path = new StringBuilder();
-    for (JacksonException.Reference reference : error.getPath()) {
-      String name = reference.getPropertyName();
-      path.append(
-          name == null ? "[" + reference.getIndex() + "]" : (path.isEmpty() ? "" : ".") + name);
-    }
-    String message =
-        error.getCause() instanceof IllegalArgumentException cause
-            ? cause.getMessage()
-            : error
-                .getOriginalMessage()
-                .replaceFirst("Missing required creator property.*", "the key is missing");
-    return (path.isEmpty() ? "" : path + ": ") + message;
-  }
-
-  private static TomlMapper createMapper() {
-    return TomlMapper.builder()
-        .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-        .withCoercionConfig(
-            LogicalType.Textual,
-            coercion -> coercion.setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail))
-        .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
-        .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
-        .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE, EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
-        .changeDefaultPropertyInclusion(
-            inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))
-        .build();
   }
 }
