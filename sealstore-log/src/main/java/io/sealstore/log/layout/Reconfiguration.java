@@ -9,18 +9,14 @@ import io.sealstore.protocol.message.LayoutMessage.Accepted;
 import io.sealstore.protocol.message.LayoutMessage.Copied;
 import io.sealstore.protocol.message.LayoutMessage.Heartbeat;
 import io.sealstore.protocol.message.LayoutMessage.Preempted;
-import io.sealstore.protocol.message.LayoutMessage.Probe;
 import io.sealstore.protocol.message.LayoutMessage.Promise;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import io.sealstore.protocol.message.LogMessage.StoredEntries;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,11 +47,8 @@ final class Reconfiguration {
   private final Planner.Plan plan;
   private final Proposer proposer;
   private final SealRound sealRound;
-  private final long probeId;
-  private final Set<Member> probedMembers = new HashSet<>();
-  private final Set<Member> namedReplicas;
+  private final PlannedMembers plannedMembers;
   private final ControllerMetrics metrics;
-  private Membership planned;
   private Phase phase = Phase.PREPARING;
   private long progressNanos;
   private long sentNanos;
@@ -80,12 +73,12 @@ final class Reconfiguration {
     this.settings = settings;
     this.plan = plan;
     layout = cluster.getLayout();
-    namedReplicas = new LinkedHashSet<>(Membership.of(layout).getReplicas());
-    planned = plan.membership();
     metrics = ControllerMetrics.registerCounters(environment.getMetrics());
     proposer = new Proposer(layout, ballot, monitor::sendMessage);
     sealRound = new SealRound(layout, environment.createRequestId(), monitor::sendMessage);
-    probeId = environment.createRequestId();
+    plannedMembers =
+        new PlannedMembers(
+            layout, plan.membership(), monitor, proposer, sealRound, environment.createRequestId());
     enterPhase(Phase.PREPARING);
   }
 
@@ -114,11 +107,7 @@ final class Reconfiguration {
 
   /** Returns the planned members that have not answered in {@link Phase#PROBING}. */
   Stream<Member> getUnresponsiveMembers() {
-    Stream<Member> unsealedReplicas =
-        getJoiningReplicas().filter(member -> !sealRound.hasReplied(member));
-    return Stream.concat(
-            Stream.concat(getServersWithoutPromise(), unsealedReplicas), getUnprobedMembers())
-        .distinct();
+    return plannedMembers.getUnresponsiveMembers();
   }
 
   /** Records a reply. Replies to other attempts have no effect. */
@@ -127,8 +116,7 @@ final class Reconfiguration {
       case Promise promise -> proposer.handlePromise(promise);
       case Accepted accepted -> proposer.handleAccepted(accepted);
       case Preempted preempted when proposer.isPreemptedBy(preempted) -> phase = Phase.ABORTED;
-      case Heartbeat heartbeat when heartbeat.probeId() == probeId ->
-          probedMembers.add(heartbeat.node());
+      case Heartbeat heartbeat -> plannedMembers.handleHeartbeat(heartbeat);
       case Sealed sealed -> sealRound.handleSealed(sealed);
       case StoredEntries entries when copier != null -> copier.handleStoredEntries(entries);
       case Copied copied when copier != null -> handleCopied(copier, copied);
@@ -173,7 +161,7 @@ final class Reconfiguration {
       enterPhase(Phase.ACCEPTING);
     } else if (plan.urgency() == Planner.Urgency.OUTAGE) {
       // Nodes that failed together with the sequencer may have been detected after the plan.
-      planned = planner.placeMembers(plan.urgency()).orElse(planned);
+      planner.placeMembers(plan.urgency()).ifPresent(plannedMembers::setMembership);
       startSealing();
     } else {
       enterPhase(Phase.PROBING);
@@ -228,56 +216,21 @@ final class Reconfiguration {
 
   private void finishCopying() {
     if (Objects.requireNonNull(copier).getRemainingCount() > 0
-        || (environment.getNanoTime() < graceEndNanos && isAwaitingLiveMember())) {
+        || (environment.getNanoTime() < graceEndNanos && plannedMembers.isAwaitingLiveMember())) {
       return;
     }
-    Optional<Membership> membership = planner.placeMembers(plan.urgency(), this::isConfirmed);
+    Optional<Membership> membership =
+        planner.placeMembers(plan.urgency(), plannedMembers::isConfirmed);
     if (membership.isPresent()) {
       proposal = Objects.requireNonNull(merge).createNextLayout(membership.get());
       enterPhase(Phase.ACCEPTING);
     }
   }
 
-  /** Only an incarnation that has shown its durable start record may join a group (rule 4). */
-  private boolean isConfirmed(Role role, Member member) {
-    return switch (role) {
-      case STORAGE -> sealRound.hasReplied(member);
-      case LAYOUT -> proposer.hasPromised(member);
-      case SEQUENCER, READER, GATEWAY -> true;
-    };
-  }
-
-  private boolean isAwaitingLiveMember() {
-    return Stream.concat(
-            getServersWithoutPromise(),
-            planned.getReplicas().stream().filter(member -> !sealRound.hasReplied(member)))
-        .anyMatch(monitor::isUp);
-  }
-
-  private Stream<Member> getServersWithoutPromise() {
-    return planned.layoutServers().members().stream()
-        .filter(member -> !proposer.hasPromised(member));
-  }
-
-  private Stream<Member> getJoiningReplicas() {
-    return planned.getReplicas().stream().filter(member -> !namedReplicas.contains(member));
-  }
-
-  private Stream<Member> getUnprobedMembers() {
-    return Stream.concat(
-            Stream.of(planned.sequencer()),
-            planned.getReplicas().stream().filter(namedReplicas::contains))
-        .filter(member -> !probedMembers.contains(member));
-  }
-
   private List<String> getSealTargets() {
-    if (!layout.isBootstrapped()) {
-      return cluster.getTopology().getNodeIds(Role.STORAGE);
-    }
-    return Stream.concat(namedReplicas.stream(), planned.getReplicas().stream())
-        .map(Member::nodeId)
-        .distinct()
-        .toList();
+    return layout.isBootstrapped()
+        ? plannedMembers.getStorageNodeIds()
+        : cluster.getTopology().getNodeIds(Role.STORAGE);
   }
 
   private void enterPhase(Phase nextPhase) {
@@ -302,18 +255,11 @@ final class Reconfiguration {
   private void sendPhaseRequests() {
     switch (phase) {
       case PREPARING -> proposer.sendPrepare(cluster.getLayoutNodeIds());
-      case PROBING -> sendProbes();
+      case PROBING -> plannedMembers.sendProbes();
       case SEALING -> sealRound.sendSeal(getSealTargets());
       case COPYING -> Objects.requireNonNull(copier).sendRequests();
       case ACCEPTING -> proposer.sendAccept(getProposal());
       case FINISHED, ABORTED -> {}
     }
-  }
-
-  /** Sealing an incarnation that the layout does not name stops no commit. */
-  private void sendProbes() {
-    sealRound.sendSeal(getJoiningReplicas().map(Member::nodeId).toList());
-    var probe = new Probe(probeId, layout.epoch());
-    getUnprobedMembers().forEach(member -> monitor.sendMessage(member.nodeId(), probe));
   }
 }
