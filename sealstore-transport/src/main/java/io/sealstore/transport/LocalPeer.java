@@ -13,7 +13,7 @@ final class LocalPeer implements Peer {
 
   @Override
   public void send(Message message) {
-    host.deferEvent(() -> host.deliverMessage(this, message));
+    host.batcher.deferEvent(() -> host.deliverMessage(this, message));
   }
 
   @Override

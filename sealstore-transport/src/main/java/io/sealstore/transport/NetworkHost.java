@@ -3,7 +3,6 @@ package io.sealstore.transport;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadEventLoop;
 import io.sealstore.protocol.message.Message;
@@ -15,12 +14,10 @@ import io.sealstore.transport.security.Credentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,9 +28,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs one {@link Environment} on a Netty event loop, which other hosts may share. All events of
- * one loop iteration form a batch, after which the environment is flushed and each connection is
- * written once.
+ * Runs one {@link Environment} on a Netty event loop, which other hosts may share.
  *
  * <p>Any thread may call {@link #execute}, {@link #listen}, {@link #close}, {@link #abort} and
  * {@link #getTermination}. Everything else, the environment included, belongs to the event loop
@@ -47,22 +42,12 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   private static final SecureRandom SEEDS = new SecureRandom();
   private static final long WARNING_INTERVAL_NANOS = SECONDS.toNanos(1);
 
-  /** Keeps roles that exchange messages within the node from starving the sockets. */
-  private static final int MAX_FLUSH_ROUNDS = 8;
-
-  /**
-   * A batch ends early once it has this many messages for each connection that it writes. Batches
-   * otherwise merge at every hop and never split, until one node works while all others wait.
-   */
-  private static final int FULL_BATCH_MESSAGES_PER_PEER = 64;
-
   /** For all accepted connections together. The number of nodes bounds the outbound ones. */
   private static final long MAX_INBOUND_BUFFER_BYTES = 1 << 30;
 
   final InboundPeers inboundPeers;
   final TransportCounters counters;
-  final LoopPacer loopPacer = new LoopPacer();
-  final ClientFlusher clientFlusher = new ClientFlusher(this);
+  final EventBatcher batcher;
 
   private final SingleThreadEventLoop eventLoop;
   private final ClusterAddresses cluster;
@@ -70,16 +55,9 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   private final Environment environment;
   private final long originNanos = System.nanoTime();
   private final Map<String, Peer> peersByNodeId = new HashMap<>();
-
-  private final Queue<SocketPeer> unflushedPeers = new ArrayDeque<>();
-  private final Queue<Runnable> deferredEvents = new ArrayDeque<>();
+  private final ConnectionListener listener = new ConnectionListener(this);
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
-  private final Runnable flushTask = this::finishBatch;
-  private volatile @Nullable Channel listener;
-  private @Nullable TlsAcceptor tlsAcceptor;
   private boolean isRunning = true;
-  private boolean isFlushScheduled;
-  private int batchMessageCount;
   private long nextWarningNanos;
 
   /**
@@ -99,7 +77,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     this.addressesByNodeId = new ConcurrentHashMap<>(cluster.addressesByNodeId());
     this.environment = new Environment(nodeId, this, this, new SplittableRandom(SEEDS.nextLong()));
     this.counters = new TransportCounters(environment.getMetrics());
-
+    this.batcher = new EventBatcher(this, this.eventLoop);
     this.inboundPeers = new InboundPeers(maxInboundBufferBytes, environment.getMetrics());
     peersByNodeId.put(nodeId, new LocalPeer(this));
   }
@@ -127,15 +105,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
    */
   public InetSocketAddress listen(InetSocketAddress address, long maxConnectionCount)
       throws IOException {
-    Credentials credentials = getCredentials();
-    if (credentials != null) {
-      execute(() -> tlsAcceptor = new TlsAcceptor(this, credentials));
-    }
-    Channel boundChannel =
-        Sockets.openListener(
-            eventLoop, address, channel -> acceptChannel(channel, maxConnectionCount));
-    listener = boundChannel;
-    return (InetSocketAddress) boundChannel.localAddress();
+    return listener.bindAddress(address, maxConnectionCount);
   }
 
   /** Runs {@code task} as an event, unless the host has terminated by then. */
@@ -152,7 +122,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   @Override
   public void close() {
     execute(() -> {
-      clientFlusher.flush();
+      batcher.clientFlusher.flush();
       terminate(null);
     });
   }
@@ -239,7 +209,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
 
   void deliverMessage(Peer sender, Message message) {
     counters.receivedMessages.increment();
-    scheduleFlush();
+    batcher.scheduleFlush();
     try {
       environment.deliverMessage(sender, message);
     } catch (RuntimeException | Error e) {
@@ -247,31 +217,8 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     }
   }
 
-  /** Called between two messages from a socket. */
-  void flushIfBatchIsFull() {
-    int peerCount = unflushedPeers.size() + clientFlusher.getWriteCount();
-    if (++batchMessageCount >= FULL_BATCH_MESSAGES_PER_PEER * Math.max(1, peerCount)) {
-      flushBatch();
-    }
-  }
-
-  /** Runs {@code event} after the current one, in the same batch if possible. */
-  void deferEvent(Runnable event) {
-    deferredEvents.add(event);
-    scheduleFlush();
-  }
-
   void reportDisconnect(Peer peer) {
-    deferEvent(() -> environment.deliverDisconnect(peer));
-  }
-
-  void requestPeerFlush(SocketPeer peer) {
-    if (peer.isClientConnection()) {
-      clientFlusher.addWrite(peer::flushOutput);
-    } else {
-      unflushedPeers.add(peer);
-    }
-    scheduleFlush();
+    batcher.deferEvent(() -> environment.deliverDisconnect(peer));
   }
 
   /** The warning is rate-limited because a misconfigured peer reconnects continually. */
@@ -283,63 +230,14 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     }
   }
 
-  private void acceptChannel(Channel channel, long maxConnectionCount) {
-    if (!isRunning || inboundPeers.getCount() >= maxConnectionCount) {
-      counters.refusedConnections.increment();
-      var unused = channel.close();
-      return;
-    }
-    var peer = new InboundPeer(this, channel.remoteAddress());
-    inboundPeers.addPeer(peer);
-    if (tlsAcceptor == null) {
-      peer.attachChannel(channel);
-    } else {
-      tlsAcceptor.addConnection(peer, channel);
-    }
-  }
-
-  private void runEvent(Runnable event) {
+  void runEvent(Runnable event) {
     if (isRunning) {
-      scheduleFlush();
+      batcher.scheduleFlush();
       try {
         event.run();
       } catch (RuntimeException | Error e) {
         terminate(e);
       }
-    }
-  }
-
-  private void scheduleFlush() {
-    if (!isFlushScheduled && isRunning && !eventLoop.isShutdown()) {
-      isFlushScheduled = true;
-      eventLoop.executeAfterEventLoopIteration(flushTask);
-    }
-  }
-
-  private void flushBatch() {
-    counters.eventBatches.increment();
-    batchMessageCount = 0;
-    int roundCount = 0;
-    do {
-      for (int count = deferredEvents.size(); count > 0; count--) {
-        runEvent(deferredEvents.remove());
-      }
-      runEvent(environment::flush);
-    } while (!deferredEvents.isEmpty() && ++roundCount < MAX_FLUSH_ROUNDS);
-    while (!unflushedPeers.isEmpty()) {
-      unflushedPeers.remove().flushOutput();
-    }
-    clientFlusher.flushIfDue();
-  }
-
-  private void finishBatch() {
-    flushBatch();
-    if (deferredEvents.isEmpty()) {
-      isFlushScheduled = false;
-      loopPacer.waitForNextIteration(getNanoTime());
-    } else {
-      // Unlike a task, a timer runs only after the loop has polled its sockets again.
-      schedule(0, () -> eventLoop.executeAfterEventLoopIteration(flushTask));
     }
   }
 
@@ -349,10 +247,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
       return;
     }
     isRunning = false;
-    Channel boundChannel = listener;
-    if (boundChannel != null) {
-      var unused = boundChannel.close();
-    }
+    listener.close();
     List<Peer> peers = new ArrayList<>(inboundPeers.listPeers());
     peers.addAll(peersByNodeId.values());
     peers.forEach(Peer::disconnect);

@@ -79,7 +79,7 @@ abstract class SocketPeer implements Peer {
     int frameBytes = writeFrame(output, message);
     host.counters.sentMessages.increment();
     if (isClientConnection) {
-      host.clientFlusher.recordMessage();
+      host.batcher.clientFlusher.recordMessage();
     }
     if (frameBytes > Limits.MAX_FRAME_BYTES) {
       closeForLimit("frameBytes", frameBytes, Limits.MAX_FRAME_BYTES);
@@ -88,7 +88,7 @@ abstract class SocketPeer implements Peer {
     }
     if (!isFlushRequested) {
       isFlushRequested = true;
-      host.requestPeerFlush(this);
+      host.batcher.requestPeerFlush(this);
     }
   }
 
@@ -148,7 +148,7 @@ abstract class SocketPeer implements Peer {
     if (host.getCredentials() == null
         || (identity != null && AccessPolicy.isAllowed(identity.access(), message.getClass()))) {
       host.deliverMessage(this, message);
-      host.flushIfBatchIsFull();
+      host.batcher.flushIfBatchIsFull();
     } else {
       denyMessage(message);
     }
@@ -177,7 +177,7 @@ abstract class SocketPeer implements Peer {
     isFlushRequested = false;
     writeOutput();
     if (isConnected && channel != null) {
-      pacerWindowEndNanos = host.loopPacer.recordWrite(pacerWindowEndNanos);
+      pacerWindowEndNanos = host.batcher.loopPacer.recordWrite(pacerWindowEndNanos);
       channel.flush();
       mayHaveUnsentBytes = getUnsentBytes() > 0;
     }

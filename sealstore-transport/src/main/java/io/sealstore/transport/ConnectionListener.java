@@ -1,0 +1,55 @@
+package io.sealstore.transport;
+
+import io.netty.channel.Channel;
+import io.sealstore.transport.security.Credentials;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
+
+/** Accepts a host's inbound connections, up to a limit. */
+final class ConnectionListener {
+  private final NetworkHost host;
+  private volatile @Nullable Channel listenerChannel;
+  private @Nullable TlsAcceptor tlsAcceptor;
+
+  ConnectionListener(NetworkHost host) {
+    this.host = host;
+  }
+
+  /** Blocks, so this is the only method that does not run on the event loop. */
+  InetSocketAddress bindAddress(InetSocketAddress address, long maxConnectionCount)
+      throws IOException {
+    Credentials credentials = host.getCredentials();
+    if (credentials != null) {
+      host.execute(() -> tlsAcceptor = new TlsAcceptor(host, credentials));
+    }
+    Channel boundChannel =
+        Sockets.openListener(
+            host.getEventLoop(), address, channel -> acceptChannel(channel, maxConnectionCount));
+    listenerChannel = boundChannel;
+    return (InetSocketAddress) boundChannel.localAddress();
+  }
+
+  /** Stops accepting. Accepted connections stay open. */
+  void close() {
+    Channel boundChannel = listenerChannel;
+    if (boundChannel != null) {
+      var unused = boundChannel.close();
+    }
+  }
+
+  private void acceptChannel(Channel channel, long maxConnectionCount) {
+    if (!host.isRunning() || host.inboundPeers.getCount() >= maxConnectionCount) {
+      host.counters.refusedConnections.increment();
+      var unused = channel.close();
+      return;
+    }
+    var peer = new InboundPeer(host, channel.remoteAddress());
+    host.inboundPeers.addPeer(peer);
+    if (tlsAcceptor == null) {
+      peer.attachChannel(channel);
+    } else {
+      tlsAcceptor.addConnection(peer, channel);
+    }
+  }
+}
