@@ -5,7 +5,8 @@ import java.util.List;
 import java.util.Locale;
 
 /**
- * The result of a run. A transaction that was never answered has a latency of one hour.
+ * The result of a run. A transaction that was refused or never answered has a latency of one hour,
+ * so that JSON holds a number above every limit. Text shows such a percentile as unbounded.
  *
  * @param readToCommitMillis the mean time from a hot transaction's last read to its acknowledgement
  * @param connectMillis the time until all clients, connecting at once, had read a record
@@ -71,13 +72,21 @@ public record BenchReport(
       return String.format(Locale.ROOT, "%,9d commits/s   ", commitCount)
           + (rejectionCount == 0
               ? String.format(
-                  Locale.ROOT, "cold p99 %6.1f ms   hot p99 %6.1f ms", coldP99Millis, hotP99Millis)
+                  Locale.ROOT,
+                  "cold p99 %6s ms   hot p99 %6s ms",
+                  formatNumber(coldP99Millis),
+                  formatNumber(hotP99Millis))
               : String.format(
                   Locale.ROOT,
                   "p99 %6.1f ms   %,9d rejections/s   p99 %6.1f ms",
                   commitP99Millis,
                   rejectionCount,
                   rejectionP99Millis));
+    }
+
+    /** Scripts parse the progress lines, so each latency stays a number that its unit follows. */
+    private static String formatNumber(double millis) {
+      return isUnbounded(millis) ? "inf" : String.format(Locale.ROOT, "%.1f", millis);
     }
   }
 
@@ -88,9 +97,9 @@ public record BenchReport(
         """
         commits        %,d/s for %.0f s (%s, %,d clients on %,d connections, scale %s)
         others         %,d declines/s, %,d conflicts/s, %,d rejections/s, %,d timeouts, %,d unknown
-        latency        cold p50 %.1f ms, cold p99 %.1f ms, hot p99 %.1f ms, p99.9 %.1f ms
+        latency        cold p50 %s, cold p99 %s, hot p99 %s, p99.9 %s
         hot            %,d commits/s, %.2f ms from read to commit
-        read-only      %,d/s, p99 %.1f ms
+        read-only      %,d/s, p99 %s
         progress       connected in %,d ms, longest gap %,d ms, at least %,d commits per client
         per commit     %.3f log records, %.1f us of server CPU
         audit          %s\
@@ -106,19 +115,28 @@ public record BenchReport(
         rejectionsPerSecond,
         timeoutCount,
         unknownOutcomeCount,
-        coldP50Millis,
-        coldP99Millis,
-        hotP99Millis,
-        p999Millis,
+        formatLatency(coldP50Millis),
+        formatLatency(coldP99Millis),
+        formatLatency(hotP99Millis),
+        formatLatency(p999Millis),
         hotCommitsPerSecond,
         readToCommitMillis,
         readOnlyPerSecond,
-        readOnlyP99Millis,
+        formatLatency(readOnlyP99Millis),
         connectMillis,
         maxCommitGapMillis,
         minCommitsPerClient,
         logRecordsPerCommit,
         serverCpuMicrosPerCommit,
         auditPassed ? "passed" : "FAILED\n  " + String.join("\n  ", violations));
+  }
+
+  /** Returns whether a percentile of {@code millis} falls among the unanswered transactions. */
+  public static boolean isUnbounded(double millis) {
+    return millis * 1000 >= Statistics.INFINITE_MICROS;
+  }
+
+  private static String formatLatency(double millis) {
+    return isUnbounded(millis) ? "unbounded" : String.format(Locale.ROOT, "%.1f ms", millis);
   }
 }

@@ -15,7 +15,7 @@ import org.HdrHistogram.Histogram;
 /** The results and latencies of the transactions that ended in one interval. */
 final class Statistics {
   /** The latency of a transaction that was never answered. */
-  private static final long INFINITE_MICROS = HOURS.toMicros(1);
+  static final long INFINITE_MICROS = HOURS.toMicros(1);
 
   private static final int SIGNIFICANT_DIGITS = 2;
 

@@ -1,5 +1,6 @@
 package io.sealstore.peers;
 
+import io.sealstore.bench.BenchReport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -68,17 +69,23 @@ public final class ComparisonTable {
     Run median = getMedian(descendingRuns);
     return String.format(
         Locale.ROOT,
-        "| %-21s | %,7d | %,16d | %,7d | %,7d | %11.1f | %10.1f | %20.1f | %11.1f | %-6s |\n",
+        "| %-21s | %,7d | %,16d | %,7d | %,7d | %11s | %10s | %20.1f | %11.1f | %-6s |\n",
         median.store(),
         median.report().clientCount(),
         median.getRate(),
         descendingRuns.getFirst().getRate(),
         descendingRuns.getLast().getRate(),
-        median.report().coldP99Millis(),
-        median.report().hotP99Millis(),
+        formatLatency(median.report().coldP99Millis()),
+        formatLatency(median.report().hotP99Millis()),
         median.report().serverCpuMicrosPerCommit(),
         descendingRuns.stream().mapToDouble(Run::stealPercent).max().orElseThrow(),
         descendingRuns.stream().allMatch(run -> run.report().auditPassed()) ? "passed" : "FAILED");
+  }
+
+  private static String formatLatency(double millis) {
+    return BenchReport.isUnbounded(millis)
+        ? "unbounded"
+        : String.format(Locale.ROOT, "%.1f", millis);
   }
 
   private static String formatRatio(Run ownRun, Run peerRun) {
