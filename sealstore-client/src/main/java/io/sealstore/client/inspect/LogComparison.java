@@ -1,6 +1,7 @@
 package io.sealstore.client.inspect;
 
 import io.sealstore.client.inspect.LogVerification.NodeResult;
+import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Segment;
 import io.sealstore.protocol.transaction.ReplayedOffset;
@@ -96,7 +97,7 @@ final class LogComparison {
       addDifference("offset=" + offset + " is a released entry that no storage node has");
     } else if (!copies.values().stream().allMatch(copy -> Arrays.equals(copy, firstCopy))) {
       Map<String, String> digests = new TreeMap<>();
-      copies.forEach((nodeId, copy) -> digests.put(nodeId, LogInspector.computeDigest(copy)));
+      copies.forEach((nodeId, copy) -> digests.put(nodeId, Entries.computeDigest(copy)));
       addDifference("offset=" + offset + " holds different entries: " + digests);
     }
   }

@@ -10,11 +10,8 @@ import io.sealstore.protocol.message.AdminMessage.HotKeysRequest;
 import io.sealstore.protocol.message.AdminMessage.KeyLookupReply;
 import io.sealstore.protocol.message.AdminMessage.KeyLookupRequest;
 import java.io.IOException;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -98,14 +95,6 @@ public final class LogInspector implements AutoCloseable {
   @Override
   public void close() {
     queries.close();
-  }
-
-  static String computeDigest(byte[] entry) {
-    try {
-      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(entry));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("every Java platform has SHA-256", e);
-    }
   }
 
   private static void checkCount(int count, int maximum) {

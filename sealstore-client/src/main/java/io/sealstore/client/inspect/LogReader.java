@@ -5,6 +5,7 @@ import io.sealstore.client.inspect.LogEntry.LogRecord;
 import io.sealstore.client.internal.PrintableIds;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.message.AdminMessage.EntryHeaderReply;
 import io.sealstore.protocol.message.AdminMessage.EntryHeaderReply.RecordId;
 import io.sealstore.protocol.message.AdminMessage.EntryHeaderRequest;
@@ -85,7 +86,7 @@ final class LogReader {
             .readCopies(nodeId, pending)
             .forEach((offset, copy) -> {
               if (copy.length > 0) {
-                digests.put(offset, LogInspector.computeDigest(copy));
+                digests.put(offset, Entries.computeDigest(copy));
               }
             });
       } catch (IOException e) {

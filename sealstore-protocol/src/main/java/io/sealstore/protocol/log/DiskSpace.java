@@ -9,4 +9,10 @@ package io.sealstore.protocol.log;
  */
 public record DiskSpace(long fileSystemId, long storedBytes, long capacityBytes) {
   public static final DiskSpace UNKNOWN = new DiskSpace(0, 0, 0);
+
+  /** Covers the framing of chunks, an error of the estimate, and the commits in flight. */
+  public static final double CHECKPOINT_RESERVE_FACTOR = 1.2;
+
+  /** The least share of a node's space that is reserved, also while no reader reports a size. */
+  public static final double MIN_RESERVE_SHARE = 0.2;
 }

@@ -2,6 +2,9 @@ package io.sealstore.protocol.log;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
 
 /**
  * The format of a log entry, as far as the log layer knows it: a header section that every reader
@@ -77,5 +80,14 @@ public final class Entries {
   /** Returns a little-endian buffer over {@code bytes}. */
   public static ByteBuffer wrap(byte[] bytes) {
     return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  /** Returns the SHA-256 of {@code entry} in hexadecimal. */
+  public static String computeDigest(byte[] entry) {
+    try {
+      return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(entry));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every Java platform has SHA-256", e);
+    }
   }
 }

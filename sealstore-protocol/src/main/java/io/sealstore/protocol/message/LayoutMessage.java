@@ -2,6 +2,7 @@ package io.sealstore.protocol.message;
 
 import io.sealstore.protocol.log.Ballot;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
+import io.sealstore.protocol.log.DiskSpace;
 import io.sealstore.protocol.log.Health;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
@@ -163,6 +164,14 @@ public sealed interface LayoutMessage extends Message {
     /** Returns whether less than {@code share} of the capacity is left. */
     public boolean hasHeadroomBelow(double share) {
       return headroomBytes < share * capacityBytes;
+    }
+
+    /** Returns how much the log can grow by chunks, which may also use the reserve. */
+    public double estimateFreeBytes() {
+      double minReserveBytes =
+          capacityBytes * DiskSpace.MIN_RESERVE_SHARE / (1 - DiskSpace.MIN_RESERVE_SHARE);
+      return headroomBytes
+          + Math.max(DiskSpace.CHECKPOINT_RESERVE_FACTOR * checkpointBytes, minReserveBytes);
     }
   }
 }

@@ -34,6 +34,7 @@ final class CheckpointPacer {
   private final CheckpointSettings settings;
   private final CheckpointWriter writer;
   private final int minChunkBytes;
+  private final boolean hasFixedChunks;
 
   private long creditedNanos;
   private long creditedLogBytes;
@@ -41,7 +42,10 @@ final class CheckpointPacer {
   private int maxCreditChunks = MAX_CREDIT_CHUNKS;
   private int maxPendingChunks = MAX_THROTTLED_PENDING_CHUNKS;
 
-  CheckpointPacer(CheckpointSettings settings, CheckpointWriter writer, long nowNanos) {
+  /** With {@code hasFixedChunks}, the pace has no effect on where chunks end. */
+  CheckpointPacer(
+      CheckpointSettings settings, CheckpointWriter writer, boolean hasFixedChunks, long nowNanos) {
+    this.hasFixedChunks = hasFixedChunks;
     this.settings = settings;
     this.writer = writer;
     this.minChunkBytes =
@@ -84,7 +88,8 @@ final class CheckpointPacer {
     }
     for (int count = 0; count < maxCreditChunks && canWriteChunk(); count++) {
       long writtenBytes = writer.getWrittenBytes();
-      writer.writeChunk((int) Math.min(creditBytes, settings.chunkBytes()));
+      int earnedBytes = (int) Math.min(creditBytes, settings.chunkBytes());
+      writer.writeChunk(hasFixedChunks ? settings.chunkBytes() : earnedBytes);
       creditBytes -= writer.getWrittenBytes() - writtenBytes;
     }
   }

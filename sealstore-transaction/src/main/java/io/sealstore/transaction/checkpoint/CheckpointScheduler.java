@@ -6,6 +6,7 @@ import io.sealstore.log.NodeContext;
 import io.sealstore.log.NodeHealth;
 import io.sealstore.log.OnDemandTimer;
 import io.sealstore.log.client.DiskPressureTracker;
+import io.sealstore.log.client.EntryFetcher;
 import io.sealstore.log.client.LogTailer;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
@@ -14,6 +15,7 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkHeader;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ManifestHeader;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,8 @@ final class CheckpointScheduler {
   private final DiskPressureTracker diskPressure;
   private final StateAuditor auditor;
   private final ConfirmingAppender appender;
+  private final ReusableChunks reusableChunks;
+  private final FullDiskPolicy fullDiskPolicy;
   private final SizeEstimator sizeEstimator = new SizeEstimator();
   private final int shardCount;
   private final int replicaIndex;
@@ -43,10 +47,17 @@ final class CheckpointScheduler {
   private final Metrics.Counter startCounter;
   private final Metrics.Counter takeoverCounter;
   private final Metrics.Counter abandonCounter;
+  private final Metrics.Counter restartCounter;
   private final Metrics.Counter writtenBytesCounter;
   private @Nullable CheckpointWriter writer;
 
   private @Nullable CheckpointPacer pacer;
+
+  /** Whether the writer builds the same chunks as any other with its start. */
+  private boolean isReproducible;
+
+  /** Whether the full disks still receive commits in flight, after which a checkpoint starts. */
+  private boolean isDraining;
 
   /** The start of the checkpoint that the writer replaces. */
   private long replacedStartOffset;
@@ -74,6 +85,7 @@ final class CheckpointScheduler {
       CheckpointSettings settings,
       BucketRange buckets,
       CheckpointCatalog catalog,
+      EntryFetcher fetcher,
       LogTailer tailer,
       DiskPressureTracker diskPressure,
       StateAuditor auditor) {
@@ -86,6 +98,8 @@ final class CheckpointScheduler {
     this.diskPressure = diskPressure;
     this.auditor = auditor;
     this.appender = new ConfirmingAppender(context);
+    this.reusableChunks = new ReusableChunks(context, fetcher, settings.chunkBytes());
+    this.fullDiskPolicy = new FullDiskPolicy(diskPressure);
     this.shardCount = context.topology().shardCount();
     this.replicaIndex = findReplicaIndex(context.topology(), environment.getSelf().nodeId());
     this.stepTimer = new OnDemandTimer(environment, this::runStep);
@@ -95,6 +109,8 @@ final class CheckpointScheduler {
         metrics.getCounter("checkpoint_takeovers", "Checkpoints started for another replica");
     this.abandonCounter =
         metrics.getCounter("checkpoint_abandons", "Checkpoints given up before their manifest");
+    this.restartCounter =
+        metrics.getCounter("checkpoint_restarts", "Checkpoints started again on full disks");
     this.writtenBytesCounter = metrics.getCounter("checkpoint_written_bytes", "Size of chunks");
     metrics.setGauge(
         "checkpoint_interval_bytes",
@@ -119,11 +135,12 @@ final class CheckpointScheduler {
     resetTurn();
     turnNanos += settings.takeoverDelayNanos();
     sizeEstimator.recordChunk(header.startOffset(), health.checkpointBytes);
+    reusableChunks.addChunk(epoch, offset, header.startOffset());
     if (!isOwnChunk) {
       otherChunkCount = header.startOffset() == otherStartOffset ? otherChunkCount + 1 : 1;
       otherStartOffset = header.startOffset();
       // The disks reserve space for one checkpoint, not two.
-      if (writer != null && !isOverdue && otherChunkCount > writer.getReleasedChunkCount()) {
+      if (writer != null && !isOverdue && isSuperseded(writer)) {
         stopWriting();
       }
     }
@@ -153,7 +170,13 @@ final class CheckpointScheduler {
     long growthBytes = state.replayer().getLogBytes() - last.header().startLogBytes();
     health.checkpointBytes = state.estimateBytes();
     cycle = createCycle(diskPressure.getBudget().capacityBytes());
-    isOverdue = growthBytes >= (3 + replicaIndex) * createCycle(Long.MAX_VALUE).intervalBytes();
+    isOverdue =
+        !diskPressure.isFull()
+            && growthBytes >= (3 + replicaIndex) * createCycle(Long.MAX_VALUE).intervalBytes();
+    long batchOffset = state.replayer().getBatchOffset();
+    // The tables in a checkpoint must be those of its start (rule 11).
+    reusableChunks.discardStartsBelow(Math.max(batchOffset, last.getStartOffset() + 1));
+    checkFullDisks(batchOffset);
     int shard = BucketRange.getShard(buckets.from(), shardCount);
     long[] startLogBytesByShard = catalog.listStartLogBytes(shardCount);
     if (!isTrimPending) {
@@ -173,6 +196,8 @@ final class CheckpointScheduler {
     if (!isRequested && !isDue) {
       stopWriting();
       resetTurn();
+    } else if (isDraining) {
+      resetTurn();
     } else if (writer == null && tailer.getLag() <= MAX_LAG && isTurn()) {
       startWriting(state);
     }
@@ -186,8 +211,29 @@ final class CheckpointScheduler {
     if (writer != null) {
       abandonCounter.add(catalog.getReplayOffset(buckets) == writer.getStartOffset() + 1 ? 0 : 1);
       appender.cancelAppends();
+      reusableChunks.discardDigests();
       writer = null;
       pacer = null;
+    }
+  }
+
+  /** Of two writers that build the same chunks, both may stop, because either can continue. */
+  private boolean isSuperseded(CheckpointWriter current) {
+    return otherChunkCount > current.getReleasedChunkCount()
+        || (isReproducible && otherStartOffset == current.getStartOffset());
+  }
+
+  private void checkFullDisks(long batchOffset) {
+    isDraining = fullDiskPolicy.updateDraining(environment.getNanoTime(), batchOffset);
+    isReproducible &= writer != null && batchOffset <= writer.getStartOffset();
+    if (writer == null || isReproducible || isDraining || !diskPressure.isFull()) {
+      return;
+    }
+    double remainingBytes = writer.getRemainingShare() * writer.getEstimatedBytes();
+    if (fullDiskPolicy.shouldRestart(
+        getCheckpointBytes(), CheckpointCycle.countWriters(shardCount) * remainingBytes)) {
+      restartCounter.increment();
+      stopWriting();
     }
   }
 
@@ -225,15 +271,18 @@ final class CheckpointScheduler {
   }
 
   private void startWriting(CheckpointedState state) {
+    OptionalLong resumedStartOffset = reusableChunks.startLoading(getAppliedOffset());
+    isReproducible = resumedStartOffset.isPresent() || diskPressure.isFull();
     writer =
         new CheckpointWriter(
             appender,
             auditor,
+            reusableChunks,
             buckets,
-            getAppliedOffset(),
+            resumedStartOffset.orElse(getAppliedOffset()),
             state,
             sizeEstimator.correctEstimate(state.estimateBytes()));
-    pacer = new CheckpointPacer(settings, writer, environment.getNanoTime());
+    pacer = new CheckpointPacer(settings, writer, isReproducible, environment.getNanoTime());
     replacedStartOffset = catalog.getOldestCheckpoint(buckets).getStartOffset();
     startCounter.increment();
     takeoverCounter.add(replicaIndex > 0 ? 1 : 0);
@@ -245,13 +294,13 @@ final class CheckpointScheduler {
     if (current == null || pacer == null) {
       return;
     }
-    if (current.hasMoreChunks()) {
-      long writtenBytes = current.getWrittenBytes();
+    if (!current.hasMoreChunks()) {
+      current.continueCompletion();
+    } else if (!reusableChunks.isLoading() && (isReproducible || !isDraining)) {
+      long appendedBytes = current.getAppendedBytes();
       pacer.addCredit(environment.getNanoTime(), cycle.windowBytes(), spaceSpeedup);
       pacer.writeChunks(isRequested);
-      writtenBytesCounter.add(current.getWrittenBytes() - writtenBytes);
-    } else {
-      current.continueCompletion();
+      writtenBytesCounter.add(current.getAppendedBytes() - appendedBytes);
     }
     stepTimer.arm(STEP_INTERVAL_NANOS);
   }

@@ -18,7 +18,7 @@ final class CheckpointWriter {
 
   private final ConfirmingAppender appender;
   private final StateAuditor auditor;
-
+  private final ReusableChunks reusableChunks;
   private final ChunkHeader header;
   private final Replayer replayer;
   private final long startLogBytes;
@@ -29,21 +29,23 @@ final class CheckpointWriter {
   private final LongArrayList chunkOffsets = new LongArrayList();
   private int tableChunkCount;
   private long writtenBytes;
+  private long reusedBytes;
   private boolean isAuditStarted;
   private boolean isConfirmed;
   private boolean isManifestAppended;
 
-  /** {@code state} must have applied the log exactly through {@code startOffset}. */
+  /** {@code state} must have applied every batch through {@code startOffset}, and no later one. */
   CheckpointWriter(
       ConfirmingAppender appender,
       StateAuditor auditor,
+      ReusableChunks reusableChunks,
       BucketRange buckets,
       long startOffset,
       CheckpointedState state,
       long estimatedBytes) {
     this.appender = appender;
     this.auditor = auditor;
-
+    this.reusableChunks = reusableChunks;
     this.header = new ChunkHeader(buckets, startOffset);
     this.replayer = state.replayer();
     this.startLogBytes = replayer.getLogBytes();
@@ -72,6 +74,10 @@ final class CheckpointWriter {
 
   long getWrittenBytes() {
     return writtenBytes;
+  }
+
+  long getAppendedBytes() {
+    return writtenBytes - reusedBytes;
   }
 
   int getReleasedChunkCount() {
@@ -123,9 +129,16 @@ final class CheckpointWriter {
 
   private void appendChunk(byte[] chunk) {
     int index = chunkOffsets.size();
+    writtenBytes += chunk.length;
+    ReusableChunks.ChunkPosition position = reusableChunks.takeEqualChunk(chunk);
+    if (position != null) {
+      reusedBytes += chunk.length;
+      chunkEpochs.addLong(position.epoch());
+      chunkOffsets.addLong(position.offset());
+      return;
+    }
     chunkEpochs.addLong(0);
     chunkOffsets.addLong(0);
-    writtenBytes += chunk.length;
     appender.startAppend(
         chunk,
         (epoch, offset) -> {

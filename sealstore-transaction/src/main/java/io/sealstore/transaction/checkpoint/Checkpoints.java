@@ -68,7 +68,8 @@ public final class Checkpoints {
             context, fetcher, settings.chunkBytes(), this::finishRestore, this::abortRestore);
     var diskPressure = new DiskPressureTracker(context.environment());
     this.scheduler =
-        new CheckpointScheduler(context, settings, buckets, catalog, tailer, diskPressure, auditor);
+        new CheckpointScheduler(
+            context, settings, buckets, catalog, fetcher, tailer, diskPressure, auditor);
     this.trimmer = new LogTrimmer(context, settings, buckets, catalog, releases, diskPressure);
     this.requests = new CheckpointRequests(context);
     Metrics metrics = context.environment().getMetrics();

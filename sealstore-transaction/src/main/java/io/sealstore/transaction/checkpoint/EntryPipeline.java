@@ -105,7 +105,7 @@ final class EntryPipeline implements EntrySource {
     deliveryTimer.arm(0);
   }
 
-  private void cancelReads() {
+  void cancelReads() {
     for (EntryRead read : activeReads) {
       if (read.fetch != null) {
         read.fetch.cancel();

@@ -39,6 +39,7 @@ final class RecordChunks {
   private int fragmentOffset;
   private int lastPrefixOffset;
   private int lastPrefixSize;
+  private boolean isChunkIncomplete;
   private boolean hasMoreRecords = true;
 
   RecordChunks(VerifyingCursor cursor) {
@@ -78,13 +79,20 @@ final class RecordChunks {
     return cursor.matchesDigest();
   }
 
-  /** Returns the fragments of the next chunk, possibly none, in a buffer that is reused. */
+  /**
+   * Returns the fragments of the next chunk in a buffer that is reused, or none if it needs another
+   * call. Its end depends only on the records and the first {@code targetBytes}, not on the store's
+   * history, so replicas build equal chunks.
+   */
   ByteBuffer copyNextRecords(int targetBytes) {
-    chunkBytes = targetBytes;
-    fragments.clear();
-    fragmentBucket = NO_BUCKET;
+    if (!isChunkIncomplete) {
+      chunkBytes = targetBytes;
+      fragments.clear();
+      fragmentBucket = NO_BUCKET;
+    }
     hasMoreRecords = cursor.visitRecords(1 + chunkBytes / BYTES_PER_VISIT, this::addRecord);
-    return fragments.flip();
+    isChunkIncomplete = hasMoreRecords && fragments.position() < chunkBytes;
+    return isChunkIncomplete ? ByteBuffer.allocate(0) : fragments.flip();
   }
 
   private boolean addRecord(

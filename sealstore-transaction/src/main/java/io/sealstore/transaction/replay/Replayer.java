@@ -159,6 +159,11 @@ public final class Replayer {
     return digest;
   }
 
+  /** Returns the offset of the last batch, or 0. */
+  public long getBatchOffset() {
+    return batchOffset;
+  }
+
   /** Returns the total size of all batches so far. It is the same on every shard. */
   public long getLogBytes() {
     return logBytes;

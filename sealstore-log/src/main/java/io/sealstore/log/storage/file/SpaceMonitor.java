@@ -26,12 +26,6 @@ final class SpaceMonitor {
   /** A full disk has space again after each trim or deleted file, and that is not logged. */
   private static final long MIN_RECOVERY_NANOS = SECONDS.toNanos(10);
 
-  /** Covers the framing of chunks, an error of the estimate, and the commits in flight. */
-  private static final double CHECKPOINT_RESERVE_FACTOR = 1.125;
-
-  /** The least share of the node's space that is reserved, also while no reader reports a size. */
-  private static final double MIN_RESERVE_SHARE = 0.2;
-
   private final NodeContext context;
   private final Disk disk;
   private final FileSettings settings;
@@ -171,9 +165,9 @@ final class SpaceMonitor {
 
   /** Leaves room for the checkpoints of all shards, which the next trim may need. */
   private long getRequiredBytes() {
-    double checkpointBytes = CHECKPOINT_RESERVE_FACTOR * reserve.checkpointBytes();
+    double checkpointBytes = DiskSpace.CHECKPOINT_RESERVE_FACTOR * reserve.checkpointBytes();
     return 2 * settings.minFreeBytes()
-        + (long) Math.max(checkpointBytes, MIN_RESERVE_SHARE * getTotalBytes());
+        + (long) Math.max(checkpointBytes, DiskSpace.MIN_RESERVE_SHARE * getTotalBytes());
   }
 
   /** Omits the file that is being written and the next one. */
