@@ -82,8 +82,7 @@ final class LogReader {
       List<ReplayedOffset> pending =
           offsets.stream().filter(offset -> !digests.containsKey(offset.offset())).toList();
       try {
-        queries
-            .readCopies(nodeId, pending)
+        NodeQueries.waitForResult(queries.copyReader.readCopies(nodeId, pending))
             .forEach((offset, copy) -> {
               if (copy.length > 0) {
                 digests.put(offset, Entries.computeDigest(copy));

@@ -20,11 +20,13 @@ final class LogVerifier {
 
   private final NodeQueries queries;
   private final LogComparison comparison;
+  private final CopyPipeline copies;
 
   LogVerifier(NodeQueries queries) throws IOException {
     this.queries = queries;
-    this.comparison =
-        new LogComparison(queries.fetchLayout(), queries.topology.getNodeIds(Role.STORAGE).size());
+    List<String> storageIds = queries.topology.getNodeIds(Role.STORAGE);
+    this.comparison = new LogComparison(queries.fetchLayout(), storageIds.size());
+    this.copies = new CopyPipeline(queries.copyReader, storageIds, comparison);
   }
 
   LogVerification verifyLog() throws IOException {
@@ -33,6 +35,7 @@ final class LogVerifier {
     while (offset < range.endOffset()) {
       offset = verifyPage(offset, (int) Math.min(PAGE_OFFSET_COUNT, range.endOffset() - offset));
     }
+    copies.compareRemainingPages();
     return comparison.createResult(range.trimOffset(), Math.max(offset, range.endOffset()));
   }
 
@@ -40,7 +43,7 @@ final class LogVerifier {
   private long verifyPage(long fromOffset, int count) throws IOException {
     Map<String, ReplayReply> replies =
         queries.sendRequests(
-            listAnsweringNodes(Role.READER),
+            listAnsweringReaders(),
             id -> new ReplayRequest(id, fromOffset, count),
             ReplayReply.class,
             comparison::recordError);
@@ -59,7 +62,7 @@ final class LogVerifier {
     page.forEach(comparison::compareReaders);
     List<ReplayedOffset> offsets = new ArrayList<>();
     page.values().forEach(reports -> offsets.add(reports.values().iterator().next()));
-    compareStorageNodes(offsets);
+    copies.addPage(offsets);
     return page.lastKey() + 1;
   }
 
@@ -75,25 +78,8 @@ final class LogVerifier {
     return endOffset;
   }
 
-  private void compareStorageNodes(List<ReplayedOffset> offsets) {
-    Map<Long, Map<String, byte[]>> copiesByOffset = new TreeMap<>();
-    for (String nodeId : listAnsweringNodes(Role.STORAGE)) {
-      try {
-        queries
-            .readCopies(nodeId, offsets)
-            .forEach((offset, copy) ->
-                copiesByOffset
-                    .computeIfAbsent(offset, unused -> new TreeMap<>())
-                    .put(nodeId, copy));
-      } catch (IOException e) {
-        comparison.recordError(nodeId, String.valueOf(e.getMessage()));
-      }
-    }
-    copiesByOffset.forEach(comparison::compareCopies);
-  }
-
-  private List<String> listAnsweringNodes(Role role) {
-    return queries.topology.getNodeIds(role).stream()
+  private List<String> listAnsweringReaders() {
+    return queries.topology.getNodeIds(Role.READER).stream()
         .filter(id -> !comparison.hasError(id))
         .toList();
   }

@@ -12,12 +12,10 @@ import io.sealstore.protocol.message.AdminMessage.StatusRequest;
 import io.sealstore.protocol.message.LogMessage.ReadEntries;
 import io.sealstore.protocol.message.LogMessage.StoredEntries;
 import io.sealstore.protocol.message.Message;
-import io.sealstore.protocol.transaction.ReplayedOffset;
 import io.sealstore.transport.AdminClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,11 +24,12 @@ import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
 
-/** Blocking requests to individual nodes. */
+/** Requests to individual nodes. */
 final class NodeQueries implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   final Topology topology;
+  final CopyReader copyReader = new CopyReader(this::readEntries);
   private final AdminClient client;
 
   NodeQueries(ClientConfig config) {
@@ -40,8 +39,12 @@ final class NodeQueries implements AutoCloseable {
 
   <R extends Message> R sendRequest(
       String nodeId, LongFunction<Message> requestFactory, Class<R> replyType) throws IOException {
+    return waitForResult(client.sendRequest(nodeId, requestFactory, replyType, TIMEOUT));
+  }
+
+  static <R> R waitForResult(CompletableFuture<R> result) throws IOException {
     try {
-      return client.sendRequest(nodeId, requestFactory, replyType, TIMEOUT).join();
+      return result.join();
     } catch (CompletionException e) {
       throw new IOException(describeFailure(e), e);
     }
@@ -102,38 +105,17 @@ final class NodeQueries implements AutoCloseable {
         .orElseThrow();
   }
 
-  /**
-   * Returns the copy on {@code nodeId} of each entry among {@code offsets} that the node has not
-   * trimmed, or an empty array if it has none.
-   */
-  Map<Long, byte[]> readCopies(String nodeId, List<ReplayedOffset> offsets) throws IOException {
-    Map<Long, byte[]> copies = new HashMap<>();
-    List<ReplayedOffset> pending = offsets.stream().filter(offset -> !offset.isNoOp()).toList();
-    while (!pending.isEmpty()) {
-      long epoch = pending.get(0).epoch();
-      long[] requested =
-          pending.stream()
-              .takeWhile(offset -> offset.epoch() == epoch)
-              .mapToLong(ReplayedOffset::offset)
-              .toArray();
-      StoredEntries reply =
-          sendRequest(
-              nodeId,
-              id -> new ReadEntries(id, epoch, requested, TagRange.ALL),
-              StoredEntries.class);
-      for (int index = 0; index < reply.entries().size(); index++) {
-        if (requested[index] >= reply.trimOffset()) {
-          copies.put(requested[index], reply.entries().get(index));
-        }
-      }
-      pending = pending.subList(reply.entries().size(), pending.size());
-    }
-    return copies;
-  }
-
   @Override
   public void close() {
     client.close();
+  }
+
+  private CompletableFuture<StoredEntries> readEntries(String nodeId, long epoch, long[] offsets) {
+    return client.sendRequest(
+        nodeId,
+        id -> new ReadEntries(id, epoch, offsets, TagRange.ALL),
+        StoredEntries.class,
+        TIMEOUT);
   }
 
   private static String describeFailure(CompletionException failure) {
