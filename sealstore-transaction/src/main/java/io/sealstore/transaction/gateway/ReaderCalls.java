@@ -20,11 +20,17 @@ import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 
 /**
- * The requests in flight to readers. A request moves when a healthier replica exists, or when its
- * reader has discarded the snapshot.
+ * The requests in flight to readers. A request moves to another replica if its reader fails, stays
+ * clearly behind that replica, or refuses it for a reason that need not apply there.
  */
 final class ReaderCalls {
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(3);
+
+  /**
+   * A reader that answers polls has 40 to 60 ms for a request. It still executes a request that has
+   * moved, so moving one that it is about to answer only adds load.
+   */
+  private static final int MIN_WAIT_CHECKS = 3;
 
   private static final class Call {
     final long requestId;
@@ -32,8 +38,9 @@ final class ReaderCalls {
     final BucketRange buckets;
     final Consumer<ClientMessage> onReply;
     RemoteReader reader;
-    List<RemoteReader> readersWithoutSnapshot = List.of();
+    List<RemoteReader> refusingReaders = List.of();
     int checkCount;
+    int checkCountAtMove;
 
     Call(
         long requestId,
@@ -82,7 +89,7 @@ final class ReaderCalls {
     }
   }
 
-  /** Starts at {@code reader}, and moves like any call to a healthier replica of its shard. */
+  /** Starts at {@code reader}, and moves like any call to another replica of its shard. */
   void startCall(
       RemoteReader reader, long requestId, ReaderMessage message, Consumer<ClientMessage> onReply) {
     sendCall(new Call(requestId, message, reader.buckets, onReply, reader));
@@ -104,12 +111,15 @@ final class ReaderCalls {
     if (call == null || !call.reader.peer.equals(sender)) {
       return;
     }
+    // The reader may have stopped serving since its last report.
+    boolean isUnavailable = refusal.reason() == Refusal.Reason.UNAVAILABLE;
+    call.reader.needsPoll |= isUnavailable;
     // A table scan renews its snapshot only on the replica that served its last page.
-    if (refusal.reason() == Refusal.Reason.SNAPSHOT_TOO_OLD) {
-      call.readersWithoutSnapshot = new ArrayList<>(call.readersWithoutSnapshot);
-      call.readersWithoutSnapshot.add(call.reader);
-      RemoteReader other = readers.findReader(call.buckets, call.readersWithoutSnapshot);
-      if (other != null) {
+    if (isUnavailable || refusal.reason() == Refusal.Reason.SNAPSHOT_TOO_OLD) {
+      call.refusingReaders = new ArrayList<>(call.refusingReaders);
+      call.refusingReaders.add(call.reader);
+      RemoteReader other = readers.findReader(call.buckets, call.refusingReaders);
+      if (other != null && (!isUnavailable || other.isResponsive())) {
         moveCall(call, other);
         return;
       }
@@ -121,6 +131,7 @@ final class ReaderCalls {
     moveCount.increment();
     call.reader.callCount--;
     call.reader = reader;
+    call.checkCountAtMove = call.checkCount;
     sendCall(call);
   }
 
@@ -137,13 +148,23 @@ final class ReaderCalls {
       return;
     }
     for (Call call : List.copyOf(calls.values())) {
-      RemoteReader best = readers.findReader(call.buckets, call.readersWithoutSnapshot);
+      RemoteReader best = readers.findReader(call.buckets, call.refusingReaders);
       if (best == null || ++call.checkCount > TIMEOUT_NANOS / ReaderPool.POLL_INTERVAL_NANOS) {
         finishCall(call.requestId, createUnavailableRefusal(call.buckets));
-      } else if (best.isHealthierThan(call.reader) || !call.reader.buckets.contains(call.buckets)) {
+      } else if (isMoveUseful(call, best)) {
         moveCall(call, best);
       }
     }
+  }
+
+  private static boolean isMoveUseful(Call call, RemoteReader best) {
+    if (!call.reader.buckets.contains(call.buckets)) {
+      return true;
+    }
+    return best.isHealthierThan(call.reader)
+        && (!call.reader.isResponsive()
+            || (call.checkCount - call.checkCountAtMove >= MIN_WAIT_CHECKS
+                && best.isClearlyAheadOf(call.reader)));
   }
 
   private static Refusal createUnavailableRefusal(BucketRange buckets) {

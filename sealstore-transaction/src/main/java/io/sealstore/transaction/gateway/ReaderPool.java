@@ -38,6 +38,10 @@ final class ReaderPool {
   private final Environment environment;
   private final List<RemoteReader> readers = new ArrayList<>();
   private final Map<Peer, RemoteReader> readersByPeer = new HashMap<>();
+  private final SnapshotHistory history = new SnapshotHistory();
+
+  /** The readers that refuse puts, so that a commit need not check all readers. */
+  private List<RemoteReader> fullReaders = List.of();
 
   /** Constant during a batch of events, so that its requests share one packet per shard. */
   private @Nullable RemoteReader[] chosenReaders = new RemoteReader[1];
@@ -47,8 +51,6 @@ final class ReaderPool {
 
   private long turn;
   private long newestSnapshot;
-  private long snapshotOnePollAgo;
-  private long snapshotTwoPollsAgo;
 
   ReaderPool(NodeContext context) {
     this.environment = context.environment();
@@ -120,8 +122,9 @@ final class ReaderPool {
 
   /** Returns a reader that has no memory for one of the puts among {@code mutations}, or null. */
   @Nullable RemoteReader findFullReader(List<Mutation> mutations) {
-    for (RemoteReader reader : readers) {
-      if (reader.refusesPuts() && hasPutInto(reader.buckets, mutations)) {
+    for (int index = 0; index < fullReaders.size(); index++) {
+      RemoteReader reader = fullReaders.get(index);
+      if (hasPutInto(reader.buckets, mutations)) {
         return reader;
       }
     }
@@ -130,7 +133,7 @@ final class ReaderPool {
 
   boolean hasReaderForEveryShard() {
     for (RemoteReader reader : chosenReaders) {
-      if (reader == null || reader.getHealth() == Health.SILENT) {
+      if (reader == null || !reader.isResponsive()) {
         return false;
       }
     }
@@ -155,6 +158,7 @@ final class ReaderPool {
       reader.isMemoryFull = progress.isMemoryFull();
       reader.snapshot = progress.snapshot(); // A reader that restores moves backwards.
       recordProgress(sender, progress.snapshot());
+      updateFullReaders();
       if (!progress.buckets().equals(reader.buckets)) {
         reader.buckets = progress.buckets();
         cutShards();
@@ -175,6 +179,10 @@ final class ReaderPool {
       }
     }
     cutShards();
+  }
+
+  private void updateFullReaders() {
+    fullReaders = readers.stream().filter(RemoteReader::refusesPuts).toList();
   }
 
   private void cutShards() {
@@ -236,16 +244,13 @@ final class ReaderPool {
 
   private void checkReaders() {
     for (RemoteReader reader : readers) {
-      // Without a new report, an old snapshot shows only that the reader was not asked.
-      reader.isLagging =
-          reader.snapshot < snapshotTwoPollsAgo && (reader.hasNewReport || reader.isLagging);
-      reader.hasNewReport = false;
+      reader.updateLag(history);
     }
-    snapshotTwoPollsAgo = snapshotOnePollAgo;
-    snapshotOnePollAgo = newestSnapshot;
+    history.addSnapshot(newestSnapshot);
     // The sort is stable, so the sources change only when a healthier reader exists.
     readers.sort(Comparator.comparing(RemoteReader::getHealth));
     pollReaders();
+    updateFullReaders();
     chooseReaders();
   }
 
@@ -262,11 +267,11 @@ final class ReaderPool {
       boolean isSource = index < VERDICT_SOURCE_COUNT;
       if (isSource
           || reader.sendsVerdicts
-          || reader.isNew
-          || reader.isSuspect(snapshotTwoPollsAgo)
+          || reader.needsPoll
+          || reader.isSuspect(history.getSnapshot(1))
           || index == turn % readers.size()
           || (unhealthyCount > 0 && index == readers.size() - 1 - turn % unhealthyCount)) {
-        reader.isNew = false;
+        reader.needsPoll = false;
         reader.sendsVerdicts = isSource;
         reader.unansweredPollCount++;
         reader.peer.send(new PollReader(environment.getSelf().incarnation(), isSource));

@@ -11,11 +11,15 @@ final class RemoteReader {
   enum Health {
     CURRENT,
     LAGGING,
+    FAR_BEHIND,
     SILENT,
     DOWN
   }
 
   private static final int MAX_UNANSWERED_POLLS = 2;
+
+  /** A smaller difference in progress can be due to the age of a report. */
+  private static final int MIN_LAG_POLLS = 2;
 
   /** Long enough that a busy reader is still protected, while a dead one stops blocking puts. */
   private static final int MEMORY_REPORT_EXPIRY_POLLS = 250;
@@ -24,13 +28,13 @@ final class RemoteReader {
   final Peer peer;
   BucketRange buckets = BucketRange.NONE;
   long snapshot;
-  boolean isNew = true;
+  boolean needsPoll = true;
   boolean isServing;
-  boolean isLagging;
   boolean isMemoryFull;
   boolean sendsVerdicts;
   boolean hasNewReport;
   int unansweredPollCount;
+  int lagPollCount;
   int callCount;
 
   RemoteReader(String nodeId, Peer peer) {
@@ -45,7 +49,29 @@ final class RemoteReader {
     if (unansweredPollCount > MAX_UNANSWERED_POLLS) {
       return Health.SILENT;
     }
-    return isLagging ? Health.LAGGING : Health.CURRENT;
+    if (lagPollCount < MIN_LAG_POLLS) {
+      return Health.CURRENT;
+    }
+    return lagPollCount < SnapshotHistory.MAX_LAG_POLLS ? Health.LAGGING : Health.FAR_BEHIND;
+  }
+
+  /** Returns whether this reader serves and answers polls. */
+  boolean isResponsive() {
+    return isServing && unansweredPollCount <= MAX_UNANSWERED_POLLS;
+  }
+
+  /**
+   * Without a new report, an old snapshot shows only that the reader was not asked. A silent reader
+   * was asked, and its lag must be known before its first reply makes it eligible for reads.
+   */
+  void updateLag(SnapshotHistory history) {
+    int pollCount = history.countLagPolls(snapshot);
+    lagPollCount = hasNewReport || !isResponsive() ? pollCount : Math.min(lagPollCount, pollCount);
+    hasNewReport = false;
+  }
+
+  boolean isClearlyAheadOf(RemoteReader other) {
+    return lagPollCount + MIN_LAG_POLLS <= other.lagPollCount;
   }
 
   /**
