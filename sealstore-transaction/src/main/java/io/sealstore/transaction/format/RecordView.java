@@ -109,6 +109,10 @@ public final class RecordView {
     return counterUpdates;
   }
 
+  public boolean hasKeyReads() {
+    return readStart != readEnd;
+  }
+
   public boolean hasCounterUpdates() {
     return flags != 0 && !counterUpdates.isEmpty();
   }

@@ -1,5 +1,6 @@
 package io.sealstore.transaction.replay;
 
+import io.sealstore.Position;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.Verdict;
@@ -20,16 +21,15 @@ final class ClientTable {
   private static final long SLOT_MULTIPLIER = 0xD6E8FEB86659FD93L;
 
   private final Generations<HashGeneration> rows;
-
-  /** Keeps the JIT compiler from eliminating the loads of {@link #prefetchRows}. */
-  @SuppressWarnings("UnusedVariable")
-  private long prefetchSum;
+  private final BatchSearch olderSequences;
+  private final long[] sectionKeys = new long[Position.MAX_RECORDS_PER_ENTRY];
 
   ClientTable(ReplayFormat format) {
     this.rows =
         new Generations<>(
             format.generationCount(),
             () -> new HashGeneration(ROW_WIDTH, format.clientsPerGeneration()));
+    this.olderSequences = new BatchSearch(rows, SEQUENCE_COLUMN);
   }
 
   /** Returns the generations, for checkpoints. */
@@ -37,41 +37,42 @@ final class ClientTable {
     return rows;
   }
 
-  /** Loads the rows of a whole section first, so that their cache misses overlap. */
-  void prefetchRows(ConflictSection section) {
-    HashGeneration newest = rows.getNewest();
-    if (newest != null) {
-      long sum = 0;
-      for (int index = 0; index < section.getRecordCount(); index++) {
-        RecordView record = section.getRecord(index);
-        sum += newest.loadHead(getKey(record.getClientId(), record.getSlot()));
-      }
-      for (int index = 0; index < section.getRecordCount(); index++) {
-        RecordView record = section.getRecord(index);
-        sum += newest.loadRow(getKey(record.getClientId(), record.getSlot()));
-      }
-      prefetchSum = sum;
+  /** Looks up the slots of a whole section, before any of its records is decided. */
+  void searchSection(ConflictSection section) {
+    long lowestOriginPosition = Long.MAX_VALUE;
+    for (int index = 0; index < section.getRecordCount(); index++) {
+      RecordView record = section.getRecord(index);
+      sectionKeys[index] = getKey(record.getClientId(), record.getSlot());
+      lowestOriginPosition = Math.min(lowestOriginPosition, record.getOriginPosition());
     }
+    olderSequences.searchKeys(sectionKeys, section.getRecordCount(), lowestOriginPosition);
   }
 
   /**
    * Returns null if {@code record}, at {@code position}, is certainly the first copy. Otherwise it
    * must have no effect, and the result is the first copy's outcome or {@code UNKNOWN}.
+   *
+   * @param index the index of {@code record} in the last {@linkplain #searchSection section}
    */
-  @Nullable Outcome findEarlierOutcome(RecordView record, long position) {
+  @Nullable Outcome findEarlierOutcome(RecordView record, int index, long position) {
     long originPosition = record.getOriginPosition();
     // A later copy would skip the row of a copy at or below the origin position, so such a copy
     // cannot decide anything.
     if (originPosition >= position) {
       return createUnknownOutcome(position);
     }
-    long key = getKey(record.getClientId(), record.getSlot());
+    long key = sectionKeys[index];
     HashGeneration generation = rows.getNewest();
     int row =
         generation == null || generation.highestPosition <= originPosition
             ? HashGeneration.NO_ROW
             : generation.findRow(key);
     if (row == HashGeneration.NO_ROW && originPosition < rows.getOlderPosition()) {
+      if (olderSequences.getMaxValue(index) < record.getSequence()
+          && olderSequences.coversRowsAbove(originPosition)
+          && originPosition >= rows.getEvictedPosition()) {
+        return null;
+      }
       generation = findGeneration(key, originPosition);
       row = generation == null ? HashGeneration.NO_ROW : generation.findRow(key);
     }

@@ -68,7 +68,7 @@ public final class ConflictFilter implements GrantFilter {
       malformedInputCounter.increment();
       return new Decision(true, FilterFormat.encodeOutput(List.of()));
     }
-    writes.prefetchRows(section);
+    writes.searchSection(section);
     reservations.removeExpiredReservations();
     if (offset != lastOffset
         || nextIndex + section.getRecordCount() > Position.MAX_RECORDS_PER_ENTRY) {
@@ -144,13 +144,7 @@ public final class ConflictFilter implements GrantFilter {
 
   private @Nullable Outcome findConflict(
       ConflictTable table, ConflictSection section, RecordView record) {
-    Outcome outcome =
-        table.findConflict(
-            record.getSnapshot(),
-            section.getHashes(),
-            record.getReadStart(),
-            record.getReadEnd(),
-            record.getRanges());
+    Outcome outcome = table.findConflict(section, record);
     return outcome == null || outcome.verdict() != Verdict.CONFLICT || isHole(outcome.position())
         ? null
         : outcome;

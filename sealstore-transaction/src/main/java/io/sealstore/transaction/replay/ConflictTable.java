@@ -19,6 +19,7 @@ final class ConflictTable {
   private static final byte[] EMPTY_SORT_KEY = {};
 
   private final Generations<HashGeneration> writes;
+  private final BatchSearch olderWrites;
 
   /** Holds no empty sort keys: a partition has only one, which {@link #writes} finds. */
   private final Generations<SortKeyGeneration> sortKeys;
@@ -26,14 +27,11 @@ final class ConflictTable {
   private final int maxRangeSteps;
   private int remainingRangeSteps;
 
-  /** Keeps the JIT compiler from eliminating the loads of {@link #prefetchRows}. */
-  @SuppressWarnings("UnusedVariable")
-  private long prefetchSum;
-
   ConflictTable(ReplayFormat format, int generationCount) {
     this.writes =
         new Generations<>(
             generationCount, () -> new HashGeneration(ROW_WIDTH, format.writesPerGeneration()));
+    this.olderWrites = new BatchSearch(writes, POSITION_COLUMN);
     this.sortKeys =
         new Generations<>(
             generationCount, () -> new SortKeyGeneration(format.sortKeyBytesPerGeneration()));
@@ -45,23 +43,42 @@ final class ConflictTable {
     return List.of(writes, sortKeys);
   }
 
-  /** Loads the rows of a whole section first, so that their cache misses overlap. */
-  void prefetchRows(ConflictSection section) {
-    HashGeneration newest = writes.getNewest();
-    if (newest != null) {
-      long[] hashes = section.getHashes();
-      int sum = 0;
-      for (int index = 0; index < section.getHashCount(); index++) {
-        sum += newest.loadHead(hashes[index]);
+  /** Looks up the keys of a whole section. A table that does so must do it for every section. */
+  void searchSection(ConflictSection section) {
+    long lowestSnapshot = Long.MAX_VALUE;
+    for (int index = 0; index < section.getRecordCount(); index++) {
+      RecordView record = section.getRecord(index);
+      if (record.hasKeyReads()) {
+        lowestSnapshot = Math.min(lowestSnapshot, record.getSnapshot());
       }
-      prefetchSum = sum;
     }
+    olderWrites.searchKeys(section.getHashes(), section.getHashCount(), lowestSnapshot);
   }
 
   /** Returns whether writes that these reads may conflict with have been evicted. */
   boolean isSnapshotTooOld(long snapshot, boolean hasKeyReads, boolean hasRangeReads) {
     return ((hasKeyReads || hasRangeReads) && snapshot < writes.getEvictedPosition())
         || (hasRangeReads && snapshot < sortKeys.getEvictedPosition());
+  }
+
+  /** As the other overload, for a record of the current section. */
+  @Nullable Outcome findConflict(ConflictSection section, RecordView record) {
+    long snapshot = record.getSnapshot();
+    long[] hashes = section.getHashes();
+    int end = record.getReadEnd();
+    HashGeneration newest = writes.getNewest();
+    if (newest != null && olderWrites.coversRowsAbove(snapshot) && record.getRanges().isEmpty()) {
+      int index = record.getReadStart();
+      while (index != end
+          && olderWrites.getMaxValue(index) <= snapshot
+          && newest.findRow(hashes[index], snapshot) == HashGeneration.NO_ROW) {
+        index++;
+      }
+      if (index == end) {
+        return null;
+      }
+    }
+    return findConflict(snapshot, hashes, record.getReadStart(), end, record.getRanges());
   }
 
   /**
@@ -71,21 +88,6 @@ final class ConflictTable {
    *     with position 0 if the ranges need more than {@link ReplayFormat#maxRangeSteps}
    */
   @Nullable Outcome findConflict(
-      long snapshot, long[] hashes, int start, int end, List<RangeRead> ranges) {
-    HashGeneration newest = writes.getNewest();
-    if (newest != null && snapshot >= writes.getOlderPosition() && ranges.isEmpty()) {
-      int index = start;
-      while (index != end && newest.findRow(hashes[index], snapshot) == HashGeneration.NO_ROW) {
-        index++;
-      }
-      if (index == end) {
-        return null;
-      }
-    }
-    return searchGenerations(snapshot, hashes, start, end, ranges);
-  }
-
-  private @Nullable Outcome searchGenerations(
       long snapshot, long[] hashes, int start, int end, List<RangeRead> ranges) {
     // The latest conflict is reported, so that a retry that waits for it sees all of them.
     long latestPosition = snapshot;

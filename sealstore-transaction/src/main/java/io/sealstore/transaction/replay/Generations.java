@@ -11,6 +11,7 @@ final class Generations<G extends Generation> {
   private final Supplier<G> factory;
   private final List<G> newestFirst = new ArrayList<>();
   private @Nullable G newest;
+  private long addedCount;
   private long olderPosition;
   private long evictedPosition;
 
@@ -32,6 +33,11 @@ final class Generations<G extends Generation> {
   /** Returns whether the generation of {@code age} exists and has rows above {@code position}. */
   boolean hasRowsAbove(int age, long position) {
     return age < newestFirst.size() && newestFirst.get(age).highestPosition > position;
+  }
+
+  /** Returns how many generations this instance has added, including the evicted ones. */
+  long getAddedCount() {
+    return addedCount;
   }
 
   /** Returns the highest position of any row that is not in the newest generation, or 0. */
@@ -60,6 +66,7 @@ final class Generations<G extends Generation> {
     G generation = newestFirst.size() == maxGenerationCount ? evictOldest() : factory.get();
     newestFirst.addFirst(generation);
     newest = generation;
+    addedCount++;
     return generation;
   }
 

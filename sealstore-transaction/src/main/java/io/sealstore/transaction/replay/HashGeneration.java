@@ -112,17 +112,17 @@ final class HashGeneration extends Generation {
     cells[row + column] = value;
   }
 
-  /** Loads the head at which the search for {@code key} starts. */
-  int loadHead(long key) {
-    return heads[getChain(key)];
+  /** Returns 1 if the filter of its chain admits {@code key} and otherwise 0, without a branch. */
+  int testFilter(long key) {
+    int missingBits = (~heads[getChain(key)] & getFilterMask(key)) >>> 1;
+    return (missingBits - 1) >>> (Integer.SIZE - 1);
   }
 
-  /** Loads the newest row of the chain of {@code key} if the filter admits it, without a branch. */
-  long loadRow(long key) {
-    int head = heads[getChain(key)];
-    int missingBits = (~head & getFilterMask(key)) >>> 1;
-    int number = head & ROW_NUMBER_MASK & ((missingBits - 1) >> (Integer.SIZE - 1));
-    return cells[number * rowWidth] + cells[number * rowWidth + rowWidth - 1] + links[number];
+  /** Loads the two newest rows of the chain of {@code key}, without a branch. */
+  long loadRows(long key) {
+    int number = heads[getChain(key)] & ROW_NUMBER_MASK;
+    int row = number * rowWidth;
+    return cells[row] + cells[row + rowWidth - 1] + cells[links[number] * rowWidth];
   }
 
   @Override

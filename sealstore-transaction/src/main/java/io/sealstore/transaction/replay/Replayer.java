@@ -7,7 +7,6 @@ import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.transaction.EntryVerdicts;
 import io.sealstore.protocol.transaction.Outcome;
-import io.sealstore.protocol.transaction.RangeRead;
 import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.Verdict;
@@ -87,14 +86,14 @@ public final class Replayer {
     batch.decodeEntry(entry);
     batchOffset = offset;
     logBytes += batch.getFullSizeBytes();
-    conflicts.prefetchRows(section);
-    clients.prefetchRows(section);
+    conflicts.searchSection(section);
+    clients.searchSection(section);
     outcomes.clear();
     counterValues.clear();
     skippedCount = 0;
     for (int index = 0; index < section.getRecordCount(); index++) {
       long position = Position.pack(offset, index);
-      Outcome outcome = applyRecord(section.getRecord(index), position, sink);
+      Outcome outcome = applyRecord(index, position, sink);
       outcomes.add(outcome);
       skippedCount += outcome != null ? 1 : 0;
       updateDigest(position, outcome);
@@ -140,7 +139,10 @@ public final class Replayer {
   /** Returns the verdict that the next record would get. Only a conflict has a position. */
   public Outcome validateReads(long snapshot, ReadSet reads) {
     long[] hashes = reads.keyHashes();
-    Outcome failure = checkReads(snapshot, hashes, 0, hashes.length, reads.ranges());
+    if (conflicts.isSnapshotTooOld(snapshot, hashes.length > 0, !reads.ranges().isEmpty())) {
+      return new Outcome(Verdict.SNAPSHOT_TOO_OLD, 0, 0);
+    }
+    Outcome failure = conflicts.findConflict(snapshot, hashes, 0, hashes.length, reads.ranges());
     return failure != null ? failure : new Outcome(Verdict.COMMITTED, 0, 0);
   }
 
@@ -198,9 +200,10 @@ public final class Replayer {
     return tables;
   }
 
-  /** Returns null if this copy of {@code record} commits. */
-  private @Nullable Outcome applyRecord(RecordView record, long position, MutationSink sink) {
-    Outcome earlier = clients.findEarlierOutcome(record, position);
+  /** Returns null if this copy of the record at {@code index} commits. */
+  private @Nullable Outcome applyRecord(int index, long position, MutationSink sink) {
+    RecordView record = section.getRecord(index);
+    Outcome earlier = clients.findEarlierOutcome(record, index, position);
     if (earlier != null) {
       (earlier.verdict() == Verdict.UNKNOWN ? getCounter(Verdict.UNKNOWN) : duplicateCounter)
           .increment();
@@ -229,23 +232,14 @@ public final class Replayer {
       // No reader of this log can have served that snapshot, so the reads prove nothing.
       return new Outcome(Verdict.SNAPSHOT_TOO_OLD, position, 0);
     }
-    Outcome failure =
-        checkReads(
-            record.getSnapshot(),
-            section.getHashes(),
-            record.getReadStart(),
-            record.getReadEnd(),
-            record.getRanges());
+    if (conflicts.isSnapshotTooOld(
+        record.getSnapshot(), record.hasKeyReads(), !record.getRanges().isEmpty())) {
+      return new Outcome(Verdict.SNAPSHOT_TOO_OLD, position, 0);
+    }
+    Outcome failure = conflicts.findConflict(section, record);
     return failure == null || failure.verdict() == Verdict.CONFLICT
         ? failure
         : new Outcome(failure.verdict(), position, 0);
-  }
-
-  private @Nullable Outcome checkReads(
-      long snapshot, long[] hashes, int start, int end, List<RangeRead> ranges) {
-    return conflicts.isSnapshotTooOld(snapshot, start < end, !ranges.isEmpty())
-        ? new Outcome(Verdict.SNAPSHOT_TOO_OLD, 0, 0)
-        : conflicts.findConflict(snapshot, hashes, start, end, ranges);
   }
 
   /** Applies all of the record's counter updates and returns null, or applies none. */

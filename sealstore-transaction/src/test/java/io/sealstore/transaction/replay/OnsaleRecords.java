@@ -16,7 +16,6 @@ import java.util.SplittableRandom;
 final class OnsaleRecords {
   private static final int EVENT_COUNT = 600;
   private static final int CLIENT_COUNT = 60_000;
-  private static final int OPEN_HOLD_COUNT = 10_000;
   private static final byte[] SEAT_VALUE = new byte[64];
   private static final byte[] HOLD_VALUE = new byte[96];
   private static final byte[] PAYMENT_VALUE = new byte[128];
@@ -27,9 +26,12 @@ final class OnsaleRecords {
   private final long[] clientIds = random.longs(CLIENT_COUNT).toArray();
   private final double[] cumulativeWeights = new double[EVENT_COUNT];
   private final Queue<Hold> openHolds = new ArrayDeque<>();
+  private final int openHoldCount;
   private long sequence;
 
-  OnsaleRecords() {
+  /** A hold ends about {@code 2 * openHoldCount} transactions after it was made. */
+  OnsaleRecords(int openHoldCount) {
+    this.openHoldCount = openHoldCount;
     Arrays.setAll(cumulativeWeights, event -> Math.pow(event + 1, -0.8));
     Arrays.parallelPrefix(cumulativeWeights, Double::sum);
   }
@@ -38,7 +40,7 @@ final class OnsaleRecords {
     List<Key> readKeys = new ArrayList<>();
     List<Mutation> mutations = new ArrayList<>();
     Hold hold;
-    if (openHolds.size() < OPEN_HOLD_COUNT) {
+    if (openHolds.size() < openHoldCount) {
       hold = new Hold(Key.of("hold", Long.toHexString(random.nextLong())), pickSeats());
       openHolds.add(hold);
       mutations.add(Mutation.ofPut(hold.key(), HOLD_VALUE));

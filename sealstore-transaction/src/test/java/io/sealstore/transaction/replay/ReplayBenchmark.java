@@ -14,17 +14,19 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the thread CPU time in which one core replays onsale-shaped transactions. The arguments
- * are the shard count, the age of each snapshot in transactions, and whether to write to a record
+ * are the shard count, the mean snapshot age in transactions, and whether to write to a record
  * store. Each pass has a new replayer, and overwrites the records that the first pass inserted. Run
  * it with the test classpath and {@code -Xms3g -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages}.
  */
 final class ReplayBenchmark {
-  private static final int BATCH_SIZE = 128;
-  private static final int ENTRY_COUNT = 24_000;
+  private static final int BATCH_SIZE = 48;
+  private static final int ENTRY_COUNT = 64_000;
+  private static final int MIN_OPEN_HOLD_COUNT = 10_000;
   private static final int PASS_COUNT = 7;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -103,14 +105,16 @@ final class ReplayBenchmark {
 
   private static List<byte[]> createEntries(int shardCount, int snapshotAge) {
     BucketRange buckets = BucketRange.ofShard(0, shardCount);
-    var generator = new OnsaleRecords();
+    var generator = new OnsaleRecords(Math.max(MIN_OPEN_HOLD_COUNT, snapshotAge));
+    var random = new SplittableRandom(2);
     var tags = new TagRange(buckets.from(), buckets.to());
     List<byte[]> entries = new ArrayList<>();
     for (long offset = 1; offset <= ENTRY_COUNT; offset++) {
-      long snapshot = Position.getSnapshotAt(Math.max(0, offset - 1 - snapshotAge / BATCH_SIZE));
       List<TransactionRecord> batch = new ArrayList<>();
       for (int index = 0; index < BATCH_SIZE; index++) {
-        batch.add(generator.createRecord(snapshot));
+        int ageOffsets = (snapshotAge / 2 + random.nextInt(snapshotAge + 1)) / BATCH_SIZE;
+        batch.add(
+            generator.createRecord(Position.getSnapshotAt(Math.max(0, offset - 1 - ageOffsets))));
       }
       entries.add(Entries.selectFragments(BatchEntry.encodeEntry(1, offset, batch), tags));
     }

@@ -24,6 +24,11 @@ class ReplayerModelTest {
   private static final int MAX_COUNTER_COUNT = 4;
   private static final ReplayFormat NO_EVICTION =
       new ReplayFormat(10_000, 5, 200, 3, Integer.MAX_VALUE, MAX_COUNTER_COUNT);
+
+  /** Most entries end in the generation in which they start, so {@link BatchSearch} applies. */
+  private static final ReplayFormat LARGE_GENERATIONS =
+      new ReplayFormat(10_000, 24, 200, 8, Integer.MAX_VALUE, MAX_COUNTER_COUNT);
+
   private static final ReplayFormat FREQUENT_EVICTION =
       new ReplayFormat(3, 7, 200, 5, Integer.MAX_VALUE, MAX_COUNTER_COUNT);
 
@@ -34,9 +39,11 @@ class ReplayerModelTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void equalsModelWithoutEviction(long seed) {
-    Set<Verdict> verdicts = replayAgainstModel(seed, NO_EVICTION, Set.of());
+    for (ReplayFormat format : List.of(NO_EVICTION, LARGE_GENERATIONS)) {
+      Set<Verdict> verdicts = replayAgainstModel(seed, format, Set.of());
 
-    assertThat(verdicts).isEqualTo(EnumSet.complementOf(EnumSet.of(Verdict.SNAPSHOT_TOO_OLD)));
+      assertThat(verdicts).isEqualTo(EnumSet.complementOf(EnumSet.of(Verdict.SNAPSHOT_TOO_OLD)));
+    }
   }
 
   @ParameterizedTest
