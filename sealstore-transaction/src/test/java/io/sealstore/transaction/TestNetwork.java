@@ -59,11 +59,7 @@ public final class TestNetwork implements AutoCloseable {
   }
 
   public long getMetric(String nodeId, String name) {
-    return nodes.get(nodeId).environment.getMetrics().collectSamples().stream()
-        .filter(sample -> sample.name().equals(name))
-        .findFirst()
-        .orElseThrow()
-        .value();
+    return nodes.get(nodeId).environment.getMetrics().getValue(name);
   }
 
   public void runFor(long durationNanos) {

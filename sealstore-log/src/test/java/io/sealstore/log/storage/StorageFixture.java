@@ -173,11 +173,7 @@ final class StorageFixture {
     }
 
     long getMetric(String name) {
-      return environment.getMetrics().collectSamples().stream()
-          .filter(sample -> sample.name().equals(name))
-          .findFirst()
-          .orElseThrow()
-          .value();
+      return environment.getMetrics().getValue(name);
     }
 
     Node restart() {

@@ -66,6 +66,15 @@ public final class Metrics {
     return histograms.values().stream().map(LatencyHistogram::createSnapshot).toList();
   }
 
+  /** Returns the current value of the sample {@code name}, which must be registered. */
+  public long getValue(String name) {
+    Metric metric = metrics.get(name);
+    if (metric == null) {
+      throw new IllegalArgumentException("name=" + name + " is not a registered metric");
+    }
+    return metric.value().getAsLong();
+  }
+
   /** Returns all current values, ordered by name. */
   public List<Sample> collectSamples() {
     return metrics.entrySet().stream()

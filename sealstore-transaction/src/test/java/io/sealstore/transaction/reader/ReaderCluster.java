@@ -131,11 +131,7 @@ final class ReaderCluster implements Scheduler, AutoCloseable {
   }
 
   long getMetric(int readerIndex, String name) {
-    return getContext(readerIndex).environment().getMetrics().collectSamples().stream()
-        .filter(sample -> sample.name().equals(name))
-        .findFirst()
-        .orElseThrow()
-        .value();
+    return getContext(readerIndex).environment().getMetrics().getValue(name);
   }
 
   void advanceMillis(long durationMillis) {
