@@ -88,10 +88,10 @@ class DiskScenarioTest extends LoadedScenario {
 
   @ParameterizedTest
   @CsvSource({"storage-0, storage-1", "layout-0, layout-1"})
-  void refusesDiskOfAnotherNode(String nodeId, String donorId) {
+  void refusesDiskOfAnotherNode(String nodeId, String sourceNodeId) {
     SimulatedNode node = cluster.getNode(nodeId);
     SimulatedDirectory ownDirectory = node.getDirectory();
-    node.mountForeignDirectory(cluster.getNode(donorId).getDirectory().createCopy());
+    node.mountForeignDirectory(cluster.getNode(sourceNodeId).getDirectory().createCopy());
     node.start();
 
     cluster.waitUntil(() -> node.findMember() == null, Duration.ofSeconds(1));

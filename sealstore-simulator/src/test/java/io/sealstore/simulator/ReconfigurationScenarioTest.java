@@ -120,7 +120,7 @@ class ReconfigurationScenarioTest extends LoadedScenario {
   void recoversNoSlowerAfterManyControllersDieAfterSeal() {
     MessageRule heldReplies = cluster.holdMessages(Sealed.class);
     cluster.getSequencer().kill();
-    for (int deathCount = 0; deathCount < 20; deathCount++) {
+    for (int crashCount = 0; crashCount < 20; crashCount++) {
       SimulatedNode controller = cluster.getNode(waitForMessage(heldReplies).receiverId());
       controller.kill();
       cluster.runFor(Duration.ofMillis(1));

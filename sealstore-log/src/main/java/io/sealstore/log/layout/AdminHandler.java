@@ -43,9 +43,10 @@ final class AdminHandler {
           BootstrapReply.State.BOOTSTRAPPED,
           "The cluster has a layout, epoch=" + layout.epoch() + ", which stays unchanged.");
     }
-    Optional<String> obstacle = findBootstrapObstacle(layout);
-    if (obstacle.isPresent()) {
-      return new BootstrapReply(request.requestId(), BootstrapReply.State.PENDING, obstacle.get());
+    Optional<String> pendingReason = findPendingBootstrapReason(layout);
+    if (pendingReason.isPresent()) {
+      return new BootstrapReply(
+          request.requestId(), BootstrapReply.State.PENDING, pendingReason.get());
     }
     Optional<Problem> refusal = controller.findRefusal();
     if (refusal.isPresent()) {
@@ -99,7 +100,7 @@ final class AdminHandler {
             .isPresent();
   }
 
-  private Optional<String> findBootstrapObstacle(Layout layout) {
+  private Optional<String> findPendingBootstrapReason(Layout layout) {
     if (!planner.hasLayoutQuorum()) {
       return Optional.of(
           "Waiting for all of the layout servers, nodes="

@@ -85,7 +85,7 @@ final class CandidateSelector {
       boolean isPreferred =
           !isDrained(member)
               && (isNamed
-                  ? shouldStay(role, isOutage)
+                  ? shouldKeepMember(role, isOutage)
                   : shouldJoin(node.id(), role, named != null, isOutage));
       candidates.add(
           new Candidate(
@@ -102,7 +102,11 @@ final class CandidateSelector {
           && !detector.isLost(named)) {
         candidates.addFirst(
             new Candidate(
-                named, named.nodeId(), shouldStay(role, isOutage), false, Candidate.NO_STRIPE));
+                named,
+                named.nodeId(),
+                shouldKeepMember(role, isOutage),
+                false,
+                Candidate.NO_STRIPE));
       }
     }
     return candidates;
@@ -113,7 +117,7 @@ final class CandidateSelector {
   }
 
   /** A stall that is no outage comes from full disks, and another sequencer would not help. */
-  private boolean shouldStay(Role role, boolean isOutage) {
+  private boolean shouldKeepMember(Role role, boolean isOutage) {
     boolean isStalled = isOutage && (stallDetector.isStalled() || detector.isSequencerCutOff());
     return role != Role.SEQUENCER || (!isStalled && !isHandOverPending());
   }

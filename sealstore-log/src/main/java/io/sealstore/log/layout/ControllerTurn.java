@@ -15,7 +15,9 @@ final class ControllerTurn {
   private final FailureDetector detector;
   private final LayoutSettings settings;
 
-  /** Counts only this controller's attempts in this epoch, so the deaths of others add no delay. */
+  /**
+   * Counts only this controller's attempts in this epoch, so the crashes of others add no delay.
+   */
   private int backoffStepCount;
 
   private long waitStartNanos = NOT_WAITING;

@@ -169,7 +169,7 @@ final class LogRepairer {
         Math.max(queuedEndOffset, Math.max(durableEndOffset, releases.getTrimOffset()));
     long stepEndOffset = queuedEndOffset + MAX_OFFSETS_PER_STEP;
     long endOffset = Math.min(stepEndOffset, fetchableEndOffset);
-    while (queuedEndOffset < endOffset && queue.hasRoom()) {
+    while (queuedEndOffset < endOffset && queue.hasCapacity()) {
       long epoch = releases.getEpoch(queuedEndOffset);
       long batchEndOffset = Math.min(endOffset, releases.getEpochEndOffset(queuedEndOffset));
       var offsets = new LongArrayList();

@@ -86,7 +86,7 @@ final class RepairQueue {
         environment.getMetrics().getCounter("storage_repaired_bytes", "Bytes from other nodes");
   }
 
-  boolean hasRoom() {
+  boolean hasCapacity() {
     return batches.size() < MAX_BATCH_COUNT;
   }
 

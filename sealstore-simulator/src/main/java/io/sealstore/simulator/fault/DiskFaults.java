@@ -115,18 +115,18 @@ final class DiskFaults {
 
   /** The other disk must have the files of each role, or a role would find an empty disk. */
   @Nullable Runnable mountForeignDisk(SimulatedNode node) {
-    List<SimulatedNode> donors =
+    List<SimulatedNode> sourceNodes =
         cluster.getNodes().stream()
-            .filter(donor -> !donor.equals(node) && hasDisk(donor))
-            .filter(donor -> !donor.getDirectory().isDamaged())
-            .filter(donor -> donor.getHealth().isStorageReady() || !node.hasRole(Role.STORAGE))
-            .filter(donor -> donor.getHealth().storedEpoch() >= 0 || !node.hasRole(Role.LAYOUT))
+            .filter(source -> !source.equals(node) && hasDisk(source))
+            .filter(source -> !source.getDirectory().isDamaged())
+            .filter(source -> source.getHealth().isStorageReady() || !node.hasRole(Role.STORAGE))
+            .filter(source -> source.getHealth().storedEpoch() >= 0 || !node.hasRole(Role.LAYOUT))
             .toList();
-    if (donors.isEmpty()) {
+    if (sourceNodes.isEmpty()) {
       return null;
     }
     SimulatedDirectory ownDirectory = node.getDirectory();
-    node.mountForeignDirectory(simulation.drawElement(donors).getDirectory().createCopy());
+    node.mountForeignDirectory(simulation.drawElement(sourceNodes).getDirectory().createCopy());
     node.start();
     return () -> {
       node.replaceDirectory(ownDirectory);

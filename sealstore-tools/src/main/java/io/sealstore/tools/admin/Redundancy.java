@@ -42,7 +42,7 @@ final class Redundancy {
   }
 
   /** Returns what a fully redundant cluster would still lose while {@code nodeId} is stopped. */
-  static Optional<String> findStopObstacle(
+  static Optional<String> findStopRefusal(
       ClusterConfig config, ClusterStatus status, String nodeId) {
     NodeConfig node = config.getNode(nodeId);
     for (Role role : List.of(Role.SEQUENCER, Role.GATEWAY)) {

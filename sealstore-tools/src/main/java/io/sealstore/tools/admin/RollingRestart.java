@@ -74,10 +74,10 @@ public final class RollingRestart {
    * have to wait until others have taken over its buckets.
    */
   private String selectNode(List<String> nodeIds, ClusterStatus status) throws IOException {
-    Function<String, Optional<String>> findObstacle =
-        nodeId -> Redundancy.findStopObstacle(config, status, nodeId);
+    Function<String, Optional<String>> findRefusal =
+        nodeId -> Redundancy.findStopRefusal(config, status, nodeId);
     return nodeIds.stream()
-        .filter(nodeId -> findObstacle.apply(nodeId).isEmpty())
+        .filter(nodeId -> findRefusal.apply(nodeId).isEmpty())
         .min(Comparator.comparing(status.layout().sequencer().nodeId()::equals))
         .orElseThrow(() ->
             new IOException(
@@ -85,7 +85,7 @@ public final class RollingRestart {
                     .formatted(
                         nodeIds,
                         nodeIds.getFirst(),
-                        findObstacle.apply(nodeIds.getFirst()).orElseThrow())));
+                        findRefusal.apply(nodeIds.getFirst()).orElseThrow())));
   }
 
   private ClusterStatus restartNode(Member member) throws IOException, InterruptedException {

@@ -22,11 +22,11 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
- * Writes records in large transactions, several at a time. A key always uses the same lane, and a
- * lane has one transaction in flight, so the last write of a key wins.
+ * Writes records in large transactions, several at a time. A key always uses the same queue, and a
+ * queue has one transaction in flight, so the last write of a key wins.
  */
 public final class BulkWriter implements AutoCloseable {
-  private static final int LANE_COUNT = 16;
+  private static final int QUEUE_COUNT = 16;
   private static final int THREAD_COUNT = 2;
   private static final int MAX_BATCH_BYTES = 256 << 10;
   private static final int RECORD_OVERHEAD_BYTES = 64;
@@ -35,13 +35,13 @@ public final class BulkWriter implements AutoCloseable {
   private static final TransactionOptions OPTIONS =
       TransactionOptions.DEFAULT.withTimeout(Duration.ofMinutes(1));
 
-  private static final class Lane {
+  private static final class WriteQueue {
     final AsyncSealstoreClient client;
     List<BulkRecord> records = new ArrayList<>();
     int sizeBytes;
     CompletableFuture<?> lastCommit = CompletableFuture.completedFuture(true);
 
-    Lane(AsyncSealstoreClient client) {
+    WriteQueue(AsyncSealstoreClient client) {
       this.client = client;
     }
   }
@@ -49,7 +49,7 @@ public final class BulkWriter implements AutoCloseable {
   private final ClientPool pool;
   private final boolean isEmptyCluster;
   private final BiConsumer<List<BulkRecord>, Position> commitListener;
-  private final List<Lane> lanes = new ArrayList<>();
+  private final List<WriteQueue> queues = new ArrayList<>();
 
   /**
    * Creates a writer for one thread.
@@ -64,26 +64,26 @@ public final class BulkWriter implements AutoCloseable {
     this.pool = ClientPool.open(config, THREAD_COUNT);
     this.isEmptyCluster = isEmptyCluster;
     this.commitListener = commitListener;
-    for (int index = 0; index < LANE_COUNT; index++) {
-      lanes.add(new Lane(pool.createConnection().createClient()));
+    for (int index = 0; index < QUEUE_COUNT; index++) {
+      queues.add(new WriteQueue(pool.createConnection().createClient()));
     }
   }
 
-  /** Blocks while the record's lane is full, and throws the failure of an earlier commit. */
+  /** Blocks while the record's queue is full, and throws the failure of an earlier commit. */
   public void addRecord(BulkRecord record) {
-    Lane lane = lanes.get(Math.floorMod(record.key().getHash(), LANE_COUNT));
-    lane.records.add(record);
-    lane.sizeBytes +=
+    WriteQueue queue = queues.get(Math.floorMod(record.key().getHash(), QUEUE_COUNT));
+    queue.records.add(record);
+    queue.sizeBytes +=
         RECORD_OVERHEAD_BYTES + record.key().getEncoded().length + record.value().length;
-    if (lane.sizeBytes >= MAX_BATCH_BYTES) {
-      startCommit(lane);
+    if (queue.sizeBytes >= MAX_BATCH_BYTES) {
+      startCommit(queue);
     }
   }
 
   /** Returns when all added records are committed. */
   public void finishWrites() {
-    lanes.stream().filter(lane -> !lane.records.isEmpty()).forEach(this::startCommit);
-    lanes.forEach(lane -> lane.lastCommit.join());
+    queues.stream().filter(queue -> !queue.records.isEmpty()).forEach(this::startCommit);
+    queues.forEach(queue -> queue.lastCommit.join());
   }
 
   @Override
@@ -91,14 +91,14 @@ public final class BulkWriter implements AutoCloseable {
     pool.close();
   }
 
-  private void startCommit(Lane lane) {
-    lane.lastCommit.join();
-    List<BulkRecord> records = lane.records;
-    lane.records = new ArrayList<>();
-    lane.sizeBytes = 0;
-    lane.lastCommit =
+  private void startCommit(WriteQueue queue) {
+    queue.lastCommit.join();
+    List<BulkRecord> records = queue.records;
+    queue.records = new ArrayList<>();
+    queue.sizeBytes = 0;
+    queue.lastCommit =
         CompletableFuture.runAsync(
-            () -> commitListener.accept(records, commitWithRetries(lane.client, records)),
+            () -> commitListener.accept(records, commitWithRetries(queue.client, records)),
             Thread::startVirtualThread);
   }
 

@@ -45,7 +45,7 @@ final class SlabAllocator implements AutoCloseable {
   private long chunkCursor;
   private long chunkEnd;
   private long populatedChunk;
-  private long carvedBytes;
+  private long totalPageBytes;
   private long largeBlockBytes;
   private long allocatedBytes;
 
@@ -132,7 +132,7 @@ final class SlabAllocator implements AutoCloseable {
 
   /** Returns the size of the large blocks and of all pages that have ever been used. */
   long getMemoryBytes() {
-    return carvedBytes + largeBlockBytes;
+    return totalPageBytes + largeBlockBytes;
   }
 
   @Override
@@ -160,7 +160,7 @@ final class SlabAllocator implements AutoCloseable {
   private long takeEmptyPage() {
     long page = freePage;
     if (page == NULL) {
-      page = carvePage();
+      page = takePageFromChunk();
     } else {
       freePage = getLong(page + NEXT_PAGE);
     }
@@ -171,9 +171,9 @@ final class SlabAllocator implements AutoCloseable {
   }
 
   /** Chunks double in size, so a small store stays small. */
-  private long carvePage() {
+  private long takePageFromChunk() {
     if (chunkCursor == chunkEnd) {
-      long chunkBytes = Math.clamp(carvedBytes, pageBytes, MAX_CHUNK_BYTES);
+      long chunkBytes = Math.clamp(totalPageBytes, pageBytes, MAX_CHUNK_BYTES);
       long alignment = Math.min(chunkBytes, NativeMemory.HUGE_PAGE_BYTES);
       chunkCursor = populatedChunk != NULL ? populatedChunk : allocateNative(chunkBytes, alignment);
       chunkEnd = chunkCursor + chunkBytes;
@@ -183,7 +183,7 @@ final class SlabAllocator implements AutoCloseable {
         populatedChunk = nextChunk;
       }
     }
-    carvedBytes += pageBytes;
+    totalPageBytes += pageBytes;
     chunkCursor += pageBytes;
     return chunkCursor - pageBytes;
   }
