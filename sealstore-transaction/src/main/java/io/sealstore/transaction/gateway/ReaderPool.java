@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class ReaderPool {
   static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
-  /** With two sources, the pause or death of one delays no commit. */
+  /** With two sources, the pause or crash of one delays no commit. */
   private static final int VERDICT_SOURCE_COUNT = 2;
 
   private final Environment environment;

@@ -128,7 +128,7 @@ final class FileAllocator {
 
   private void fillChunk(EmptyFile file, long position) {
     int size = (int) Math.min(zeros.length, file.capacityBytes() - position);
-    if (!file.equals(nextFile) || size <= 0 || isLogBusy || !space.hasAmpleSpace()) {
+    if (!file.equals(nextFile) || size <= 0 || isLogBusy || !space.hasSurplusSpace()) {
       return;
     }
     isFilling = true;

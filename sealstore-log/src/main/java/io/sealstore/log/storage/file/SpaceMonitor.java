@@ -102,7 +102,7 @@ final class SpaceMonitor {
   }
 
   /** Returns whether preallocated and recyclable files cannot be the cause of a refusal. */
-  boolean hasAmpleSpace() {
+  boolean hasSurplusSpace() {
     return freeBytes >= getRequiredBytes() + settings.minFreeBytes() + 2L * settings.maxFileBytes();
   }
 
@@ -158,7 +158,7 @@ final class SpaceMonitor {
     recordUsage(0);
     long capacityBytes = Math.max(0, getTotalBytes() - getRequiredBytes());
     context.health().disk = new DiskSpace(fileSystemId, catalog.getStoredBytes(), capacityBytes);
-    if (!hasAmpleSpace()) {
+    if (!hasSurplusSpace()) {
       catalog.deleteRecyclableFiles();
     }
   }
