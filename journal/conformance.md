@@ -51,7 +51,36 @@ driver ends there. We expected this to be common; it occurred in none of 1,000 s
 A trim has no reply, so it becomes a step when a `Sealed` first reports it. The model's old disk loses any subset of
 records, but a driver has no choices. Reading the subset from the next `Sealed` would compare that reply with itself, so
 the scenario takes a backup while the node is idle and the driver copies the model's disk at the same step. Both traces
-were accepted at the first attempt. Rule 10 and checkpoint contents would need translators for two more models.
+were accepted at the first attempt.
+
+### Rule 10 and checkpoint contents
+
+Rule 10 lives in the client library, which the traces did not include, and its guards were in the model's process instead
+of its actions. They moved to `transaction_read.pml`. A script now runs the real client while readers get no releases for
+10 ms or more. Before each step the model releases exactly what the sequencer had released, and its readers replay only up
+to the snapshot of a reply, so a reply that came too early blocks a guard.
+
+For rule 11 the test decodes the released chunks by itself, from the documented format, and the model writes the same
+checkpoint. No message says when a record was copied, so the model copies the records in the order of their versions.
+
+The model differed from the Java in three places:
+
+- **A barrier for a retry** and **a refusal by the filter**, both seen while writing the translator. The model took a
+  barrier only at the start, and every commit reached its log. With both added, `read` went from 1,915,282 to 1,932,232
+  states and still passes.
+- **The order of a record's rows**, in 1 of the first 9 seeds. A record that read key 4 and wrote keys 3 and 4 had the row
+  of key 4 first, and a generation ended between the two. By reasoning no verdict depends on it, since the rows have one
+  position. The model was left alone; the test compares each key's last write, and each generation's size and position.
+
+| Mutant | Rejected step |
+|---|---|
+| 10 no-validation, barrier-not-requested | The client returns while the model validates |
+| 10 validation-without-barrier | `validate_reads`: the reader is below the watermark |
+| 10 snapshot-without-own-commits | Survived, so the random seeds remain its check |
+| 11 fuzzy-tables, fuzzy-counters | A generation's row count, the counter |
+| 11 trim-beyond-start | The trim offset |
+
+300 seeds of each kind were accepted. The nine of each in CI take 1.2 s together on 4 cores.
 
 ## Mutants
 

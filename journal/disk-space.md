@@ -137,11 +137,55 @@ that no other second exceeded 60 ms.
 At 10,000 visits/s on disks of 4.5 C, checkpoints alone saturated that link, and p99 was 250 to 590 ms while they ran
 (before the first round was staggered). A tight disk is paid for in bandwidth.
 
+## A writer that fails on a full disk
+
+The reserve holds one checkpoint. If its writer died late, the next did not fit, nothing could be trimmed, and only an
+operator could help. This page used to say that no replica can continue the chunks, because it lacks the tables of their
+start. That is wrong where it matters: a full log has no new batches, so every replica still has that state.
+
+| Option | Result |
+|---|---|
+| A reserve of two checkpoints | Reasoned. It survives one failure, not two, and takes a sixth of a recommended disk. |
+| An earlier start | Reasoned. It makes a full disk rarer, and does not help once it is full. |
+| Drop abandoned chunks on the storage nodes | Reasoned. They share files with batches, and repair would copy them back. It needs new formats. |
+| A manifest for each part of a shard | Reasoned. A chunk's header must match its manifest, so each part needs its own tables. |
+| Adopt the chunks of any checkpoint | Reasoned. They have no index, can be released out of order, and come from a writer that never passed its audit. |
+| **Chosen:** build each chunk again, and list a released one that has the same SHA-256 | Nothing is trusted, and no format changes. A mismatch costs only space. |
+
+Equal chunks needed two changes. Their size followed the pace, and is now fixed on a full disk. And a chunk ended after a
+number of visits, tombstones included, so it depended on the replica's history; it now fills over several steps.
+
+That covers only a checkpoint that starts after the last batch, but a disk usually becomes full *during* one. So writers
+pause until the commits in flight have landed, and one that cannot be resumed starts again while a whole checkpoint fits.
+It continues instead if even its failure would leave room. The price is a longer refusal when nothing fails: 0.5 s, and
+the time for the discarded chunks. That was not measured at 40M records.
+
+`InterruptedCheckpointScenarioTest` fills the disks four times and interrupts the writer each time: it kills it at 75%,
+alone or with the sequencer, pauses it at 50%, or restarts all readers three times. It then restarts the readers and reads
+every record. One sweep ran these with 1 to 3 shards and 2.5 to 3.1 C per copy; the test keeps six rows.
+
+| Build | Stuck, of 84 |
+|---|--:|
+| Before | 74 |
+| Only a reserve of 1.2 C instead of 1.125 C | 74 |
+| Reuse and a reserve of 1.2 C, but no new start | 44 |
+| Reuse and new start, reserve of 1.125 C | 1 |
+| All three, with 381 interruptions | 0 |
+
+With 1.125 C, a trace of an earlier build showed the cause: by the time the writer knew of the full disk, the estimated
+free space was just below a checkpoint, so it continued, and was killed. That choice stays conservative, because a new
+start that does not fit would stop a cluster in which nothing has failed. 1.2 C is the fifth that a disk of the
+recommended 6 C reserves anyway.
+
+The mutant `11-resume-after-batch` resumes a start that a batch has followed, and fails at seed 28. Chunks were reused in 19
+of 300 random seeds; none of those reached the new start, which only the scenario covers.
+
 ## Limits
 
-- The reserve holds one checkpoint. If its writer dies late while the disk is full, the next may not fit. The chunks of
-  the incomplete one cannot be dropped, because a trim removes only a prefix and they share files with batches. Another
-  replica cannot continue them, because it lacks the tables as of their start. `status` and the manual name the cause.
+- A checkpoint that a batch has followed cannot be resumed. If there is no room to start it again and its writer then
+  fails, the cluster needs an operator. In-flight commits of more than the reserve's margin can cause that, as can a batch
+  that arrives late in a checkpoint on a full disk, for example after the layout servers were silent.
+- Two writers that meet duplicate their unreleased chunks, up to four each, so the number of failures is large but finite.
 - `sealstore checkpoint` is not paced, and needs C of unused capacity.
 - The size estimate ignores shared key prefixes, so the reserve is somewhat too large.
 - A restore or catch-up still takes all the bandwidth that it can get; only its replies are smaller.

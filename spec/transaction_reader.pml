@@ -1,9 +1,14 @@
 /*
  * The released log and the readers that replay it, each at its own speed (rules 8 and 10).
- * The value of a key is the position of its last write, 0 when it is absent. MAX_POSITION is at most 7.
+ * The value of a key is the position of its last write, 0 when it is absent. MAX_POSITION is at most 30.
  */
 #ifndef MAX_POSITION
 #define MAX_POSITION 3
+#endif
+#if MAX_POSITION <= 7
+#define POSITION_SET byte
+#else
+#define POSITION_SET int
 #endif
 
 Record entries[MAX_POSITION + 1];
@@ -13,8 +18,8 @@ typedef Reader {
   Tables tables;
   byte shardKeys;
   byte appliedPosition;
-  byte oldestSnapshot;     /* older versions are discarded or were never restored */
-  byte versions[KEY_COUNT] /* for each key, the set of positions whose values are stored */
+  byte oldestSnapshot;             /* older versions are discarded or were never restored */
+  POSITION_SET versions[KEY_COUNT] /* for each key, the set of positions whose values are stored */
 }
 
 /* The reference: a reader that never lags, restores or discards. Used only by the properties. */

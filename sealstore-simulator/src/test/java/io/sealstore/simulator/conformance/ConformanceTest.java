@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -109,6 +110,39 @@ class ConformanceTest {
     for (Verdict verdict : Verdict.values()) {
       assertThat(steps).contains("resultVerdict == " + verdict);
     }
+  }
+
+  @Test
+  void acceptsBarriersValidationsAndRetriesOfClient() {
+    String steps =
+        checkDrivers(
+            "client", seed -> ReadTranslator.translateTrace(ClientScript.recordTrace(seed)));
+
+    assertThat(steps)
+        .contains(
+            "begin_transaction(1)",
+            "take_barrier",
+            "finish_without_writes(), (phase == DONE)",
+            "validate_reads(0), (phase == DONE)",
+            "validate_reads(0), (phase == READING)",
+            "commit_attempt",
+            "abandon_attempt");
+  }
+
+  @Test
+  void acceptsContentsOfCheckpointsAndTrims() {
+    String steps =
+        checkDrivers(
+            "checkpoint",
+            seed -> CheckpointTranslator.translateTrace(Scenario.recordCheckpointTrace(seed)));
+
+    assertThat(steps)
+        .containsPattern("conflicts.evictedPosition == [1-9]")
+        .containsPattern("clients.evictedPosition == [1-9]")
+        .containsPattern("counter == [1-9]")
+        .containsPattern("safePosition >= [1-9]")
+        // The writer replays between two records.
+        .containsPattern("chunkValues.\\d. == \\d+\\), replay_next");
   }
 
   @Test
@@ -220,6 +254,19 @@ class ConformanceTest {
           steps.append(driver.getSteps());
         });
     return steps.toString();
+  }
+
+  /** Returns the accepted steps of one driver for each seed. */
+  private static String checkDrivers(String name, LongFunction<Driver> translator) {
+    return LongStream.rangeClosed(1, SEED_COUNT)
+        .parallel()
+        .mapToObj(seed -> {
+          Driver driver = translator.apply(seed);
+          assertThat(driver.findRejectedStep(getFile(name + "-" + seed))).isEmpty();
+          return driver.getSteps();
+        })
+        .toList()
+        .toString();
   }
 
   private static void assertRejected(Driver driver, String expectedStep) {

@@ -26,7 +26,7 @@ final class RecordSource {
   /** The model evicts sort keys with their hashes, so only the table of hashes fills up here. */
   static final ReplayFormat FORMAT = new ReplayFormat(2, 3, 1 << 20, 3, 1 << 16, 1);
 
-  private static final long CLIENT_ID = 1;
+  static final long CLIENT_ID = 1;
   private static final int MAX_SNAPSHOT_AGE = 5;
 
   private final RandomGenerator random;

@@ -47,6 +47,7 @@ final class Scenario {
           Accept.class,
           Accepted.class);
   private static final int RANDOM_FAULT_COUNT = 5;
+  private static final int CHECKPOINTED_BATCH_COUNT = 15;
 
   final SimulatedCluster cluster;
   final TraceRecorder recorder;
@@ -61,12 +62,27 @@ final class Scenario {
   }
 
   static Trace recordTrace(long seed, int stripeCount, int spareCount, Consumer<Scenario> script) {
-    return recordTrace(seed, createSpec(stripeCount, spareCount), script);
+    return recordTrace(
+        seed, createSpec(stripeCount, spareCount, CheckpointSettings.DEFAULT), script);
+  }
+
+  /** Checkpoints are due at once and take several batches, so that their records are fuzzy. */
+  static Trace recordCheckpointTrace(long seed) {
+    var checkpoints = new CheckpointSettings(1, 64, 1, Duration.ofSeconds(1).toNanos(), 0);
+    return recordTrace(
+        seed,
+        createSpec(1, 0, checkpoints),
+        scenario -> {
+          for (int batch = 0; batch < CHECKPOINTED_BATCH_COUNT; batch++) {
+            scenario.submitBatches(1);
+            scenario.cluster.runFor(Duration.ofMillis(50));
+          }
+        });
   }
 
   static Trace recordStagedTrace(
       long seed, int stripeCount, int spareCount, Consumer<Scenario> script) {
-    ClusterSpec spec = createSpec(stripeCount, spareCount);
+    ClusterSpec spec = createSpec(stripeCount, spareCount, CheckpointSettings.DEFAULT);
     var staging = StagingSettings.ofInterval(Duration.ofMillis(20).toNanos());
     return recordTrace(seed, spec.withSettings(spec.settings().withStaging(staging)), script);
   }
@@ -163,7 +179,8 @@ final class Scenario {
         .holdMessages(sent -> type.isInstance(sent.message()) && simulation.drawBoolean(0.6));
   }
 
-  private static ClusterSpec createSpec(int stripeCount, int spareCount) {
+  private static ClusterSpec createSpec(
+      int stripeCount, int spareCount, CheckpointSettings checkpoints) {
     var spec = ClusterSpec.of(1, stripeCount, 1, spareCount);
     NodeSettings settings = spec.settings();
     ReaderSettings defaults = settings.reader();
@@ -171,7 +188,7 @@ final class Scenario {
         new ReaderSettings(
             RecordSource.FORMAT,
             defaults.store(),
-            CheckpointSettings.DEFAULT,
+            checkpoints,
             defaults.maxReplyBytes(),
             defaults.maxQueuedBytes(),
             defaults.snapshotRetentionNanos(),

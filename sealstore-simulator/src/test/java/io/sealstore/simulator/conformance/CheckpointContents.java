@@ -1,0 +1,189 @@
+package io.sealstore.simulator.conformance;
+
+import io.sealstore.Key;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.codec.RecordCodec;
+import io.sealstore.protocol.log.Entries;
+import io.sealstore.protocol.log.FragmentCursor;
+import io.sealstore.protocol.transaction.Verdict;
+import io.sealstore.simulator.oracle.LogOracle.Decision;
+import io.sealstore.transaction.checkpoint.CheckpointEntries;
+import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkList;
+import io.sealstore.transaction.replay.ReplaySnapshot.Summary;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * Decodes a checkpoint as docs/formats.md describes it, without the readers' loader, into the
+ * fields of the model. It omits the table of sort keys, which the model evicts differently.
+ */
+final class CheckpointContents {
+  private static final int METADATA_TAG = 2 * BucketRange.BUCKET_COUNT;
+  private static final int WRITE_TABLE = 0;
+  private static final int CLIENT_TABLE = 2;
+  private static final long SLOT_MULTIPLIER = 0xD6E8FEB86659FD93L;
+  private static final int VERDICT_BITS = 3;
+
+  private final ModelRecords records;
+  private final long startOffset;
+  private final Map<String, Object> tableValues = new LinkedHashMap<>(Map.of("counter", 0));
+  private final long[] lastWrites = new long[RecordSource.KEYS.size() + 1];
+  private final Map<Key, Long> versionsByKey = new HashMap<>();
+
+  /** The fields of each generation, oldest first. */
+  private final List<Map<String, Object>> writeGenerations = new ArrayList<>();
+
+  private final List<Map<String, Object>> clientGenerations = new ArrayList<>();
+
+  CheckpointContents(byte[] manifest, List<Decision> decisions, ModelRecords records) {
+    this.records = records;
+    this.startOffset = CheckpointEntries.decodeManifestHeader(manifest).startOffset();
+    var cursor = new FragmentCursor(manifest);
+    cursor.advance();
+    ChunkList chunks = decodeRecord(ChunkList.class, getFragment(manifest, cursor));
+    for (long offset : chunks.offsets()) {
+      readChunk(decisions.get(Math.toIntExact(offset - 1)).entry());
+    }
+    addGenerations("conflicts", writeGenerations);
+    addGenerations("clients", clientGenerations);
+  }
+
+  long getStartOffset() {
+    return startOffset;
+  }
+
+  /** Returns the values by the name of their field in the model's {@code Tables}. */
+  Map<String, Object> getTableValues() {
+    return tableValues;
+  }
+
+  /**
+   * Returns the last write of each key and of the counter, or the evicted position if it is higher.
+   * The generation of a row is not compared, because the model orders a record's rows differently.
+   */
+  long[] getLastWrites() {
+    return lastWrites;
+  }
+
+  /** Returns the version of a key of {@link RecordSource#KEYS}, or 0 if it has no record. */
+  long getVersion(int keyIndex) {
+    return versionsByKey.getOrDefault(RecordSource.KEYS.get(keyIndex), 0L);
+  }
+
+  private void readChunk(byte[] chunk) {
+    for (var cursor = new FragmentCursor(chunk); cursor.advance(); ) {
+      if (cursor.getTag() == METADATA_TAG) {
+        readPart(getFragment(chunk, cursor));
+      } else {
+        readRecords(getFragment(chunk, cursor));
+      }
+    }
+  }
+
+  private void readRecords(ByteBuffer input) {
+    byte[] prefix = {};
+    while (input.hasRemaining()) {
+      long version = input.getLong();
+      int valueSize = input.getInt();
+      int prefixSize = input.getChar();
+      int sortKeySize = input.getChar();
+      prefix = prefixSize > 0 ? readBytes(input, prefixSize) : prefix;
+      var key = ByteBuffer.allocate(prefix.length + sortKeySize);
+      key.put(prefix).put(readBytes(input, sortKeySize));
+      versionsByKey.put(Key.wrapEncoded(key.array()), version);
+      input.position(input.position() + valueSize);
+    }
+  }
+
+  private void readPart(ByteBuffer part) {
+    switch (part.get()) {
+      case 0 -> {
+        long[] evicted = decodeRecord(Summary.class, part).evictedPositions();
+        Arrays.fill(lastWrites, records.translatePosition(evicted[WRITE_TABLE]));
+        tableValues.put("conflicts.evictedPosition", lastWrites[0]);
+        tableValues.put(
+            "clients.evictedPosition", records.translatePosition(evicted[CLIENT_TABLE]));
+      }
+      case 1 -> readRows(part);
+      default -> tableValues.put("counter", part.getLong());
+    }
+  }
+
+  private void readRows(ByteBuffer part) {
+    int table = part.get();
+    if (table != WRITE_TABLE && table != CLIENT_TABLE) {
+      return;
+    }
+    List<Map<String, Object>> generations =
+        table == WRITE_TABLE ? writeGenerations : clientGenerations;
+    if (part.get() != 0) {
+      generations.add(new LinkedHashMap<>());
+    }
+    Map<String, Object> fields = generations.getLast();
+    fields.put("highestPosition", records.translatePosition(part.getLong()));
+    while (part.hasRemaining()) {
+      fields.merge("rowCount", 1, (count, _) -> (int) count + 1);
+      if (table == WRITE_TABLE) {
+        int keyIndex = Integer.numberOfTrailingZeros(ModelRecords.translateHashes(part.getLong()));
+        lastWrites[keyIndex] = records.translatePosition(part.getLong());
+      } else {
+        readClientRow(part, fields);
+      }
+    }
+  }
+
+  /** The model's client table does not keep the position of a conflicting write. */
+  @SuppressWarnings("EnumOrdinal") // The order of the constants is part of the log format.
+  private void readClientRow(ByteBuffer part, Map<String, Object> fields) {
+    long slotKey = part.getLong();
+    long outcome = part.getLong();
+    int slot =
+        IntStream.range(0, RecordSource.SLOT_COUNT)
+            .filter(index -> RecordSource.CLIENT_ID + index * SLOT_MULTIPLIER == slotKey)
+            .findFirst()
+            .orElseThrow();
+    Verdict verdict = Verdict.values()[(int) outcome & ((1 << VERDICT_BITS) - 1)];
+    fields.put("verdictBySlot[" + slot + "]", verdict);
+    if (verdict != Verdict.CONFLICT) {
+      fields.put(
+          "positionBySlot[" + slot + "]", records.translatePosition(outcome >>> VERDICT_BITS));
+    }
+    fields.put("sequenceBySlot[" + slot + "]", part.getLong());
+    long unusedCauseHash = part.getLong();
+  }
+
+  private void addGenerations(String table, List<Map<String, Object>> oldestFirst) {
+    for (int age = 0; age < RecordSource.FORMAT.generationCount(); age++) {
+      String prefix = "%s.generations[%d].".formatted(table, age);
+      tableValues.put(prefix + "rowCount", 0);
+      if (age < oldestFirst.size()) {
+        oldestFirst
+            .reversed()
+            .get(age)
+            .forEach((name, value) -> tableValues.put(prefix + name, value));
+      }
+    }
+  }
+
+  private static ByteBuffer getFragment(byte[] entry, FragmentCursor cursor) {
+    return Entries.wrap(entry)
+        .limit(cursor.getOffset() + cursor.getSize())
+        .position(cursor.getOffset());
+  }
+
+  private static <T extends Record> T decodeRecord(Class<T> type, ByteBuffer input) {
+    return RecordCodec.decode(type, readBytes(input, input.remaining()));
+  }
+
+  private static byte[] readBytes(ByteBuffer input, int size) {
+    byte[] bytes = new byte[size];
+    input.get(bytes);
+    return bytes;
+  }
+}
