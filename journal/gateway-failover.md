@@ -101,3 +101,34 @@ It was adopted after one run of each on virtual machines, side by side: 20 gatew
 connections, 68,000 commits/s. Both made their first commits 24 to 26 s after the restart. The full rate was back after 37 s
 without the change and after 31 s with it, 11,486 against 5,496 outcomes stayed unknown, and both audits passed. That cluster's
 slow phase was much shorter than the large one's to begin with, so the cure of the large case is not shown.
+
+## A failover moved every client
+
+On 54 gateways with 60,000 TLS clients, a power loss of the sequencer caused rejections for 3 s, and a pause of 5 s caused them
+for 11 s. The guess was that the old sequencer did harm when it resumed. The run's logs show that it did not: it adopted the
+new epoch, suspected nobody, and rejoined the layout servers in one planned change, as it had after the power loss. The harm
+began 3 s before it resumed.
+
+| Second after the fault | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Power loss: commits, thousands | 42 | 187 | 169 | 148 | 152 | 156 | 149 | 151 | 150 | 161 | 141 | 159 |
+| rejections, thousands | 0 | 29 | 82 | 1 | 0 | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| Pause: commits, thousands | 3 | 24 | 152 | 213 | 121 | 124 | 112 | 158 | 111 | 121 | 149 | 158 |
+| rejections, thousands | 5 | 5 | 193 | 239 | 67 | 24 | 95 | 44 | 23 | 93 | 22 | 0 |
+
+The new epoch started 797 ms after the pause, and a gateway called itself unhealthy after a stall of 750 ms, a constant meant
+to be "longer than a failover". Its 1,100 clients then reconnect, at 1 to 2 ms of event loop per handshake, which fits the two
+seconds without commits. They return home 5 to 10 s later, which fits the end at 11 s. The power loss, with a gap 29 ms shorter,
+would have stayed mostly below the threshold. This is inferred, because the run did not record the clients' counters.
+
+| In the simulator | Clients that moved before | After |
+|---|--:|--:|
+| A failover of 1.03 s, 66 clients | 61 | 0 |
+| All readers paused for 0.5 s, 6 clients | 3 | 0 |
+
+The second row is another trigger: 60 ms of silence from a shard's readers made a gateway unhealthy at once, and the backlog of a
+failover can cause that. My first scenario showed no move at all, because its clients were so busy that they never pinged.
+
+A larger constant would delay the clients of a gateway that really is cut off, who have 1 s. Instead an impaired gateway pings
+up to eight others. If half of them have no spare capacity either, it keeps its clients, for at most 2 s, since they may all be on
+one side of a partition. If most are fine, it refuses requests, so that busy connections leave too. Readiness is unchanged.

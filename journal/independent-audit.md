@@ -216,7 +216,7 @@ also lost power, but while the disks were full, so its gap is unknown.
 
 ### Second findings
 
-- **A gateway that cannot reach its stripe delays every client (open).** Gaps of 0.3 to 0.8 s recurred while the partition
+- **A gateway that cannot reach its stripe delays every client ([since fixed](hole-filling.md#a-gateway-that-does-not-reach-its-stripe)).** Gaps of 0.3 to 0.8 s recurred while the partition
   lasted, against a target of 100 ms for a gateway's failure. Throughput fell by up to 85% in single seconds. The likely
   cause, which was not traced, is that each of its batches leaves a hole that blocks the release until the hole timeout.
 - **Clocks can stop new connections.** The manual said that a cluster serves under any clock jump. A machine that was set

@@ -8,11 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealstore.Key;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
+import io.sealstore.protocol.message.ClientMessage.Pong;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.LayoutMessage.NewLayout;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import io.sealstore.protocol.message.LogMessage.StoredEntries;
+import io.sealstore.protocol.message.LogMessage.Trim;
 import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.SnapshotSelector;
@@ -139,6 +141,8 @@ class ReconfigurationScenarioTest extends LoadedScenario {
     SimulatedNode replacement = cluster.getNode("storage-0");
     MessageRule heldRepairs =
         holdMessages(StoredEntries.class, sent -> sent.receiverId().equals(replacement.getId()));
+    // A trim past the entries that it lacks would make it complete.
+    MessageRule heldTrims = cluster.holdMessages(Trim.class);
     replacement.replaceDirectory(new SimulatedDirectory(cluster.getSimulation()));
     replacement.start();
     waitForEpoch(2);
@@ -152,6 +156,7 @@ class ReconfigurationScenarioTest extends LoadedScenario {
     workload.waitUntilCommitsResume();
 
     heldRepairs.dropMessages();
+    heldTrims.dropMessages();
     cluster.getNode("storage-1").resume();
   }
 
@@ -162,6 +167,8 @@ class ReconfigurationScenarioTest extends LoadedScenario {
     List<String> staleIds = List.of(sequencer.getId(), "gateway-0");
     MessageRule heldLayouts =
         holdMessages(NewLayout.class, sent -> staleIds.contains(sent.receiverId()));
+    // If it learned that the other gateway works, it would refuse the read without a barrier.
+    holdMessages(Pong.class, sent -> sent.receiverId().equals("gateway-0"));
     sequencer.pause();
     waitForEpoch(2);
     workload.waitUntilCommitsResume();

@@ -6,6 +6,7 @@ import io.sealstore.log.AdaptiveTimeout;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.OnDemandTimer;
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Segment;
 import io.sealstore.protocol.message.LogMessage.BindRequest;
@@ -19,10 +20,12 @@ import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  * parallel, or sends a {@link StagedAppend} to a stripe first. The caller learns of success from
  * whoever replays the entry, and then calls {@link #completeAppend}. Every other append ends in
  * {@link Append#handleLoss}, so none is lost silently.
+ *
+ * <p>An offset that is not written stalls every client. So after a hole, appends go only to the
+ * stripes that have answered a {@link StripeProbe}.
  */
 public final class LogAppender {
   private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
@@ -75,10 +81,14 @@ public final class LogAppender {
   private record PendingRequest(
       Append append, @Nullable StagedAppend staged, long sendNanos, long timeoutNanos) {}
 
-  private record LogPosition(long epoch, long offset) {}
+  private record WaitingAppend(Append append, boolean prefersStaging, long grantTimeoutNanos) {}
+
+  private record LogPosition(long epoch, long offset, long requestNanos) {}
 
   private final NodeContext context;
   private final Environment environment;
+  private final StripeProbe probe;
+  private final Queue<WaitingAppend> waitingAppends = new ArrayDeque<>();
   private final Map<Long, PendingRequest> requests = new LinkedHashMap<>();
   private final Map<Append, LogPosition> writes = new LinkedHashMap<>();
   private final AdaptiveTimeout bindTimeout =
@@ -87,6 +97,7 @@ public final class LogAppender {
   private final Counter lossCount;
   private final int gatewayIndex;
   private long stagedCount;
+  private long discardEndNanos = Long.MIN_VALUE;
   private long appliedOffset;
   private long appliedOffsetAtLastCheck;
 
@@ -95,53 +106,84 @@ public final class LogAppender {
     this.environment = context.environment();
     this.timer = new OnDemandTimer(environment, this::checkTimeouts);
     this.gatewayIndex = context.findGatewayIndex();
+    this.probe = new StripeProbe(context);
     this.lossCount =
         environment.getMetrics().getCounter("append_losses", "Entries that were appended again");
     environment.addMessageHandler(Bound.class, (_, bound) -> handleBound(bound));
     environment.addMessageHandler(Grant.class, this::handleGrant);
-    environment.addMessageHandler(
-        Filled.class,
-        (_, filled) -> reportLosses(new LogPosition(filled.epoch(), filled.offset())::equals));
+    environment.addMessageHandler(Filled.class, (_, filled) -> handleFilled(filled));
+    environment.addFlushHandler(this::sendWaitingAppends);
     context.layouts().addListener(this::handleLayout);
   }
 
   public void startAppend(Append append) {
-    requestGrant(append, MIN_GRANT_TIMEOUT_NANOS);
+    submitAppend(new WaitingAppend(append, /* prefersStaging= */ false, MIN_GRANT_TIMEOUT_NANOS));
   }
 
   public void startStaging(StagedAppend append) {
-    long requestId = addRequest(append, append, bindTimeout.getTimeoutNanos());
-    Layout layout = context.layouts().getLayout();
-    if (layout.isBootstrapped()) {
-      // The replicas come first, so that a pause between the sends leaves no hole.
-      int stripeIndex = selectStripeIndex(layout.stripes().size());
-      var stage =
-          new Stage(environment.getSelf().incarnation(), requestId, append.createStagedEntry());
-      environment.sendToGroup(layout.stripes().get(stripeIndex), stage);
-      sendToSequencer(
-          new BindRequest(
-              createRequest(append, requestId),
-              stripeIndex,
-              append.getRecordCount(),
-              append.mayUseReserve()));
-    }
+    submitAppend(new WaitingAppend(append, /* prefersStaging= */ true, MIN_GRANT_TIMEOUT_NANOS));
   }
 
   /** Forgets {@code append}, because it has been applied or is no longer needed. */
   public void completeAppend(Append append) {
     if (writes.remove(append) == null) {
+      waitingAppends.removeIf(waiting -> waiting.append().equals(append));
       removeRequests(request -> request.append().equals(append)).forEach(this::recordReply);
     }
   }
 
   /** Returns the number of appends that have no offset yet. */
   public int getAwaitingGrantCount() {
-    return requests.size();
+    return waitingAppends.size() + requests.size();
   }
 
   /** The caller would by now have completed any append at or below {@code offset}. */
   public void recordAppliedOffset(long offset) {
     appliedOffset = Math.max(appliedOffset, offset);
+  }
+
+  private void submitAppend(WaitingAppend waiting) {
+    waitingAppends.add(waiting);
+    sendWaitingAppends();
+  }
+
+  private void sendWaitingAppends() {
+    while (!waitingAppends.isEmpty() && trySendAppend(waitingAppends.element())) {
+      waitingAppends.remove();
+    }
+  }
+
+  /** A grant can name any stripe, so a node that does not reach them all must stage. */
+  private boolean trySendAppend(WaitingAppend waiting) {
+    if (!context.layouts().getLayout().isBootstrapped()
+        || environment.getNanoTime() < discardEndNanos) {
+      return false;
+    }
+    if (!waiting.prefersStaging() && probe.reachesAllStripes()) {
+      requestGrant(waiting.append(), waiting.grantTimeoutNanos());
+      return true;
+    }
+    return waiting.append() instanceof StagedAppend staged && tryStage(staged);
+  }
+
+  private boolean tryStage(StagedAppend append) {
+    List<Group> stripes = context.layouts().getLayout().stripes();
+    int stripeIndex = probe.findStripeIndex(selectStripeIndex(stripes.size()));
+    if (stripeIndex == StripeProbe.NO_STRIPE) {
+      return false;
+    }
+    long requestId = addRequest(append, append, bindTimeout.getTimeoutNanos());
+    // The replicas come first, so that a pause between the sends leaves no hole.
+    var stage =
+        new Stage(environment.getSelf().incarnation(), requestId, append.createStagedEntry());
+    environment.sendToGroup(stripes.get(stripeIndex), stage);
+    sendToSequencer(
+        new BindRequest(
+            createRequest(append, requestId),
+            stripeIndex,
+            append.getRecordCount(),
+            append.mayUseReserve()));
+    return true;
   }
 
   /** Each request has a new id, so that at most one grant is used per append (rule 1). */
@@ -177,16 +219,13 @@ public final class LogAppender {
   }
 
   private void sendToSequencer(Message request) {
-    Layout layout = context.layouts().getLayout();
-    if (layout.isBootstrapped()) {
-      environment.getPeer(layout.sequencer().nodeId()).send(request);
-    }
+    environment.getPeer(context.layouts().getLayout().sequencer().nodeId()).send(request);
   }
 
   /** Rule 9: the sequencer may have bound a staged batch, so the caller must mark its copy. */
   private void retryRequest(PendingRequest request, long timeoutNanos) {
     if (request.staged() == null) {
-      requestGrant(request.append(), timeoutNanos);
+      submitAppend(new WaitingAppend(request.append(), /* prefersStaging= */ false, timeoutNanos));
     } else {
       lossCount.increment();
       request.append().handleLoss();
@@ -203,7 +242,7 @@ public final class LogAppender {
       return;
     }
     recordReply(request);
-    writeEntry(request.append(), grant);
+    writeEntry(request, grant);
   }
 
   private void handleBound(Bound bound) {
@@ -211,7 +250,8 @@ public final class LogAppender {
     if (request != null && request.staged() != null) {
       recordReply(request);
       if (bound.offset() != Grant.NO_OFFSET) {
-        writes.put(request.append(), new LogPosition(bound.epoch(), bound.offset()));
+        writes.put(
+            request.append(), new LogPosition(bound.epoch(), bound.offset(), request.sendNanos()));
       }
       request.staged().handleFilterOutput(bound.filterOutput());
     }
@@ -221,10 +261,23 @@ public final class LogAppender {
     bindTimeout.recordLatency(environment.getNanoTime() - request.sendNanos());
   }
 
-  private void writeEntry(Append append, Grant grant) {
+  private void handleFilled(Filled filled) {
+    Predicate<LogPosition> isFilled =
+        position -> position.epoch() == filled.epoch() && position.offset() == filled.offset();
+    for (LogPosition position : writes.values()) {
+      if (isFilled.test(position) && probe.tryStartProbe(position.requestNanos())) {
+        discardEndNanos = environment.getNanoTime() + Filled.DISCARD_NANOS;
+        environment.schedule(Filled.DISCARD_NANOS, this::sendWaitingAppends);
+      }
+    }
+    reportLosses(isFilled);
+  }
+
+  private void writeEntry(PendingRequest request, Grant grant) {
+    Append append = request.append();
     byte[] entry = append.createEntry(grant);
     if (grant.offset() != Grant.NO_OFFSET) {
-      writes.put(append, new LogPosition(grant.epoch(), grant.offset()));
+      writes.put(append, new LogPosition(grant.epoch(), grant.offset(), request.sendNanos()));
       var write = new Write(grant.epoch(), grant.offset(), entry, append.mayUseReserve());
       environment.sendToGroup(context.layouts().getLayout().getStripe(grant.offset()), write);
     }

@@ -39,12 +39,14 @@ public final class ReadBarrier {
   private static final class Round {
     final long requestId;
     final long startNanos;
+    final int stripeIndex;
     final List<LongConsumer> callbacks;
     long resendNanos;
     long watermark;
     int confirmationMask;
 
-    Round(long requestId, long startNanos, List<LongConsumer> callbacks) {
+    Round(long requestId, long startNanos, int stripeIndex, List<LongConsumer> callbacks) {
+      this.stripeIndex = stripeIndex;
       this.requestId = requestId;
       this.startNanos = startNanos;
       this.callbacks = callbacks;
@@ -55,9 +57,11 @@ public final class ReadBarrier {
   private final NodeContext context;
   private final Environment environment;
   private final int gatewayIndex;
+  private final StripeProbe probe;
   private final Pacer pacer;
   private final OnDemandTimer resendTimer;
   private final Counter roundCount;
+  private final Counter stripeChangeCount;
 
   /** Oldest first, and all of the current layout. */
   private final Deque<Round> rounds = new ArrayDeque<>();
@@ -72,9 +76,14 @@ public final class ReadBarrier {
     this.context = context;
     this.environment = context.environment();
     this.gatewayIndex = context.findGatewayIndex();
+    this.probe = new StripeProbe(context);
     this.pacer = new Pacer(context, roundIntervalNanos);
     this.resendTimer = new OnDemandTimer(environment, this::resendIfStalled);
     this.roundCount = environment.getMetrics().getCounter("barrier_rounds", "Read barrier rounds");
+    this.stripeChangeCount =
+        environment
+            .getMetrics()
+            .getCounter("barrier_stripe_changes", "Rounds restarted at another stripe");
     environment.addMessageHandler(Watermark.class, this::handleWatermark);
     environment.addMessageHandler(Confirm.class, this::handleConfirm);
     environment.addFlushHandler(this::startRoundIfDue);
@@ -97,7 +106,11 @@ public final class ReadBarrier {
         && context.layouts().getLayout().isBootstrapped()
         && pacer.tryStartBatch(waitingCallbacks.size())) {
       var round =
-          new Round(environment.createRequestId(), environment.getNanoTime(), waitingCallbacks);
+          new Round(
+              environment.createRequestId(),
+              environment.getNanoTime(),
+              selectStripeIndex(),
+              waitingCallbacks);
       waitingCallbacks = new ArrayList<>();
       rounds.addLast(round);
       roundCount.increment();
@@ -107,8 +120,15 @@ public final class ReadBarrier {
   }
 
   /** Any stripe will do, if it stays the same within a round. */
-  private Group getStripe() {
-    return context.layouts().getLayout().getStripe(gatewayIndex);
+  private int selectStripeIndex() {
+    int stripeIndex = probe.findStripeIndex(gatewayIndex);
+    return stripeIndex != StripeProbe.NO_STRIPE
+        ? stripeIndex
+        : Layout.getStripeIndex(gatewayIndex, context.layouts().getLayout().stripes().size());
+  }
+
+  private Group getStripe(Round round) {
+    return context.layouts().getLayout().stripes().get(round.stripeIndex);
   }
 
   private void sendRequests(Round round, int replicaMask) {
@@ -116,7 +136,7 @@ public final class ReadBarrier {
     environment
         .getPeer(layout.sequencer().nodeId())
         .send(new WatermarkRequest(layout.epoch(), round.requestId));
-    List<Member> replicas = getStripe().members();
+    List<Member> replicas = getStripe(round).members();
     for (int index = 0; index < replicas.size(); index++) {
       if ((replicaMask & 1 << index) != 0) {
         environment
@@ -132,6 +152,14 @@ public final class ReadBarrier {
     }
     long nowNanos = environment.getNanoTime();
     Round oldest = rounds.getFirst();
+    if (!isConfirmed(oldest) && nowNanos - oldest.startNanos >= RESEND_INTERVAL_NANOS) {
+      var _ = probe.tryStartProbe(oldest.startNanos);
+      if (selectStripeIndex() != oldest.stripeIndex && !probe.reachesStripe(oldest.stripeIndex)) {
+        stripeChangeCount.increment();
+        abandonRounds();
+        return;
+      }
+    }
     if (nowNanos >= oldest.resendNanos) {
       oldest.resendNanos = nowNanos + RESEND_INTERVAL_NANOS;
       sendRequests(rounds.getLast(), ALL_REPLICAS);
@@ -166,7 +194,7 @@ public final class ReadBarrier {
   private void handleConfirm(Peer unusedSender, Confirm reply) {
     Round round = findRound(reply.requestId());
     if (round != null && !isConfirmed(round)) {
-      int replicaIndex = getStripe().getIndex(reply.replica());
+      int replicaIndex = getStripe(round).getIndex(reply.replica());
       if (replicaIndex >= 0) {
         round.confirmationMask |= 1 << replicaIndex;
         finishIfConfirmed(round);

@@ -59,7 +59,8 @@ final class ActiveSequencer {
 
   void handleGrantRequest(Peer sender, GrantRequest request) {
     long nowNanos = context.environment().getNanoTime();
-    Grantee grantee = grantees.computeIfAbsent(sender, _ -> new Grantee(MIN_HOLE_TIMEOUT_NANOS));
+    Grantee grantee =
+        grantees.computeIfAbsent(sender, _ -> new Grantee(MIN_HOLE_TIMEOUT_NANOS, () -> {}));
     if (window.isFull() || grantee.isSuspended(nowNanos)) {
       return; // The grantee asks again after a timeout.
     }

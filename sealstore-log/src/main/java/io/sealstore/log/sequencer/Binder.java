@@ -43,8 +43,8 @@ final class Binder {
   private final Pacer pacer;
   private final DeferredReplies replies;
 
-  /** The hole timeout of all bound offsets. */
-  private final Grantee grantee = new Grantee(MIN_HOLE_TIMEOUT_NANOS);
+  /** The hole timeouts of the bound offsets. */
+  private final List<Grantee> granteesByStripe = new ArrayList<>();
 
   /** By incarnation, because a duplicate can outlive the connection of its original. */
   private final Long2ObjectHashMap<StagingGateway> gateways = new Long2ObjectHashMap<>();
@@ -73,7 +73,11 @@ final class Binder {
     this.filter = filter;
     this.pacer = new Pacer(environment, intervalNanos);
     this.replies = new DeferredReplies(environment);
-    layout.stripes().forEach(_ -> queuesByStripe.add(new ArrayDeque<>()));
+    for (int index = 0; index < layout.stripes().size(); index++) {
+      int stripeIndex = index;
+      queuesByStripe.add(new ArrayDeque<>());
+      granteesByStripe.add(new Grantee(MIN_HOLE_TIMEOUT_NANOS, () -> probeStripe(stripeIndex)));
+    }
     Metrics metrics = environment.getMetrics();
     batchCount = metrics.getCounter("sequencer_bound_batches", "Staged batches given an offset");
     entryCount = metrics.getCounter("sequencer_merged_entries", "Entries of staged batches");
@@ -94,7 +98,7 @@ final class Binder {
         request.stripeIndex() >= 0 && request.stripeIndex() < queuesByStripe.size();
     if (!isKnownStripe || !gateway.tryAcceptRequest(request.batch().requestId())) {
       dropCount.increment();
-    } else if (gateway.isExcluded(environment.getNanoTime())) {
+    } else if (isExcluded(gateway, request.stripeIndex())) {
       excludedCount.increment();
       grantHandler.accept(sender, request.batch());
     } else {
@@ -119,6 +123,31 @@ final class Binder {
     }
   }
 
+  /** A request that was on its way during a hole is discarded with it, and gets no grant. */
+  private boolean isExcluded(StagingGateway gateway, int stripeIndex) {
+    long nowNanos = environment.getNanoTime();
+    return gateway.isExcluded(stripeIndex, nowNanos)
+        && !granteesByStripe.get(stripeIndex).isDiscarded(window.getNextOffset(), nowNanos);
+  }
+
+  /**
+   * Every entry of the stripe may name a gateway whose batches do not arrive. An empty one needs no
+   * batch, so it shows the {@link HoleFiller} whether the disks work.
+   */
+  private void probeStripe(int stripeIndex) {
+    while (!window.isFull()) {
+      int boundIndex = getStripeIndex(window.getNextOffset());
+      sendBind(List.of(), List.of(), 0);
+      if (boundIndex == stripeIndex) {
+        return;
+      }
+    }
+  }
+
+  private int getStripeIndex(long offset) {
+    return Layout.getStripeIndex(offset, queuesByStripe.size());
+  }
+
   private void bindAllRequests() {
     while (queuedCount > 0 && !window.isFull()) {
       bindNextOffset();
@@ -133,8 +162,7 @@ final class Binder {
 
   private void bindNextOffset() {
     long offset = window.getNextOffset();
-    Queue<QueuedRequest> queue =
-        queuesByStripe.get(Layout.getStripeIndex(offset, queuesByStripe.size()));
+    Queue<QueuedRequest> queue = queuesByStripe.get(getStripeIndex(offset));
     List<QueuedRequest> boundRequests = new ArrayList<>();
     List<Bind.Part> parts = new ArrayList<>();
     int recordCount = 0;
@@ -174,7 +202,7 @@ final class Binder {
     long offset =
         window.addGrant(
             new GrantedOffset(
-                grantee,
+                granteesByStripe.get(getStripeIndex(window.getNextOffset())),
                 hole -> reportHole(boundRequests, hole),
                 environment.getNanoTime(),
                 entryBytes));
@@ -192,7 +220,9 @@ final class Binder {
 
   private void reportHole(List<QueuedRequest> boundRequests, long offset) {
     for (QueuedRequest bound : boundRequests) {
-      bound.gateway().recordHole(environment.getNanoTime(), environment.getRandom());
+      bound
+          .gateway()
+          .recordHole(getStripeIndex(offset), environment.getNanoTime(), environment.getRandom());
       replies.sendReplies(bound.sender());
       bound.sender().send(new Filled(layout.epoch(), offset));
     }

@@ -36,8 +36,12 @@ final class GrantedOffset {
     return grantNanos;
   }
 
-  long getTimeoutNanos() {
-    return timeoutNanos;
+  boolean isOlderThanTimeouts(int timeoutCount, long nowNanos) {
+    return nowNanos - grantNanos > timeoutCount * timeoutNanos;
+  }
+
+  boolean isDiscarded(long offset) {
+    return grantee.isDiscarded(offset, grantNanos);
   }
 
   boolean hasMarker() {

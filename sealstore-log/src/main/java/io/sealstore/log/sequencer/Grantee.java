@@ -3,6 +3,7 @@ package io.sealstore.log.sequencer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.AdaptiveTimeout;
+import io.sealstore.protocol.message.LogMessage.Filled;
 
 /**
  * How long the sequencer waits for the writes of one log client. The timeout doubles while the
@@ -14,11 +15,18 @@ final class Grantee {
   private static final int FAILURES_BEFORE_SUSPENSION = 3;
 
   private final AdaptiveTimeout holeTimeout;
+  private final Runnable stallListener;
   private int consecutiveFailureCount;
   private long lastFailureNanos = Long.MIN_VALUE;
   private long suspensionEndNanos;
+  private long discardStartOffset;
+  private long discardEndNanos = Long.MIN_VALUE;
 
-  Grantee(long minHoleTimeoutNanos) {
+  /**
+   * {@code stallListener} runs if an offset is overdue and its stripe has completed no later one.
+   */
+  Grantee(long minHoleTimeoutNanos, Runnable stallListener) {
+    this.stallListener = stallListener;
     this.holeTimeout = new AdaptiveTimeout(minHoleTimeoutNanos, MAX_HOLE_TIMEOUT_NANOS);
   }
 
@@ -30,14 +38,33 @@ final class Grantee {
     return nowNanos < suspensionEndNanos;
   }
 
+  void reportStall() {
+    stallListener.run();
+  }
+
+  /**
+   * The entries after a hole travel on the same connections, and if each waited for its own
+   * timeout, the stall would last twice as long.
+   */
+  void discardOffsetsAfter(long holeOffset, long nowNanos) {
+    discardStartOffset = holeOffset;
+    discardEndNanos = nowNanos + Filled.DISCARD_NANOS;
+  }
+
+  boolean isDiscarded(long offset, long grantNanos) {
+    return offset > discardStartOffset && grantNanos < discardEndNanos;
+  }
+
   void recordDurableWrite(long latencyNanos) {
     holeTimeout.recordLatency(latencyNanos);
     consecutiveFailureCount = 0;
   }
 
-  /** Counts all the holes that were granted before the previous failure as that one failure. */
+  /**
+   * Counts the holes granted before the previous failure, or discarded with it, as that failure.
+   */
   void recordHole(long grantNanos, long nowNanos) {
-    if (grantNanos < lastFailureNanos) {
+    if (grantNanos < Math.max(lastFailureNanos, discardEndNanos)) {
       return;
     }
     lastFailureNanos = nowNanos;

@@ -29,6 +29,7 @@ final class HoleFiller {
   private final GrantFilter filter;
   private final OnDemandTimer timer;
   private final long[] highestDurableOffsets;
+  private final long[] reportedEndOffsets;
   private final Counter holeCount;
   private boolean isStopped;
 
@@ -39,6 +40,7 @@ final class HoleFiller {
     this.filter = filter;
     this.timer = new OnDemandTimer(environment, this::fillOverdueOffsets);
     this.highestDurableOffsets = new long[layout.stripes().size()];
+    this.reportedEndOffsets = new long[layout.stripes().size()];
     this.holeCount = environment.getMetrics().getCounter("sequencer_holes", "Offsets filled");
   }
 
@@ -64,11 +66,16 @@ final class HoleFiller {
     Map<Integer, LongArrayList> holesByStripe = new TreeMap<>();
     for (long offset = window.getWatermark(); offset < window.getNextOffset(); offset++) {
       GrantedOffset granted = requireNonNull(window.findGrant(offset));
-      if (!granted.isReleasable(layout.getQuorumSize()) && isOverdue(offset, granted, nowNanos)) {
+      if (granted.isReleasable(layout.getQuorumSize())) {
+        continue;
+      }
+      if (isOverdue(offset, granted, nowNanos)) {
         issueMarker(offset, granted, nowNanos);
         holesByStripe
             .computeIfAbsent(getStripeIndex(offset), _ -> new LongArrayList())
             .addLong(offset);
+      } else if (!granted.hasMarker() && granted.isOlderThanTimeouts(1, nowNanos)) {
+        reportStall(offset, granted);
       }
     }
     holesByStripe.forEach(this::sendMarkers);
@@ -79,9 +86,21 @@ final class HoleFiller {
     if (granted.hasMarker()) {
       return nowNanos - granted.getLastMarkerNanos() > MARKER_RESEND_INTERVAL_NANOS;
     }
-    boolean isStripeProgressing = highestDurableOffsets[getStripeIndex(offset)] > offset;
-    int factor = isStripeProgressing ? 1 : STALLED_STRIPE_TIMEOUT_FACTOR;
-    return nowNanos - granted.getGrantNanos() > factor * granted.getTimeoutNanos();
+    int factor = isStripeProgressing(offset) ? 1 : STALLED_STRIPE_TIMEOUT_FACTOR;
+    return granted.isDiscarded(offset) || granted.isOlderThanTimeouts(factor, nowNanos);
+  }
+
+  private boolean isStripeProgressing(long offset) {
+    return highestDurableOffsets[getStripeIndex(offset)] > offset;
+  }
+
+  /** The offsets that exist after the report, which the grantee may add, cause no further one. */
+  private void reportStall(long offset, GrantedOffset granted) {
+    int stripeIndex = getStripeIndex(offset);
+    if (offset >= reportedEndOffsets[stripeIndex]) {
+      granted.getGrantee().reportStall();
+      reportedEndOffsets[stripeIndex] = window.getNextOffset();
+    }
   }
 
   private void issueMarker(long offset, GrantedOffset granted, long nowNanos) {
@@ -89,6 +108,9 @@ final class HoleFiller {
       holeCount.increment();
       filter.handleHole(offset);
       granted.getGrantee().recordHole(granted.getGrantNanos(), nowNanos);
+      if (isStripeProgressing(offset) && !granted.isDiscarded(offset)) {
+        granted.getGrantee().discardOffsetsAfter(offset, nowNanos);
+      }
       granted.reportHole(offset);
     }
     granted.recordMarkerIssued(nowNanos);

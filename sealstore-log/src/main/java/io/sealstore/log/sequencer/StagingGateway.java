@@ -3,13 +3,15 @@ package io.sealstore.log.sequencer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.BitSet;
 import java.util.random.RandomGenerator;
 
 /**
  * What the sequencer knows about one gateway incarnation that stages batches. One batch that does
  * not reach the replicas turns the whole merged entry into a hole, and the sequencer cannot tell
  * which. So each gateway of that entry gets offsets of its own for a random time, which doubles for
- * the gateway that fails whenever it returns.
+ * the gateway that fails whenever it returns. It can still stage at other stripes, because a grant
+ * could name the one that it does not reach.
  */
 final class StagingGateway {
   private static final long MIN_EXCLUSION_NANOS = MILLISECONDS.toNanos(50);
@@ -18,6 +20,7 @@ final class StagingGateway {
   /** A hole within this time after an exclusion doubles the next one. */
   private static final long BACKOFF_RESET_NANOS = SECONDS.toNanos(1);
 
+  private final BitSet excludedStripes = new BitSet();
   private long lastRequestId = Long.MIN_VALUE;
   private long exclusionNanos;
   private long exclusionEndNanos = Long.MIN_VALUE;
@@ -29,17 +32,19 @@ final class StagingGateway {
     return isNew;
   }
 
-  boolean isExcluded(long nowNanos) {
-    return nowNanos < exclusionEndNanos;
+  boolean isExcluded(int stripeIndex, long nowNanos) {
+    return nowNanos < exclusionEndNanos && excludedStripes.get(stripeIndex);
   }
 
-  void recordHole(long nowNanos, RandomGenerator random) {
-    if (!isExcluded(nowNanos)) {
+  void recordHole(int stripeIndex, long nowNanos, RandomGenerator random) {
+    if (nowNanos >= exclusionEndNanos) {
+      excludedStripes.clear();
       exclusionNanos =
           nowNanos < exclusionEndNanos + BACKOFF_RESET_NANOS
               ? Math.min(2 * exclusionNanos, MAX_EXCLUSION_NANOS)
               : MIN_EXCLUSION_NANOS;
       exclusionEndNanos = nowNanos + random.nextLong(exclusionNanos, 3 * exclusionNanos);
     }
+    excludedStripes.set(stripeIndex);
   }
 }

@@ -171,7 +171,28 @@ class SequencerTest {
     requestBinds(/* recordCount= */ 1, 3);
 
     assertThat(gateway.takeMessages(Grant.class)).extracting(Grant::requestId).containsExactly(2L);
-    assertThat(takeBoundRequestIds()).containsExactly(List.of(1L), List.of(3L));
+    assertThat(takeBoundRequestIds())
+        .as("the empty entry tests the disks")
+        .containsExactly(List.of(1L), List.of(), List.of(3L));
+  }
+
+  @Test
+  void fillsAllBoundOffsetsAfterOneTimeoutIfEmptyEntryBecomesDurable() {
+    requestBinds(/* recordCount= */ 1, 1);
+    network.advanceTime(40);
+    requestBinds(/* recordCount= */ 1, 2);
+    network.advanceTime(10);
+    assertThat(takeBoundRequestIds()).containsExactly(List.of(1L), List.of(2L), List.of());
+
+    acknowledgeEntries(createMember("s1"), 3);
+    acknowledgeEntries(createMember("s2"), 3);
+    network.advanceTime(5);
+    requestBinds(/* recordCount= */ 1, 3);
+    network.advanceTime(5);
+
+    assertThat(gateway.takeMessages(Filled.class))
+        .extracting(Filled::offset)
+        .containsExactly(1L, 2L, 4L);
   }
 
   @Test

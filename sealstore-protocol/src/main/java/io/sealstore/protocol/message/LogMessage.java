@@ -44,7 +44,13 @@ public sealed interface LogMessage extends Message {
 
   /** Tells a grantee early that the sequencer has issued a marker for {@code offset}. */
   @WireId(75)
-  record Filled(long epoch, long offset) implements LogMessage {}
+  record Filled(long epoch, long offset) implements LogMessage {
+    /**
+     * For this long after a hole, the sequencer fills the grantee's new offsets at once, because
+     * their requests were already on their way. The grantee waits as long before its next request.
+     */
+    public static final long DISCARD_NANOS = 10_000_000;
+  }
 
   /**
    * Is answered with one {@link Release} from {@code fromOffset}. If {@code isContinuous}, every

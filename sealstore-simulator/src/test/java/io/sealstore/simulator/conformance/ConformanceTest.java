@@ -180,8 +180,12 @@ class ConformanceTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
   void rejectsAcknowledgementOfRestartedNode(int diskNumber) {
+    // This replica misses the seal. Another one's seal reply would fail the trace at an earlier
+    // step.
+    String nodeId = RECOVERY.getLayout(1).stripes().getFirst().getNodeIds().getLast();
     Event first =
         RECOVERY.events().stream()
+            .filter(event -> event.getNodeId().equals(nodeId))
             .filter(event -> event.isSend() && event.message() instanceof Acknowledge)
             .findFirst()
             .orElseThrow();

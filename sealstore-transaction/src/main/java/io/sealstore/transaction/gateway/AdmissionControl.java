@@ -39,7 +39,7 @@ final class AdmissionControl {
   private long inFlightBytes;
   private int inFlightCount;
   private int activeSessionCount;
-  private boolean isStopping;
+  private @Nullable String unavailableDetail;
   private long lastSampleNanos;
 
   /** {@code stallNanos} returns how long the log has left requests without any answer. */
@@ -86,9 +86,11 @@ final class AdmissionControl {
     return new Refusal(requestId, Refusal.Reason.DISK_FULL, detail);
   }
 
-  /** Refuses all further requests, so that their clients turn to another gateway. */
-  void stopAdmitting() {
-    isStopping = true;
+  /**
+   * Unless {@code detail} is null, refuses all requests, so that clients turn to another gateway.
+   */
+  void setUnavailableDetail(@Nullable String detail) {
+    unavailableDetail = detail;
   }
 
   boolean hasRequestsInFlight() {
@@ -120,9 +122,8 @@ final class AdmissionControl {
       Priority priority,
       boolean isContinuation,
       long requestBytes) {
-    if (isStopping) {
-      session.client.send(
-          new Refusal(requestId, Refusal.Reason.UNAVAILABLE, "the gateway is stopping"));
+    if (unavailableDetail != null) {
+      session.client.send(new Refusal(requestId, Refusal.Reason.UNAVAILABLE, unavailableDetail));
       return null;
     }
     if (exceedsCountLimit(session, priority, isContinuation)) {

@@ -81,11 +81,11 @@ final class ClientRedirector {
     environment.addMessageHandler(Pong.class, (_, pong) -> handlePong(pong));
   }
 
-  Pong createPong(long requestId, boolean isHealthy) {
+  Pong createPong(long requestId, GatewayHealth health) {
     return new Pong(
         requestId,
-        isHealthy,
-        isHealthy && !isSlow() && !admission.isOverloaded(),
+        health.shouldKeepClients(),
+        health.isReady() && !health.isImpaired() && !isSlow() && !admission.isOverloaded(),
         // When all gateways become slow at once, another's median can rise before this one's.
         Math.max(
             meanDelayNanos,
@@ -190,11 +190,15 @@ final class ClientRedirector {
     return clientCount - Math.ceilDiv(totalCount, targets.size() + 1);
   }
 
-  /** Asks the next gateways of the cluster file, so each gateway keeps to targets of its own. */
-  private void pingGateways() {
+  /** Returns the next gateways of the cluster file, so each gateway keeps to targets of its own. */
+  static List<String> listComparedGatewayIds(NodeContext context) {
     List<String> gatewayIds = new ArrayList<>(context.topology().getNodeIds(Role.GATEWAY));
-    Collections.rotate(gatewayIds, -gatewayIds.indexOf(environment.getSelf().nodeId()));
-    for (String gatewayId : gatewayIds.stream().skip(1).limit(MAX_PINGS_PER_ROUND).toList()) {
+    Collections.rotate(gatewayIds, -gatewayIds.indexOf(context.environment().getSelf().nodeId()));
+    return gatewayIds.stream().skip(1).limit(MAX_PINGS_PER_ROUND).toList();
+  }
+
+  private void pingGateways() {
+    for (String gatewayId : listComparedGatewayIds(context)) {
       long pingId = environment.createRequestId();
       gatewayIdsByPingId.put(pingId, gatewayId);
       environment.getPeer(gatewayId).send(new Ping(pingId));

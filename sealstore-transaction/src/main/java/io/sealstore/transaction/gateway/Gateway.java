@@ -1,7 +1,5 @@
 package io.sealstore.transaction.gateway;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.sealstore.Key;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.NodeHealth;
@@ -29,10 +27,9 @@ import org.jspecify.annotations.Nullable;
  * send again to another gateway.
  */
 public final class Gateway {
-  /** Longer than a failover, so that a stall of the whole cluster does not move every client. */
-  private static final long STALL_TIMEOUT_NANOS = MILLISECONDS.toNanos(750);
 
   private final NodeHealth health;
+  private final GatewayHealth gatewayHealth;
   private final AdmissionControl admission;
   private final DiskPressureTracker diskPressure;
   private final Counter diskFullRefusalCount;
@@ -63,6 +60,7 @@ public final class Gateway {
     this.router = new ReadRouter(readers, calls, barrier, environment);
     this.feed = new ChangeFeedService(context, readers, calls, barrier);
     this.batcher = new CommitBatcher(context, settings, readers, diskPressure);
+    this.gatewayHealth = new GatewayHealth(context, readers, this::getStallNanos);
     this.admission =
         new AdmissionControl(
             environment, settings.maxInFlightBytes(), this::getLogStallNanos, diskPressure);
@@ -73,7 +71,7 @@ public final class Gateway {
         .setReadinessGauge(
             "gateway",
             "Every shard has a serving reader, and neither commits nor read barriers are stalled",
-            this::isHealthy);
+            gatewayHealth::isReady);
     environment.addMessageHandler(ReadRequest.class, this::handleReadRequest);
     environment.addMessageHandler(ScanRequest.class, this::handleScanRequest);
     environment.addMessageHandler(TableScanRequest.class, this::handleTableScanRequest);
@@ -81,13 +79,20 @@ public final class Gateway {
     environment.addMessageHandler(ValidateRequest.class, this::handleValidateRequest);
     environment.addMessageHandler(CommitRequest.class, this::handleCommitRequest);
     environment.addMessageHandler(Ping.class, this::handlePing);
-    environment.addFlushHandler(this::checkStop);
+    environment.addFlushHandler(this::updateAvailability);
   }
 
-  private void checkStop() {
+  private void updateAvailability() {
     if (health.isStopping) {
-      admission.stopAdmitting();
+      admission.setUnavailableDetail("the gateway is stopping");
       health.hasRequestsInFlight = admission.hasRequestsInFlight();
+    } else {
+      if (!admission.getSessions().isEmpty()) {
+        gatewayHealth.startChecksIfImpaired();
+      }
+      // Commits that wait for disk space would wait at any gateway, and reads still work.
+      boolean isCutOff = gatewayHealth.shouldRefuseRequests() && !diskPressure.isFull();
+      admission.setUnavailableDetail(isCutOff ? "the gateway does not reach the log" : null);
     }
   }
 
@@ -214,14 +219,7 @@ public final class Gateway {
   }
 
   private void handlePing(Peer client, Ping ping) {
-    client.send(redirector.createPong(ping.requestId(), isHealthy()));
-  }
-
-  private boolean isHealthy() {
-    return !health.isStopping
-        && health.sequencerSilenceNanos < STALL_TIMEOUT_NANOS
-        && readers.hasReaderForEveryShard()
-        && getStallNanos() < STALL_TIMEOUT_NANOS;
+    client.send(redirector.createPong(ping.requestId(), gatewayHealth));
   }
 
   /** Overloaded readers delay verdicts too, but they also fall behind with their polls. */

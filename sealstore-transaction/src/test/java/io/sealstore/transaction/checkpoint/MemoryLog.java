@@ -7,6 +7,8 @@ import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.LogMessage.Anchor;
 import io.sealstore.protocol.message.LogMessage.AnchorRequest;
+import io.sealstore.protocol.message.LogMessage.Confirm;
+import io.sealstore.protocol.message.LogMessage.ConfirmRequest;
 import io.sealstore.protocol.message.LogMessage.Filled;
 import io.sealstore.protocol.message.LogMessage.Grant;
 import io.sealstore.protocol.message.LogMessage.GrantRequest;
@@ -52,6 +54,9 @@ final class MemoryLog {
     this.environment = environment;
     environment.addMessageHandler(GrantRequest.class, this::handleGrantRequest);
     environment.addMessageHandler(Write.class, (_, write) -> handleWrite(write));
+    environment.addMessageHandler(
+        ConfirmRequest.class,
+        (sender, request) -> sender.send(new Confirm(request.requestId(), environment.getSelf())));
     environment.addMessageHandler(ReadEntries.class, this::handleRead);
     environment.addMessageHandler(Trim.class, (_, trim) -> handleTrim(trim));
     environment.addMessageHandler(AnchorRequest.class, this::handleAnchorRequest);

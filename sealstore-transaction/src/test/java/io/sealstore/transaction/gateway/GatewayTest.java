@@ -19,6 +19,8 @@ import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.LogMessage.Confirm;
+import io.sealstore.protocol.message.LogMessage.ConfirmRequest;
 import io.sealstore.protocol.message.LogMessage.Filled;
 import io.sealstore.protocol.message.LogMessage.Grant;
 import io.sealstore.protocol.message.LogMessage.GrantRequest;
@@ -192,7 +194,12 @@ class GatewayTest {
     sendRequests(createCommit(1, List.of()));
     sendGrant(OFFSET);
 
+    log.addMessageHandler(
+        ConfirmRequest.class,
+        (sender, request) -> sender.send(new Confirm(request.requestId(), new Member("log", 1))));
+
     sendFromLog(new Filled(1, OFFSET));
+    runMillis(10);
 
     var input = new FilterFormat();
     input.decodeInput(grantRequests.getLast().filterInput());
