@@ -39,13 +39,16 @@ final class ClientTable {
 
   /** Looks up the slots of a whole section, before any of its records is decided. */
   void searchSection(ConflictSection section) {
-    long lowestOriginPosition = Long.MAX_VALUE;
-    for (int index = 0; index < section.getRecordCount(); index++) {
+    int recordCount = section.getRecordCount();
+    for (int index = 0; index < recordCount; index++) {
       RecordView record = section.getRecord(index);
       sectionKeys[index] = getKey(record.getClientId(), record.getSlot());
-      lowestOriginPosition = Math.min(lowestOriginPosition, record.getOriginPosition());
     }
-    olderSequences.searchKeys(sectionKeys, section.getRecordCount(), lowestOriginPosition);
+    olderSequences.startSearch(sectionKeys, recordCount);
+    for (int index = 0; index < recordCount; index++) {
+      olderSequences.addKeys(index, index + 1, section.getRecord(index).getOriginPosition());
+    }
+    olderSequences.searchOlderGenerations();
   }
 
   /**
@@ -68,8 +71,8 @@ final class ClientTable {
             ? HashGeneration.NO_ROW
             : generation.findRow(key);
     if (row == HashGeneration.NO_ROW && originPosition < rows.getOlderPosition()) {
-      if (olderSequences.getMaxValue(index) < record.getSequence()
-          && olderSequences.coversRowsAbove(originPosition)
+      if (olderSequences.getValue(index) < record.getSequence()
+          && olderSequences.isCurrent()
           && originPosition >= rows.getEvictedPosition()) {
         return null;
       }

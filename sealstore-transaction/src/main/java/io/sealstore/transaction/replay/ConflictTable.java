@@ -45,14 +45,12 @@ final class ConflictTable {
 
   /** Looks up the keys of a whole section. A table that does so must do it for every section. */
   void searchSection(ConflictSection section) {
-    long lowestSnapshot = Long.MAX_VALUE;
+    olderWrites.startSearch(section.getHashes(), section.getHashCount());
     for (int index = 0; index < section.getRecordCount(); index++) {
       RecordView record = section.getRecord(index);
-      if (record.hasKeyReads()) {
-        lowestSnapshot = Math.min(lowestSnapshot, record.getSnapshot());
-      }
+      olderWrites.addKeys(record.getReadStart(), record.getReadEnd(), record.getSnapshot());
     }
-    olderWrites.searchKeys(section.getHashes(), section.getHashCount(), lowestSnapshot);
+    olderWrites.searchOlderGenerations();
   }
 
   /** Returns whether writes that these reads may conflict with have been evicted. */
@@ -67,10 +65,10 @@ final class ConflictTable {
     long[] hashes = section.getHashes();
     int end = record.getReadEnd();
     HashGeneration newest = writes.getNewest();
-    if (newest != null && olderWrites.coversRowsAbove(snapshot) && record.getRanges().isEmpty()) {
+    if (newest != null && olderWrites.isCurrent() && record.getRanges().isEmpty()) {
       int index = record.getReadStart();
       while (index != end
-          && olderWrites.getMaxValue(index) <= snapshot
+          && olderWrites.getValue(index) <= snapshot
           && newest.findRow(hashes[index], snapshot) == HashGeneration.NO_ROW) {
         index++;
       }

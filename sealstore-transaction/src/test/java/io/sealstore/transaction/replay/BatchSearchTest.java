@@ -1,5 +1,6 @@
 package io.sealstore.transaction.replay;
 
+import static io.sealstore.transaction.replay.BatchSearch.NO_VALUE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
@@ -7,42 +8,34 @@ import org.junit.jupiter.api.Test;
 
 /** Each generation has one row. */
 class BatchSearchTest {
-  private static final int GENERATION_COUNT = BatchSearch.MAX_AGE + 4;
-
   private final Generations<HashGeneration> generations =
-      new Generations<>(GENERATION_COUNT, () -> new HashGeneration(2, 1));
+      new Generations<>(/* maxGenerationCount= */ 10, () -> new HashGeneration(2, 1));
   private final BatchSearch search = new BatchSearch(generations, /* column= */ 1);
 
   @Test
-  void findsTheHighestValueInOlderGenerationsAboveThePosition() {
+  void findsTheNewestRowOfEachKeyInTheOlderGenerationsAboveItsBound() {
     addRows(5, 6, 7, 6, 8);
 
-    search.searchKeys(new long[] {5, 6, 7, 8, 9}, 5, /* lowestPosition= */ 1);
+    search.startSearch(new long[] {5, 6, 8, 9, 5, 7, 7}, 7);
+    search.addKeys(0, 4, /* bound= */ Long.MIN_VALUE);
+    search.addKeys(4, 6, /* bound= */ 2);
+    search.addKeys(6, 7, /* bound= */ 3);
+    search.searchOlderGenerations();
 
-    assertThat(IntStream.range(0, 5).mapToLong(search::getMaxValue))
-        .containsExactly(Long.MIN_VALUE, 4L, 3L, Long.MIN_VALUE, Long.MIN_VALUE);
-    assertThat(search.coversRowsAbove(1)).isTrue();
-    assertThat(search.coversRowsAbove(0)).isFalse();
+    assertThat(IntStream.range(0, 7).mapToLong(search::getValue))
+        .containsExactly(1L, 4L, NO_VALUE, NO_VALUE, NO_VALUE, 3L, NO_VALUE);
   }
 
   @Test
-  void coversNoRowsBeyondTheMaxAge() {
-    addRows(new long[GENERATION_COUNT]);
-
-    search.searchKeys(new long[] {1}, 1, /* lowestPosition= */ 0);
-
-    assertThat(search.coversRowsAbove(3)).isTrue();
-    assertThat(search.coversRowsAbove(2)).isFalse();
-  }
-
-  @Test
-  void coversNothingAfterTheNewestGenerationChanges() {
+  void isCurrentUntilTheNewestGenerationChanges() {
     addRows(5, 6);
-    search.searchKeys(new long[] {6}, 1, /* lowestPosition= */ 0);
+    assertThat(search.isCurrent()).isFalse();
+
+    search.startSearch(new long[] {6}, 1);
+    assertThat(search.isCurrent()).isTrue();
 
     generations.prepareInsert(3).addRow(7);
-
-    assertThat(search.coversRowsAbove(1)).isFalse();
+    assertThat(search.isCurrent()).isFalse();
   }
 
   /** The positions start at 1. */

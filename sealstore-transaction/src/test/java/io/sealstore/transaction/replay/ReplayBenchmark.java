@@ -19,9 +19,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the thread CPU time in which one core replays onsale-shaped transactions. The arguments
- * are the shard count, the mean snapshot age in transactions, and whether to write to a record
- * store. Each pass has a new replayer, and overwrites the records that the first pass inserted. Run
- * it with the test classpath and {@code -Xms3g -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages}.
+ * are the shard count, the median snapshot age in transactions, and whether to write to a record
+ * store. Ages vary by half, and one in 50 is five times as high. Each pass has a new replayer, and
+ * overwrites the records that the first pass inserted. Run it with the test classpath and {@code
+ * -Xms3g -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages}.
  */
 final class ReplayBenchmark {
   private static final int BATCH_SIZE = 48;
@@ -105,7 +106,7 @@ final class ReplayBenchmark {
 
   private static List<byte[]> createEntries(int shardCount, int snapshotAge) {
     BucketRange buckets = BucketRange.ofShard(0, shardCount);
-    var generator = new OnsaleRecords(Math.max(MIN_OPEN_HOLD_COUNT, snapshotAge));
+    var generator = new OnsaleRecords(Math.max(MIN_OPEN_HOLD_COUNT, 4 * snapshotAge));
     var random = new SplittableRandom(2);
     var tags = new TagRange(buckets.from(), buckets.to());
     List<byte[]> entries = new ArrayList<>();
@@ -113,6 +114,7 @@ final class ReplayBenchmark {
       List<TransactionRecord> batch = new ArrayList<>();
       for (int index = 0; index < BATCH_SIZE; index++) {
         int ageOffsets = (snapshotAge / 2 + random.nextInt(snapshotAge + 1)) / BATCH_SIZE;
+        ageOffsets *= random.nextInt(50) == 0 ? 5 : 1;
         batch.add(
             generator.createRecord(Position.getSnapshotAt(Math.max(0, offset - 1 - ageOffsets))));
       }
