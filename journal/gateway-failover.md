@@ -132,3 +132,9 @@ failover can cause that. My first scenario showed no move at all, because its cl
 A larger constant would delay the clients of a gateway that really is cut off, who have 1 s. Instead an impaired gateway pings
 up to eight others. If half of them have no spare capacity either, it keeps its clients, for at most 2 s, since they may all be on
 one side of a partition. If most are fine, it refuses requests, so that busy connections leave too. Readiness is unchanged.
+
+A local staged cluster with TLS, 3 gateways and 1,500 clients confirmed the moves, but not the rejections: on four shared CPUs
+at 2,100 commits/s, neither version rejected anything. Each had one run. A plain pause of the sequencer for 5 s gave a gap of
+0.6 s and no new connection, and its resumption only the planned epoch change. With the other layout servers stopped for 0.4 s as
+well, the gap was 1.07 s before the change, with 209 new connections and 237 more when clients returned. After it, the gap was
+0.89 s, with none.
