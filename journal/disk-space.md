@@ -178,7 +178,14 @@ start that does not fit would stop a cluster in which nothing has failed. 1.2 C 
 recommended 6 C reserves anyway.
 
 The mutant `11-resume-after-batch` resumes a start that a batch has followed, and fails at seed 28. Chunks were reused in 19
-of 300 random seeds; none of those reached the new start, which only the scenario covers.
+of 300 random seeds; none of those reached the new start, which only the scenario covers. 1,500 further seeds passed.
+
+With real processes (`onsale` at scale 0.03, three replicas on a tmpfs of 2,200 MiB, four cores of a shared machine, one
+run), the writer was killed after 159 of 224 MB, with 170 MB free per replica. The other replica took its turn after 4 s,
+reused 647 chunks and appended 59 MB. The longest gap between commits was 9.1 s, and the audit passed. Just before, commits
+in flight had arrived after 0.63 s without a batch, so 0.5 s does not always cover them; the writer started a second time.
+A run on 2,100 MiB without a fault stayed full once a complete checkpoint had grown to 258 MB. By arithmetic the data no
+longer fitted: 412 MB were free, and leaving the full state takes 101 MB plus 1.2 times an estimate that exceeds the checkpoint.
 
 ## Limits
 
