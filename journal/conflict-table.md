@@ -143,6 +143,43 @@ transaction fell from 599 to 499 bytes, of which about 290 are values. The secti
 out the write hashes would save 30 more and cost the 7% above on every reader. Variable-length ids and sizes would save
 about 25 bytes for a branch per field. Neither was built.
 
+## Fourth round: snapshots of 200 ms
+
+On [many machines](scale-out.md#the-audited-runs-after-the-redesign) a snapshot was 100 to 200 ms old at 250,000 commits/s,
+which is several generations. Lookups in the older ones took 14% of a reader's samples for writes and 6% for clients.
+
+`ReplayBenchmark` now has 48 records per entry, and ages from half to one and a half times its argument. At 50,000 it took about
+twice as long as at 2,000. Builds alternated in one process every 2,000 entries, as one of four shards, on a busy machine, and their
+digests were equal. The tables give the change in CPU time in three passes after the first.
+
+| Change, by itself | Verdicts alone, 490 to 720 ns | With the record store, 780 to 1,030 ns |
+|---|---|---|
+| Prefetch the heads of every generation above the entry's oldest snapshot | +0.9, +1.6, -0.4% | |
+| The same for the client table, with its rows | -9.6, +4.0, +1.9% | |
+| Transpose the filters of eight generations into one cache line per chain | -4.2, +10.0, +1.1% | |
+| The last two together, in two runs | -9.2, +2.4, -5.4% and -14.5, -17.0, -14.3% | -5.4, -10.0, -18.1% |
+| Prefetch heads and the rows that pass the filters, in both tables | -10.5, -6.9, -7.6% | -1.9, -5.6, -4.6% |
+| The same, but keep the conflict table's results, so a record repeats no lookup | -21.2, -20.3, -19.5% | -10.9, -13.6, -13.0% |
+
+The guess, that the heads miss the cache, was mostly wrong. With the transposed filters, more than half of the lookup's samples were
+still in the rows of keys that passed a filter, one dependent miss at a time. Those have to be listed without a branch and loaded together.
+
+**The first version that landed was a regression.** It searched up to eight generations above the entry's oldest snapshot, for all
+keys. Real latencies have a tail and the benchmark had none, so it now makes one snapshot in 50 five times as old:
+
+| Against the start, with the tail | Age 50,000, verdicts | Age 50,000, with the store | Age 2,000, verdicts |
+|---|---|---|---|
+| All keys down to the oldest snapshot | +52, +36, +43% | +20, +30, +26% | +44, +22, +24% |
+| Each key down to its own snapshot, from a list that shrinks per generation | -16, -19, -18% | -19, -16, -16% | +15, +15, +17% |
+| **The same, listing only the reads that need an older generation** (`BatchSearch`) | **-25, -21, -25%** | **-22, -21, -19%** | **+5, +4, +7%** |
+
+The last row is 1,063 against 832, 1,322 against 1,044 and 946 against 764 ns with the store. Young snapshots pay about 15 ns. The
+search needs no limit on the age, because a key visits only the generations that it would have visited alone. Old and new code also
+gave equal outcomes for 3.0M random records under 3,000 random table sizes with frequent eviction.
+
+Nothing else in the profile from many machines is large. Store writes have 15%, [already tuned](reader-state.md#third-round); socket
+writes and TLS 12%; executing reads 11%; and the queue of waiting reads 1.2%, so grouping that by position was not built.
+
 ## What the tests found
 
 - The comparison with a naive model showed that a range conflict could name an older write than the latest, because the

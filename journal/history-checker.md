@@ -91,3 +91,14 @@ of its hot partitions. So `--onsale-rate` adds an unrecorded load with its own a
 passed: four rounds at 17,900 commits/s, and three at 68,200 with a longest gap of 438 ms. Neither had a timeout or an
 unknown outcome in `onsale`. Rounds are few at such rates: the comparison of the log before a checkpoint took about 17 s,
 and the repair of a replacement replica through the proxies 25-35 s.
+
+## A slow `log verify`
+
+An [audit](independent-audit.md#second-audit-not-checked) could not verify 1.2 GB within 125 s at a round trip of 2 ms. The client had one
+request in flight for the whole cluster, so each megabyte of each copy paid a disk read, a round trip and a transfer in sequence. It now reads
+two pages from every storage node at once. Three copies of 1.7 GB, through a local proxy that adds 2 ms, on a busy machine, in alternating runs:
+38.4, 36.9 and 36.1 s before, and 8.3, 8.5 and 12.6 s after. The old code took 36 s without the proxy too, under a profiler, so the
+round trip alone was not the cause. The audit's machines were not measured again, and their link may be the next limit.
+
+More pages were not tried, because a storage node drops replies once 16 MiB are queued, and an entry can have 8 MiB. Digests from the storage
+nodes would avoid the transfer, but need a new message, and the check would then rely on the nodes that it checks.

@@ -202,9 +202,9 @@ The figures are in [sizing](../docs/sizing.md). All three clusters ran at the sa
   reader answered 330,000 requests/s and the others about 70,000. Three replicas moved it to about 255,000.
 - **Replay slows down with latency.** It took 1.4 to 2.2 us per commit there. A generation of the conflict table covers 70 ms at
   this rate, so a snapshot of 100 to 200 ms searches several, and only the newest is prefetched. That was a seventh of a reader's
-  time. Prefetching the others is the next step towards a higher ceiling.
+  time. They are now [searched per entry](conflict-table.md#fourth-round-snapshots-of-200-ms).
 - **Reads move too readily.** At the ceiling, gateways moved 85,000 reads a second from readers that were 20 to 40 ms behind,
-  which only added load.
+  which only added load; see [reader selection](reader-selection.md).
 - **A power loss of every server** left the cluster in overload for a minute after it could serve; see
   [gateway failover](gateway-failover.md).
 
