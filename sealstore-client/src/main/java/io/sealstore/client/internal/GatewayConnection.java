@@ -237,6 +237,9 @@ public final class GatewayConnection {
     gatewayId = newGatewayId;
     peer = newPeer;
     throttle.changeGateway(core.getAdmissionRate(gatewayId));
+    if (gatewayId.equals(getHomeId())) {
+      mover.resetProbeCount();
+    }
     returnNanos = mover.drawReturnNanos(nowNanos);
   }
 

@@ -76,9 +76,12 @@ final class GatewayMover {
     probeCount++;
   }
 
+  void resetProbeCount() {
+    probeCount = 0;
+  }
+
   void recordReturn(long nowNanos) {
     returnCount++;
-    probeCount = 0;
     lastReturnNanos = nowNanos;
   }
 

@@ -150,9 +150,9 @@ final class RequestDispatcher {
   }
 
   void sendWaitingRequests(Throttle throttle) {
-    for (Request request = throttle.findReadyRequest(recentNanos);
+    for (Request request = throttle.findReadyRequest();
         request != null;
-        request = throttle.findReadyRequest(recentNanos)) {
+        request = throttle.findReadyRequest()) {
       removeRequest(request);
       sendRequest(request);
     }

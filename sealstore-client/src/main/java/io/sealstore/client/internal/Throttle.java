@@ -2,6 +2,7 @@ package io.sealstore.client.internal;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.sealstore.protocol.runtime.OverloadDetector;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -11,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * Limits the new transactions of one connection, by its gateway's {@link AdmissionRate} and by a
  * window.
  *
- * <p>Transactions beyond a window wait here in order, as during a failover. If that queue grows
- * although the gateway answers, they are refused instead. See journal/overload.md.
+ * <p>Transactions beyond a window wait here in order, as during a failover. If that queue does not
+ * drain although the gateway answers, they are refused instead. See journal/overload.md.
  */
 final class Throttle {
   private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(50);
@@ -24,16 +25,10 @@ final class Throttle {
   private static final int MIN_WINDOW_COUNT = 256;
   private static final long TARGET_QUEUE_NANOS = MILLISECONDS.toNanos(20);
 
-  /** Fewer intervals of growth can follow a failover, before its backlog starts to drain. */
-  private static final int OVERLOAD_INTERVAL_COUNT = 3;
-
-  /** An overload ends when no request has found the window full for this long. */
   private static final long RECOVERY_NANOS = MILLISECONDS.toNanos(250);
 
   private final Set<Request> waitingRequests = new LinkedHashSet<>();
-  private int previousWaitingCount;
-  private int growthIntervalCount;
-  private long overloadEndNanos = Long.MIN_VALUE;
+  private OverloadDetector detector = new OverloadDetector(RECOVERY_NANOS);
   private int windowCount = MAX_UNANSWERED_COUNT;
   private long minDelayNanos = MILLISECONDS.toNanos(250);
   private AdmissionRate admissionRate = new AdmissionRate();
@@ -45,14 +40,10 @@ final class Throttle {
   boolean allowsRequest(long nowNanos, RandomGenerator random) {
     if (nowNanos >= intervalEndNanos
         && (answerCount >= MIN_SAMPLE_COUNT || unansweredCount < MIN_SAMPLE_COUNT)) {
-      checkQueueGrowth(nowNanos);
-      windowCount = isOverloaded(nowNanos) ? computeWindowCount(nowNanos) : MAX_UNANSWERED_COUNT;
-      intervalEndNanos = nowNanos + INTERVAL_NANOS;
-      answerCount = 0;
-      admissionCount = 0;
+      finishInterval(nowNanos);
     }
-    if (isWindowFull() && isOverloaded(nowNanos)) {
-      overloadEndNanos = nowNanos + RECOVERY_NANOS;
+    if (isWindowFull() && isOverloaded()) {
+      detector.recordRefusal();
       return false;
     }
     return admissionRate.allowsRequest(nowNanos, random);
@@ -61,8 +52,7 @@ final class Throttle {
   /** Forgets what was learned about the connection's previous gateway. */
   void changeGateway(AdmissionRate gatewayRate) {
     admissionRate = gatewayRate;
-    overloadEndNanos = Long.MIN_VALUE;
-    growthIntervalCount = 0;
+    detector = new OverloadDetector(RECOVERY_NANOS);
     windowCount = MAX_UNANSWERED_COUNT;
     answerCount = 0;
     admissionCount = 0;
@@ -82,8 +72,8 @@ final class Throttle {
   }
 
   /** Returns the oldest waiting request if it can now be sent or must be refused. */
-  @Nullable Request findReadyRequest(long nowNanos) {
-    return waitingRequests.isEmpty() || (isWindowFull() && nowNanos >= overloadEndNanos)
+  @Nullable Request findReadyRequest() {
+    return waitingRequests.isEmpty() || (isWindowFull() && !detector.isOverloaded())
         ? null
         : waitingRequests.iterator().next();
   }
@@ -105,25 +95,28 @@ final class Throttle {
     minDelayNanos = Math.min(minDelayNanos, delayNanos);
   }
 
-  private boolean isOverloaded(long nowNanos) {
-    return admissionRate.isThrottling() || nowNanos < overloadEndNanos;
+  private boolean isOverloaded() {
+    return admissionRate.isThrottling() || detector.isOverloaded();
+  }
+
+  private void finishInterval(long nowNanos) {
+    long elapsedNanos = nowNanos - intervalEndNanos + INTERVAL_NANOS;
+    if (elapsedNanos > 2 * INTERVAL_NANOS && !waitingRequests.isEmpty()) {
+      detector.recordStall();
+    } else {
+      // A queue that one interval's answers would empty is no overload.
+      int waitingCount = waitingRequests.size();
+      detector.addSample(elapsedNanos, answerCount, waitingCount > answerCount ? waitingCount : 0);
+    }
+    windowCount = isOverloaded() ? computeWindowCount(elapsedNanos) : MAX_UNANSWERED_COUNT;
+    intervalEndNanos = nowNanos + INTERVAL_NANOS;
+    answerCount = 0;
+    admissionCount = 0;
   }
 
   /** Applies Little's law. If the window itself limits the rate, the result is a larger window. */
-  private int computeWindowCount(long nowNanos) {
-    long elapsedNanos = nowNanos - intervalEndNanos + INTERVAL_NANOS;
+  private int computeWindowCount(long elapsedNanos) {
     long count = admissionCount * (2 * minDelayNanos + TARGET_QUEUE_NANOS) / elapsedNanos;
     return (int) Math.min(Math.max(count, MIN_WINDOW_COUNT), MAX_UNANSWERED_COUNT);
-  }
-
-  /** A queue that one interval's answers would empty is no overload. */
-  private void checkQueueGrowth(long nowNanos) {
-    int waitingCount = waitingRequests.size();
-    boolean isGrowing = waitingCount > Math.max(previousWaitingCount, answerCount);
-    growthIntervalCount = isGrowing ? growthIntervalCount + 1 : 0;
-    previousWaitingCount = waitingCount;
-    if (growthIntervalCount >= OVERLOAD_INTERVAL_COUNT) {
-      overloadEndNanos = nowNanos + RECOVERY_NANOS;
-    }
   }
 }

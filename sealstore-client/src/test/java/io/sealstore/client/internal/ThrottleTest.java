@@ -91,6 +91,19 @@ class ThrottleTest {
   }
 
   @Test
+  void refusesNothingWhenCapacityReturnsGraduallyAfterStall() {
+    var cluster = new ScriptedCluster();
+
+    runLoad(cluster, 1000, /* answersPerMilli= */ 140);
+    runLoad(cluster, 70, /* answersPerMilli= */ 0);
+    runLoad(cluster, 300, /* answersPerMilli= */ 70);
+    runLoad(cluster, 600, /* answersPerMilli= */ 140);
+
+    assertThat(failureCount).isZero();
+    assertThat(cluster.hasRequests()).isFalse();
+  }
+
+  @Test
   void refusesPromptlyAndShrinksWindowWhileBacklogGrows() {
     var cluster = new ScriptedCluster();
 

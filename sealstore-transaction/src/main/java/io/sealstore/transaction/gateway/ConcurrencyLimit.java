@@ -2,13 +2,14 @@ package io.sealstore.transaction.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.sealstore.protocol.runtime.OverloadDetector;
+
 /**
- * Detects a standing queue and computes how many requests may be in flight while it lasts. By
- * Little's law, the count in flight divided by the completion rate is the mean delay, wherever the
- * requests wait: at a reader, in the log, or in this gateway's own sockets.
+ * Computes how many requests may be in flight during an overload. By Little's law, the count in
+ * flight divided by the completion rate is the mean delay, wherever the requests wait: at a reader,
+ * in the log, or in this gateway's own sockets.
  *
- * <p>There is no limit until the delay has stayed high without falling, because a backlog that
- * drains is no overload. See journal/overload.md.
+ * <p>There is no limit until the {@link OverloadDetector} reports one. See journal/overload.md.
  */
 final class ConcurrencyLimit {
   static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
@@ -20,12 +21,10 @@ final class ConcurrencyLimit {
   private static final long TARGET_QUEUE_NANOS = MILLISECONDS.toNanos(25);
   private static final long OVERLOAD_QUEUE_NANOS = 2 * TARGET_QUEUE_NANOS;
   private static final long MAX_BASE_DELAY_NANOS = MILLISECONDS.toNanos(250);
-  private static final long DETECTION_NANOS = MILLISECONDS.toNanos(150);
 
   /** Outlasts the time for which throttled clients send too little to be refused. */
   private static final long RECOVERY_NANOS = MILLISECONDS.toNanos(1000);
 
-  private static final double DRAINING_RATIO = 0.9;
   private static final double SMOOTHING_NANOS = 4 * SAMPLE_INTERVAL_NANOS;
   private static final long BASE_WINDOW_NANOS = MILLISECONDS.toNanos(500);
 
@@ -38,6 +37,7 @@ final class ConcurrencyLimit {
   /** On a CPU-bound gateway, a sample is one loop iteration, and an answer takes up to three. */
   private static final int MIN_STALL_SAMPLES = 4;
 
+  private final OverloadDetector detector = new OverloadDetector(RECOVERY_NANOS);
   private int limit = UNLIMITED;
   private double completionsPerNano;
   private double baseDelayNanos;
@@ -45,10 +45,6 @@ final class ConcurrencyLimit {
   private long windowRequestNanos;
   private long windowCompletionCount;
   private int completionCount;
-
-  private long queueAgeNanos;
-  private int initialQueueCount;
-  private long nanosSinceRefusal;
 
   /** Returns the limit for new transactions of normal priority, or {@link #UNLIMITED}. */
   int getLimit() {
@@ -61,7 +57,7 @@ final class ConcurrencyLimit {
   }
 
   void recordRefusal() {
-    nanosSinceRefusal = 0;
+    detector.recordRefusal();
   }
 
   /**
@@ -70,24 +66,19 @@ final class ConcurrencyLimit {
    * @param stallNanos how long the log has left requests without any answer
    */
   void updateLimit(long elapsedNanos, int inFlightCount, long stallNanos) {
-    double sampleRate = (double) completionCount / elapsedNanos;
+    int sampleCount = completionCount;
     completionCount = 0;
     if (stallNanos >= MIN_STALL_SAMPLES * elapsedNanos) {
-      // A failover says nothing about capacity.
-      initialQueueCount = 0;
+      detector.recordStall();
       return;
     }
+    double sampleRate = (double) sampleCount / elapsedNanos;
     completionsPerNano +=
         (sampleRate - completionsPerNano) * Math.min(1, elapsedNanos / SMOOTHING_NANOS);
     updateBaseDelay(elapsedNanos, inFlightCount);
-    nanosSinceRefusal += elapsedNanos;
-    if (hasStandingQueue(elapsedNanos, inFlightCount)) {
-      nanosSinceRefusal = 0;
-    } else if (limit == UNLIMITED || nanosSinceRefusal > RECOVERY_NANOS) {
-      limit = UNLIMITED;
-      return;
-    }
-    limit = computeCount(TARGET_QUEUE_NANOS);
+    boolean hasQueue = inFlightCount > computeCount(OVERLOAD_QUEUE_NANOS);
+    detector.addSample(elapsedNanos, sampleCount, hasQueue ? inFlightCount : 0);
+    limit = detector.isOverloaded() ? computeCount(TARGET_QUEUE_NANOS) : UNLIMITED;
   }
 
   /** If the network becomes slower, the limit falls to its minimum, where this measures it anew. */
@@ -102,18 +93,6 @@ final class ConcurrencyLimit {
       windowRequestNanos = 0;
       windowCompletionCount = 0;
     }
-  }
-
-  private boolean hasStandingQueue(long elapsedNanos, int inFlightCount) {
-    if (inFlightCount <= computeCount(OVERLOAD_QUEUE_NANOS)) {
-      initialQueueCount = 0;
-    } else if (initialQueueCount == 0 || inFlightCount < DRAINING_RATIO * initialQueueCount) {
-      initialQueueCount = inFlightCount;
-      queueAgeNanos = 0;
-    } else {
-      queueAgeNanos += elapsedNanos;
-    }
-    return initialQueueCount > 0 && queueAgeNanos >= DETECTION_NANOS;
   }
 
   /** Returns the count in flight at which a request would queue for {@code queueNanos}. */

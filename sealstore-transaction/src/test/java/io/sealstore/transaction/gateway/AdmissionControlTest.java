@@ -142,6 +142,51 @@ class AdmissionControlTest {
   }
 
   @Test
+  void refusesNothingWhenCapacityReturnsGraduallyAfterStall() {
+    var first = new Source(NORMAL, 35);
+    var second = new Source(NORMAL, 35);
+    runMillis(1000, first, second);
+    capacityPerMilli = 0;
+    runMillis(200, first, second);
+    capacityPerMilli = CAPACITY_PER_MILLI / 2;
+    runMillis(400, first, second);
+    capacityPerMilli = CAPACITY_PER_MILLI;
+
+    runMillis(2000, first, second);
+
+    assertThat(network.getMetric("gateway", "gateway_refusals_total")).isZero();
+    assertThat(queue).hasSizeLessThan(ConcurrencyLimit.MIN_LIMIT);
+  }
+
+  @Test
+  void endsOverloadAlthoughShortStallsCauseSomeRefusals() {
+    var source = new Source(NORMAL, 4 * CAPACITY_PER_MILLI);
+    runMillis(2000, source);
+    assertThat(admission.isOverloaded()).isTrue();
+    source.requestsPerMilli = 70;
+
+    for (int round = 0; round < 4; round++) {
+      capacityPerMilli = 0;
+      runMillis(40, source);
+      capacityPerMilli = CAPACITY_PER_MILLI;
+      runMillis(460, source);
+    }
+
+    assertThat(admission.isOverloaded()).isFalse();
+  }
+
+  @Test
+  void limitsDelayOfSlightOverload() {
+    var source = new Source(NORMAL, CAPACITY_PER_MILLI / 2);
+    runMillis(1000, source);
+    source.requestsPerMilli = CAPACITY_PER_MILLI + 5;
+
+    runMillis(20_000, source);
+
+    assertThat(maxDelayMillis).isLessThan(250);
+  }
+
+  @Test
   void boundsBytesDuringLongStall() {
     var source = new Source(NORMAL, 60);
     capacityPerMilli = 0;
