@@ -26,7 +26,7 @@ final class TopologyOptions {
   @Option(names = "--reader-replicas", paramLabel = "N", description = "Per shard (F+1).")
   @Nullable Integer readerReplicaCount;
 
-  @Option(names = "--gateways", paramLabel = "N", description = "Gateways (F+1).")
+  @Option(names = "--gateways", paramLabel = "N", description = "Gateways (2F+1).")
   @Nullable Integer gatewayCount;
 
   int getTolerance() {

@@ -104,7 +104,7 @@ class DocumentationTest {
     CommandResult result = CommandResult.runProcess(command);
 
     assertThat(result.assertSuccess()).containsPattern("audit +passed");
-    Matcher directory = Pattern.compile("Starting 10 nodes in (.+)").matcher(result.errorOutput());
+    Matcher directory = Pattern.compile("Starting 11 nodes in (.+)").matcher(result.errorOutput());
     assertThat(directory.find()).isTrue();
     assertThat(Path.of(directory.group(1))).doesNotExist();
   }
@@ -123,7 +123,7 @@ class DocumentationTest {
       var command = new ProcessBuilder("bash", "-ec", script).directory(directory.toFile());
 
       assertThat(CommandResult.runProcess(command).assertSuccess())
-          .containsSubsequence("Committed at", "\nfree\n", "Available:         yes", "Stopped 10");
+          .containsSubsequence("Committed at", "\nfree\n", "Available:         yes", "Stopped 11");
     }
   }
 

@@ -27,7 +27,7 @@ class InitCommandTest {
 
     assertThat(directory.resolve("authority.pem")).hasContent(authority);
     assertThat(loadConfig().nodes())
-        .hasSize(10)
+        .hasSize(11)
         .allMatch(node -> node.address().host().equals(node.failureDomain()));
     for (String name : List.of("authority", "credentials/admin", "credentials/storage-3")) {
       assertThat(Files.getPosixFilePermissions(directory.resolve(name + ".pem")))
@@ -46,14 +46,14 @@ class InitCommandTest {
             "--layout-hosts=l1,l2,l3",
             "--storage-hosts=s1,s2,s3,s4,s5,s6,s7",
             "--reader-hosts=r1,r2,r3,r4",
-            "--gateway-hosts=g1,g2,g3")
+            "--gateway-hosts=g1,g2,g3,g4")
         .assertSuccess();
 
     ClusterConfig config = loadConfig();
     assertThat(List.of(config.stripes(), config.shards())).containsExactly(2, 2);
     assertThat(config.nodes())
         .extracting(NodeConfig::failureDomain)
-        .hasSize(17)
+        .hasSize(18)
         .doesNotHaveDuplicates();
     assertThat(config.toTopology().getNodes(Role.STORAGE)).hasSize(7);
     assertThat(config.usesTls()).isFalse();

@@ -50,9 +50,13 @@ public record LocalTopology(
     checkCount("gateways", gatewayCount, 1);
   }
 
-  /** Returns the smallest cluster that keeps serving after {@code tolerance} failures. */
+  /**
+   * Returns the smallest cluster that carries its load after {@code tolerance} failures. A gateway
+   * is one thread, and one alone saturates before a reader does. See journal/gateway-failover.md.
+   */
   public static LocalTopology createDefault(int tolerance) {
-    return new LocalTopology(DEFAULT_BASE_PORT, tolerance, 1, 0, 1, tolerance + 1, tolerance + 1);
+    return new LocalTopology(
+        DEFAULT_BASE_PORT, tolerance, 1, 0, 1, tolerance + 1, 2 * tolerance + 1);
   }
 
   static LocalTopology fromConfig(ClusterConfig config) {
