@@ -39,3 +39,18 @@ would trade reads at the new threshold.
 **One machine did not reproduce the problem.** With both readers of a shard on one CPU beside a busy loop, alternating runs moved
 427, 675 and 231 reads a second before, and 513, 420 and 404 after, at 76,000 to 99,000 commits/s (the last run was disturbed and had 41,000). Those
 readers are probably silent when they lose the CPU, and both versions move such reads. The effect on many machines was not measured in this round.
+
+**Failover is unchanged.** `scripts/fault-benchmark` on seven CPUs of a busy machine, alternating, at 58,000 to 77,000 commits/s:
+
+| Longest commit gap, ms | Before | After |
+|---|---|---|
+| Reader killed | 32, 12, 17 | 23, 46, 11 |
+| When it returns | 72, 91, 97 | 125, 27, 28 |
+| Reader paused | 82, 88, 93 | 73, 23, 84 |
+| When it resumes | 14, 94, 26 | 86, 22, 93 |
+| Reader slow, one run | 19 | 28 |
+
+The first run of the new code also had 895 rejections a second on average, all outside the faults; the other runs had none, and the
+cause was not found. In one run of `scripts/lag-benchmark`, a reader that was 5.0M transactions behind caught up in 13.1 s, at 449,000
+transactions/s against 66,000 appended, and the longest commit gap was 38 ms. It refused 37 reads, probably those that had been in its
+socket since the pause and had long moved.
