@@ -18,11 +18,12 @@ public record NodeContext(
 
   /** Returns this node's index among the gateways, or 0. It spreads them over the stripes. */
   public int findGatewayIndex() {
-    return Math.max(0, topology().getNodeIds(Role.GATEWAY).indexOf(environment.getSelf().nodeId()));
+    return Math.max(
+        0, getTopology().getNodeIds(Role.GATEWAY).indexOf(environment.getSelf().nodeId()));
   }
 
   /** Returns the current topology. A role that keeps a part of it must listen for changes. */
-  public Topology topology() {
+  public Topology getTopology() {
     return topologies.getTopology();
   }
 }

@@ -58,7 +58,7 @@ public final class Pacer {
   }
 
   private void updateSlot(NodeContext context) {
-    int gatewayCount = context.topology().getNodeIds(Role.GATEWAY).size();
+    int gatewayCount = context.getTopology().getNodeIds(Role.GATEWAY).size();
     slotNanos =
         gatewayCount <= MAX_GATEWAY_COUNT_WITHOUT_SLOTS ? 0 : gatewayCount * SLOT_NANOS_PER_GATEWAY;
   }

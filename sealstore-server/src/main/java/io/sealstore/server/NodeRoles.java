@@ -39,7 +39,7 @@ public final class NodeRoles {
         .getMetrics()
         .setReadinessGauge(
             "process", "The process is not stopping", () -> !context.health().isStopping);
-    var node = context.topology().getNode(environment.getSelf().nodeId());
+    var node = context.getTopology().getNode(environment.getSelf().nodeId());
     // Flush handlers run in reverse, so the order of Role lets a gateway flush before the log does.
     for (Role role : Role.values()) {
       if (node.hasRole(role)) {

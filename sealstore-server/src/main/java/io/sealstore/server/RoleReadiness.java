@@ -14,7 +14,7 @@ final class RoleReadiness {
   static void registerGauges(NodeContext context) {
     Metrics metrics = context.environment().getMetrics();
     Member self = context.environment().getSelf();
-    var node = context.topology().getNode(self.nodeId());
+    var node = context.getTopology().getNode(self.nodeId());
     NodeHealth health = context.health();
     metrics.setReadinessGauge(
         "node", "The node knows a layout", () -> context.layouts().getLayout().isBootstrapped());

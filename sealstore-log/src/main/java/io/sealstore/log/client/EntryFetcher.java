@@ -130,7 +130,7 @@ public final class EntryFetcher {
     int stripeIndex = fetch.query.stripeIndex();
     List<String> memberIds =
         stripeIndex < stripes.size() ? stripes.get(stripeIndex).getNodeIds() : List.of();
-    List<String> nodeIds = new ArrayList<>(context.topology().getNodeIds(Role.STORAGE));
+    List<String> nodeIds = new ArrayList<>(context.getTopology().getNodeIds(Role.STORAGE));
     Collections.shuffle(nodeIds, environment.getRandom());
     nodeIds.sort(
         Comparator.comparing((String nodeId) -> !memberIds.contains(nodeId))

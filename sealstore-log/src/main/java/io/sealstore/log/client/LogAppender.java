@@ -205,7 +205,7 @@ public final class LogAppender {
    * would load the stripes unevenly use each in turn.
    */
   private int selectStripeIndex(int stripeCount) {
-    int gatewayCount = context.topology().getNodeIds(Role.GATEWAY).size();
+    int gatewayCount = context.getTopology().getNodeIds(Role.GATEWAY).size();
     boolean hasFixedStripe = gatewayIndex < gatewayCount - gatewayCount % stripeCount;
     return Layout.getStripeIndex(hasFixedStripe ? gatewayIndex : stagedCount++, stripeCount);
   }

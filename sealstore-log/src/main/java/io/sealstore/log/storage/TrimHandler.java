@@ -59,7 +59,7 @@ final class TrimHandler {
     boolean isBehind = releases.getTrimOffset() > log.getIndex().getTrimOffset();
     if ((isBehind || ++tickCount % IDLE_TICK_COUNT == 0)
         && context.layouts().getLayout().isBootstrapped()) {
-      List<String> nodeIds = new ArrayList<>(context.topology().getNodeIds(Role.STORAGE));
+      List<String> nodeIds = new ArrayList<>(context.getTopology().getNodeIds(Role.STORAGE));
       nodeIds.remove(environment.getSelf().nodeId());
       if (!nodeIds.isEmpty()) {
         String nodeId = nodeIds.get(environment.getRandom().nextInt(nodeIds.size()));

@@ -53,8 +53,8 @@ final class CheckpointLocator implements LogTailer.Listener {
     this.catalog = catalog;
     this.releases = releases;
     this.onLocated = onLocated;
-    this.storageNodeIds = () -> context.topology().getNodeIds(Role.STORAGE);
-    this.quorumSize = context.topology().tolerance() + 1;
+    this.storageNodeIds = () -> context.getTopology().getNodeIds(Role.STORAGE);
+    this.quorumSize = context.getTopology().tolerance() + 1;
     this.scanner = new LogTailer(context, releases, fetcher, TagRange.NONE, this);
     this.scanCounter =
         environment.getMetrics().getCounter("restore_log_scans", "Searches without an anchor");

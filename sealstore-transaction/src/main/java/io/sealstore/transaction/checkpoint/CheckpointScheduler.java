@@ -100,8 +100,8 @@ final class CheckpointScheduler {
     this.appender = new ConfirmingAppender(context);
     this.reusableChunks = new ReusableChunks(context, fetcher, settings.chunkBytes());
     this.fullDiskPolicy = new FullDiskPolicy(diskPressure);
-    this.shardCount = context.topology().shardCount();
-    this.replicaIndex = findReplicaIndex(context.topology(), environment.getSelf().nodeId());
+    this.shardCount = context.getTopology().shardCount();
+    this.replicaIndex = findReplicaIndex(context.getTopology(), environment.getSelf().nodeId());
     this.stepTimer = new OnDemandTimer(environment, this::runStep);
     Metrics metrics = environment.getMetrics();
     this.startCounter = metrics.getCounter("checkpoint_starts", "Checkpoints started");

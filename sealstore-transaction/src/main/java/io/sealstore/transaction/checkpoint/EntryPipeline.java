@@ -90,7 +90,7 @@ final class EntryPipeline implements EntrySource {
       int maxStepBytes,
       Runnable onFinished,
       LongConsumer onTrimmed) {
-    this.stripeCount = context.topology().stripeCount();
+    this.stripeCount = context.getTopology().stripeCount();
     this.maxStepBytes = maxStepBytes;
     this.fetcher = fetcher;
     this.onFinished = onFinished;

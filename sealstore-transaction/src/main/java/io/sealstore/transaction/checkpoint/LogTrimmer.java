@@ -108,7 +108,7 @@ final class LogTrimmer {
   }
 
   private long computeDelayNanos() {
-    long shardBytes = catalog.getTotalBytes() / context.topology().shardCount();
+    long shardBytes = catalog.getTotalBytes() / context.getTopology().shardCount();
     return settings.minTrimDelayNanos() + shardBytes * DELAY_NANOS_PER_BYTE;
   }
 
@@ -124,7 +124,7 @@ final class LogTrimmer {
     if (layout.isBootstrapped()) {
       environment.getPeer(layout.sequencer().nodeId()).send(trim);
     }
-    List<String> storageIds = context.topology().getNodeIds(Role.STORAGE);
+    List<String> storageIds = context.getTopology().getNodeIds(Role.STORAGE);
     for (int index = 0; index < storageIds.size(); index++) {
       if (buckets.contains(index * BucketRange.BUCKET_COUNT / storageIds.size())) {
         environment.getPeer(storageIds.get(index)).send(trim);

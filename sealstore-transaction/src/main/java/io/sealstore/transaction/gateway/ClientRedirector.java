@@ -192,7 +192,7 @@ final class ClientRedirector {
 
   /** Returns the next gateways of the cluster file, so each gateway keeps to targets of its own. */
   static List<String> listComparedGatewayIds(NodeContext context) {
-    List<String> gatewayIds = new ArrayList<>(context.topology().getNodeIds(Role.GATEWAY));
+    List<String> gatewayIds = new ArrayList<>(context.getTopology().getNodeIds(Role.GATEWAY));
     Collections.rotate(gatewayIds, -gatewayIds.indexOf(context.environment().getSelf().nodeId()));
     return gatewayIds.stream().skip(1).limit(MAX_PINGS_PER_ROUND).toList();
   }

@@ -54,8 +54,8 @@ final class ReaderPool {
 
   ReaderPool(NodeContext context) {
     this.environment = context.environment();
-    updateReaders(context.topology());
-    context.topologies().addListener(() -> updateReaders(context.topology()));
+    updateReaders(context.getTopology());
+    context.topologies().addListener(() -> updateReaders(context.getTopology()));
     environment.addMessageHandler(ReaderProgress.class, this::handleReaderProgress);
     environment.addDisconnectHandler(this::handleDisconnect);
     environment.addFlushHandler(this::chooseReaders);

@@ -53,8 +53,8 @@ final class DigestAuditor implements StateAuditor {
     this.currentState = currentState;
     this.reloadTask = reloadTask;
     String ownId = environment.getSelf().nodeId();
-    this.peerIds = selectPeerIds(context.topology(), ownId);
-    context.topologies().addListener(() -> peerIds = selectPeerIds(context.topology(), ownId));
+    this.peerIds = selectPeerIds(context.getTopology(), ownId);
+    context.topologies().addListener(() -> peerIds = selectPeerIds(context.getTopology(), ownId));
     var metrics = environment.getMetrics();
     this.comparisonCounter =
         metrics.getCounter("reader_digest_comparisons", "Digests compared with another reader's");

@@ -50,7 +50,7 @@ public final class LocalLog {
   public static void open(
       NodeContext context, Disk disk, FileSettings settings, Consumer<LocalLog> onOpen) {
     DiskOwner owner = DiskOwner.of(context);
-    int stripeCount = context.topology().stripeCount();
+    int stripeCount = context.getTopology().stripeCount();
     disk.submit(
         Disk.Queue.STORAGE_STATE,
         directory -> new LogLoader(directory, owner, stripeCount).loadLog(settings),
