@@ -43,40 +43,6 @@ public final class LogAppender {
   private static final long MIN_GRANT_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
   private static final long MAX_GRANT_TIMEOUT_NANOS = MILLISECONDS.toNanos(1600);
 
-  /** One entry to append. Appends are compared by identity. */
-  public interface Append {
-    /** Returns the input of the sequencer's filter, or no bytes to bypass it. */
-    byte[] getFilterInput();
-
-    /** Returns the approximate size of the entry. */
-    int getEntryBytes();
-
-    /**
-     * Returns the entry for the position in {@code grant}. It is called at most once. If the offset
-     * is {@link Grant#NO_OFFSET}, the append ends and the result is ignored.
-     */
-    byte[] createEntry(Grant grant);
-
-    /** The entry was written, but is probably not in the log. It still may be. */
-    void handleLoss();
-
-    /** Returns whether a replica with a full disk must still accept the entry. */
-    default boolean mayUseReserve() {
-      return false;
-    }
-  }
-
-  /** An append that needs no step after its request. It is lost, too, if that gets no reply. */
-  public interface StagedAppend extends Append {
-    int getRecordCount();
-
-    /** Returns the entry as if the filter refused nothing. */
-    byte[] createStagedEntry();
-
-    /** Is called instead of {@link #createEntry}, unless the append is completed first. */
-    void handleFilterOutput(byte[] output);
-  }
-
   /** {@code staged} is {@code append} if it was sent to a stripe, and otherwise null. */
   private record PendingRequest(
       Append append, @Nullable StagedAppend staged, long sendNanos, long timeoutNanos) {}

@@ -191,8 +191,8 @@ class LogClientTest {
         .start(1);
   }
 
-  private LogAppender.Append createAppend(String name) {
-    return new LogAppender.Append() {
+  private Append createAppend(String name) {
+    return new Append() {
       @Override
       public byte[] getFilterInput() {
         return new byte[0];

@@ -1,6 +1,7 @@
 package io.sealstore.transaction.checkpoint;
 
 import io.sealstore.log.NodeContext;
+import io.sealstore.log.client.Append;
 import io.sealstore.log.client.LogAppender;
 import io.sealstore.protocol.message.LogMessage.Grant;
 import java.util.ArrayList;
@@ -15,7 +16,7 @@ final class ConfirmingAppender {
     void handleReleased(long epoch, long offset);
   }
 
-  private final class PendingAppend implements LogAppender.Append {
+  private final class PendingAppend implements Append {
     private final byte[] entry;
     private final Listener listener;
     private long epoch;

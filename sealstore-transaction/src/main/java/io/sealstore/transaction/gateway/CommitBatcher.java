@@ -5,6 +5,7 @@ import io.sealstore.log.NodeContext;
 import io.sealstore.log.Pacer;
 import io.sealstore.log.client.DiskPressureTracker;
 import io.sealstore.log.client.LogAppender;
+import io.sealstore.log.client.StagedAppend;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.LogMessage.Grant;
 import io.sealstore.protocol.message.ReaderMessage.Verdicts;
@@ -139,7 +140,7 @@ final class CommitBatcher {
   }
 
   /** One attempt to append a list of commits. */
-  private final class Batch implements LogAppender.StagedAppend {
+  private final class Batch implements StagedAppend {
     private final long batchId = environment.createRequestId();
     private final int sizeBytes;
     private List<Commit> commits;
