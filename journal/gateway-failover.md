@@ -31,8 +31,8 @@ The gateway that is worse sends `Redirect`, and the client moves once the target
    than the means of a majority, and a target gets at most 64 clients a round. `NoisyGatewayScenarioTest` had 24 redirects
    in a minute with the first rule, each for a gateway's only client, and has none now.
 3. **Two gateways cannot show the target.** At 70% of their joint capacity, the survivor is saturated: its own delay was
-   4-7 ms and the cold p99 stayed at 26-113 ms after all clients had moved, as it did for a paused gateway. The
-   [benchmark](../docs/fault-testing.md#what-a-fault-costs) therefore has rows with four.
+   4-7 ms and the cold p99 stayed at 26-113 ms after all clients had moved, as it did for a paused gateway. That
+   [changed the default](#three-gateways-by-default).
 4. **A swap instead of a balance.** With four connections, a saturated gateway gave all of them to one that had just
    recovered, because the share doubles faster than a backlog drains. It happened in both long runs, and cost up to 20 s of
    refusals. A gateway with more clients than its targets now stops at the mean and pauses for 2 s. In one later run the
@@ -48,6 +48,38 @@ A gateway sends about 25 probes a second. Detection takes three windows of five 
 4 s when the delay was near the threshold. Meanwhile clients of a saturated gateway are refused.
 With two gateways and tens of thousands of clients, the limit of about 200
 handshakes a second per target makes a move take minutes (reasoned).
+
+## Three gateways by default
+
+With two gateways at 70% of capacity, one table had no refusals after a gateway was killed, and a later one had them for as
+long as the fault lasted. The candidates were a regression, an admission limit that is too small, and the gateway's CPU.
+
+It is the CPU. The survivor's thread was 98-99% busy at 115,000-125,000 commits/s, about 8 us per commit, as
+[before](single-host.md#budget-per-commit). Socket writes and reads were 44% of its profile, and no other method had 4%. The
+first table was measured at 78,000-125,000 commits/s and the second at up to 177,000. The unchanged code at 118,000 again
+refused nothing while a gateway was down, so capacity had risen and nothing had regressed. A faster gateway would not
+help for long: in the closed loop, both gateways and both readers are 80-90% busy, so 70% of two is always more than one.
+
+Each row is one run on 14 CPUs of a shared, busy machine, with four connections. A fault's cell has the seconds until one
+met the objective, and the refusals.
+
+| Gateways | Load, commits/s | Busiest survivor | Killed | Paused | Slow |
+|---|---|---|---|---|---|
+| 2 | 124,000 | 99% | 1 s, 0 | 3 s, 33,000 | 3 s, 102,000 |
+| 3 | 133,000 | 88% | 0 s, 0 | 2 s, 0 | 2 s, 13,000 |
+| 4 | 123,000 | not recorded | 0 s, 0 | 2 s, 0 | 2 s, 42,000 |
+
+A loop that is 88% busy has more reserve than that suggests, because its batches grow: one gateway with half the load was 80%
+busy. The cost of the third gateway, in alternating runs, of which the first four shared two CPUs with a test suite:
+
+| Gateways | Closed loop, commits/s | Server CPU per commit | Memory after the start, proportional set size |
+|---|---|---|---|
+| 2 | 145,000, 138,000, 182,000 | 42.5, 44.9, 32.9 us | 2,066-2,078 MiB |
+| 3 | 137,000, 179,000, 193,000 | 48.2, 37.9, 33.4 us | 2,261-2,287 MiB |
+
+It costs 200 MiB and no capacity that this noise shows. A fourth gained nothing. The default is 2f+1, which also gives each
+of the 2f+1 hosts of `sealstore init` one gateway. Where the gateways alone bound the capacity, as with a connection per
+client, two of three have 67% of it, and 70% needs four (computed).
 
 ## Reconnects after an outage of the whole cluster (open)
 

@@ -151,3 +151,40 @@ Two more costs grew with the overload itself. Both were found by reading profile
   by which each connection notices a paused gateway.
 - Every tick of 10 ms visited each request older than 50 ms, with several cache misses. That was 4% of a saturated
   client. A request is now visited when its connection could need a ping, or after a disconnect.
+
+## A backlog is not an overload
+
+At 70% of capacity, a killed storage node or reader with a commit gap of 40-70 ms caused 12,000 to 33,000 refusals. On
+virtual machines, a sequencer's gap of 700 ms caused refusals for 3 to 11 s. The suspects were a retry storm and a slow
+recovery of the client's `AdmissionRate`. By its constants that rate returns from its minimum within 750 ms, and retries
+pass through it, so it was left alone. Client and gateway instead shared two flaws, which were found by reading and then
+reproduced in their unit tests' models.
+
+1. **150 ms without draining counted as an overload.** After a gap of 700 ms at 70% load, a tenth of the backlog drains in
+   160 ms at best (computed), and capacity is lower while the JVMs compile the failover's paths (reasoned). The client then
+   refused its whole queue.
+2. **Any refusal prolonged it.** The limits of an overload allow 20-25 ms of queueing, and it ended only after 250 ms in
+   the client, or 1 s in the gateway, without one refusal. A stall of 40 ms every 500 ms kept a gateway there at 70% load.
+
+`OverloadDetector` now serves both. A queue is an overload if it has grown by 200 ms of work while the server answered, or
+has not shrunk by a tenth in 1 s. At four times the capacity that growth takes 67 ms, so the minimum of 150 ms still decides.
+The overload ends when less than a tenth of the requests is refused; throttled clients cause 23% in a real one.
+
+Three new tests fail with the old rules and pass with these. The two changes were not measured apart on real processes.
+The one run of the old rules on that day had no refusals after those kills either, so the [suite](../docs/fault-testing.md#what-a-fault-costs) does
+not prove the cause, and the virtual machines were not part of this work.
+
+The cost was measured with `load-benchmark overload --server-cpus 4`, two gateways and eight CPUs for the generator, in three
+alternating runs on a shared, busy machine.
+
+| | Old rules | `OverloadDetector` |
+|---|---|---|
+| Commits in the burst, of capacity | 142%, 129%, 119% | 145%, 119%, 131% |
+| Commit p99 in its first second | 358, 311, 365 ms | **350, 557, 524 ms** |
+| Commit p99 in the other seconds | 69-119 ms | 73-184 ms |
+| Refusal p99 likewise | 40-52 ms | 42-57 ms |
+| Objective met after | 2, 1, 1 s | 1, 1, 1 s |
+
+So an overload starts with up to 200 ms more latency. One of a few percent is now refused only from time to time, and its
+queue grows in between; `limitsDelayOfSlightOverload` bounds that at 250 ms. Both were accepted, because a failover is more
+frequent than an overload in a cluster of the right size, and a refusal costs its user more than 200 ms do.
