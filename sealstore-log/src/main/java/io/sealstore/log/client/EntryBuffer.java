@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
 final class EntryBuffer {
   private static final long MAX_BYTES = 64 << 20;
 
-  /** Entries that wait much longer survive young collections, which makes the heap grow. */
-  private static final long READ_AHEAD_BYTES = 4 << 20;
-
   private static final int ENTRY_OVERHEAD_BYTES = 64;
 
   private record BufferedEntry(long epoch, byte[] entry) {}
@@ -22,10 +19,6 @@ final class EntryBuffer {
 
   boolean isFull() {
     return sizeBytes >= MAX_BYTES;
-  }
-
-  boolean needsReadAhead() {
-    return sizeBytes < READ_AHEAD_BYTES;
   }
 
   boolean hasEntry(long epoch, long offset) {

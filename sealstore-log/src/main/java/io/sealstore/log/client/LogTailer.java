@@ -28,7 +28,13 @@ public final class LogTailer {
   private static final int MAX_PUSH_LAG = 2048;
 
   private static final int MAX_FETCH_OFFSETS = 1024;
-  private static final int MAX_FETCHES_PER_STRIPE = 6;
+
+  /**
+   * The replies of each stripe that are requested or buffered ahead of the next offset. The window
+   * slides with delivery, so that the link and the listener work at the same time.
+   */
+  private static final int WINDOW_FETCH_COUNT = 6;
+
   private static final int MAX_STEP_BYTES = 256 << 10;
   private static final int STEP_BYTES_PER_OFFSET = 64;
 
@@ -64,6 +70,11 @@ public final class LogTailer {
   /** Follows what one reply can hold, so that parallel fetches cover adjacent offsets. */
   private int fetchOffsetCount = MAX_FETCH_OFFSETS;
 
+  /**
+   * While entries are waiting, the window is searched for missing ones only from this offset on.
+   */
+  private long nextSearchOffset;
+
   /** Creates a stopped tailer. {@code releases} should be continuous. */
   public LogTailer(
       NodeContext context,
@@ -89,6 +100,7 @@ public final class LogTailer {
     stop();
     isRunning = true;
     nextOffset = offset;
+    nextSearchOffset = offset;
     overdueEndOffset = releases.getEndOffset();
     endOffsetAtGraceStart = overdueEndOffset;
     nextStepTimer.arm(0);
@@ -150,7 +162,7 @@ public final class LogTailer {
     }
     if (isRunning) {
       subscriptions.setActive(getLag() < (subscriptions.isActive() ? 2L : 1L) * MAX_PUSH_LAG);
-      if (getLag() > 0) {
+      if (getLag() > 0 && (stepBytes < MAX_STEP_BYTES || nextOffset >= nextSearchOffset)) {
         fetchOverdueEntries();
       }
     }
@@ -164,28 +176,34 @@ public final class LogTailer {
     long epoch = releases.getEpoch(nextOffset);
     int stripeCount = releases.getStripeCount(nextOffset);
     long endOffset = Math.min(overdueEndOffset, releases.getEpochEndOffset(nextOffset));
+    long fetchSpan = (long) fetchOffsetCount * stripeCount;
+    long windowEndOffset = Math.min(endOffset, nextOffset + WINDOW_FETCH_COUNT * fetchSpan);
+    nextSearchOffset = nextOffset + fetchSpan / 2;
     for (long offset = nextOffset;
         offset < Math.min(endOffset, nextOffset + stripeCount);
         offset++) {
       int stripeIndex = Layout.getStripeIndex(offset, stripeCount);
-      while (canStartFetch(epoch, offset, stripeIndex)) {
-        long[] offsets = listMissingOffsets(epoch, offset, endOffset, stripeCount);
-        if (offsets.length == 0) {
+      long firstOffset = offset;
+      while (countFetches(stripeIndex) < WINDOW_FETCH_COUNT) {
+        while (firstOffset < windowEndOffset && !isMissing(epoch, firstOffset)) {
+          firstOffset += stripeCount;
+        }
+        // The buffer may hold everything but the next entry, so that one is fetched regardless.
+        if (firstOffset >= windowEndOffset || (buffer.isFull() && firstOffset != nextOffset)) {
           break;
         }
+        long[] offsets = listMissingOffsets(epoch, firstOffset, endOffset, stripeCount);
         fetches.add(new ActiveFetch(new EntryFetcher.Query(epoch, stripeIndex, offsets, tags)));
       }
     }
   }
 
-  private boolean canStartFetch(long epoch, long offset, int stripeIndex) {
+  private int countFetches(int stripeIndex) {
     int fetchCount = 0;
     for (int index = 0; index < fetches.size(); index++) {
       fetchCount += fetches.get(index).query.stripeIndex() == stripeIndex ? 1 : 0;
     }
-    // The buffer may hold everything but the next entry, so that one is fetched regardless.
-    return fetchCount < MAX_FETCHES_PER_STRIPE
-        && (buffer.needsReadAhead() || (offset == nextOffset && isMissing(epoch, offset)));
+    return fetchCount;
   }
 
   private boolean isMissing(long epoch, long offset) {

@@ -23,6 +23,7 @@ import io.sealstore.protocol.message.LogMessage.Watermark;
 import io.sealstore.protocol.message.LogMessage.WatermarkRequest;
 import io.sealstore.protocol.message.LogMessage.Write;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -138,6 +139,28 @@ class LogClientTest {
   }
 
   @Test
+  void slidesFetchWindowWithDeliveryAndNoFurther() {
+    List<ReadEntries> requests = new ArrayList<>();
+    network.setFilter(
+        (_, _, message) -> !(message instanceof ReadEntries request) || !requests.add(request));
+    startTailer();
+    sequencer.sendMessage(client, new Release(1, 1, 100_000, NO_OFFSETS, 1));
+    network.waitUntil(() -> !requests.isEmpty(), 10);
+    List<ReadEntries> window = List.copyOf(requests);
+    requests.clear();
+
+    // The replies after a missing one are buffered, and do not move the window.
+    window.subList(2, window.size()).forEach(this::sendEntries);
+    assertThat(requests).isEmpty();
+
+    // 1,024 of the entries can be delivered, while 20 MB remain buffered.
+    sendEntries(window.getFirst());
+    network.advanceTime(1);
+    assertThat(events).hasSize(1024);
+    assertThat(requests).extracting(request -> request.offsets()[0]).containsExactly(6L * 1024 + 1);
+  }
+
+  @Test
   void reportsTrimInsteadOfSkippingOffsets() {
     startTailer();
     sequencer.sendMessage(client, new Release(1, 1, 9, NO_OFFSETS, 5));
@@ -154,6 +177,11 @@ class LogClientTest {
   private void sendGrant(GrantRequest request, long offset) {
     sequencer.sendMessage(
         client, new Grant(1, request.incarnation(), request.requestId(), offset, new byte[0]));
+  }
+
+  private void sendEntries(ReadEntries request) {
+    List<byte[]> entries = Collections.nCopies(request.offsets().length, new byte[5000]);
+    replica.sendMessage(client, new StoredEntries(request.requestId(), 1, entries));
   }
 
   private long waitForSubscriptionId() {
