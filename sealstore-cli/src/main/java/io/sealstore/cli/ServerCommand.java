@@ -6,6 +6,7 @@ import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.server.NodeRoles;
 import io.sealstore.server.NodeServer;
 import io.sealstore.server.NodeSettings;
+import io.sealstore.transaction.checkpoint.CheckpointSettings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -32,9 +33,14 @@ final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    ClusterConfig cluster = ClusterConfig.load(config.clusterFile);
     NodeSettings settings =
         NodeSettings.createForMachine()
-            .withBindInterval(ClusterConfig.load(config.clusterFile).resolveBindInterval());
+            .withBindInterval(cluster.resolveBindInterval())
+            .withCheckpoints(
+                cluster.usesOneHost()
+                    ? CheckpointSettings.DEFAULT
+                    : CheckpointSettings.SEPARATE_HOSTS);
     var server =
         new NodeServer(
             config.clusterFile,

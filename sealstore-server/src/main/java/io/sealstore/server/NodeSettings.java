@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import io.sealstore.log.layout.LayoutSettings;
 import io.sealstore.log.sequencer.StagingSettings;
 import io.sealstore.log.storage.StorageSettings;
+import io.sealstore.transaction.checkpoint.CheckpointSettings;
 import io.sealstore.transaction.gateway.GatewaySettings;
 import io.sealstore.transaction.reader.ReaderSettings;
 import java.lang.management.ManagementFactory;
@@ -43,6 +44,10 @@ public record NodeSettings(
 
   public NodeSettings withReaderMemoryLimit(long limitBytes) {
     return new NodeSettings(layout, storage, reader.withMemoryLimit(limitBytes), gateway);
+  }
+
+  public NodeSettings withCheckpoints(CheckpointSettings checkpoints) {
+    return new NodeSettings(layout, storage, reader.withCheckpoints(checkpoints), gateway);
   }
 
   /** Turns staging on, or off for an {@code interval} of zero. */

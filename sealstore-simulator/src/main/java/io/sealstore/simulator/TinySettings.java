@@ -103,6 +103,7 @@ final class TinySettings {
     var checkpoints =
         new CheckpointSettings(
             /* minLogBytes= */ pickValue(1 << 10, 64 << 10),
+            CheckpointSettings.DEFAULT.maxReplayBytes(),
             /* chunkBytes= */ pickValue(512, 8 << 10),
             /* minBytesPerSecond= */ pickValue(32 << 10, 4 << 20),
             /* takeoverDelayNanos= */ MILLISECONDS.toNanos(pickValue(10, 1000)),

@@ -11,7 +11,6 @@ import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.disk.SimulatedDirectory;
 import io.sealstore.simulator.runtime.Simulation;
 import io.sealstore.transaction.checkpoint.CheckpointSettings;
-import io.sealstore.transaction.reader.ReaderSettings;
 import java.time.Duration;
 import java.util.List;
 
@@ -57,24 +56,15 @@ final class SmallDiskClusters {
   }
 
   static ClusterSpec withCheckpointInterval(ClusterSpec spec, long minLogBytes) {
-    NodeSettings settings = spec.settings();
-    ReaderSettings reader = settings.reader();
     var checkpoints =
         new CheckpointSettings(
-            minLogBytes, 16 << 10, 32 << 10, MILLISECONDS.toNanos(100), SECONDS.toNanos(5));
+            minLogBytes,
+            Long.MAX_VALUE,
+            16 << 10,
+            32 << 10,
+            MILLISECONDS.toNanos(100),
+            SECONDS.toNanos(5));
     return spec.withSettings(
-        new NodeSettings(
-            settings.layout(),
-            settings.storage(),
-            new ReaderSettings(
-                reader.replayFormat(),
-                reader.store(),
-                checkpoints,
-                reader.maxReplyBytes(),
-                reader.maxQueuedBytes(),
-                reader.snapshotRetentionNanos(),
-                reader.digestHistorySize(),
-                /* memoryLimitBytes= */ Long.MAX_VALUE),
-            settings.gateway()));
+        spec.settings().withCheckpoints(checkpoints).withReaderMemoryLimit(Long.MAX_VALUE));
   }
 }

@@ -103,9 +103,13 @@ public record ClusterConfig(
 
   /** Returns the bind interval. By default it is zero on one host, where a hop costs little. */
   public Duration resolveBindInterval() {
-    long hostCount = nodes.stream().map(node -> node.address().host()).distinct().count();
-    int defaultMicros = hostCount == 1 ? 0 : DEFAULT_BIND_INTERVAL_MICROS;
+    int defaultMicros = usesOneHost() ? 0 : DEFAULT_BIND_INTERVAL_MICROS;
     return Duration.of(requireNonNullElse(bindIntervalMicros, defaultMicros), ChronoUnit.MICROS);
+  }
+
+  /** Returns whether all nodes have the same host in their address. */
+  public boolean usesOneHost() {
+    return nodes.stream().map(node -> node.address().host()).distinct().count() == 1;
   }
 
   /** Returns whether all connections use mutual TLS. */

@@ -16,9 +16,6 @@ record CheckpointCycle(
     long intervalBytes, long windowBytes, long firstDelayBytes, boolean isLimitedByDisks) {
   private static final int LOG_BYTES_PER_CHECKPOINT_BYTE = 2;
 
-  /** A restart replays at most this much, unless the checkpoints themselves are about as large. */
-  private static final double MAX_REPLAY_BYTES = 10e9;
-
   /** The rest of the disks' capacity covers the framing of entries and late checkpoints. */
   private static final double PLANNED_CAPACITY_SHARE = 0.8;
 
@@ -38,7 +35,8 @@ record CheckpointCycle(
    * @param capacityBytes the size of the log at which commits are refused
    */
   static CheckpointCycle create(
-      long minLogBytes, long checkpointBytes, int shardCount, long capacityBytes) {
+      CheckpointSettings settings, long checkpointBytes, int shardCount, long capacityBytes) {
+    long minLogBytes = settings.minLogBytes();
     double windowShare = (double) countWriters(shardCount) / Math.max(2, shardCount);
     // Just before a manifest, the log holds an interval and a window of batches, and the chunks
     // that were written meanwhile.
@@ -47,7 +45,7 @@ record CheckpointCycle(
         checkpointBytes * (1 + (double) countWriters(shardCount) / shardCount);
     double preferredBytes =
         Math.clamp(
-            MAX_REPLAY_BYTES / peakIntervals,
+            settings.maxReplayBytes() / peakIntervals,
             (double) Math.max(minLogBytes, checkpointBytes),
             (double) Math.max(minLogBytes, LOG_BYTES_PER_CHECKPOINT_BYTE * checkpointBytes));
     double fittingBytes =

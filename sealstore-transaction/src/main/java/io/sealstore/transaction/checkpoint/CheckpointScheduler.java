@@ -251,8 +251,7 @@ final class CheckpointScheduler {
   }
 
   private CheckpointCycle createCycle(long capacityBytes) {
-    return CheckpointCycle.create(
-        settings.minLogBytes(), getCheckpointBytes(), shardCount, capacityBytes);
+    return CheckpointCycle.create(settings, getCheckpointBytes(), shardCount, capacityBytes);
   }
 
   /** During a bulk load the records outgrow the last checkpoints, so the estimates count too. */

@@ -7,6 +7,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  *
  * @param minLogBytes the least growth of the log between the starts of two checkpoints, unless the
  *     disks are too small for it
+ * @param maxReplayBytes the most log that a restart replays, unless the checkpoints themselves are
+ *     about as large
  * @param chunkBytes the highest target size of a chunk
  * @param minBytesPerSecond the pace of a checkpoint while the log is idle
  * @param takeoverDelayNanos how long each replica waits for chunks of the one before it
@@ -14,10 +16,23 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  */
 public record CheckpointSettings(
     long minLogBytes,
+    long maxReplayBytes,
     int chunkBytes,
     long minBytesPerSecond,
     long takeoverDelayNanos,
     long minTrimDelayNanos) {
   public static final CheckpointSettings DEFAULT =
-      new CheckpointSettings(256 << 20, 256 << 10, 1 << 20, SECONDS.toNanos(2), SECONDS.toNanos(5));
+      createDefault(/* maxReplayBytes= */ 10_000_000_000L);
+
+  /**
+   * Replay over a network is slower, and disks that each hold one copy can take more checkpoints.
+   * See journal/restart-time.md.
+   */
+  public static final CheckpointSettings SEPARATE_HOSTS =
+      createDefault(/* maxReplayBytes= */ 6_500_000_000L);
+
+  private static CheckpointSettings createDefault(long maxReplayBytes) {
+    return new CheckpointSettings(
+        256 << 20, maxReplayBytes, 256 << 10, 1 << 20, SECONDS.toNanos(2), SECONDS.toNanos(5));
+  }
 }

@@ -40,6 +40,18 @@ public record ReaderSettings(
     return withMemory(store, limitBytes);
   }
 
+  public ReaderSettings withCheckpoints(CheckpointSettings newCheckpoints) {
+    return new ReaderSettings(
+        replayFormat,
+        store,
+        newCheckpoints,
+        maxReplyBytes,
+        maxQueuedBytes,
+        snapshotRetentionNanos,
+        digestHistorySize,
+        memoryLimitBytes);
+  }
+
   public ReaderSettings withMemory(StoreSettings newStore, long limitBytes) {
     return new ReaderSettings(
         replayFormat,

@@ -36,7 +36,12 @@ class CheckpointTest {
           new ReplayFormat(4, 20, 600, 10, 100, 4),
           StoreSettings.ofTinySizes(1 << 16),
           new CheckpointSettings(
-              MIN_LOG_BYTES, 200, 10_000, MILLISECONDS.toNanos(300), MILLISECONDS.toNanos(100)),
+              MIN_LOG_BYTES,
+              Long.MAX_VALUE,
+              200,
+              10_000,
+              MILLISECONDS.toNanos(300),
+              MILLISECONDS.toNanos(100)),
           1 << 20,
           1 << 20,
           MILLISECONDS.toNanos(500),
