@@ -136,7 +136,56 @@ and measured nothing. Gateway faults now lie 39 s apart.
 ## The suite on a busier machine
 
 On that quiet machine, with 14 CPUs per cluster, killed and paused storage nodes had cost gaps of 12-30 ms, and a killed
-gateway 20-36 ms without refusals. The [later runs](../docs/fault-testing.md#what-a-fault-costs) had 12 CPUs, other work
+gateway 20-36 ms without refusals. The later runs below had 12 CPUs, other work
 beside them, and a host that stole CPU time. In one, a second cluster was started on the same CPUs by mistake for 30 s,
 around the pauses of a gateway and a storage node; it has the gap of 180 ms. Both had refusals after a gateway was killed,
 which lasted into the next fault, 6 s after its restart. The likely cause is that one gateway still had all clients then.
+
+Each value is one run with two gateways, at 94,000-177,000 commits/s. The first of a cell is from the most disturbed run.
+
+| Fault | Target gap | Longest commit gap, ms | Seconds until one meets the objective (target 5) | Refused transactions |
+|---|---|---|---|---|
+| Sequencer killed | 300 ms | 123, 105, 102 | 1, 1, 1 | none |
+| Sequencer killed with 5,000 holes | 300 ms | 174, 115 | **over 7**, 1 | 95,000, 0 |
+| Sequencer paused | 1 s | 487, 561 | 3, 2 | none |
+| Sequencer cut off | 1 s | 523, 532, 527 | 2, 1, 1 | none |
+| Storage node killed | 100 ms | 68, 41, 18 | 4, 5, 0 | 22,000, 33,000, 0 |
+| Storage node paused | 100 ms | **180**, 34, 15 | **over 7**, 2, 0 | 438,000, 0, 0 |
+| Storage node slow | 100 ms | 18, 34 | 0, 0 | none |
+| Reader killed | 100 ms | 39, 29, 10 | 1, 0, 0 | 12,000, 0, 0 |
+| Reader paused | 100 ms | 16, 21 | 1, 0 | none |
+| Reader slow | 100 ms | 33, 49 | 4, 5 | none |
+| One of two gateways killed | 100 ms | **114**, 45, 64 | **over 7 in all** | 51,000, 45,000, 188,000 |
+| One of two gateways paused | 100 ms | 89, 86 | **over 7 in both** | 472,000, 48,000 |
+| One of two gateways slow | 100 ms | 32, 44 | 1, **6** | 36,000, 72,000 |
+| One of four gateways paused | 100 ms | 50 | 2 | none |
+| One of four gateways slow | 100 ms | 42 | 2 | 7,500 |
+
+The catch-up of a reader at that time, one run each:
+
+| Case | Transactions behind | Caught up after | Transactions/s | Appended/s |
+|---|--:|--:|--:|--:|
+| Replay: 10M records, 12 CPUs, disk | 5.0M | 14.0 s | 464,000 | 105,000 |
+| `--trim`, a restore beside a new checkpoint: 4M records, 8 CPUs, `tmpfs` | 5.7M | 6.0 s | 1,024,000 | 80,000 |
+
+## The suite with three gateways
+
+The [current table](../docs/fault-testing.md#what-a-fault-costs) followed a [third gateway](gateway-failover.md#three-gateways-by-default) and the
+[overload detector](overload.md#a-backlog-is-not-an-overload). Each thread's CPU time was sampled every 2 s. A killed gateway no longer
+causes refusals. What remains has these causes, none of which is fixed:
+
+- **The next limit is one reader.** In the first run's refusals during the pauses and the slow reader, the serving reader's
+  thread was 83-100% busy while the gateways were mostly at 35-85%. A restarted reader stayed near 100% for about 20 s, so the two
+  faults after `kill:reader` are double faults. The schedule was not changed to avoid that.
+  One run with three replicas, at 133,000 commits/s, refused nothing. It met the objective 4, 0 and 0 s after a slow, paused
+  and killed reader, and 2 s after a gateway's pause that followed the restart. The default stays at f+1, because a third
+  replica takes half as much memory again for the records, and one run is little evidence.
+- **A cold gateway gets its clients back at once.** An idle process reports spare capacity. In the third run it used 98% of
+  its thread and another core for the compiler, refused for 3 s, and lost its clients again.
+- **A long drain.** At 166,000 commits/s, the backlog of a paused sequencer took 6 s, with a p99.9 of 3 s and no refusal.
+  The load generator used up to two cores beside its event loops then, probably for garbage collection.
+
+The column of seconds until the objective hides a relapse, so the table also counts the seconds that miss it.
+
+A first `lag-benchmark --trim` with `--duration 100` ended at that limit without a result. The run in the table has the default
+of 150 s, and its reader was paused for about 70 s, because the script waits for a whole checkpoint.

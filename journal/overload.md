@@ -180,6 +180,7 @@ alternating runs on a shared, busy machine.
 | | Old rules | `OverloadDetector` |
 |---|---|---|
 | Commits in the burst, of capacity | 142%, 129%, 119% | 145%, 119%, 131% |
+| In its first second | 122%, 95%, 76% | 99%, 70%, 86% |
 | Commit p99 in its first second | 358, 311, 365 ms | **350, 557, 524 ms** |
 | Commit p99 in the other seconds | 69-119 ms | 73-184 ms |
 | Refusal p99 likewise | 40-52 ms | 42-57 ms |
