@@ -81,7 +81,7 @@ It costs 200 MiB and no capacity that this noise shows. A fourth gained nothing.
 of the 2f+1 hosts of `sealstore init` one gateway. Where the gateways alone bound the capacity, as with a connection per
 client, two of three have 67% of it, and 70% needs four (computed).
 
-## Reconnects after an outage of the whole cluster (open)
+## Reconnects after an outage of the whole cluster
 
 Seen three times on virtual machines, with 54 gateways, 60,000 TLS clients with a connection each, and an open loop at 70%
 of capacity that continued through a power loss of all servers. The gateways were back in 4 s and the readers in 35-57 s.
@@ -134,6 +134,9 @@ connections, 68,000 commits/s. Both made their first commits 24 to 26 s after th
 without the change and after 31 s with it, 11,486 against 5,496 outcomes stayed unknown, and both audits passed. That cluster's
 slow phase was much shorter than the large one's to begin with, so the cure of the large case is not shown.
 
+**It was not the cure.** A large cluster with paced clients had the same slow phase. One shard was
+[still replaying](restart-time.md), and the reconnects were probably an effect of that, not the cause.
+
 ## A failover moved every client
 
 On 54 gateways with 60,000 TLS clients, a power loss of the sequencer caused rejections for 3 s, and a pause of 5 s caused them
@@ -170,3 +173,6 @@ at 2,100 commits/s, neither version rejected anything. Each had one run. A plain
 0.6 s and no new connection, and its resumption only the planned epoch change. With the other layout servers stopped for 0.4 s as
 well, the gap was 1.07 s before the change, with 209 new connections and 237 more when clients returned. After it, the gap was
 0.89 s, with none.
+
+On 60 gateways at 255,000 commits/s, the latency was then back to its usual level 5 and 4 s after two such pauses. Their gaps, 595
+and 544 ms, were below the old threshold too, so these runs do not isolate the change.

@@ -206,6 +206,27 @@ The figures are in [sizing](../docs/sizing.md). All three clusters ran at the sa
 - **Reads move too readily.** At the ceiling, gateways moved 85,000 reads a second from readers that were 20 to 40 ms behind,
   which only added load; see [reader selection](reader-selection.md).
 - **A power loss of every server** left the cluster in overload for a minute after it could serve; see
-  [gateway failover](gateway-failover.md).
+  [restart time](restart-time.md).
 
-Not run: faults at 250,000 commits/s, since the cluster has no reserve there, and 1,000 machines, which was to follow a run that meets the objective.
+## Faults at the full rate
+
+The large cluster had no reserve at 250,000 commits/s. With the faster replay and the new rule for moving reads, and with four
+replicas per shard and 60 gateways, 316 cores carried 255,000 commits/s without a refusal. Moved reads fell from 85,000 to about 1,700
+a second. The changes and the added machines were not separated, and the new ceiling was not searched.
+
+There were two runs, and both audits passed. The second has the [changes to the restart](restart-time.md), and is the one in
+[sizing](../docs/sizing.md#faults-under-load). The first was worse:
+
+| Measure | First run |
+|---|---|
+| Median of the per-second cold p99, between faults | 115 to 150 ms |
+| Power loss of the sequencer | A gap of 658 ms and one of 358 ms from a second epoch change; usual latency after 6 s |
+| Sequencer paused | Gaps of 595 and 262 ms; usual latency after 5 s |
+| Partition that includes the sequencer | 563 ms; usual latency after 4 s |
+| Gateway lost; storage machine destroyed | At most 47 and 58 ms; the repair took 110 s |
+| Power loss of every server | The full rate was not back after 85 s |
+
+The spare that replaced the storage node held 6.1 GB where its peers held 3.2 GB, and once logged a full disk. Copied entries share
+files with new ones, so none of those files can be deleted until the trim has passed the end of the repair.
+
+Not run: 1,000 machines, which was to follow a run that meets the objective.
