@@ -136,6 +136,7 @@ public final class LogTailer {
 
   private void runStep() {
     long stepBytes = 0;
+    boolean hasNextStep = false;
     while (isRunning && nextOffset < releases.getEndOffset()) {
       if (nextOffset < releases.getTrimOffset()) {
         reportTrimmed(releases.getTrimOffset());
@@ -143,6 +144,7 @@ public final class LogTailer {
       }
       if (stepBytes >= MAX_STEP_BYTES) {
         nextStepTimer.arm(0);
+        hasNextStep = true;
         break;
       }
       long offset = nextOffset;
@@ -162,7 +164,7 @@ public final class LogTailer {
     }
     if (isRunning) {
       subscriptions.setActive(getLag() < (subscriptions.isActive() ? 2L : 1L) * MAX_PUSH_LAG);
-      if (getLag() > 0 && (stepBytes < MAX_STEP_BYTES || nextOffset >= nextSearchOffset)) {
+      if (getLag() > 0 && (!hasNextStep || nextOffset >= nextSearchOffset)) {
         fetchOverdueEntries();
       }
     }

@@ -27,6 +27,8 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The log's client classes against scripted replies (rules 1, 2, 6 and 7). */
 class LogClientTest {
@@ -158,6 +160,27 @@ class LogClientTest {
     network.advanceTime(1);
     assertThat(events).hasSize(1024);
     assertThat(requests).extracting(request -> request.offsets()[0]).containsExactly(6L * 1024 + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, (256 << 10) - 128, (256 << 10) - 65, (256 << 10) - 64})
+  void fetchesMissingEntryAtOnceWhereverStepEnds(int firstEntryBytes) {
+    List<ReadEntries> requests = new ArrayList<>();
+    // A subscription at an absent replica would cause a disconnect event, and thus another step.
+    network.setFilter((_, _, message) ->
+        message instanceof ReadEntries request
+            ? !requests.add(request)
+            : !(message instanceof SubscribeEntries));
+    startTailer();
+    sequencer.sendMessage(client, new Release(1, 1, 3, NO_OFFSETS, 1));
+    network.waitUntil(() -> !requests.isEmpty(), 10);
+
+    long requestId = requests.removeFirst().requestId();
+    replica.sendMessage(
+        client, new StoredEntries(requestId, 1, List.of(new byte[firstEntryBytes])));
+
+    assertThat(events).hasSize(1);
+    assertThat(requests).extracting(request -> request.offsets()[0]).containsExactly(2L);
   }
 
   @Test
