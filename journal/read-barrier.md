@@ -30,3 +30,17 @@ second round trip, and a barrier's cost is shared by everyone in its round. A fr
 
 Both are public, as `ReadMode`. `OPTIMISTIC` stays the default, because most transactions of most applications write.
 The benchmark's holds use `BARRIER`, as a booking service should.
+
+## A round that stayed at an unreachable stripe
+
+A round that its stripe does not confirm within 100 ms starts a [probe](hole-filling.md#a-gateway-that-does-not-reach-its-stripe)
+and moves to a stripe that answers. A review suspected that this fails if a link breaks twice. `BarrierStripeScenarioTest`
+reproduced that, and two related faults. None affects safety, and the first two need a lost message, not only a late one.
+
+| Fault | Cause | Now |
+|---|---|---|
+| The stripe answers the probe, and fails again before the round is resent | A round started at most one probe, whose answer never expired | The probe is repeated every 100 ms while it contradicts the round |
+| The oldest round lacks only the sequencer's answer, and then the stripe fails | Only the oldest round was tested, but only the newest is resent | The newest round's stripe is tested |
+| A second stripe fails while the first is still unreachable | A new probe has no answers yet, so the round fell back to the first stripe | It moves only to a stripe that has answered |
+
+In the first two cases the round did not move within the test's 250 ms, and by the code never would; the third cost one more move.

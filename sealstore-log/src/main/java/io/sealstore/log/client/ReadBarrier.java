@@ -152,19 +152,36 @@ public final class ReadBarrier {
     }
     long nowNanos = environment.getNanoTime();
     Round oldest = rounds.getFirst();
-    if (!isConfirmed(oldest) && nowNanos - oldest.startNanos >= RESEND_INTERVAL_NANOS) {
-      var _ = probe.tryStartProbe(oldest.startNanos);
-      if (selectStripeIndex() != oldest.stripeIndex && !probe.reachesStripe(oldest.stripeIndex)) {
-        stripeChangeCount.increment();
-        abandonRounds();
-        return;
-      }
+    if (isConfirmationOverdue(nowNanos) && tryLeaveStripe(nowNanos)) {
+      return;
     }
     if (nowNanos >= oldest.resendNanos) {
       oldest.resendNanos = nowNanos + RESEND_INTERVAL_NANOS;
       sendRequests(rounds.getLast(), ALL_REPLICAS);
     }
     resendTimer.arm(Math.min(HEDGE_DELAY_NANOS, oldest.resendNanos - nowNanos));
+  }
+
+  /** Only the newest round is resent, so all callers depend on its confirmation. */
+  private boolean isConfirmationOverdue(long nowNanos) {
+    return !isConfirmed(rounds.getLast())
+        && rounds.stream()
+            .anyMatch(round ->
+                !isConfirmed(round) && nowNanos - round.startNanos >= RESEND_INTERVAL_NANOS);
+  }
+
+  /** A link can fail again after it has answered a probe, so such an answer expires. */
+  private boolean tryLeaveStripe(long nowNanos) {
+    if (probe.reachesStripe(rounds.getLast().stripeIndex)) {
+      var _ = probe.tryStartProbe(nowNanos - RESEND_INTERVAL_NANOS);
+      return false;
+    }
+    if (probe.findStripeIndex(gatewayIndex) == StripeProbe.NO_STRIPE) {
+      return false;
+    }
+    stripeChangeCount.increment();
+    abandonRounds();
+    return true;
   }
 
   private void abandonRounds() {
