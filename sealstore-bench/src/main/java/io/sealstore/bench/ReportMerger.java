@@ -42,7 +42,7 @@ final class ReportMerger {
         Math.round(measured.getVisitCount() / seconds),
         Math.round(measured.getCount(Result.COMMITTED) / seconds),
         Math.round(measured.getHotCommitCount() / seconds),
-        Math.round(measured.getCount(LatencyClass.READ_ONLY) / seconds),
+        Math.round(measured.getAnsweredCount(LatencyClass.READ_ONLY) / seconds),
         Math.round(measured.getCount(Result.DECLINED) / seconds),
         Math.round(measured.getConflictCount() / seconds),
         Math.round(measured.getCount(Result.REJECTED) / seconds),

@@ -79,8 +79,10 @@ final class Statistics {
     return getHistogram(resultTimes, result).getTotalCount();
   }
 
-  long getCount(LatencyClass latencyClass) {
-    return getHistogram(latencies, latencyClass).getTotalCount();
+  /** Returns the number of transactions of {@code latencyClass} that have a finite latency. */
+  long getAnsweredCount(LatencyClass latencyClass) {
+    Histogram histogram = getHistogram(latencies, latencyClass);
+    return histogram.getTotalCount() - histogram.getCountAtValue(INFINITE_MICROS);
   }
 
   void recordVisit() {

@@ -27,11 +27,7 @@ class BenchReportTest {
 
   @Test
   void printsPercentileAmongUnansweredTransactionsAsUnbounded() {
-    List<byte[]> seconds = List.of(statistics.encode(), new Statistics().encode());
-    var measurement =
-        new Measurement(1000, 0, 0, new Store.Usage(0, 0), new BitSet(), seconds, List.of());
-
-    BenchReport report = ReportMerger.mergeMeasurements(OPTIONS, List.of(measurement));
+    BenchReport report = createReport();
 
     assertThat(report.formatText())
         .contains("cold p50 0.1 ms, cold p99 unbounded, hot p99 0.2 ms, p99.9 unbounded\n");
@@ -41,8 +37,23 @@ class BenchReportTest {
   }
 
   @Test
+  void excludesUnansweredTransactionsFromReadOnlyRate() {
+    statistics.recordLatency(LatencyClass.READ_ONLY, MICROSECONDS.toNanos(100));
+    statistics.recordLatency(LatencyClass.READ_ONLY, Long.MAX_VALUE);
+
+    assertThat(createReport().readOnlyPerSecond()).isEqualTo(1);
+  }
+
+  @Test
   void keepsFieldsOfProgressLine() {
     assertThat(BenchReport.Second.summarize(statistics).formatText())
         .isEqualTo("        0 commits/s   cold p99    inf ms   hot p99    0.2 ms");
+  }
+
+  private BenchReport createReport() {
+    List<byte[]> seconds = List.of(statistics.encode(), new Statistics().encode());
+    var measurement =
+        new Measurement(1000, 0, 0, new Store.Usage(0, 0), new BitSet(), seconds, List.of());
+    return ReportMerger.mergeMeasurements(OPTIONS, List.of(measurement));
   }
 }
