@@ -39,7 +39,7 @@ public final class HttpFailure extends RuntimeException {
         new ErrorBody(
             code,
             code.isNotApplied() ? "not_applied" : "unknown",
-            message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH)),
+            truncateMessage(message),
             key,
             transactionId);
   }
@@ -71,5 +71,14 @@ public final class HttpFailure extends RuntimeException {
 
   public ErrorBody toBody() {
     return body;
+  }
+
+  /** Keeps surrogate pairs whole, because strict JSON parsers reject half of one. */
+  private static String truncateMessage(String message) {
+    if (message.length() <= MAX_MESSAGE_LENGTH) {
+      return message;
+    }
+    boolean splitsPair = Character.isLowSurrogate(message.charAt(MAX_MESSAGE_LENGTH));
+    return message.substring(0, MAX_MESSAGE_LENGTH - (splitsPair ? 1 : 0));
   }
 }
