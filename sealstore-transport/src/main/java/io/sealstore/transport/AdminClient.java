@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 
@@ -61,6 +62,22 @@ public final class AdminClient implements AutoCloseable {
           timeout.toNanos(), () -> failCall(requestId, new SocketTimeoutException(detail)));
     });
     return reply.thenApply(replyType::cast);
+  }
+
+  /** Sends the request to all {@code nodeIds}, and returns the replies of those that answer. */
+  public <R extends Message> CompletableFuture<List<R>> collectReplies(
+      List<String> nodeIds,
+      LongFunction<Message> requestFactory,
+      Class<R> replyType,
+      Duration timeout) {
+    List<CompletableFuture<Optional<R>>> replies =
+        nodeIds.stream()
+            .map(nodeId ->
+                sendRequest(nodeId, requestFactory, replyType, timeout)
+                    .handle((reply, error) -> Optional.ofNullable(reply)))
+            .toList();
+    return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
+        .thenApply(unused -> replies.stream().flatMap(reply -> reply.join().stream()).toList());
   }
 
   /** See {@link NetworkHost#updateAddresses}. */

@@ -3,6 +3,7 @@ package io.sealstore.bench.store;
 import io.sealstore.Key;
 import io.sealstore.bench.store.Store.Operation;
 import io.sealstore.bench.store.Store.Result;
+import io.sealstore.client.AsyncReadTransaction;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.NotAppliedException;
@@ -64,31 +65,32 @@ final class SealstoreOperations implements Store.Client {
 
   @Override
   public void runReadOnly(Operation operation) {
-    runTransaction(
-        operation,
-        READ_ONLY_OPTIONS,
-        transaction ->
-            transaction
-                .getSnapshotView()
-                .getAll(operation.getReadKeys())
-                .thenAccept(
-                    values -> operation.decide(values, new TransactionWrites(transaction))));
+    runOnSnapshot(operation, snapshot -> snapshot.getAll(operation.getReadKeys()));
   }
 
   @Override
   public void scanPartition(Operation operation) {
     ScanQuery query = ScanQuery.ofPartition(operation.getReadKeys().getFirst());
+    runOnSnapshot(
+        operation,
+        snapshot ->
+            snapshot
+                .scan(query)
+                .thenApply(
+                    page -> page.records().stream().map(row -> Optional.of(row.value())).toList()));
+  }
+
+  private void runOnSnapshot(
+      Operation operation,
+      Function<AsyncReadTransaction, CompletionStage<List<Optional<byte[]>>>> reader) {
     runTransaction(
         operation,
         READ_ONLY_OPTIONS,
         transaction ->
-            transaction
-                .getSnapshotView()
-                .scan(query)
-                .thenAccept(page ->
-                    operation.decide(
-                        page.records().stream().map(row -> Optional.of(row.value())).toList(),
-                        new TransactionWrites(transaction))));
+            reader
+                .apply(transaction.getSnapshotView())
+                .thenAccept(
+                    values -> operation.decide(values, new TransactionWrites(transaction))));
   }
 
   private void runTransaction(

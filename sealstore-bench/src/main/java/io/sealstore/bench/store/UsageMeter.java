@@ -12,8 +12,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Derives a cluster's usage from the metrics of its nodes. A node that is down counts as idle. */
@@ -30,11 +28,12 @@ final class UsageMeter implements AutoCloseable {
   }
 
   Store.Usage measureUsage() {
-    List<CompletableFuture<Optional<MetricsReply>>> replies =
-        cluster.nodes().stream().map(this::requestMetrics).toList();
+    List<String> nodeIds = cluster.nodes().stream().map(NodeConfig::id).toList();
+    List<MetricsReply> replies =
+        admin.collectReplies(nodeIds, MetricsRequest::new, MetricsReply.class, TIMEOUT).join();
     long cpuMicros = 0;
     long logRecordCount = 0;
-    for (MetricsReply reply : replies.stream().flatMap(future -> future.join().stream()).toList()) {
+    for (MetricsReply reply : replies) {
       MetricsReply previous = previousReplies.put(reply.node(), reply);
       cpuMicros += getIncrease(previous, reply, "process_cpu_micros_total");
       // Every reader replays every record. One that restarted may also have replayed older ones.
@@ -49,12 +48,6 @@ final class UsageMeter implements AutoCloseable {
   @Override
   public void close() {
     admin.close();
-  }
-
-  private CompletableFuture<Optional<MetricsReply>> requestMetrics(NodeConfig node) {
-    return admin
-        .sendRequest(node.id(), MetricsRequest::new, MetricsReply.class, TIMEOUT)
-        .handle((reply, _) -> Optional.ofNullable(reply));
   }
 
   private static long getIncrease(

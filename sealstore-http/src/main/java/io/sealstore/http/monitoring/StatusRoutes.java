@@ -10,12 +10,10 @@ import io.sealstore.http.server.Route;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.Member;
-import io.sealstore.protocol.message.AdminMessage;
 import io.sealstore.protocol.message.AdminMessage.MetricsReply;
 import io.sealstore.protocol.message.AdminMessage.MetricsRequest;
 import io.sealstore.protocol.message.AdminMessage.StatusReply;
 import io.sealstore.protocol.message.AdminMessage.StatusRequest;
-import io.sealstore.protocol.message.Message;
 import io.sealstore.transport.AdminClient;
 import java.io.IOException;
 import java.time.Duration;
@@ -23,11 +21,9 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -76,9 +72,14 @@ public final class StatusRoutes {
     Map<String, List<Role>> roles = new LinkedHashMap<>();
     cluster.nodes().forEach(node -> roles.put(node.id(), node.roles()));
     var metrics =
-        queryNodes(
-            findNodes(cluster, Role.READER, Role.GATEWAY), MetricsRequest::new, MetricsReply.class);
-    return queryNodes(findNodes(cluster, Role.LAYOUT), StatusRequest::new, StatusReply.class)
+        admin.collectReplies(
+            findNodes(cluster, Role.READER, Role.GATEWAY),
+            MetricsRequest::new,
+            MetricsReply.class,
+            TIMEOUT);
+    return admin
+        .collectReplies(
+            findNodes(cluster, Role.LAYOUT), StatusRequest::new, StatusReply.class, TIMEOUT)
         .thenCombine(
             metrics,
             (statusReplies, metricsReplies) ->
@@ -112,20 +113,6 @@ public final class StatusRoutes {
         .filter(node -> Arrays.stream(roles).anyMatch(node::hasRole))
         .map(NodeConfig::id)
         .toList();
-  }
-
-  /** Returns the replies of the nodes that answer in time. */
-  private <R extends AdminMessage> CompletableFuture<List<R>> queryNodes(
-      List<String> nodeIds, LongFunction<Message> requestFactory, Class<R> replyType) {
-    List<CompletableFuture<Optional<R>>> replies =
-        nodeIds.stream()
-            .map(nodeId ->
-                admin
-                    .sendRequest(nodeId, requestFactory, replyType, TIMEOUT)
-                    .handle((reply, _) -> Optional.ofNullable(reply)))
-            .toList();
-    return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> replies.stream().flatMap(reply -> reply.join().stream()).toList());
   }
 
   private static NodeMetrics toNodeMetrics(MetricsReply reply) {

@@ -87,9 +87,13 @@ public final class ClusterAdmin implements AutoCloseable {
   }
 
   Optional<ClusterStatus> fetchNewestStatus() {
-    var replies =
-        config.toTopology().getNodeIds(Role.LAYOUT).stream().map(this::fetchClusterStatus).toList();
-    return replies.stream().flatMap(reply -> reply.join().stream()).max(ClusterStatus.BY_RECENCY);
+    List<String> nodeIds = config.toTopology().getNodeIds(Role.LAYOUT);
+    return client
+        .collectReplies(nodeIds, StatusRequest::new, StatusReply.class, REQUEST_TIMEOUT)
+        .join()
+        .stream()
+        .map(StatusReply::status)
+        .max(ClusterStatus.BY_RECENCY);
   }
 
   ClusterConfig getConfig() {
@@ -153,13 +157,6 @@ public final class ClusterAdmin implements AutoCloseable {
       case PENDING -> Optional.of(reply.detail());
       case REFUSED -> throw new IOException("bootstrap refused: " + reply.detail());
     };
-  }
-
-  private CompletableFuture<Optional<ClusterStatus>> fetchClusterStatus(String nodeId) {
-    return client
-        .sendRequest(nodeId, StatusRequest::new, StatusReply.class, REQUEST_TIMEOUT)
-        .thenApply(reply -> Optional.of(reply.status()))
-        .exceptionally(_ -> Optional.empty());
   }
 
   private CompletableFuture<StatusReport.Node> fetchNodeStatus(NodeConfig node) {
