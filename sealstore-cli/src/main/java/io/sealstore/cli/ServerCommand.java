@@ -6,7 +6,6 @@ import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.server.NodeRoles;
 import io.sealstore.server.NodeServer;
 import io.sealstore.server.NodeSettings;
-import io.sealstore.transaction.checkpoint.CheckpointSettings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -33,14 +32,8 @@ final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ClusterConfig cluster = ClusterConfig.load(config.clusterFile);
     NodeSettings settings =
-        NodeSettings.createForMachine()
-            .withBindInterval(cluster.resolveBindInterval())
-            .withCheckpoints(
-                cluster.usesOneHost()
-                    ? CheckpointSettings.DEFAULT
-                    : CheckpointSettings.SEPARATE_HOSTS);
+        NodeSettings.createForMachine().withCluster(ClusterConfig.load(config.clusterFile));
     var server =
         new NodeServer(
             config.clusterFile,

@@ -1,6 +1,7 @@
 package io.sealstore.server;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.log.layout.LayoutSettings;
 import io.sealstore.log.sequencer.StagingSettings;
 import io.sealstore.log.storage.StorageSettings;
@@ -50,10 +51,14 @@ public record NodeSettings(
     return new NodeSettings(layout, storage, reader.withCheckpoints(checkpoints), gateway);
   }
 
-  /** Turns staging on, or off for an {@code interval} of zero. */
-  public NodeSettings withBindInterval(Duration interval) {
-    return withStaging(
-        interval.isZero() ? StagingSettings.OFF : StagingSettings.ofInterval(interval.toNanos()));
+  /** Applies the bind interval and the replay bound that follow from {@code cluster}. */
+  public NodeSettings withCluster(ClusterConfig cluster) {
+    Duration interval = cluster.resolveBindInterval();
+    StagingSettings staging =
+        interval.isZero() ? StagingSettings.OFF : StagingSettings.ofInterval(interval.toNanos());
+    CheckpointSettings checkpoints =
+        cluster.usesOneHost() ? CheckpointSettings.DEFAULT : CheckpointSettings.SEPARATE_HOSTS;
+    return withStaging(staging).withCheckpoints(checkpoints);
   }
 
   public NodeSettings withStaging(StagingSettings staging) {

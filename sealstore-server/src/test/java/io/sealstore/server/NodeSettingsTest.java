@@ -3,7 +3,14 @@ package io.sealstore.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sealstore.client.config.Address;
+import io.sealstore.client.config.ClusterConfig;
+import io.sealstore.client.config.NodeConfig;
+import io.sealstore.protocol.Role;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class NodeSettingsTest {
   private static final long GIB = 1L << 30;
@@ -19,5 +26,22 @@ class NodeSettingsTest {
   void rejectsMalformedMemoryLimit() {
     assertThatThrownBy(() -> NodeSettings.computeMemoryLimitBytes(GIB, "2g"))
         .hasMessageContaining("sealstore.readerMemoryLimitMiB=2g");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"127.0.0.1, 10000000000", "127.0.0.2, 6500000000"})
+  void lowersReplayBoundOnSeparateHosts(String secondHost, long expectedBytes) {
+    List<NodeConfig> nodes = List.of(createNode("127.0.0.1", 7001), createNode(secondHost, 7002));
+
+    NodeSettings settings =
+        NodeSettings.DEFAULT.withCluster(new ClusterConfig("cluster", 0, 1, 1, null, nodes));
+
+    assertThat(settings.reader().checkpoints().maxReplayBytes()).isEqualTo(expectedBytes);
+  }
+
+  private static NodeConfig createNode(String host, int port) {
+    String id = "node-" + port;
+    return new NodeConfig(
+        id, new Address(host, port), List.of(Role.values()), id, null, null, null);
   }
 }
