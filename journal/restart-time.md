@@ -33,12 +33,14 @@ machines' processors differ.
 
 Windows of 3 and 10 were no better. Searching the window for missing entries after every step was 6.5% of the profile, so
 it now happens twice per fetch; that gain is within the noise. The rest of the profile is flat, and mostly cache misses.
-The restore, 10M records in 9.8 s with the thread 78% busy, did not change.
+That shortcut had a bug, which a review found after these runs: an entry that was missing exactly at the end of a step
+was not fetched until the next event, up to 50 ms later. The restore, 10M records in 9.8 s with the thread 78% busy, did not change.
 
 ## Less log to replay
 
 At 450,000 transactions a second, 31M still take 69 s. So a cluster on several hosts now bounds the replay to 6.5 GB
-instead of 10 GB, which takes about half as many checkpoints again. One host keeps 10 GB: its replay is faster, and one
+instead of 10 GB, which takes about half as many checkpoints again. The bound
+[yields](../docs/formats.md#checkpoint-schedule) once the checkpoints themselves are nearly that large. One host keeps 10 GB: its replay is faster, and one
 disk takes all copies of every checkpoint. The cost of the shorter cycle on a smaller cluster was not measured.
 
 Reasoned and not built:
