@@ -79,9 +79,10 @@ def count_seconds_until_objective(seconds):
     return next((index for index, second in enumerate(seconds) if meets_objective(second)), "-")
 
 
-def find_longest_gap(report, from_second, to_second):
+def find_longest_gap(report, from_second, to_second, thread_index=None):
     """Returns the longest commit gap that starts in the given seconds of the measurement."""
+    gaps = report["commitGaps"] if thread_index is None else report["commitGapsByThread"][thread_index]
     return max(
-        (gap for gap in report["commitGaps"] if from_second <= gap["startMillis"] / 1000 < to_second),
+        (gap for gap in gaps if from_second <= gap["startMillis"] / 1000 < to_second),
         key=lambda gap: gap["durationMillis"],
     )

@@ -12,6 +12,7 @@ import java.util.Locale;
  * @param connectMillis the time until all clients, connecting at once, had read a record
  * @param minCommitsPerClient the fewest commits of any client
  * @param commitGaps the longest gap that began in each second
+ * @param commitGapsByThread the same for the clients of each event loop of the first generator
  */
 public record BenchReport(
     double scale,
@@ -42,6 +43,7 @@ public record BenchReport(
     boolean auditPassed,
     List<String> violations,
     List<CommitGap> commitGaps,
+    List<List<CommitGap>> commitGapsByThread,
     List<Second> timeline) {
 
   /** A time without any acknowledged commit, from {@code startMillis} into the measurement. */

@@ -215,11 +215,11 @@ public final class Benchmark {
     return takeStatistics();
   }
 
-  private BitSet collectCommitMillis(long startNanos, long endNanos) {
-    var commitMillis = new BitSet();
-    drivers.values().forEach(driver -> commitMillis.or(driver.copyCommitMillis()));
-    return commitMillis.get(
-        (int) NANOSECONDS.toMillis(startNanos - originNanos),
-        (int) NANOSECONDS.toMillis(endNanos - originNanos));
+  private List<BitSet> collectCommitMillis(long startNanos, long endNanos) {
+    int startMillis = (int) NANOSECONDS.toMillis(startNanos - originNanos);
+    int endMillis = (int) NANOSECONDS.toMillis(endNanos - originNanos);
+    return drivers.values().stream()
+        .map(driver -> driver.copyCommitMillis().get(startMillis, endMillis))
+        .toList();
   }
 }

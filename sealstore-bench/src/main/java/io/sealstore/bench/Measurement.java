@@ -13,14 +13,15 @@ import java.util.stream.Stream;
  *
  * @param seconds the encoded {@link Statistics} of each measured second, and then those of the
  *     transactions that were still open
- * @param commitMillis the milliseconds of the measured time in which a commit was acknowledged
+ * @param commitMillisByThread the milliseconds of the measured time in which each event loop
+ *     received the acknowledgement of a commit
  */
 record Measurement(
     long durationMillis,
     long connectMillis,
     long minCommitCount,
     Store.Usage usage,
-    BitSet commitMillis,
+    List<BitSet> commitMillisByThread,
     List<byte[]> seconds,
     List<String> violations) {
 
@@ -33,7 +34,7 @@ record Measurement(
         buffer.getLong(),
         buffer.getLong(),
         new Store.Usage(buffer.getLong(), buffer.getLong()),
-        BitSet.valueOf(readArrays(buffer).getFirst()),
+        readArrays(buffer).stream().map(BitSet::valueOf).toList(),
         readArrays(buffer),
         readArrays(buffer).stream().map(text -> new String(text, UTF_8)).toList());
   }
@@ -41,7 +42,7 @@ record Measurement(
   byte[] encode() {
     List<List<byte[]>> lists =
         List.of(
-            List.of(commitMillis.toByteArray()),
+            commitMillisByThread.stream().map(BitSet::toByteArray).toList(),
             seconds,
             violations.stream().map(text -> text.getBytes(UTF_8)).toList());
     int arrayBytes =

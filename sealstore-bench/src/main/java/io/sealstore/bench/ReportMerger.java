@@ -30,7 +30,13 @@ final class ReportMerger {
 
     double seconds = leader.durationMillis() / 1e3;
     double commitCount = Math.max(1, measured.getCount(Result.COMMITTED));
-    List<CommitGap> commitGaps = findCommitGaps(measurements, (int) leader.durationMillis());
+    int endMillis = (int) leader.durationMillis();
+    List<CommitGap> commitGaps =
+        findCommitGaps(
+            measurements.stream()
+                .flatMap(measurement -> measurement.commitMillisByThread().stream())
+                .toList(),
+            endMillis);
     List<String> violations =
         measurements.stream().flatMap(measurement -> measurement.violations().stream()).toList();
     return new BenchReport(
@@ -62,6 +68,9 @@ final class ReportMerger {
         violations.isEmpty(),
         violations,
         commitGaps,
+        leader.commitMillisByThread().stream()
+            .map(commitMillis -> findCommitGaps(List.of(commitMillis), endMillis))
+            .toList(),
         timeline);
   }
 
@@ -72,9 +81,9 @@ final class ReportMerger {
     return total;
   }
 
-  private static List<CommitGap> findCommitGaps(List<Measurement> measurements, int endMillis) {
+  private static List<CommitGap> findCommitGaps(List<BitSet> commitMillisByThread, int endMillis) {
     var commitMillis = new BitSet();
-    measurements.forEach(measurement -> commitMillis.or(measurement.commitMillis()));
+    commitMillisByThread.forEach(commitMillis::or);
     commitMillis.set(endMillis);
     Map<Long, CommitGap> gapsBySecond = new LinkedHashMap<>();
     int millis = 0;

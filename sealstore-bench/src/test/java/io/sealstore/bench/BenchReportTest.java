@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.bench.store.Store;
 import java.time.Duration;
-import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -53,7 +52,7 @@ class BenchReportTest {
   private BenchReport createReport() {
     List<byte[]> seconds = List.of(statistics.encode(), new Statistics().encode());
     var measurement =
-        new Measurement(1000, 0, 0, new Store.Usage(0, 0), new BitSet(), seconds, List.of());
+        new Measurement(1000, 0, 0, new Store.Usage(0, 0), List.of(), seconds, List.of());
     return ReportMerger.mergeMeasurements(OPTIONS, List.of(measurement));
   }
 }

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
+import io.sealstore.bench.BenchReport.CommitGap;
 import io.sealstore.bench.store.MemoryStore;
 import io.sealstore.bench.store.Store;
 import io.sealstore.bench.store.Store.Result;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -103,23 +105,36 @@ class GeneratorsTest {
     assertThat(report.maxCommitGapMillis()).isEqualTo(400);
   }
 
+  @Test
+  void reportsCommitGapOfEachThread() {
+    BenchReport report =
+        ReportMerger.mergeMeasurements(OPTIONS, List.of(createMeasurement(2, 1, 300, 600)));
+    assertThat(report.commitGaps()).containsExactly(new CommitGap(600, 400));
+    assertThat(report.commitGapsByThread())
+        .containsExactly(List.of(new CommitGap(300, 700)), List.of(new CommitGap(0, 600)));
+  }
+
   private List<byte[]> exchangeResult(int index, byte[] result) throws InterruptedException {
     var rendezvous = new Rendezvous(store, new Generator(index, 2));
     rendezvous.joinRun("options");
     return rendezvous.exchangeResults(result);
   }
 
-  private static Measurement createMeasurement(int commitCount, int latencyMillis, int endMillis) {
+  private static Measurement createMeasurement(
+      int commitCount, int latencyMillis, int... commitTimesMillis) {
     var statistics = new Statistics();
     for (int index = 0; index < commitCount; index++) {
       statistics.recordResult(Result.COMMITTED, 0, MILLISECONDS.toNanos(latencyMillis));
       statistics.recordLatency(LatencyClass.COLD, MILLISECONDS.toNanos(latencyMillis));
     }
-    var commitMillis = new BitSet();
-    commitMillis.set(endMillis);
+    List<BitSet> commitMillisByThread = new ArrayList<>();
+    for (int millis : commitTimesMillis) {
+      commitMillisByThread.add(new BitSet());
+      commitMillisByThread.getLast().set(millis);
+    }
     List<byte[]> seconds = List.of(statistics.encode(), new Statistics().encode());
     return Measurement.decode(
-        new Measurement(1000, 0, 0, new Store.Usage(0, 0), commitMillis, seconds, List.of())
+        new Measurement(1000, 0, 0, new Store.Usage(0, 0), commitMillisByThread, seconds, List.of())
             .encode());
   }
 
