@@ -40,6 +40,7 @@ public final class GatewayConnection {
   private final @Nullable String preferredGatewayId;
   private int gatewayIndex;
   private @Nullable Peer peer;
+  private @Nullable GradualReturn gradualReturn;
   private String gatewayId = "";
   private long returnNanos;
   private @Nullable String lastFailure;
@@ -70,7 +71,7 @@ public final class GatewayConnection {
     return new Session(this);
   }
 
-  /** Returns the current gateway, or null during the backoff after a failure. */
+  /** Returns the gateway for the next request, or null during the backoff after a failure. */
   @Nullable Peer getPeer(long nowNanos) {
     if (peer == null && nowNanos >= reconnectNanos) {
       String newGatewayId = generation == 0 ? getHomeId() : core.getGatewayId(gatewayIndex);
@@ -79,7 +80,14 @@ public final class GatewayConnection {
     } else if (peer != null && nowNanos >= returnNanos) {
       probeHomeGateway(nowNanos);
     }
-    return peer;
+    if (gradualReturn != null && gradualReturn.hasEnded(nowNanos)) {
+      gradualReturn = null;
+    }
+    return peer == null || gradualReturn == null ? peer : gradualReturn.selectPeer(peer);
+  }
+
+  @Nullable GradualReturn getGradualReturn() {
+    return gradualReturn;
   }
 
   boolean isCurrent(Peer other) {
@@ -158,12 +166,13 @@ public final class GatewayConnection {
   }
 
   /** The generation stays, because the requests in flight are still answered on the old peer. */
-  void moveToGateway(String targetId, Peer targetPeer) {
+  void moveToGateway(String targetId, Peer targetPeer, boolean isGradual) {
     if (peer != null) {
       core.counters.gatewayMoves.increment();
       mover.retirePeer(peer);
       pingId = NO_PING;
       long nowNanos = core.environment.getNanoTime();
+      gradualReturn = isGradual ? new GradualReturn(core, peer, nowNanos) : null;
       if (targetId.equals(getHomeId())) {
         mover.recordReturn(nowNanos);
       }
@@ -187,6 +196,7 @@ public final class GatewayConnection {
     core.counters.failovers.increment();
     core.connectionsByPeer.remove(peer);
     peer = null;
+    gradualReturn = null;
     mover.cancelMove();
     throttle.changeGateway(new AdmissionRate());
     lastFailure = cause;
@@ -217,7 +227,7 @@ public final class GatewayConnection {
     }
     returnNanos = mover.drawReturnNanos(nowNanos);
     if (!outage.isOngoing(nowNanos)) {
-      mover.pingCandidate(getHomeId());
+      mover.pingCandidate(getHomeId(), /* isReturn= */ true);
     }
   }
 

@@ -22,7 +22,7 @@ final class GatewayMover {
   private static final long RETIRED_PEER_NANOS = SECONDS.toNanos(3);
 
   /** A gateway to which this connection moves if its pong shows spare capacity. */
-  private record Candidate(String gatewayId, Peer peer) {}
+  private record Candidate(String gatewayId, Peer peer, boolean isReturn) {}
 
   private final ClientCore core;
   private final GatewayConnection connection;
@@ -43,14 +43,15 @@ final class GatewayMover {
   void handleRedirect(String targetId) {
     if (core.environment.getNanoTime() >= nextRedirectNanos) {
       nextRedirectNanos = core.environment.getNanoTime() + RETURN_INTERVAL_NANOS / 2;
-      pingCandidate(targetId);
+      pingCandidate(targetId, /* isReturn= */ false);
     }
   }
 
-  void pingCandidate(String candidateId) {
+  /** Only a return is gradual, because the sender of a redirect must lose the load at once. */
+  void pingCandidate(String candidateId, boolean isReturn) {
     if (!candidateId.equals(connection.getGatewayId())) {
       Peer peer = core.openPeer(candidateId, connection);
-      candidate = new Candidate(candidateId, peer);
+      candidate = new Candidate(candidateId, peer, isReturn);
       peer.send(new Ping(core.environment.createRequestId()));
       retirePeer(peer);
     }
@@ -63,7 +64,7 @@ final class GatewayMover {
   /** Receives the candidate's answer. */
   void handlePong(Pong pong) {
     if (candidate != null && pong.hasSpareCapacity()) {
-      connection.moveToGateway(candidate.gatewayId(), candidate.peer());
+      connection.moveToGateway(candidate.gatewayId(), candidate.peer(), candidate.isReturn());
     }
     candidate = null;
   }

@@ -125,7 +125,8 @@ final class RequestDispatcher {
     }
     addRequest(request, recentNanos + SLOW_REQUEST_NANOS);
     request.recipient = peer;
-    connection.throttle.addUnanswered(request.isThrottleable ? 1 : 0);
+    request.gradualReturn = connection.getGradualReturn();
+    countUnanswered(request, 1);
     request.connectionGeneration = connection.getGeneration();
     request.sendTick = timer.getTick();
     request.lastRefusal = null;
@@ -171,14 +172,24 @@ final class RequestDispatcher {
 
   private void removeRequest(Request request) {
     table.removeRequest(request);
-    if (request.isThrottleable && request.recipient != null) {
-      request.session.connection.throttle.addUnanswered(-1);
-    }
+    countUnanswered(request, -1);
     if (request.isWaitingForWindow) {
       request.isWaitingForWindow = false;
       request.session.connection.throttle.removeWaitingRequest(request);
     }
     request.recipient = null;
+  }
+
+  private static void countUnanswered(Request request, int count) {
+    if (request.recipient == null) {
+      return;
+    }
+    if (request.isThrottleable) {
+      request.session.connection.throttle.addUnanswered(count);
+    }
+    if (request.gradualReturn != null) {
+      request.gradualReturn.addUnanswered(request.recipient, count);
+    }
   }
 
   private void handleReply(Peer sender, ClientMessage reply) {
@@ -187,8 +198,14 @@ final class RequestDispatcher {
       return;
     }
     removeRequest(request);
-    // After a move, the previous gateway's refusals say nothing about the current one.
+    // After a move, the previous gateway's replies say nothing about the current one.
     boolean isFromCurrentGateway = request.session.connection.isCurrent(sender);
+    if (isFromCurrentGateway) {
+      request.session.connection.recordReply(timer.getTick(), !(reply instanceof Refusal));
+    }
+    if (request.gradualReturn != null && reply instanceof Refusal) {
+      request.gradualReturn.recordRefusal(sender);
+    }
     if (request.isThrottleable) {
       boolean isOverloaded =
           reply instanceof Refusal refusal && refusal.reason() == Refusal.Reason.OVERLOADED;
@@ -205,7 +222,6 @@ final class RequestDispatcher {
     if (reply instanceof Refusal refusal) {
       handleRefusal(request, refusal, isFromCurrentGateway);
     } else {
-      request.session.connection.recordReply(timer.getTick(), true);
       request.session.refillRetryBudget();
       request.handleReply(reply);
     }
@@ -214,7 +230,6 @@ final class RequestDispatcher {
   private void handleRefusal(Request request, Refusal refusal, boolean isFromCurrentGateway) {
     counters.refusals.increment();
     GatewayConnection connection = request.session.connection;
-    connection.recordReply(timer.getTick(), false);
     request.lastRefusal = refusal;
     if (refusal.reason() == Refusal.Reason.UNAVAILABLE && isFromCurrentGateway) {
       connection.outage.recordUnavailable();
