@@ -189,3 +189,48 @@ The column of seconds until the objective hides a relapse, so the table also cou
 
 A first `lag-benchmark --trim` with `--duration 100` ended at that limit without a result. The run in the table has the default
 of 150 s, and its reader was paused for about 70 s, because the script waits for a whole checkpoint.
+
+## The gap of a paused gateway's own clients
+
+A p99.9 latency of 1,049 and 1,343 ms suggested that these clients missed their target gap of 1 s. The guesses were a timeout
+that an earlier stall had doubled, and timer ticks that a busy client stretches. The benchmark now reports the gap of each
+thread, and a temporary log in the client divided it, for seven pauses at 81,000 to 137,000 commits/s.
+
+| Step | Time |
+|---|---|
+| Silence until the ping, 16 ticks | 153-161 ms |
+| No pong, 46 ticks | 483-501 ms |
+| Backoff before the reconnect | 6-19 ms |
+| Connect and first reply, read for three pauses | 5-24 ms |
+| Commit gap | 678-699 ms |
+
+No timeout had doubled, and a tick took 10.5 to 10.9 ms instead of 10. The p99.9 latency also includes the drain of the backlog:
+one pause had a gap of 690 ms and a p99.9 of 1,004 ms. The timeouts were therefore not changed. Each pause affected one of four
+connections. The gap by thread was not measured for a slow gateway, or for a pause while a reader catches up, as in the full suite.
+
+## Returning to a restarted gateway
+
+| Option | Result |
+|---|---|
+| Report spare capacity only some time after the start | Not built: code is compiled by load, not by time |
+| Limit the rate of returning connections | Not built: one of four connections is already too much |
+| For 2.5 s, choose between both gateways by their unanswered requests | Chosen (`GradualReturn`) |
+
+The home gateway gets only as many requests as it answers, so the client needs no schedule. The previous connection was
+already kept open for 3 s. Runs alternated in this order, each with two kills, on 14 CPUs of a shared, busy machine.
+
+| Client | Load, commits/s | Refused transactions | Worst p99.9 after a return, in a second without refusals |
+|---|--:|--:|--:|
+| Old | 89,000 | 8,131 | 500 ms |
+| New | 98,000 | 0 | 167 ms |
+| Old | 100,000 | 7,386 | 406 ms |
+| New | 106,000 | 0 | 122 ms |
+| Old | 137,000 | 13,934 | 111 ms |
+| New | 132,000 | 0 | 156 ms |
+
+Only the first run had two connections on the killed gateway, and that gateway lost its clients again. An earlier run of the old
+client, with one kill, refused 5,976. A return still misses the latency objective for up to five seconds.
+
+Replies of the previous gateway no longer count as evidence that the current one is alive, because they would hide its pause.
+If the previous gateway pauses during the return, the requests sent to it wait for their resend after 2 s (reasoned). A
+redirect still moves all load at once, also to a gateway that has just started.
