@@ -48,6 +48,20 @@ scripts/throughput-benchmark baseline --launcher CHECKOUT/bin/sealstore
 The medians show 20% more commits for 24% less CPU per commit. The cold p99 is 1 ms worse and the p99.9 is 4 ms worse. The
 baseline itself is much faster here than in the first table, with a longer warm-up and with memory touched beforehand.
 
+`113b8cc` alternated with the baseline in the same way, and on another quiet machine with `b9f3125`, there with
+`--local-options '--gateways 2'`. All twelve audits passed.
+
+| | Gateways | Commits/s | Cold p99, ms | Hot p99, ms | p99.9, ms | Server CPU per commit, us |
+|---|--:|---|---|---|---|---|
+| Baseline | 2 | 178,452; 179,393; 188,246 | 10.6; 11.0; 10.2 | 14.8; 14.7; 14.1 | 16.6; 16.5; 16.1 | 35.3; 34.8; 33.5 |
+| `113b8cc` | 3 | 220,139; 210,736; 207,615 | 12.3; 13.1; 13.2 | 11.7; 12.7; 12.5 | 18.9; 20.2; 21.6 | 30.7; 32.1; 32.8 |
+| `b9f3125` | 2 | 206,428; 211,377; 218,256 | 12.2; 13.8; 11.5 | 12.0; 12.7; 11.3 | 18.2; 23.4; 20.1 | 28.1; 27.0; 26.2 |
+| `113b8cc` | 2 | 219,705; 226,663; 224,536 | 11.1; 10.9; 11.4 | 11.0; 10.8; 11.1 | 18.4; 16.1; 16.1 | 26.4; 25.6; 25.6 |
+
+With its defaults, `113b8cc` commits 17% more than the baseline for 8% less CPU per commit, at a cold p99 that is 2.5 ms worse.
+The CPU looked like a regression from 25.7 us, hence the second pair. With equal gateways the code is 6% faster than `b9f3125`, so the
+difference is the [third gateway](gateway-failover.md#three-gateways-by-default).
+
 ## The cost of the operational features
 
 Security, HTTP, metrics and the change feed were built at the same time as much of the speed work, so no commit differs

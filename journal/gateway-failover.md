@@ -77,7 +77,8 @@ busy. The cost of the third gateway, in alternating runs, of which the first fou
 | 2 | 145,000, 138,000, 182,000 | 42.5, 44.9, 32.9 us | 2,066-2,078 MiB |
 | 3 | 137,000, 179,000, 193,000 | 48.2, 37.9, 33.4 us | 2,261-2,287 MiB |
 
-It costs 200 MiB and no capacity that this noise shows. A fourth gained nothing. The default is 2f+1, which also gives each
+It costs 200 MiB, and this noise hid the rest. [Later runs](baseline.md) on two quiet machines put it at about 6% of the capacity of 14
+CPUs and a quarter more CPU per commit, in every role, probably because batches are smaller. A fourth gained nothing. The default is 2f+1, which also gives each
 of the 2f+1 hosts of `sealstore init` one gateway. Where the gateways alone bound the capacity, as with a connection per
 client, two of three have 67% of it, and 70% needs four (computed).
 
