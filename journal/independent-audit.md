@@ -3,7 +3,8 @@
 This audit was run and written by a model that had written none of the code. It installed the distribution archive on
 virtual machines, injected faults under load, and compared what clients received with each promise. It found no lost
 commit and no wrong answer. It found one failover bug, which is fixed, and several [missed targets](#targets).
-A [second audit](#second-audit) repeated it after the append path and the formats had changed.
+A [second audit](#second-audit) repeated it after the append path and the formats had changed, and a
+[third audit](#third-audit) on `113b8cc`.
 
 ## Setup
 
@@ -233,3 +234,119 @@ also lost power, but while the disks were full, so its gap is unknown.
 - Redirects were exercised but not measured: the counters restart with each power loss, and showed six after the last.
 - Tolerance 2, 40 million records, 60,000 clients, a lag of 5 million entries, latency objectives and starvation on hot records.
 - Torn sectors, failed fsyncs, `MEMORY_FULL`, `drain`, resharding, retiring an authority, and the 24 hours of idempotency keys.
+
+## Third audit
+
+A third model that had written none of the code audited the archive of `113b8cc`. It found no lost commit and no wrong answer.
+It found [two availability bugs](#third-findings), which are open: an isolated gateway keeps its busy clients, and a power
+loss of all servers on full disks needs an operator.
+
+The cluster had 20 virtual machines: 3 layout servers and 2 stripes with 2 cores per node, 2 shards of 2 readers and 4
+gateways with 3 cores, and 3 for clients. TLS and all settings were the defaults. Each storage disk had 1,900 MiB, about six
+times a stripe's checkpoint. One ledger ran for 24 minutes, beside three consecutive runs of `check` and of `onsale` at scale 0.05 with
+14,000 to 16,000 visits/s, which gave 11,000 to 14,500 commits/s between faults. The trim offset advanced at least 18 times,
+and each storage node reused at least 34 trimmed files. The network is a tunnel on the machines' own cores, with a round trip of 2 ms or more.
+
+### Third method
+
+A new ledger client, which is not in the repository and shares only the client library, recorded every call with one monotonic clock.
+
+- 24 writers read three of 160 accounts, the third often by a range scan. They increment two, replace their markers, add 1 to
+  a counter and insert a row with all that they read. A quarter of the calls have an idempotency key and a quarter are
+  conditional. A tenth have a timeout of at most 42 ms, and each unknown outcome with an id is resolved twice.
+- 500 writers do the same on 3,000 other accounts, but keep the attempt open for up to 50 s. Their snapshots are mostly older than the
+  two generations of the sequencer's filter, so the readers' search of older generations decides them.
+- 16 readers use each read mode, one scans the accounts, and one follows the change feed.
+- Two probes per gateway insert a record every 10 ms, in an open loop. One keeps its client. The other replaces it every 4 s, so
+  that it is at its preferred gateway when a fault begins.
+
+A Python checker replayed the rows of a final scan in version order and compared every answer with that history. As a control, the real
+record and scan were edited in 16 ways, such as a lost commit, a missed conflict, a stale read and a gap in the feed, and the
+checker reported the expected anomaly for each. A file written without fsync 2 s before a power loss was absent or empty on all six storage nodes.
+
+The record has 1,281,114 commits, 296,692 reads, 146 table scans and 13,562 unknown outcomes. `sealstore check` found no anomaly in
+another 284,853 commits, and all three `onsale` audits passed, over 15.0 million commits. One audit failed in a local rehearsal, in which
+a second `bench` was writing by mistake while the first scanned its three tables, each at its own snapshot. Two later audits of that data passed.
+
+| Promise | How it was checked | Result |
+|---|---|---|
+| 1. An acknowledged commit survives, and is never reported aborted | Its row has the acknowledged position and value; no "not applied" has a row | Held |
+| 2. Serializable in log order and real time | Each row's three reads equal the state before its position, which is above all that any client knew before the call | Held |
+| The same with old snapshots | 13,954 long attempts committed, 9,811 of them after more than 10 s; each of 9,537 conflicts had a real write | Held |
+| 3. One committed prefix, with own commits | Each read and scan equals the state at its position; strict ones include all that any client knew | Held |
+| `STALE` reads include own commits and `minimumPosition` | The same; 37 missed other commits, as they may | Held |
+| 4. One entry per position | No two commits share a position. `log verify` of the final state read all 11,521 untrimmed offsets in 16 s: three copies of each entry, and four readers' digests | Held |
+| 5. No append is lost silently | 8,236 unknown outcomes resolved as committed and 2,997 as not applied, all as in the table; the rest had keys | Held |
+| An idempotency key commits once | 19,659 duplicates, all with the position of the row | Held |
+| Deletes and counters are atomic with their transaction | One marker per account; the counter equals the number of rows in every read | Held |
+| The feed has each commit once and in order | 348,967 events, against the rows in each page's range | Held |
+| A lagging or restoring reader decides alike | No divergence in over 20,000 digest comparisons between readers; `log verify` | Held |
+| An empty or older disk catches up | One of each under load; no entry missing at the end | Held |
+| A full disk applies nothing | 155,803 `DISK_FULL` answers | Held |
+| After a power loss of all nodes the cluster serves unaided | Six times | Held four times. **Not on full disks**, twice |
+| A client leaves a failed gateway within 1 s | The table below | **Not an isolated one**, four times in four |
+
+### Third faults
+
+A gap is the longest time in which a probe got no commit, in ms, and each figure is one event. Without a fault it was 25 to 55 ms per
+gateway, but four gaps of about 110 ms for all clients occurred between faults. "Others" is the worst renewed probe of another gateway, with
+a target of 100 ms. "Own" is the worst probe at the affected gateway, with a target of 1 s. Partitions and pauses lasted 5 to 10 s.
+
+| Fault of a gateway | Others | Own |
+|---|---|---|
+| Cut off from one stripe | 62, 70, 57 | 70, 76, 71 |
+| Two of the four cut off from one stripe | 76, 61 | 107, 82 |
+| Cannot send to any storage node | 86, 71 | 822, 811 |
+| Cut off from all storage nodes | 68, 64 | 815, 826 |
+| Does not hear the storage nodes | **111** | 753 |
+| Cut off from the layout servers; from the readers | 77; 38 | 792; 821 |
+| Paused | 34, 33, 37 | 686, 678, 670 |
+| Power loss; killed | 37; 62 | 453; 91 |
+| Cut off from all servers; from all but one reader | 34; 62 | **8,656; 8,749** |
+| In a minority of five machines with the sequencer | 670, 644, which is the failover | **8,835, 8,953** |
+
+The repeated gaps of the second audit are gone: none of these partitions caused more than one gap above 100 ms for all clients together.
+
+| Other fault | Gap of the worst probe, ms |
+|---|---|
+| Two replicas of a stripe cannot send to gateways and readers | 81, 113 |
+| Sequencer killed; paused; cannot receive | 92, 133; 659; 989 |
+| All layout servers paused for 1.3 s, up to 0.7 s apart | 1,138, 907 |
+| Storage node: power loss; power loss and a disk 30 s older | 85; 56 |
+| Storage node killed at a trim, and one of the other stripe loses power, while a reader catches up | 54 |
+| 2% loss, 3 ms delay, reordering and duplicates on all servers | 259 |
+| Reader paused for 75 s, 1.2M records behind | 54. It caught up in 7 s, at 14 times the append rate |
+| Reader overtaken by trim, and again during its restore over a link of 80 Mbit/s | 68. It restored again, and served 41 s after the pause |
+| Power loss of all servers for 30 s | Commits 15 s after the restart |
+| The same with slow disks, and again 8 s into the restart | 16 s after the second restart |
+| The same during a requested checkpoint, with one storage and one layout disk then emptied | 13 s after the restart; then 10 s of `DISK_FULL`, which ended unaided |
+| Full disks, and the checkpoint's writer killed at 55% | 15.6 s. The other replica, itself just restarted, reused 722 chunks |
+| Full disks, and a power loss of all servers during the checkpoint | **69 s and 48 s, each until space was freed by hand** |
+
+Gateways kept their clients through five failovers with gaps of up to 1.1 s: the 12 connections of `onsale` made no new connection attempt. In a sixth,
+its 64 connections made three. During the outage of 30 s these 64 made 3.5 attempts per second each, and 1.1 in the 16 s after the restart.
+
+### Third findings
+
+- **An isolated gateway keeps its busy clients, and fails their calls with `OVERLOADED` (open).** To repeat it, cut one gateway off from
+  all other servers under `onsale` load, but not from its clients. Its `gateway_ready` was 0, yet a probe of 100 commits/s stayed and got no commit for the
+  whole partition of 8 s, and some connections of `onsale` stayed too. The cause is from the code, not from a trace. Without a reader for every shard,
+  `Gateway.getLogStallNanos` returns 0, so admission control takes the stall for an overload. Each refusal counts as a reply, so the client
+  sends no ping. `GatewayHealth.shouldRefuseRequests` would move it, but needs answers from working gateways, which an isolated one never gets.
+- **A power loss of all servers during a checkpoint on full disks needs an operator (open).** A file took each disk's headroom and left the reserve of
+  about 480 MB, for checkpoints of 325 MB per stripe. The power loss came 6 s later. After the restart the replicas reported
+  `storage_disk_full` 0 for some seconds, probably because the reserve is only a fifth of the disk until readers report a checkpoint size. Waiting commits entered the log: in the second case
+  `log read` showed 638 in the first offsets of the new epoch. So the interrupted checkpoint could not be resumed, and a new one ran the disks
+  down to 33 MB and stopped. `status` named the full disks and the remedy, and commits resumed within a second of freeing space.
+- **`log verify` does not report offsets that a trim removes while it runs.** The first final run printed `complete` for 78,585 offsets, but a
+  trim overtook it and it compared about 14,000 entries. Only the nodes' counts show that. The run in the table above is the second.
+
+The manual now states the first two.
+
+### Third audit: not checked
+
+- A lag of 5 million entries, 40 million records, 60,000 clients, tolerance 2, latency objectives and starvation on hot records.
+- `log verify` of offsets that were trimmed before the end. The final log was mostly a checkpoint.
+- Whether a connection used both gateways during a gradual return. The client's counters were not recorded.
+- Clock jumps, more than f lost disks, torn sectors, bit flips, failed fsyncs and `MEMORY_FULL`.
+- The HTTP API, backup and restore, access control, size limits, online changes, and the 24 hours of idempotency keys.
