@@ -187,6 +187,38 @@ in flight had arrived after 0.63 s without a batch, so 0.5 s does not always cov
 A run on 2,100 MiB without a fault stayed full once a complete checkpoint had grown to 258 MB. By arithmetic the data no
 longer fitted: 412 MB were free, and leaving the full state takes 101 MB plus 1.2 times an estimate that exceeds the checkpoint.
 
+## A power loss on full disks (open)
+
+The [third audit](independent-audit.md#third-findings) needed an operator after a power loss of all servers during a
+checkpoint on full disks. One batch after the chunks prevents their reuse, and it can reach the log in two ways.
+
+- **The reserve is not durable.** A restarted replica reserves only a fifth of its space. The checkpoint size comes from the
+  readers, through the layout servers, and a reader reports it only after its restore. In the audit's second case the new
+  epoch began 5.5 s before a replica found its 321 MB free to be below the required 483 MB.
+- **A resubmission is admitted on full disks**, and may use the reserve, because only the log can decide its outcome. A
+  client resubmits each commit that was unanswered when its gateway failed, even one that the gateway would have refused.
+
+A variant of `InterruptedCheckpointScenarioTest`, which is not committed, separates them. It injects the fault at 75% of a
+shard's checkpoint, with one blind write or none, and waits 30 s. Each cell is one deterministic run.
+
+| Fault | Commit | 1 shard, 2.7 C | 1 shard, 2.9 C | 2 shards, 2.8 C |
+|---|---|---|---|---|
+| Power loss of all nodes | None | Recovers | Recovers | Recovers |
+| The same | New, before the replicas know the reserve | Stays full | Stays full | Recovers |
+| Writer and gateways killed | None | Recovers | Recovers | Recovers |
+| The same | Resubmitted, while a replica reports full | Stays full | Stays full | Recovers |
+
+The first guess was that knowing the reserve at once would suffice. The last row refutes it, and a power loss under load
+usually leaves commits to resubmit. These options are reasoned, and none is built:
+
+| Option | Objection |
+|---|---|
+| Store the reserve on each replica | It changes the disk format, and does not stop resubmissions. |
+| Report the manifests' size before the restore | A reader needs the new epoch to find them, so waiting commits can be first. It does not stop resubmissions. |
+| Count as full until the size is known | Each restart would answer `DISK_FULL` and move replicas to spares. It does not stop resubmissions. |
+| Gateways start no batch while the disks are full or their state is unknown | It covers both. But outcomes stay unknown while the disks are full, and no message tells a gateway that they have space. |
+| Resume a checkpoint that batches followed | It covers both. But it needs the tables of the start, and chunk boundaries that a changed record does not move. |
+
 ## Limits
 
 - A checkpoint that a batch has followed cannot be resumed. If there is no room to start it again and its writer then
