@@ -177,3 +177,13 @@ well, the gap was 1.07 s before the change, with 209 new connections and 237 mor
 
 On 60 gateways at 255,000 commits/s, the latency was then back to its usual level 5 and 4 s after two such pauses. Their gaps, 595
 and 544 ms, were below the old threshold too, so these runs do not isolate the change.
+
+## An isolated gateway
+
+The [third audit](independent-audit.md) cut a gateway off from all servers but not from its clients, and those got no commit for the
+whole 8 s. The backlog counted as an overload, each refusal counted as a reply, and so no client pinged. Refusing as unavailable
+would have moved them, but required answers from working gateways. Now three checks in a row at which most gateways are silent have the same effect.
+
+The first two scenarios passed without the fix. A single busy client stops at its window of 1,024 requests, so the gateway's queue stops
+growing, nothing is refused, and the client pings. It takes several clients that each stay below that window. With those, and a pause of the readers
+for 0.8 s before the cut, the gap lasted until the scenario ended, 3.3 s. It is now below 1.8 s, the pause included.

@@ -328,7 +328,7 @@ its 64 connections made three. During the outage of 30 s these 64 made 3.5 attem
 
 ### Third findings
 
-- **An isolated gateway keeps its busy clients, and fails their calls with `OVERLOADED` (open).** To repeat it, cut one gateway off from
+- **An isolated gateway keeps its busy clients, and fails their calls with `OVERLOADED` ([since fixed](gateway-failover.md#an-isolated-gateway)).** To repeat it, cut one gateway off from
   all other servers under `onsale` load, but not from its clients. Its `gateway_ready` was 0, yet a probe of 100 commits/s stayed and got no commit for the
   whole partition of 8 s, and some connections of `onsale` stayed too. The cause is from the code, not from a trace. Without a reader for every shard,
   `Gateway.getLogStallNanos` returns 0, so admission control takes the stall for an overload. Each refusal counts as a reply, so the client

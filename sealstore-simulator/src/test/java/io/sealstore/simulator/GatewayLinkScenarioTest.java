@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What clients see when gateways cannot reach replicas or the sequencer. */
 @SuppressWarnings("NullAway.Init")
@@ -131,6 +132,36 @@ class GatewayLinkScenarioTest {
 
     assertThat(clients.getFirst().getMaxLatency()).isLessThan(Duration.ofSeconds(1));
     assertThat(commitLinks).hasSize(GATEWAY_COUNT + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void movesBusyClientsOffIsolatedGateways(int isolatedCount) {
+    startLoad(/* isStaged= */ true, /* stripeCount= */ 1);
+    // These overload their gateways while the readers pause, and a refused client sends no ping.
+    for (int index = 0; index < 3 * GATEWAY_COUNT; index++) {
+      clients.add(new SteadyClient(cluster, Duration.ofMillis(5)));
+    }
+    cluster.runFor(Duration.ofMillis(300));
+    Duration readerPause = Duration.ofMillis(800);
+    cluster.getNodes(Role.READER).forEach(SimulatedNode::pause);
+    cluster.runFor(readerPause);
+    assertThat(cluster.getNode("gateway-0").getCounter("gateway_delay_refusals")).isPositive();
+    List<String> isolatedIds =
+        IntStream.range(0, isolatedCount).mapToObj(index -> "gateway-" + index).toList();
+    List<String> otherIds =
+        cluster.getNodes().stream()
+            .map(SimulatedNode::getId)
+            .filter(nodeId -> !isolatedIds.contains(nodeId))
+            .toList();
+    var _ = cluster.getNetwork().blockLinks(isolatedIds, otherIds);
+    var _ = cluster.getNetwork().blockLinks(otherIds, isolatedIds);
+    cluster.getNodes(Role.READER).forEach(SimulatedNode::resume);
+    cluster.runFor(Duration.ofSeconds(3));
+
+    for (SteadyClient client : clients) {
+      assertThat(client.getMaxGap()).isLessThan(readerPause.plusSeconds(1));
+    }
   }
 
   private void startLoad(boolean isStaged, int stripeCount) {

@@ -45,6 +45,12 @@ final class SteadyClient {
         .toList();
   }
 
+  /** Returns the longest time without a commit, which may be the time since the last. */
+  Duration getMaxGap() {
+    long openNanos = simulation.getNanoTime() - lastCommitNanos;
+    return Duration.ofNanos(gapsNanos.stream().reduce(openNanos, Math::max));
+  }
+
   /** A transaction that has failed counts as still running. */
   Duration getMaxLatency() {
     long openNanos =

@@ -50,6 +50,9 @@ final class GatewayHealth {
   private int lastSharedCheck;
   private boolean hasWorkingMajority;
 
+  /** The consecutive checks at which most of the compared gateways had not answered. */
+  private int isolatedCheckCount;
+
   /** {@code stallNanos} returns how long commits or read barriers have had no answer. */
   GatewayHealth(NodeContext context, ReaderPool readers, LongSupplier stallNanos) {
     this.context = context;
@@ -87,7 +90,7 @@ final class GatewayHealth {
 
   /** A connection whose other requests are answered sends no ping, so only a refusal moves it. */
   boolean shouldRefuseRequests() {
-    return hasWorkingMajority
+    return (hasWorkingMajority || isolatedCheckCount >= MIN_IMPAIRED_CHECK_COUNT)
         && stallNanos.getAsLong() >= UNREADY_STALL_NANOS
         && !shouldKeepClients();
   }
@@ -116,6 +119,7 @@ final class GatewayHealth {
       impairedCheckCount = 0;
       lastSharedCheck = 0;
       hasWorkingMajority = false;
+      isolatedCheckCount = 0;
     }
     pongsBySender.clear();
   }
@@ -131,5 +135,6 @@ final class GatewayHealth {
       lastSharedCheck = impairedCheckCount;
     }
     hasWorkingMajority = workingCount > impairedCount;
+    isolatedCheckCount = 2 * pongsBySender.size() < pingCount ? isolatedCheckCount + 1 : 0;
   }
 }
