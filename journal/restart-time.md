@@ -36,6 +36,10 @@ it now happens twice per fetch; that gain is within the noise. The rest of the p
 That shortcut had a bug, which a review found after these runs: an entry that was missing exactly at the end of a step
 was not fetched until the next event, up to 50 ms later. The restore, 10M records in 9.8 s with the thread 78% busy, did not change.
 
+On one host, with the log in memory, the window gains nothing. In three alternating runs of `scripts/reader-benchmark`, `b9f3125` served
+after 26, 26 and 25 s and `113b8cc` after 26, 28 and 28 s, with 4% more transactions to replay. A reader 5M transactions behind
+replayed 877,000, 708,000 and 752,000 a second before, and 822,000, 912,000 and 720,000 after.
+
 ## Less log to replay
 
 At 450,000 transactions a second, 31M still take 69 s. So a cluster on several hosts now bounds the replay to 6.5 GB
