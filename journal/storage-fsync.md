@@ -105,3 +105,14 @@ Deleted files now count as trimmed until the next measurement.
 
 The last four minutes of the long run were spoiled by a cluster of 150 processes that we started on the other CPUs: 122
 seconds missed the objective, with one gap of 504 ms and 34,138 refusals, but no epoch change.
+
+## Thirty minutes without deletions
+
+An 11-minute run once seemed to hang, and the kept files were a suspect. It was the benchmark script: a report above 64 KiB blocked on a pipe
+that the script read only afterwards. Repeated, that run gave 142,384 commits/s with a cold p99 of 11.0 ms and no refusal.
+
+In a longer one, the p99 rose from 7 ms to 15-30 ms after exactly 180 s and stayed there, which looked like a limit inside the cluster. A new
+cluster had no such step, but 12 to 19 ms from its start. A separate process that measured fsync and steal time explains more: in
+[the run in the manual](../docs/fault-testing.md#without-a-fault), the mean of the per-second p99 fell from 17 to 8 ms while
+steal time fell from 0.7 to 0.05 CPUs. That run was then spoiled for 710 s, because a simulation that was meant to follow it
+started at once. Its memory still grew by 8 MiB a minute in the second half, over 11 processes; the cause was not traced.
