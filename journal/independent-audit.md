@@ -350,3 +350,28 @@ The manual now states the first two.
 - Whether a connection used both gateways during a gradual return. The client's counters were not recorded.
 - Clock jumps, more than f lost disks, torn sectors, bit flips, failed fsyncs and `MEMORY_FULL`.
 - The HTTP API, backup and restore, access control, size limits, online changes, and the 24 hours of idempotency keys.
+
+### Recheck
+
+A fourth model that had written none of the code repeated part of this audit on the archive of `2e3ff96`, which fixes the isolated gateway.
+The fix held in five partitions of five, and there was no lost commit and no wrong answer. The cluster shape, ledger, probes and checker were the same, but the disks
+had 8 GiB. The ledger ran for 5 minutes beside `onsale` with 14,000 visits/s on 64 connections. Gaps are in ms, as [above](#third-faults).
+
+| Fault | Others | Own |
+|---|---|---|
+| Gateway cut off from all servers for 8 s | 60, 38, 67 | 828, 831, 821 |
+| The same, from all but one reader | 48 | 837 |
+| Gateway in a minority with the sequencer, a storage node and a reader | 838, which is the failover | 880 |
+| Sequencer paused for 5 s, worst probe | 703, 528 | |
+| Power loss of a storage node, worst probe | 49 | |
+| Power loss of all servers within 2 s, for 13 s | Commits 21 s after the restart, unaided | |
+
+In each partition `onsale` made 16 connection attempts within one second, which is one gateway's share. In the two pauses it made none, and no gateway's
+`gateway_refusals` rose. Before they moved, the isolated gateway's probes still had 35 to 37 calls fail with `OVERLOADED`, in nine cases of ten.
+The failover in the minority partition and the restart were slower than in the third audit. At the restart, the readers of one shard replayed the whole log, of over 3 million commits.
+Two gaps of about 110 ms for all clients occurred between faults. One gateway logged an `epoll_ctl` error after the restart and closed that connection; the cause was not investigated.
+
+The checker found no anomaly in 267,960 commits, 52,907 reads, 31 table scans, 3,390 unknown outcomes and 65,003 feed events, and it detected all 16 controls.
+The `onsale` audit passed. `log verify` found no difference in all 196,443 offsets, with three copies of each entry; nothing had been trimmed.
+
+Not repeated: full, empty and older disks, trim, faults of readers, the other partitions, packet loss, `sealstore check` and the control for unsynced files.
