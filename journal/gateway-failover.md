@@ -187,3 +187,7 @@ would have moved them, but required answers from working gateways. Now three che
 The first two scenarios passed without the fix. A single busy client stops at its window of 1,024 requests, so the gateway's queue stops
 growing, nothing is refused, and the client pings. It takes several clients that each stay below that window. With those, and a pause of the readers
 for 0.8 s before the cut, the gap lasted until the scenario ended, 3.3 s. It is now below 1.8 s, the pause included.
+
+That first version took dead gateways for its own isolation, as a review found. With one of two gateways down, the survivor refused 238 to 321 requests in a slow
+failover, and its gap rose from 1.0 s to 1.6-1.8 s (simulated, three seeds). Silence now counts only if a shard's readers are silent too. The
+audit's recheck on machines ran before this condition was added.

@@ -97,17 +97,23 @@ class GatewayLinkScenarioTest {
     for (int index = 0; index < QUIET_CLIENT_COUNT; index++) {
       clients.add(new SteadyClient(cluster, Duration.ofMillis(500)));
     }
-    cluster.holdMessages(Sealed.class).setDelay(MILLISECONDS.toNanos(280));
-    cluster.holdMessages(Accepted.class).setDelay(MILLISECONDS.toNanos(280));
-    SimulatedNode sequencer = cluster.getSequencer();
-    sequencer.pause();
-    cluster.runFor(Duration.ofSeconds(3));
-    sequencer.resume();
-    cluster.runFor(Duration.ofSeconds(1));
+    runSlowFailover();
 
     assertThat(clients.getFirst().getGapsAbove(Duration.ofMillis(900))).hasSize(1);
     assertThat(commitLinks).hasSameSizeAs(clients);
     assertThat(cluster.getLayout().epoch()).isEqualTo(2);
+  }
+
+  @Test
+  void keepsClientsAtOnlyRunningGatewayDuringSlowFailover() {
+    startLoad(/* isStaged= */ true, /* stripeCount= */ 1);
+    cluster.getNodes(Role.GATEWAY).stream().skip(1).forEach(SimulatedNode::kill);
+    cluster.runFor(Duration.ofSeconds(2));
+    clients.getFirst().resetMeasurements();
+    runSlowFailover();
+
+    assertThat(clients.getFirst().getMaxGap())
+        .isBetween(Duration.ofMillis(900), Duration.ofMillis(1200));
   }
 
   @Test
@@ -162,6 +168,16 @@ class GatewayLinkScenarioTest {
     for (SteadyClient client : clients) {
       assertThat(client.getMaxGap()).isLessThan(readerPause.plusSeconds(1));
     }
+  }
+
+  private void runSlowFailover() {
+    cluster.holdMessages(Sealed.class).setDelay(MILLISECONDS.toNanos(280));
+    cluster.holdMessages(Accepted.class).setDelay(MILLISECONDS.toNanos(280));
+    SimulatedNode sequencer = cluster.getSequencer();
+    sequencer.pause();
+    cluster.runFor(Duration.ofSeconds(3));
+    sequencer.resume();
+    cluster.runFor(Duration.ofSeconds(1));
   }
 
   private void startLoad(boolean isStaged, int stripeCount) {

@@ -167,20 +167,12 @@ class ReconfigurationScenarioTest extends LoadedScenario {
     List<String> staleIds = List.of(sequencer.getId(), "gateway-0");
     MessageRule heldLayouts =
         holdMessages(NewLayout.class, sent -> staleIds.contains(sent.receiverId()));
-    // It would refuse the read without a barrier unless it hears of another impaired gateway.
-    holdMessages(
-        Pong.class,
-        sent -> sent.senderId().equals("gateway-1") && sent.receiverId().equals("gateway-0"));
+    // If it learned that the other gateway works, it would refuse the read without a barrier.
+    holdMessages(Pong.class, sent -> sent.receiverId().equals("gateway-0"));
     sequencer.pause();
     waitForEpoch(2);
     workload.waitUntilCommitsResume();
     long grantCount = sequencer.getCounter("sequencer_grants");
-    cluster
-        .getOperator()
-        .sendRequest(
-            "gateway-0",
-            id -> new Pong(id, /* isHealthy= */ false, /* hasSpareCapacity= */ false, 0, 0));
-    cluster.runFor(Duration.ofMillis(150));
 
     var selector = new SnapshotSelector(SnapshotSelector.Mode.FRESH, 0, 0);
     cluster

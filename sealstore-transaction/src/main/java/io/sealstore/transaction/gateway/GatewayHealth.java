@@ -90,9 +90,14 @@ final class GatewayHealth {
 
   /** A connection whose other requests are answered sends no ping, so only a refusal moves it. */
   boolean shouldRefuseRequests() {
-    return (hasWorkingMajority || isolatedCheckCount >= MIN_IMPAIRED_CHECK_COUNT)
+    return (hasWorkingMajority || isIsolated())
         && stallNanos.getAsLong() >= UNREADY_STALL_NANOS
         && !shouldKeepClients();
+  }
+
+  /** While the readers answer, the silent gateways may be down, and clients have no other. */
+  private boolean isIsolated() {
+    return isolatedCheckCount >= MIN_IMPAIRED_CHECK_COUNT && !readers.hasReaderForEveryShard();
   }
 
   private boolean isShared() {
