@@ -116,3 +116,8 @@ cluster had no such step, but 12 to 19 ms from its start. A separate process tha
 [the run in the manual](../docs/fault-testing.md#without-a-fault), the mean of the per-second p99 fell from 17 to 8 ms while
 steal time fell from 0.7 to 0.05 CPUs. That run was then spoiled for 710 s, because a simulation that was meant to follow it
 started at once. Its memory still grew by 8 MiB a minute in the second half, over 11 processes; the cause was not traced.
+
+A second full run, beside test suites on the other CPUs, was worse: 129,056 commits/s, a cold p99 of 118 ms, refusals in the first three
+minutes (955 a second over the whole run), and 1,066 of 1,800 seconds within the objective. The host stole 1.3 to 2.9 CPUs in most of the
+slow minutes that were sampled. In ten minutes with almost no steal time, one second missed. Again there was no epoch change, disk use was flat, memory grew
+as in the first run, and the audit passed. No run has had a quiet machine for all 30 minutes.
