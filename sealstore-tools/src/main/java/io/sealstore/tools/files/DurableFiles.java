@@ -1,0 +1,96 @@
+package io.sealstore.tools.files;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
+
+/**
+ * Creates files and directories that survive a power loss and, unless a method says otherwise, that
+ * only their owner can access. A name is durable only after the fsync of its directory.
+ */
+public final class DurableFiles {
+  private static final FileAttribute<?> PRIVATE_DIRECTORY = parseMode("rwx------");
+  private static final FileAttribute<?> PRIVATE_FILE = parseMode("rw-------");
+  private static final FileAttribute<?> PUBLIC_FILE = parseMode("rw-r--r--");
+
+  private DurableFiles() {}
+
+  /** Creates {@code directory} and its missing ancestors. Existing ones keep their permissions. */
+  public static void createDirectories(Path directory) throws IOException {
+    Path path = directory.toAbsolutePath();
+    if (!Files.isDirectory(path)) {
+      createDirectories(getParent(path));
+      Files.createDirectories(path, PRIVATE_DIRECTORY);
+      syncParent(path);
+    }
+  }
+
+  /** Creates {@code file}, which must not exist. The caller forces the channel after its writes. */
+  public static FileChannel createFile(Path file) throws IOException {
+    FileChannel channel = FileChannel.open(file, Set.of(CREATE_NEW, WRITE), PRIVATE_FILE);
+    try {
+      syncParent(file);
+      return channel;
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
+  }
+
+  /** Renames {@code source} within its directory. {@code target} must not exist. */
+  public static void renameFile(Path source, Path target) throws IOException {
+    Files.move(source, target);
+    syncParent(target);
+  }
+
+  public static void deleteFile(Path file) throws IOException {
+    Files.delete(file);
+    syncParent(file);
+  }
+
+  /** Creates or replaces {@code file} atomically. */
+  public static void replaceFile(Path file, byte[] content) throws IOException {
+    writeAtomically(file, content, PRIVATE_FILE);
+  }
+
+  /** Like {@link #replaceFile}, for content that all users may read if the umask allows it. */
+  public static void replacePublicFile(Path file, byte[] content) throws IOException {
+    writeAtomically(file, content, PUBLIC_FILE);
+  }
+
+  private static void writeAtomically(Path file, byte[] content, FileAttribute<?> mode)
+      throws IOException {
+    Path temporaryFile = Files.createTempFile(getParent(file), ".", ".tmp", mode);
+    try {
+      Files.write(temporaryFile, content, WRITE, SYNC);
+      Files.move(temporaryFile, file, ATOMIC_MOVE);
+    } finally {
+      Files.deleteIfExists(temporaryFile);
+    }
+    syncParent(file);
+  }
+
+  private static void syncParent(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(getParent(path), READ)) {
+      channel.force(/* metaData= */ true);
+    }
+  }
+
+  private static Path getParent(Path path) {
+    return path.toAbsolutePath().resolveSibling("");
+  }
+
+  private static FileAttribute<?> parseMode(String mode) {
+    return PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode));
+  }
+}
