@@ -11,6 +11,13 @@ public interface Directory {
   /** Opens the file {@code name}, which is created empty if it does not exist. */
   DiskFile openFile(String name) throws IOException;
 
+  /**
+   * Like {@link #openFile}, but the handle reads the device. The page cache can hide damage and,
+   * after a failed fsync, serves bytes that were never written, even once a later fsync succeeds.
+   * The handle is only for reading and syncing.
+   */
+  DiskFile openUncachedFile(String name) throws IOException;
+
   /** Atomically replaces {@code targetName}. Open handles of either file stay valid. */
   void renameFile(String sourceName, String targetName) throws IOException;
 

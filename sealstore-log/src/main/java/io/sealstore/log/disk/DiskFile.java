@@ -5,8 +5,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /**
- * An open file, which tasks of different queues may use concurrently. A power loss keeps any subset
- * of the sectors that were written since the last {@link #sync}.
+ * An open file, which tasks of different queues may use concurrently. After a power loss or a
+ * failed {@link #sync}, each block that was written since the last successful one holds its old
+ * bytes, its new bytes or garbage.
  */
 public interface DiskFile extends Closeable {
   long getSize() throws IOException;

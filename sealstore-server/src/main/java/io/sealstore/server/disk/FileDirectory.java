@@ -11,13 +11,16 @@ import io.sealstore.log.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Directory} of the file system. It is thread-safe. */
 public final class FileDirectory implements Directory {
@@ -27,8 +30,11 @@ public final class FileDirectory implements Directory {
   private static final Path BOOT_ID_PATH = Path.of("/proc/sys/kernel/random/boot_id");
   private static final Path HOST_NAME_PATH = Path.of("/proc/sys/kernel/hostname");
 
+  private static final OpenOption DIRECT = findDirectOption();
+
   private final Path path;
   private final Set<DiskFile> openFiles = ConcurrentHashMap.newKeySet();
+  private @Nullable FileStore fileStore;
 
   public FileDirectory(Path path) {
     this.path = path;
@@ -43,9 +49,19 @@ public final class FileDirectory implements Directory {
 
   @Override
   public DiskFile openFile(String name) throws IOException {
-    var file = new ChannelFile(FileChannel.open(path.resolve(name), CREATE, READ, WRITE));
-    openFiles.add(file);
-    return file;
+    return register(new ChannelFile(FileChannel.open(path.resolve(name), CREATE, READ, WRITE)));
+  }
+
+  @Override
+  public DiskFile openUncachedFile(String name) throws IOException {
+    FileStore store = getFileStore();
+    // A tmpfs has no device below its page cache, and refuses O_DIRECT before Linux 6.6.
+    if (store.type().equals("tmpfs")) {
+      return openFile(name);
+    }
+    int blockBytes = Math.toIntExact(store.getBlockSize());
+    FileChannel channel = FileChannel.open(path.resolve(name), CREATE, READ, WRITE, DIRECT);
+    return register(new UncachedFile(channel, blockBytes));
   }
 
   @Override
@@ -88,8 +104,64 @@ public final class FileDirectory implements Directory {
     }
   }
 
-  private final class ChannelFile implements DiskFile {
-    private final FileChannel channel;
+  /** A direct reference causes a compiler warning that cannot be suppressed. */
+  private static OpenOption findDirectOption() {
+    try {
+      return (OpenOption)
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("the Java runtime lacks module=jdk.unsupported", e);
+    }
+  }
+
+  private DiskFile register(DiskFile file) {
+    openFiles.add(file);
+    return file;
+  }
+
+  /** The lookup parses the mount table, so its result is kept. */
+  private synchronized FileStore getFileStore() throws IOException {
+    if (fileStore == null) {
+      fileStore = Files.getFileStore(path);
+    }
+    return fileStore;
+  }
+
+  /** A file with {@code O_DIRECT}, which transfers only whole blocks. */
+  private final class UncachedFile extends ChannelFile {
+    private final int blockBytes;
+
+    UncachedFile(FileChannel channel, int blockBytes) {
+      super(channel);
+      this.blockBytes = blockBytes;
+    }
+
+    @Override
+    public void read(ByteBuffer target, long startPosition) throws IOException {
+      long endPosition = Math.min(startPosition + target.remaining(), getSize());
+      long maxBytes = Math.min(target.remaining() + blockBytes, MAX_TRANSFER_BYTES);
+      ByteBuffer blocks = ByteBuffer.allocate(roundUp(maxBytes));
+      for (long position = startPosition; position < endPosition; ) {
+        int skippedBytes = (int) (position % blockBytes);
+        long neededBytes = Math.min(skippedBytes + endPosition - position, blocks.capacity());
+        int count =
+            channel.read(blocks.clear().limit(roundUp(neededBytes)), position - skippedBytes);
+        int size = (int) Math.min(count, neededBytes) - skippedBytes;
+        if (size <= 0) {
+          return;
+        }
+        target.put(blocks.array(), skippedBytes, size);
+        position += size;
+      }
+    }
+
+    private int roundUp(long sizeBytes) {
+      return Math.toIntExact(Math.ceilDiv(sizeBytes, blockBytes) * blockBytes);
+    }
+  }
+
+  private class ChannelFile implements DiskFile {
+    final FileChannel channel;
 
     ChannelFile(FileChannel channel) {
       this.channel = channel;

@@ -12,6 +12,7 @@ import io.sealstore.log.disk.IncompatibleDiskException;
 import io.sealstore.log.disk.StateFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The disk on real files. The test's thread is the event loop. */
 class FileDiskTest {
@@ -51,6 +54,22 @@ class FileDiskTest {
 
       assertThat(contents).isEqualTo(ByteBuffer.wrap(bytes));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 4096", "1, 10", "4095, 2", "5000, 2500000", "2999990, 100", "3000001, 5"})
+  void readsAnyRangeFromDevice(int position, int sizeBytes) throws Exception {
+    byte[] bytes = new byte[3_000_001];
+    new Random(1).nextBytes(bytes);
+    Files.write(path.resolve("file"), bytes);
+    ByteBuffer target = ByteBuffer.allocate(sizeBytes);
+
+    try (DiskFile file = new FileDirectory(path).openUncachedFile("file")) {
+      file.read(target, position);
+    }
+
+    assertThat(target.flip())
+        .isEqualTo(ByteBuffer.wrap(bytes, position, Math.min(sizeBytes, bytes.length - position)));
   }
 
   @Test

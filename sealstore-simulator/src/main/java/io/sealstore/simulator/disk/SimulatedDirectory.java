@@ -43,13 +43,12 @@ public final class SimulatedDirectory implements Directory {
 
   @Override
   public DiskFile openFile(String name) throws IOException {
-    SimulatedFile existingFile = files.get(name);
-    if (existingFile != null) {
-      return new Handle(existingFile);
-    }
-    var file = new SimulatedFile();
-    changeEntries(entries -> entries.put(name, file));
-    return new Handle(file);
+    return new Handle(findOrCreateFile(name), /* isCached= */ true);
+  }
+
+  @Override
+  public DiskFile openUncachedFile(String name) throws IOException {
+    return new Handle(findOrCreateFile(name), /* isCached= */ false);
   }
 
   @Override
@@ -165,6 +164,19 @@ public final class SimulatedDirectory implements Directory {
         (_, file, position) -> file.flipBit(position, simulation.getRandom().nextInt(Byte.SIZE)));
   }
 
+  /** Like {@link #flipBit}, but the page cache keeps the intact bytes. */
+  public void flipBitOnDevice(Predicate<String> selector) {
+    damageFile(
+        selector,
+        (_, file, position) ->
+            file.flipBitOnDevice(position, simulation.getRandom().nextInt(Byte.SIZE)));
+  }
+
+  /** Drops the clean pages of all files, so that reads show what the device holds. */
+  public void evictPageCache() {
+    files.values().forEach(SimulatedFile::evictCleanSectors);
+  }
+
   /** Truncates a random non-empty file whose name passes {@code selector}, if any. */
   public void truncateFile(Predicate<String> selector) {
     damageFile(selector, (_, file, position) -> file.truncate(position));
@@ -178,6 +190,16 @@ public final class SimulatedDirectory implements Directory {
           files.remove(name);
           unsyncedChanges.add(entries -> entries.remove(name));
         });
+  }
+
+  private SimulatedFile findOrCreateFile(String name) throws IOException {
+    SimulatedFile existingFile = files.get(name);
+    if (existingFile != null) {
+      return existingFile;
+    }
+    var file = new SimulatedFile();
+    changeEntries(entries -> entries.put(name, file));
+    return file;
   }
 
   private interface Damage {
@@ -233,9 +255,11 @@ public final class SimulatedDirectory implements Directory {
 
   private final class Handle implements DiskFile {
     private final SimulatedFile file;
+    private final boolean isCached;
 
-    Handle(SimulatedFile file) {
+    Handle(SimulatedFile file, boolean isCached) {
       this.file = file;
+      this.isCached = isCached;
     }
 
     @Override
@@ -245,7 +269,11 @@ public final class SimulatedDirectory implements Directory {
 
     @Override
     public void read(ByteBuffer target, long position) {
-      file.read(target, Math.toIntExact(position));
+      if (isCached) {
+        file.read(target, Math.toIntExact(position));
+      } else {
+        file.readDevice(target, Math.toIntExact(position));
+      }
     }
 
     @Override

@@ -34,6 +34,21 @@ final class SimulatedFile {
     }
   }
 
+  /** Like a read with {@code O_DIRECT}, which first writes dirty pages to the device's cache. */
+  void readDevice(ByteBuffer target, int startPosition) {
+    for (int position = startPosition; position < size && target.hasRemaining(); ) {
+      int sector = position / SECTOR_BYTES;
+      int endPosition = Math.min(size, (sector + 1) * SECTOR_BYTES);
+      int count = Math.min(target.remaining(), endPosition - position);
+      target.put(dirtySectors.get(sector) ? cachedBytes : durableBytes, position, count);
+      position += count;
+    }
+  }
+
+  void evictCleanSectors() {
+    readDevice(ByteBuffer.wrap(cachedBytes), 0);
+  }
+
   void write(ByteBuffer source, int position) {
     int end = position + source.remaining();
     if (end > cachedBytes.length) {
@@ -82,6 +97,10 @@ final class SimulatedFile {
 
   void flipBit(int position, int bitIndex) {
     cachedBytes[position] ^= (byte) (1 << bitIndex);
+    flipBitOnDevice(position, bitIndex);
+  }
+
+  void flipBitOnDevice(int position, int bitIndex) {
     durableBytes[position] ^= (byte) (1 << bitIndex);
   }
 

@@ -18,10 +18,21 @@ public final class EntryReader {
   private static final int MAX_GAP_BYTES = 16 << 10;
 
   private final int chunkBytes;
+  private final boolean isCached;
   private ByteBuffer buffer = ByteBuffer.allocate(0);
 
   public EntryReader(FileSettings settings) {
+    this(settings, /* isCached= */ true);
+  }
+
+  private EntryReader(FileSettings settings, boolean isCached) {
     this.chunkBytes = settings.chunkBytes();
+    this.isCached = isCached;
+  }
+
+  /** Returns a reader that verifies what the device holds, whatever the page cache does. */
+  public static EntryReader createUncached(FileSettings settings) {
+    return new EntryReader(settings, /* isCached= */ false);
   }
 
   /** Reads a list of locations in order, during one task. */
@@ -85,7 +96,9 @@ public final class EntryReader {
       if (buffer.capacity() < size) {
         buffer = Entries.wrap(new byte[Math.max(size, chunkBytes)]);
       }
-      try (DiskFile handle = directory.openFile(file.getName())) {
+      String name = file.getName();
+      try (DiskFile handle =
+          isCached ? directory.openFile(name) : directory.openUncachedFile(name)) {
         BlockReader.readRange(handle, buffer.clear().limit(size), position);
       }
       buffer.flip();
