@@ -38,6 +38,14 @@ public record BucketRange(int from, int to) {
     return from <= other.from && other.to <= to;
   }
 
+  public boolean overlaps(BucketRange other) {
+    return Math.max(from, other.from) < Math.min(to, other.to);
+  }
+
+  public int getBucketCount() {
+    return to - from;
+  }
+
   /** Returns whether each of these buckets is in at least one of {@code ranges}. */
   public boolean isCoveredBy(List<BucketRange> ranges) {
     int coveredEnd = from;

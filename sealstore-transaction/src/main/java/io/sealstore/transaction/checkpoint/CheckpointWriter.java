@@ -50,7 +50,7 @@ final class CheckpointWriter {
     this.replayer = state.replayer();
     this.startLogBytes = replayer.getLogBytes();
     this.tables = replayer.takeSnapshot();
-    this.records = new RecordChunks(state.store().openVerifyingCursor());
+    this.records = new RecordChunks(state.store().openVerifyingCursor(BucketRange.ALL));
     this.estimatedBytes = estimatedBytes;
   }
 

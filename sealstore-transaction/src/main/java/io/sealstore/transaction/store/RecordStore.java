@@ -172,10 +172,15 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     return new RecordCursor(this, buckets, LATEST_SNAPSHOT, null, KeySlice.NO_BYTES);
   }
 
-  /** As {@link #openCursor} for all buckets. Only the most recent result can match the digest. */
-  public VerifyingCursor openVerifyingCursor() {
-    var cursor = new VerifyingCursor(openCursor(BucketRange.ALL), getDigest());
-    totals.setCursor(cursor);
+  /** As {@link #openCursor}. Of cursors that overlap, only the latest can match the digest. */
+  public VerifyingCursor openVerifyingCursor(BucketRange buckets) {
+    flushWrites();
+    long digest = 0;
+    for (int bucket = buckets.from(); bucket < buckets.to(); bucket++) {
+      digest += totals.getBucketTotals(bucket).digest;
+    }
+    var cursor = new VerifyingCursor(openCursor(buckets), buckets, digest);
+    totals.addCursor(cursor);
     return cursor;
   }
 
@@ -204,6 +209,16 @@ public final class RecordStore implements MutationSink, AutoCloseable {
   /** Returns the size of the live records' keys and values, without the buffered writes. */
   public long getDataBytes() {
     return totals.getDataBytes();
+  }
+
+  /** As {@link #getRecordCount()}, for one bucket. */
+  public long getBucketRecordCount(int bucket) {
+    return totals.getBucketTotals(bucket).recordCount;
+  }
+
+  /** As {@link #getDataBytes()}, for one bucket. */
+  public long getBucketDataBytes(int bucket) {
+    return totals.getBucketTotals(bucket).dataBytes;
   }
 
   /** Returns the size of the overwritten versions that are retained. */

@@ -2,7 +2,10 @@ package io.sealstore.transaction.store;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import org.jspecify.annotations.Nullable;
+import io.sealstore.protocol.BucketRange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * The count, size and digest of the live records. A digest is the sum of the hashes of each
@@ -11,11 +14,23 @@ import org.jspecify.annotations.Nullable;
 final class RecordTotals {
   private static final Hasher64 HASHER = Hashing.xxh3_64();
 
+  /** The totals of one bucket. */
+  static final class BucketTotals {
+    long digest;
+    long recordCount;
+    long dataBytes;
+  }
+
+  private final BucketTotals[] totalsByBucket = new BucketTotals[BucketRange.BUCKET_COUNT];
+  private final List<VerifyingCursor> cursors = new ArrayList<>();
   private byte[] valueBuffer = KeySlice.NO_BYTES;
-  private @Nullable VerifyingCursor cursor;
   private long digest;
   private long recordCount;
   private long dataBytes;
+
+  RecordTotals() {
+    Arrays.setAll(totalsByBucket, _ -> new BucketTotals());
+  }
 
   static long hashRecord(
       KeySlice key, long version, byte[] source, int valueOffset, int valueSize) {
@@ -37,9 +52,14 @@ final class RecordTotals {
     updateTotals(-1, key, Records.getVersion(record), valueBuffer, 0, valueSize);
   }
 
-  /** Passes each later change of the digest to {@code cursor}, instead of an earlier one. */
-  void setCursor(VerifyingCursor cursor) {
-    this.cursor = cursor;
+  /** Passes each later change of the digest to {@code cursor}, instead of one that it overlaps. */
+  void addCursor(VerifyingCursor cursor) {
+    cursors.removeIf(other -> other.isFinished() || other.overlaps(cursor));
+    cursors.add(cursor);
+  }
+
+  BucketTotals getBucketTotals(int bucket) {
+    return totalsByBucket[bucket];
   }
 
   long getDigest() {
@@ -58,9 +78,14 @@ final class RecordTotals {
       long sign, KeySlice key, long version, byte[] source, int valueOffset, int valueSize) {
     long digestDelta = sign * hashRecord(key, version, source, valueOffset, valueSize);
     digest += digestDelta;
-    if (cursor != null) {
-      cursor.recordWrite(key, digestDelta);
+    int bucket = BucketRange.getBucket(key.partitionHash);
+    for (int index = 0; index < cursors.size(); index++) {
+      cursors.get(index).recordWrite(bucket, key, digestDelta);
     }
+    BucketTotals bucketTotals = totalsByBucket[bucket];
+    bucketTotals.digest += digestDelta;
+    bucketTotals.recordCount += sign;
+    bucketTotals.dataBytes += sign * (key.getSize() + valueSize);
     recordCount += sign;
     dataBytes += sign * (key.getSize() + valueSize);
   }

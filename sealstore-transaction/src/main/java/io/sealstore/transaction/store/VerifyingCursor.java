@@ -1,32 +1,40 @@
 package io.sealstore.transaction.store;
 
+import io.sealstore.protocol.BucketRange;
+
 /**
- * A cursor over all records that checks what it yields against the store's digest, while writes
- * continue. The digest is computed from the writes, so only this reveals a record that changed in
- * memory and was never overwritten.
+ * A cursor over the records of some buckets that checks what it yields against the store's digest,
+ * while writes continue. The digest is computed from the writes, so only this reveals a record that
+ * changed in memory and was never overwritten.
  */
 public final class VerifyingCursor {
   private final RecordCursor cursor;
+  private final BucketRange buckets;
   private final KeySlice visitedKey = new KeySlice();
 
   /** The digest that the records after the cursor should have. */
   private long unvisitedDigest;
 
-  VerifyingCursor(RecordCursor cursor, long storeDigest) {
+  private boolean hasMoreRecords = true;
+
+  VerifyingCursor(RecordCursor cursor, BucketRange buckets, long bucketsDigest) {
     this.cursor = cursor;
-    this.unvisitedDigest = storeDigest;
+    this.buckets = buckets;
+    this.unvisitedDigest = bucketsDigest;
   }
 
   /** See {@link RecordCursor#visitRecords}. */
   public boolean visitRecords(int maxVisitCount, RecordVisitor visitor) {
-    return cursor.visitRecords(
-        maxVisitCount,
-        (bucket, bytes, keySize, valueSize, version) -> {
-          visitedKey.wrapEncoded(bytes, keySize);
-          unvisitedDigest -=
-              RecordTotals.hashRecord(visitedKey, version, bytes, keySize, valueSize);
-          return visitor.visitRecord(bucket, bytes, keySize, valueSize, version);
-        });
+    hasMoreRecords =
+        cursor.visitRecords(
+            maxVisitCount,
+            (bucket, bytes, keySize, valueSize, version) -> {
+              visitedKey.wrapEncoded(bytes, keySize);
+              unvisitedDigest -=
+                  RecordTotals.hashRecord(visitedKey, version, bytes, keySize, valueSize);
+              return visitor.visitRecord(bucket, bytes, keySize, valueSize, version);
+            });
+    return hasMoreRecords;
   }
 
   /** After the last record, returns whether exactly the records that were written were visited. */
@@ -34,8 +42,16 @@ public final class VerifyingCursor {
     return unvisitedDigest == 0;
   }
 
-  void recordWrite(KeySlice key, long digestDelta) {
-    if (!cursor.hasVisited(key)) {
+  boolean isFinished() {
+    return !hasMoreRecords;
+  }
+
+  boolean overlaps(VerifyingCursor other) {
+    return buckets.overlaps(other.buckets);
+  }
+
+  void recordWrite(int bucket, KeySlice key, long digestDelta) {
+    if (buckets.contains(bucket) && !cursor.hasVisited(key)) {
       unvisitedDigest += digestDelta;
     }
   }

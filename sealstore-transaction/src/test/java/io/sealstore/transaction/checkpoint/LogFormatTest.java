@@ -75,7 +75,7 @@ class LogFormatTest {
             "tableChunk",
             CheckpointEntries.encodeTableChunk(header, tables.exportNextPart(CHUNK_BYTES)));
       }
-      for (var records = new RecordChunks(store.openVerifyingCursor());
+      for (var records = new RecordChunks(store.openVerifyingCursor(BucketRange.ALL));
           records.hasMoreRecords(); ) {
         var fragments = records.copyNextRecords(CHUNK_BYTES);
         if (fragments.hasRemaining()) {

@@ -3,6 +3,7 @@ package io.sealstore.transaction.checkpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
+import io.sealstore.protocol.BucketRange;
 import io.sealstore.transaction.store.RecordStore;
 import io.sealstore.transaction.store.StoreSettings;
 import java.nio.ByteBuffer;
@@ -32,7 +33,8 @@ class RecordChunksTest {
 
   private static List<ByteBuffer> listChunks(RecordStore store) {
     List<ByteBuffer> chunks = new ArrayList<>();
-    for (var records = new RecordChunks(store.openVerifyingCursor()); records.hasMoreRecords(); ) {
+    for (var records = new RecordChunks(store.openVerifyingCursor(BucketRange.ALL));
+        records.hasMoreRecords(); ) {
       ByteBuffer fragments = records.copyNextRecords(2048);
       if (fragments.hasRemaining()) {
         chunks.add(ByteBuffer.allocate(fragments.remaining()).put(fragments).flip());

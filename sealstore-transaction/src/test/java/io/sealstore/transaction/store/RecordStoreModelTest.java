@@ -108,7 +108,7 @@ class RecordStoreModelTest {
   void verifyingCursorMatchesDigestDespiteWrites() {
     store = new RecordStore(StoreSettings.ofTinySizes(1024));
     writeRandomly(1500);
-    VerifyingCursor cursor = store.openVerifyingCursor();
+    VerifyingCursor cursor = store.openVerifyingCursor(BucketRange.ALL);
     assertThat(cursor.matchesDigest()).isFalse();
 
     while (cursor.visitRecords(1 + random.nextInt(20), (_, _, _, _, _) -> random.nextInt(10) > 0)) {
