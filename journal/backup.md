@@ -29,7 +29,8 @@ each write's position, so it can compute exactly the digest that the readers mus
 
 A marker record was the first idea for an interrupted restore, but only one shard would see it. Every reader holds every
 counter, so the marker is a counter, and its minimum also excludes a second restore. A restore cannot be resumed,
-because that would have to read the counters that the fence hides.
+because that would have to read the counters that the fence hides. That fence hid the data but let writes in, and the
+new log reused the old positions: see [restore isolation](restore-isolation.md).
 
 ## Measurements
 

@@ -5,6 +5,10 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The {@code --json} option, which selects the form of a command's result. */
 final class OutputOption {
+
+  private static final JsonMapper MAPPER =
+      JsonMapper.builder().addModule(LongSerializer.createModule()).build();
+
   @Option(names = "--json", description = "Print the result as one JSON object.")
   boolean isJson;
 
@@ -18,7 +22,7 @@ final class OutputOption {
   }
 
   static void printJson(Object result) {
-    System.out.writeBytes(JsonMapper.shared().writeValueAsBytes(result));
+    System.out.writeBytes(MAPPER.writeValueAsBytes(result));
     System.out.println();
   }
 }

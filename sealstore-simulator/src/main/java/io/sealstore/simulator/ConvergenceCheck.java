@@ -55,8 +55,8 @@ public final class ConvergenceCheck {
         long trimOffset = cluster.getNode(nodeId).getHealth().trimOffset();
         long[] offsets =
             LongStream.range(Math.max(Layout.FIRST_OFFSET, trimOffset), endOffset)
-                .filter(offset -> getStripeIndex(offset) % layout.stripes().size() == index)
                 .filter(offset -> log.getDecision(offset).entry() != null)
+                .filter(offset -> getStripeIndex(offset) % layout.stripes().size() == index)
                 .toArray();
         if (!hasEntries(nodeId, offsets)) {
           return false;

@@ -56,7 +56,7 @@ final class LogReader {
   List<LogEntry> readEntries(long fromOffset, int count) throws IOException {
     List<LogEntry> entries = new ArrayList<>();
     while (entries.size() < count) {
-      long offset = fromOffset + entries.size();
+      long offset = entries.isEmpty() ? fromOffset : entries.get(entries.size() - 1).offset() + 1;
       ReplayReply page = fetchPage(offset, count - entries.size());
       if (offset < page.trimOffset()) {
         throw new IOException("offset=" + offset + " is below trimOffset=" + page.trimOffset());

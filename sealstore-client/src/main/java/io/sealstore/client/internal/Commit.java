@@ -13,6 +13,7 @@ import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.CounterUpdate;
@@ -130,6 +131,10 @@ final class Commit extends Request {
       // A record without reads has met a reservation. Its age lets it pass younger ones.
       contention = new Contention(contention.conflictCount() + 1, record.snapshot(), 0);
       session.core.dispatcher.resendAfterBackoff(this);
+    } else if (outcome.verdict() == Verdict.RESTORING) {
+      session.releaseSlot(record.id().slot());
+      listener.handleFailure(
+          new NotAppliedException(Reason.INVALID_REQUEST, null, Refusal.RESTORE_DETAIL));
     } else if (outcome.verdict() == Verdict.UNKNOWN) {
       // Even if this client sent one copy, the gateway may have appended two.
       reportUnknownOutcome(

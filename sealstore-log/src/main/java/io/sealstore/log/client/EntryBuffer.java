@@ -1,5 +1,6 @@
 package io.sealstore.log.client;
 
+import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,14 @@ final class EntryBuffer {
     }
     sizeBytes -= ENTRY_OVERHEAD_BYTES + buffered.entry().length;
     return buffered.epoch() == epoch ? buffered.entry() : null;
+  }
+
+  void removeEntriesBelow(long endOffset) {
+    for (long offset : List.copyOf(entries.keySet())) {
+      if (offset < endOffset) {
+        removeEntry(0, offset);
+      }
+    }
   }
 
   void clear() {

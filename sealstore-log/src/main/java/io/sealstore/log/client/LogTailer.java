@@ -44,6 +44,11 @@ public final class LogTailer {
 
     void handleNoOp(long offset);
 
+    /** Every offset from the next one through {@code lastOffset} is a no-op. */
+    default void handleGap(long lastOffset) {
+      handleNoOp(lastOffset);
+    }
+
     /** The next offset is below {@code trimOffset}. The tailer has stopped. */
     void handleTrimmed(long trimOffset);
   }
@@ -151,7 +156,11 @@ public final class LogTailer {
       long epoch = releases.getEpoch(offset);
       byte[] entry = buffer.removeEntry(epoch, offset);
       stepBytes += STEP_BYTES_PER_OFFSET;
-      if (releases.isNoOp(offset)) {
+      if (releases.skipGap(offset) > offset) {
+        nextOffset = releases.skipGap(offset);
+        buffer.removeEntriesBelow(nextOffset);
+        listener.handleGap(nextOffset - 1);
+      } else if (releases.isNoOp(offset)) {
         nextOffset++;
         listener.handleNoOp(offset);
       } else if (entry != null) {

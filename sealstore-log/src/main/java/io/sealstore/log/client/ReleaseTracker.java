@@ -68,6 +68,12 @@ public final class ReleaseTracker {
     return segment == null ? noOpOffsets.contains(offset) : segment.isNoOp(offset);
   }
 
+  /** Returns the end of the gap that contains {@code offset}, or {@code offset} if none does. */
+  public long skipGap(long offset) {
+    Segment segment = layout.findSegment(offset);
+    return segment != null && segment.isGap() ? segment.endOffset() : offset;
+  }
+
   /** Returns the epoch in which {@code offset} was decided. */
   public long getEpoch(long offset) {
     Segment segment = findSegment(offset);

@@ -6,6 +6,8 @@ import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.AdminMessage;
 import io.sealstore.protocol.message.AdminMessage.AdminFailure;
+import io.sealstore.protocol.message.AdminMessage.AdminSuccess;
+import io.sealstore.protocol.message.AdminMessage.AdvanceRequest;
 import io.sealstore.protocol.message.AdminMessage.BootstrapReply;
 import io.sealstore.protocol.message.AdminMessage.BootstrapRequest;
 import io.sealstore.protocol.message.AdminMessage.DrainReply;
@@ -14,7 +16,10 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 
-/** Answers an operator's bootstrap and drain requests. Both are repeated until they are done. */
+/**
+ * Answers an operator's bootstrap, drain and advance requests. All are repeated until they are
+ * done.
+ */
 final class AdminHandler {
   private final ClusterView cluster;
   private final NodeMonitor monitor;
@@ -86,6 +91,11 @@ final class AdminHandler {
       selector.requestHandOver();
     }
     return new DrainReply(request.requestId(), isDrained, layout.epoch());
+  }
+
+  AdminMessage handleAdvance(AdvanceRequest request) {
+    planner.advanceStartOffset(request.minStartOffset());
+    return new AdminSuccess(request.requestId());
   }
 
   private boolean canReplaceNode(DrainRequest request) {

@@ -2,6 +2,7 @@ package io.sealstore.log.layout;
 
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Disk;
+import io.sealstore.protocol.message.AdminMessage.AdvanceRequest;
 import io.sealstore.protocol.message.AdminMessage.BootstrapRequest;
 import io.sealstore.protocol.message.AdminMessage.DrainRequest;
 import io.sealstore.protocol.message.AdminMessage.StatusReply;
@@ -63,6 +64,8 @@ public final class LayoutServer {
             () -> controller.findRefusal().or(detector::findPeerRefusal));
     environment.addMessageHandler(
         BootstrapRequest.class, (sender, request) -> sender.send(admin.handleBootstrap(request)));
+    environment.addMessageHandler(
+        AdvanceRequest.class, (sender, request) -> sender.send(admin.handleAdvance(request)));
     environment.addMessageHandler(
         DrainRequest.class, (sender, request) -> sender.send(admin.handleDrain(request)));
     environment.addMessageHandler(

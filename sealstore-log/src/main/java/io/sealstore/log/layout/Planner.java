@@ -39,6 +39,7 @@ final class Planner {
   private final FailureDetector detector;
   private final StallDetector stallDetector;
   private final CandidateSelector selector;
+  private long minStartOffset;
 
   Planner(
       ClusterView cluster,
@@ -64,6 +65,10 @@ final class Planner {
           .map(membership -> new Plan(Urgency.OUTAGE, outage.get(), membership));
     }
     Membership current = Membership.of(cluster.getLayout());
+    if (cluster.getLayout().startOffset() < minStartOffset) {
+      return placeMembers(Urgency.DRAIN)
+          .map(next -> new Plan(Urgency.DRAIN, "a restore advances the offsets", next));
+    }
     boolean isOperatorWaiting = isOperatorWaiting();
     if (!isOperatorWaiting && current.getMembers().stream().anyMatch(this::isRestarting)) {
       return Optional.empty();
@@ -75,6 +80,15 @@ final class Planner {
                 isOperatorWaiting ? Urgency.DRAIN : Urgency.REPAIR,
                 describeChange(current, next),
                 next));
+  }
+
+  /** Makes the next epoch start at or above {@code offset}, unless the current one does. */
+  void advanceStartOffset(long offset) {
+    minStartOffset = Math.max(minStartOffset, offset);
+  }
+
+  long getMinStartOffset() {
+    return minStartOffset;
   }
 
   boolean isChangeUrgent() {
@@ -188,6 +202,7 @@ final class Planner {
   private boolean isOperatorWaiting() {
     Layout layout = cluster.getLayout();
     return selector.isDrainPending()
+        || layout.startOffset() < minStartOffset
         || Membership.of(layout).getMembers().stream()
             .anyMatch(
                 member -> isRestarting(member) && monitor.isUp(member) && layout.dependsOn(member));

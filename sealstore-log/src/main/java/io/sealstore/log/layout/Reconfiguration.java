@@ -222,7 +222,10 @@ final class Reconfiguration {
     Optional<Membership> membership =
         planner.placeMembers(plan.urgency(), plannedMembers::isConfirmed);
     if (membership.isPresent()) {
-      proposal = Objects.requireNonNull(merge).createNextLayout(membership.get());
+      proposal =
+          Objects.requireNonNull(merge)
+              .createNextLayout(membership.get())
+              .withMinStartOffset(planner.getMinStartOffset());
       enterPhase(Phase.ACCEPTING);
     }
   }

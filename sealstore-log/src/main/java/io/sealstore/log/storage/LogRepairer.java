@@ -158,9 +158,9 @@ final class LogRepairer {
         && (!isStripeEntry(durableEndOffset)
             || log.getIndex()
                 .hasDurableEntry(releases.getEpoch(durableEndOffset), durableEndOffset))) {
-      durableEndOffset++;
+      durableEndOffset = releases.skipGap(durableEndOffset + 1);
     }
-    return durableEndOffset == stepEndOffset;
+    return durableEndOffset >= stepEndOffset;
   }
 
   /** Returns whether it stopped only because the step is over. */
@@ -177,13 +177,13 @@ final class LogRepairer {
         if (isStripeEntry(queuedEndOffset) && log.needsEntry(epoch, queuedEndOffset)) {
           offsets.addLong(queuedEndOffset);
         }
-        queuedEndOffset++;
+        queuedEndOffset = releases.skipGap(queuedEndOffset + 1);
       }
       if (!offsets.isEmpty()) {
         queue.addBatch(new Query(epoch, stripeIndex, offsets.toLongArray(), TagRange.ALL));
       }
     }
-    return queuedEndOffset == stepEndOffset;
+    return queuedEndOffset >= stepEndOffset;
   }
 
   /** The stripes of an epoch that had more of them are spread over the current ones. */

@@ -1,5 +1,6 @@
 package io.sealstore.protocol.log;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +74,24 @@ public record Layout(
       }
     }
     return -1;
+  }
+
+  /** Returns this proposal with a gap before its epoch, if that starts below {@code offset}. */
+  public Layout withMinStartOffset(long offset) {
+    if (offset <= startOffset) {
+      return this;
+    }
+    List<Segment> segments = new ArrayList<>(sealedSegments);
+    segments.add(Segment.ofGap(startOffset, offset));
+    return new Layout(
+        epoch,
+        tolerance,
+        offset,
+        trimOffset,
+        sequencer,
+        layoutServers,
+        stripes,
+        List.copyOf(segments));
   }
 
   /** Returns the sealed segment that contains {@code offset}, if any. */

@@ -1,6 +1,7 @@
 package io.sealstore.protocol.message;
 
 import io.sealstore.Key;
+import io.sealstore.Limits;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.runtime.LatencyHistogram;
@@ -91,6 +92,22 @@ public sealed interface AdminMessage extends Message {
   /** Asks a node to stop gracefully and exit, so that its supervisor starts it again. */
   @WireId(178)
   record RestartRequest(long requestId) implements AdminMessage {}
+
+  /**
+   * Asks a layout server for an epoch that starts at or above {@code minStartOffset} (rule 12).
+   * Send it to every node with the layout role, until the layout shows such an epoch.
+   */
+  @WireId(216)
+  record AdvanceRequest(long requestId, long minStartOffset) implements AdminMessage {
+    /**
+     * Replay stores a position in 60 bits, and half of those positions stay available for entries.
+     */
+    private static final long MAX_START_OFFSET = 1L << 47;
+
+    public AdvanceRequest {
+      Limits.checkLimit("minStartOffset", minStartOffset, MAX_START_OFFSET);
+    }
+  }
 
   /** Asks any one reader to have every shard checkpointed now and the log trimmed. */
   @WireId(200)

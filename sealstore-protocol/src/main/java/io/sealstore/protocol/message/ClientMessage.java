@@ -133,6 +133,11 @@ public sealed interface ClientMessage extends Message {
   /** This copy of the request had no effect. */
   @WireId(9)
   record Refusal(long requestId, Reason reason, String detail) implements ClientMessage {
+    /** Explains the refusal of a read during a restore, and the verdict {@code RESTORING}. */
+    public static final String RESTORE_DETAIL =
+        "the cluster holds an incomplete restore; if no restore is running, delete the data"
+            + " directories of all nodes and restore again";
+
     /** Why a request was refused. */
     public enum Reason {
       /** A queue is full. Retry after a backoff. */

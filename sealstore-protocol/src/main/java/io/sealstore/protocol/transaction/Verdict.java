@@ -13,5 +13,7 @@ public enum Verdict {
   /** The first copy of the record was a cancellation, or a condition did not hold. */
   CANCELLED,
   /** This copy had no effect, and replay no longer knows whether an earlier copy had. */
-  UNKNOWN
+  UNKNOWN,
+  /** The restore of a backup had begun and not finished (rule 12). */
+  RESTORING
 }

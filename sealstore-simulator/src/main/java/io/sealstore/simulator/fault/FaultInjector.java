@@ -3,6 +3,7 @@ package io.sealstore.simulator.fault;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.message.AdminMessage.AdvanceRequest;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.AdminMessage.DrainRequest;
 import io.sealstore.protocol.message.LayoutMessage;
@@ -27,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts overlapping faults at random times and at the steps of reconfigurations and trims. */
 public final class FaultInjector {
+  /** The oracles keep each offset of a gap. */
+  private static final long MAX_GAP_OFFSETS = 5000;
+
   /** The faults that also apply to a client's host. */
   private static final Set<FaultKind> HOST_FAULTS =
       EnumSet.range(FaultKind.PAUSE, FaultKind.HELD_MESSAGES);
@@ -247,6 +251,7 @@ public final class FaultInjector {
       case OLD_DISK -> diskFaults.restoreBackup(node);
       case FOREIGN_DISK -> diskFaults.mountForeignDisk(node);
       case DRAIN -> drainNode(node);
+      case ADVANCE -> advanceOffsets();
       case CHECKPOINT -> {
         String readerId = simulation.drawElement(cluster.getNodes(Role.READER)).getId();
         cluster.getOperator().sendRequest(readerId, CheckpointRequest::new);
@@ -277,6 +282,15 @@ public final class FaultInjector {
           .sendRequest(
               server.getId(),
               id -> new DrainRequest(id, node.getId(), /* isSequencerOnly= */ true));
+    }
+    return () -> {};
+  }
+
+  private Runnable advanceOffsets() {
+    long offset =
+        cluster.getLogOracle().getEndOffset() + simulation.drawLogUniform(1, MAX_GAP_OFFSETS);
+    for (SimulatedNode server : cluster.getNodes(Role.LAYOUT)) {
+      cluster.getOperator().sendRequest(server.getId(), id -> new AdvanceRequest(id, offset));
     }
     return () -> {};
   }

@@ -34,6 +34,8 @@ public enum FaultKind {
   FOREIGN_DISK,
   /** An operator's request, which races with the faults. */
   DRAIN,
+  /** The first step of a restore, which leaves a gap in the log. */
+  ADVANCE,
   /** An operator's request, which trims the log without the usual delay. */
   CHECKPOINT
 }

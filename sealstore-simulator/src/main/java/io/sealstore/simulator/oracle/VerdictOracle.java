@@ -22,11 +22,13 @@ import io.sealstore.transaction.format.EntryKind;
 import io.sealstore.transaction.format.RecordView;
 import io.sealstore.transaction.replay.ReplayFormat;
 import io.sealstore.transaction.replay.Replayer;
+import io.sealstore.transaction.replay.RestoreFence;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,9 @@ public final class VerdictOracle {
   private final Map<Long, AppliedBatch> batchesById = new HashMap<>();
   private final Map<Long, Long> digestsByOffset = new HashMap<>();
   private final List<ObjLongConsumer<TransactionRecord>> commitListeners = new ArrayList<>();
+
+  private long restoreBasePosition;
+  private long lastCommitPosition;
 
   public VerdictOracle(ReplayFormat format) {
     this.format = format;
@@ -134,6 +139,11 @@ public final class VerdictOracle {
     } else if (first != null) {
       EXACTLY_ONCE.check(first.equals(outcome), "%s has %s after %s", id, outcome, first);
     } else {
+      EXACTLY_ONCE.check(
+          restoreBasePosition == 0 || record.getOriginPosition() >= restoreBasePosition,
+          "%s has %s although its origin position is from before the restore",
+          id,
+          outcome);
       firstOutcomes.put(id, outcome);
       checkFirstVerdict(record, position, outcome);
     }
@@ -141,7 +151,7 @@ public final class VerdictOracle {
   }
 
   private boolean mayBeEvicted(long originPosition) {
-    if (originPosition < 0) {
+    if (originPosition < restoreBasePosition) {
       return true;
     }
     int index = recordPositions.size() - format.clientsPerGeneration();
@@ -155,7 +165,11 @@ public final class VerdictOracle {
       expected = Verdict.CANCELLED;
     } else if (request == null) {
       throw SERIALIZABILITY.createViolation("no client has sent " + record.getId());
-    } else if (hasConflict(record)) {
+    } else if (model.getCounter(RestoreFence.COUNTER_KEY, position) != 0
+        && findFenceDelta(request).isEmpty()) {
+      expected = Verdict.RESTORING;
+    } else if (hasConflict(record)
+        || (findFenceDelta(request).orElse(0) < 0 && lastCommitPosition > record.getSnapshot())) {
       expected = Verdict.CONFLICT;
     } else {
       expected = isInBounds(request, position) ? Verdict.COMMITTED : Verdict.OUT_OF_BOUNDS;
@@ -175,6 +189,13 @@ public final class VerdictOracle {
       EXACTLY_ONCE.check(outcome.position() == position, "%s is not at %s", outcome, position);
       applyCommit(request, position);
     }
+  }
+
+  private static OptionalLong findFenceDelta(CommitRequest request) {
+    return request.transaction().counterUpdates().stream()
+        .filter(update -> update.key().equals(RestoreFence.COUNTER_KEY))
+        .mapToLong(CounterUpdate::delta)
+        .findFirst();
   }
 
   private boolean hasConflict(RecordView record) {
@@ -207,6 +228,8 @@ public final class VerdictOracle {
           condition,
           new Position(position));
     }
+    lastCommitPosition = position;
+    restoreBasePosition = Math.max(restoreBasePosition, -findFenceDelta(request).orElse(0));
     TransactionRecord transaction = request.transaction();
     commitListeners.forEach(listener -> listener.accept(transaction, position));
     for (Mutation mutation : transaction.mutations()) {

@@ -10,6 +10,7 @@ import io.sealstore.client.ChangePage;
 import io.sealstore.client.CommittedTransaction;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.TransactionOptions;
+import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.TransactionRecord;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Follows the change feed with pauses and rewinds. Each page must hold exactly the commits of its
- * range, and a position may be refused only below a checkpoint.
+ * range, and a position may be refused only below a checkpoint or a gap.
  */
 final class FeedSubscriber {
   private static final double REWIND_RATE = 0.1;
@@ -148,6 +149,9 @@ final class FeedSubscriber {
     long startOffset = 0;
     for (long offset = 1; offset < cluster.getLogOracle().getEndOffset(); offset++) {
       byte[] entry = cluster.getLogOracle().getDecision(offset).entry();
+      if (cluster.getLogOracle().getDecision(offset).epoch() == Layout.NONE.epoch()) {
+        startOffset = offset;
+      }
       if (entry != null && EntryKind.of(entry) == EntryKind.CHECKPOINT_MANIFEST) {
         startOffset =
             Math.max(startOffset, CheckpointEntries.decodeManifestHeader(entry).startOffset());
@@ -155,7 +159,7 @@ final class FeedSubscriber {
     }
     CHANGE_FEED.check(
         startOffset > 0 && position < Position.getSnapshotAt(startOffset),
-        "position=%s was refused although no checkpoint starts above it",
+        "position=%s was refused although no checkpoint or gap lies above it",
         new Position(position));
     position = Position.getSnapshotAt(startOffset);
   }

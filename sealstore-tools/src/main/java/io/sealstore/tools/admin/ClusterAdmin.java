@@ -6,6 +6,7 @@ import io.sealstore.client.config.NodeConfig;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.message.AdminMessage;
+import io.sealstore.protocol.message.AdminMessage.AdvanceRequest;
 import io.sealstore.protocol.message.AdminMessage.BootstrapReply;
 import io.sealstore.protocol.message.AdminMessage.BootstrapRequest;
 import io.sealstore.protocol.message.AdminMessage.CheckpointReply;
@@ -67,6 +68,23 @@ public final class ClusterAdmin implements AutoCloseable {
   /** Returns when the cluster has all of its configured nodes and its full redundancy. */
   public ClusterStatus waitUntilHealthy(Duration timeout) throws IOException, InterruptedException {
     return waitForStatus(timeout, status -> Redundancy.findDeficit(config, status));
+  }
+
+  /** Returns when the running epoch starts at or above {@code minStartOffset}. */
+  public void advanceOffsets(long minStartOffset, Duration timeout)
+      throws IOException, InterruptedException {
+    waitForStatus(
+        timeout,
+        status -> {
+          if (status.layout().startOffset() >= minStartOffset) {
+            return Optional.empty();
+          }
+          // A layout server forgets the request when it restarts, so each poll repeats it.
+          for (String nodeId : config.toTopology().getNodeIds(Role.LAYOUT)) {
+            var _ = sendCommand(nodeId, id -> new AdvanceRequest(id, minStartOffset));
+          }
+          return Optional.of("no epoch starts at minStartOffset=" + minStartOffset);
+        });
   }
 
   /** Returns the first status for which {@code findPendingReason} is empty. */

@@ -1,12 +1,11 @@
 package io.sealstore.tools.backup;
 
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.log.disk.Envelope;
-import io.sealstore.log.disk.StateFile;
 import io.sealstore.server.disk.FileDirectory;
+import io.sealstore.tools.files.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -19,7 +18,8 @@ import java.util.stream.Stream;
 public final class BackupDirectory {
   private static final int FORMAT_VERSION = 1;
   private static final String MANIFEST_NAME = "manifest";
-  private static final DiskOwner OWNER = new DiskOwner("", "backup");
+  private static final Envelope<BackupManifest> ENVELOPE =
+      new Envelope<>(BackupManifest.class, FORMAT_VERSION, new DiskOwner("", "backup"));
   private static final String LOCK_NAME = "backup.lock";
 
   private final Path path;
@@ -41,7 +41,7 @@ public final class BackupDirectory {
               ? "directory=" + path + " has no manifest: the backup is running or was interrupted"
               : "directory=" + path + " holds no backup");
     }
-    return new Envelope<>(BackupManifest.class, FORMAT_VERSION, OWNER)
+    return ENVELOPE
         .decode(file.toString(), Files.readAllBytes(file))
         .orElseThrow(() -> new IOException("file=" + file + " fails its checksum"));
   }
@@ -76,15 +76,19 @@ public final class BackupDirectory {
 
   /** Creates the directory if needed, and excludes other backups until the result is closed. */
   Closeable lockDirectory() throws IOException {
-    Files.createDirectories(path);
-    if (!Files.exists(path.resolve(LOCK_NAME)) && !hasManifest()) {
+    DurableFiles.createDirectories(path);
+    Path lockFile = path.resolve(LOCK_NAME);
+    if (!Files.exists(lockFile) && !hasManifest()) {
       List<String> names = new FileDirectory(path).listFiles();
       if (!names.isEmpty()) {
         throw new IOException(
             "directory=" + path + " is neither empty nor a backup: it holds " + names.getFirst());
       }
     }
-    FileChannel channel = FileChannel.open(path.resolve(LOCK_NAME), CREATE, WRITE);
+    FileChannel channel =
+        Files.exists(lockFile)
+            ? FileChannel.open(lockFile, WRITE)
+            : DurableFiles.createFile(lockFile);
     if (channel.tryLock() == null) {
       channel.close();
       throw new IOException("directory=" + path + " is locked by another backup");
@@ -94,9 +98,6 @@ public final class BackupDirectory {
 
   /** Durably replaces the manifest. The files that it describes must be synced. */
   void writeManifest(BackupManifest manifest) throws IOException {
-    var directory = new FileDirectory(path);
-    directory.sync();
-    new StateFile<>(MANIFEST_NAME, BackupManifest.class, FORMAT_VERSION, OWNER)
-        .write(directory, manifest);
+    DurableFiles.replaceFile(path.resolve(MANIFEST_NAME), ENVELOPE.encode(manifest));
   }
 }

@@ -10,7 +10,6 @@ import io.sealstore.tools.bulk.Progress;
 import io.sealstore.transaction.checkpoint.CheckpointSet;
 import io.sealstore.transaction.checkpoint.EntrySource;
 import io.sealstore.transaction.format.MutationSink;
-import io.sealstore.transaction.reader.RestoreFence;
 import io.sealstore.transaction.replay.ReplayFormat;
 import io.sealstore.transaction.replay.Replayer;
 import io.sealstore.transaction.store.RecordStore;
@@ -98,7 +97,7 @@ public final class BackupReplay {
             checkDigest("recordDigest", recordDigests[index], expected.recordDigest());
           }
         }
-        if (RestoreFence.isSet(replayer)) {
+        if (replayer.isFenced()) {
           throw new IOException("position=" + position + " is within an incomplete restore");
         }
         recordCount += store.getRecordCount();

@@ -1,10 +1,7 @@
 package io.sealstore.tools.backup;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import io.sealstore.protocol.log.Entries;
+import io.sealstore.tools.files.DurableFiles;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -13,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.CRC32C;
@@ -40,7 +38,8 @@ final class EntryFileWriter implements Closeable {
 
   EntryFileWriter(Path file, long backupId) throws IOException {
     this.backupId = backupId;
-    this.channel = FileChannel.open(file, CREATE, WRITE, TRUNCATE_EXISTING);
+    Files.deleteIfExists(file); // An interrupted run may have left it.
+    this.channel = DurableFiles.createFile(file);
     this.output = new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES);
   }
 

@@ -166,7 +166,7 @@ final class LogConnection implements AutoCloseable {
       try {
         handler.handleEntry(offset, entry);
         progressNanos = System.nanoTime();
-        if (offset == lastOffset) {
+        if (offset >= lastOffset) {
           tailer.stop();
           result.complete(true);
         }

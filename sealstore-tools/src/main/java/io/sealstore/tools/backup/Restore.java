@@ -3,36 +3,51 @@ package io.sealstore.tools.backup;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.ClientConfig;
+import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.SealstoreClient;
+import io.sealstore.client.Transaction;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.tools.admin.ClusterAdmin;
 import io.sealstore.tools.bulk.BulkRecord;
 import io.sealstore.tools.bulk.BulkWriter;
 import io.sealstore.tools.bulk.Progress;
-import io.sealstore.transaction.reader.RestoreFence;
+import io.sealstore.transaction.replay.RestoreFence;
 import io.sealstore.transaction.store.RecordCursor;
 import io.sealstore.transaction.store.RecordStore;
 import io.sealstore.transaction.store.RecordVisitor;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the state of a backup into an empty cluster with ordinary transactions. A {@link
- * RestoreFence} hides it from clients until the readers' digests match what was written.
+ * Writes the state of a backup into an empty cluster with ordinary transactions, at positions above
+ * those of every earlier log. A {@link RestoreFence} excludes all clients until the readers'
+ * digests match what was written (rule 12).
  */
 public final class Restore {
   private static final int MAX_VISIT_COUNT = 4096;
+  private static final Duration ADMIN_TIMEOUT = Duration.ofMinutes(1);
+
+  /** The transaction that sets the fence stays open during the first pass of the replay. */
+  private static final TransactionOptions FENCE_OPTIONS =
+      TransactionOptions.DEFAULT.withTimeout(Duration.ofDays(1));
 
   /** The cluster holds {@code recordCount} records and counters as of {@code clusterPosition}. */
   public record Result(long restoredPosition, long clusterPosition, long recordCount) {}
 
   private final ClientConfig config;
   private final Progress progress;
-  private final AtomicLong expectedDigest = new AtomicLong();
-  private boolean isFenced;
+  private final AtomicLong writtenDigest = new AtomicLong();
+  private final AtomicLong lastWritePosition = new AtomicLong();
+
+  /** The last position before the new log, or 0 until the fence is set. */
+  private long basePosition;
+
   private long recordCount;
 
   public Restore(ClientConfig config, Progress progress) {
@@ -55,60 +70,82 @@ public final class Restore {
               .formatted(position, manifest.getFirstPosition(), manifest.getLastPosition()));
     }
     try (var client = SealstoreClient.connect(config);
-        var writer = new BulkWriter(config, /* isEmptyCluster= */ true, this::addToDigest)) {
-      checkEmptyCluster(client);
+        var admin = new ClusterAdmin(config);
+        var writer = new BulkWriter(config, /* isRestore= */ true, this::recordCommit)) {
+      Transaction fence = beginInEmptyCluster(client, admin);
       new BackupReplay(directory, manifest, settings, progress)
           .replayThrough(
               position,
               (store, buckets) -> {
-                // After the first pass, so that most damaged backups leave the cluster empty.
-                setFence(client);
+                // After the first pass, so that most damaged backups leave the cluster unchanged.
+                if (basePosition == 0) {
+                  advanceOffsets(admin, Position.getOffset(manifest.getLastPosition()));
+                  setFence(fence);
+                }
                 writeRecords(store.openCursor(buckets), writer);
               });
       writer.finishWrites();
-      checkDigest(client);
-      Position end = addToFence(client, 1);
+      checkDigest(admin);
+      writer.addRecord(BulkRecord.ofCounter(RestoreFence.COUNTER_NAME, basePosition));
+      writer.finishWrites();
       // Waits for the readers, so that a lagging one refuses no read after this returns.
-      var _ = fetchRecordDigest(end);
-      return new Result(position, end.value(), recordCount);
+      var _ = fetchRecordDigest(admin, lastWritePosition.get());
+      long clusterPosition = Position.getSnapshotAt(Position.getOffset(lastWritePosition.get()));
+      return new Result(position, clusterPosition, recordCount);
     }
   }
 
-  private void checkEmptyCluster(SealstoreClient client) throws IOException, InterruptedException {
+  /** Returns a transaction that can set the fence only while the cluster remains unwritten. */
+  private Transaction beginInEmptyCluster(SealstoreClient client, ClusterAdmin admin)
+      throws IOException, InterruptedException {
+    // Unlike the transaction, this reports an unreachable cluster after the usual timeout.
+    Position start = client.fetchLatestPosition();
+    Transaction transaction = client.beginTransaction(FENCE_OPTIONS.withMinimumPosition(start));
     // Fails with the fence's explanation if another restore is running or was interrupted.
-    var _ = client.runReadOnly(transaction -> transaction.getCounter(RestoreFence.COUNTER_NAME));
-    if (fetchRecordDigest(client.fetchLatestPosition()) != 0) {
-      throw createNotEmptyException();
+    var _ = transaction.getCounter(RestoreFence.COUNTER_NAME);
+    if (fetchRecordDigest(admin, client.fetchLatestPosition().value()) != 0) {
+      throw new IOException(
+          "clusterId="
+              + config.cluster().clusterId()
+              + " is not empty; restore into a new cluster");
     }
+    return transaction;
   }
 
-  private void setFence(SealstoreClient client) throws IOException, InterruptedException {
-    if (!isFenced) {
-      isFenced = true;
-      Position position = addToFence(client, -1);
-      addToDigest(List.of(BulkRecord.ofCounter(RestoreFence.COUNTER_NAME, -1)), position);
-      if (fetchRecordDigest(position) != expectedDigest.get()) {
-        addToFence(client, 1);
-        throw createNotEmptyException();
+  private void advanceOffsets(ClusterAdmin admin, long backupOffset)
+      throws IOException, InterruptedException {
+    long startOffset = StartOffsets.chooseStartOffset(Instant.now(), backupOffset);
+    admin.advanceOffsets(startOffset, ADMIN_TIMEOUT);
+    // Trims the gap, which takes no time while the cluster is empty.
+    var _ = admin.runCheckpoint(ADMIN_TIMEOUT);
+    basePosition = Position.getSnapshotAt(startOffset - 1);
+  }
+
+  private void setFence(Transaction fence) throws IOException {
+    fence.addToCounter(RestoreFence.COUNTER_NAME, -basePosition, -basePosition);
+    try {
+      lastWritePosition.set(fence.commit().value());
+    } catch (NotAppliedException e) {
+      if (e.getReason() != NotAppliedException.Reason.CONFLICT) {
+        throw e;
       }
+      throw new IOException(
+          "a client has written to clusterId=%s since the restore started, and nothing was restored"
+              .formatted(config.cluster().clusterId()),
+          e);
     }
-  }
-
-  /** The minimum of -1 makes the second of two concurrent restores fail. */
-  private static Position addToFence(SealstoreClient client, long delta) {
-    return client
-        .commitConditionally(
-            Map.of(), writes -> writes.addToCounter(RestoreFence.COUNTER_NAME, delta, -1))
-        .position();
   }
 
   private void writeRecords(RecordCursor cursor, BulkWriter writer) {
     RecordVisitor visitor =
         (_, bytes, keySize, valueSize, _) -> {
           Key key = Key.wrapEncoded(Arrays.copyOf(bytes, keySize));
-          writer.addRecord(
-              new BulkRecord(key, Arrays.copyOfRange(bytes, keySize, keySize + valueSize)));
-          recordCount++;
+          // The position can lie before the end of an earlier restore, in the same entry.
+          if (!key.equals(RestoreFence.COUNTER_KEY)) {
+            writer.addRecord(
+                new BulkRecord(key, Arrays.copyOfRange(bytes, keySize, keySize + valueSize)));
+            recordCount++;
+          }
           return true;
         };
     while (cursor.visitRecords(MAX_VISIT_COUNT, visitor)) {
@@ -118,32 +155,35 @@ public final class Restore {
     }
   }
 
-  private void addToDigest(List<BulkRecord> records, Position position) {
+  private void recordCommit(List<BulkRecord> records, Position position) {
     long digest = 0;
     for (BulkRecord record : records) {
-      digest += RecordStore.computeDigest(record.key(), position.value(), record.value());
+      digest += computeDigest(record, position.value());
     }
-    expectedDigest.addAndGet(digest);
+    writtenDigest.addAndGet(digest);
+    lastWritePosition.accumulateAndGet(position.value(), Math::max);
   }
 
-  private void checkDigest(SealstoreClient client) throws IOException, InterruptedException {
-    long digest = fetchRecordDigest(client.fetchLatestPosition());
-    if (digest != expectedDigest.get()) {
+  /** Every transaction of the restore also writes the fence's counter. */
+  private void checkDigest(ClusterAdmin admin) throws IOException, InterruptedException {
+    long position = lastWritePosition.get();
+    BulkRecord fence = BulkRecord.ofCounter(RestoreFence.COUNTER_NAME, -basePosition);
+    long expectedDigest = writtenDigest.get() + computeDigest(fence, position);
+    long digest = fetchRecordDigest(admin, position);
+    if (digest != expectedDigest) {
       throw new IOException(
-          "recordDigest=%x differs from expectedDigest=%x, as it does if another client wrote; %s"
-              .formatted(digest, expectedDigest.get(), RestoreFence.DETAIL));
+          "recordDigest=%x differs from expectedDigest=%x; %s"
+              .formatted(digest, expectedDigest, Refusal.RESTORE_DETAIL));
     }
   }
 
-  private long fetchRecordDigest(Position position) throws IOException, InterruptedException {
-    try (var admin = new ClusterAdmin(config)) {
-      return ClusterDigests.fetchDigests(admin, config.cluster().toTopology(), position)
-          .recordDigest();
-    }
+  private long fetchRecordDigest(ClusterAdmin admin, long position)
+      throws IOException, InterruptedException {
+    return ClusterDigests.fetchDigests(admin, config.cluster().toTopology(), new Position(position))
+        .recordDigest();
   }
 
-  private IOException createNotEmptyException() {
-    return new IOException(
-        "clusterId=" + config.cluster().clusterId() + " is not empty; restore into a new cluster");
+  private static long computeDigest(BulkRecord record, long version) {
+    return RecordStore.computeDigest(record.key(), version, record.value());
   }
 }

@@ -10,6 +10,7 @@ import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.WriteOperations;
+import io.sealstore.transaction.replay.RestoreFence;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -47,22 +48,23 @@ public final class BulkWriter implements AutoCloseable {
   }
 
   private final ClientPool pool;
-  private final boolean isEmptyCluster;
+  private final boolean isRestore;
   private final BiConsumer<List<BulkRecord>, Position> commitListener;
   private final List<WriteQueue> queues = new ArrayList<>();
 
   /**
    * Creates a writer for one thread.
    *
-   * @param isEmptyCluster whether every counter is known to be 0, so that none has to be read
+   * @param isRestore whether the caller has set the {@link RestoreFence}, so that every counter
+   *     starts at 0
    * @param commitListener receives each committed batch, on any thread
    */
   public BulkWriter(
       ClientConfig config,
-      boolean isEmptyCluster,
+      boolean isRestore,
       BiConsumer<List<BulkRecord>, Position> commitListener) {
     this.pool = ClientPool.open(config, THREAD_COUNT);
-    this.isEmptyCluster = isEmptyCluster;
+    this.isRestore = isRestore;
     this.commitListener = commitListener;
     for (int index = 0; index < QUEUE_COUNT; index++) {
       queues.add(new WriteQueue(pool.createConnection().createClient()));
@@ -125,11 +127,14 @@ public final class BulkWriter implements AutoCloseable {
         counters.put(record.key().toCounterName(), record.getCounterValue());
       }
     }
-    if (counters.isEmpty() || isEmptyCluster) {
+    if (counters.isEmpty() || isRestore) {
       Consumer<WriteOperations> writer =
           writes -> {
             putRecords(writes, records);
             counters.forEach((name, value) -> writes.addToCounter(name, value, Long.MIN_VALUE));
+            if (isRestore) {
+              writes.addToCounter(RestoreFence.COUNTER_NAME, 0, Long.MIN_VALUE);
+            }
           };
       return client.commitConditionally(OPTIONS, Map.of(), writer).join().position();
     }

@@ -66,7 +66,7 @@ final class LogInspectionService {
         offset < endOffset
             && offsets.size() < Math.min(request.maxCount(), MAX_OFFSET_COUNT)
             && skippedRecordCount < MAX_SKIPPED_RECORD_COUNT;
-        offset++) {
+        offset = releases.skipGap(offset + 1)) {
       offsets.add(describeOffset(state, offset));
       skippedRecordCount += offsets.getLast().skippedRecords().size();
     }

@@ -69,16 +69,16 @@ final class ReadService {
   /** Answers the requests whose position {@code state} has applied. */
   void answerRequests(ShardState state) {
     List<Waiter<Query>> waiters = queue.removeReady(state.getAppliedSnapshot());
-    boolean isFenced = !waiters.isEmpty() && RestoreFence.isSet(state.getReplayer());
+    boolean isFenced = !waiters.isEmpty() && state.getReplayer().isFenced();
     int prefetchedEnd = 0;
     for (int index = 0; index < waiters.size(); index++) {
       if (index == prefetchedEnd) {
         prefetchedEnd = prefetchRecords(state, waiters, index);
       }
       Waiter<Query> waiter = waiters.get(index);
-      if (isFenced && !RestoreFence.isAllowed(waiter.request.request())) {
+      if (isFenced && !isSnapshotSelection(waiter.request.request())) {
         refuseRequest(
-            waiter.peer, waiter.request.request(), Reason.INVALID_REQUEST, RestoreFence.DETAIL);
+            waiter.peer, waiter.request.request(), Reason.INVALID_REQUEST, Refusal.RESTORE_DETAIL);
       } else {
         answerRequest(state, waiter);
       }
@@ -233,5 +233,10 @@ final class ReadService {
 
   private static long getSizeBytes(SortKeyRange range) {
     return (long) OBJECT_BYTES + range.from().length + range.to().length;
+  }
+
+  /** A restore needs snapshots as the origin positions of its writes. */
+  private static boolean isSnapshotSelection(ClientMessage request) {
+    return request instanceof ReadRequest read && read.keys().isEmpty();
   }
 }

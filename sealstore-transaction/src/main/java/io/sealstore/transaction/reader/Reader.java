@@ -129,7 +129,7 @@ public final class Reader {
     context.health().appliedOffset = appliedOffset;
     context.health().isReaderServing = isServing;
     context.health().isMemoryFull = isMemoryFull();
-    context.health().hasIncompleteRestore = isServing && RestoreFence.isSet(state.getReplayer());
+    context.health().hasIncompleteRestore = isServing && state.getReplayer().isFenced();
     if (isServing) {
       reads.answerRequests(state);
     } else {
@@ -188,6 +188,11 @@ public final class Reader {
     @Override
     public void handleNoOp(long offset) {
       state.skipOffset(offset);
+    }
+
+    @Override
+    public void handleGap(long lastOffset) {
+      state.skipGap(lastOffset);
     }
 
     @Override

@@ -72,11 +72,17 @@ final class ShardState implements AutoCloseable {
 
   void applyBatch(long offset, byte[] entry) {
     checkNextOffset(offset);
+    boolean wasFenced = replayer.isFenced();
     replayer.applyBatch(offset, entry, store);
     store.flushWrites();
     EntryVerdicts verdicts = replayer.collectVerdicts();
     if (verdicts != null) {
       history.addVerdicts(verdicts);
+    }
+    if (wasFenced) {
+      // Neither a snapshot nor the change feed may show a part of a restore (rule 12).
+      store.discardSnapshotsBelow(Position.getSnapshotAt(offset));
+      history.discardBelow(offset + 1);
     }
     recordAppliedOffset(offset);
   }
@@ -85,6 +91,15 @@ final class ShardState implements AutoCloseable {
   void skipOffset(long offset) {
     checkNextOffset(offset);
     recordAppliedOffset(offset);
+  }
+
+  /** Applies the no-ops through {@code lastOffset}. No change feed continues across them. */
+  void skipGap(long lastOffset) {
+    appliedOffset = Math.max(appliedOffset, lastOffset - verdictDigests.length);
+    while (appliedOffset < lastOffset) {
+      recordAppliedOffset(appliedOffset + 1);
+    }
+    history.discardBelow(lastOffset + 1);
   }
 
   /** Returns null if {@code offset} is not among the recently applied, readable offsets. */

@@ -61,6 +61,12 @@ final class VerdictService {
 
   private void answerRequest(Waiter<VerdictRequest> waiter) {
     ShardState state = currentState.get();
+    if (state.getReplayer().isFenced()) {
+      long requestId = waiter.request.requestId();
+      waiter.peer.send(
+          new Refusal(requestId, Refusal.Reason.INVALID_REQUEST, Refusal.RESTORE_DETAIL));
+      return;
+    }
     long fromOffset = waiter.request.fromOffset();
     long firstOffset = Math.max(state.getHistory().getFirstOffset(), releases.getTrimOffset());
     // A restored checkpoint can be ahead of the releases that this node has received.

@@ -53,6 +53,12 @@ final class ConflictTable {
     olderWrites.searchOlderGenerations();
   }
 
+  /** Returns the position of the last write of any key, or 0. */
+  long getLastWritePosition() {
+    HashGeneration newest = writes.getNewest();
+    return newest == null ? NO_WRITE : newest.highestPosition;
+  }
+
   /** Returns whether writes that these reads may conflict with have been evicted. */
   boolean isSnapshotTooOld(long snapshot, boolean hasKeyReads, boolean hasRangeReads) {
     return ((hasKeyReads || hasRangeReads) && snapshot < writes.getEvictedPosition())

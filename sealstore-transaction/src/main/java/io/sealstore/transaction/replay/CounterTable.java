@@ -39,7 +39,7 @@ final class CounterTable {
    *     ReplayFormat#maxCounterCount}, or null if there is none
    */
   @Nullable Key evaluateUpdates(List<CounterUpdate> updates, Map<Key, Long> newValues) {
-    int newCounterCount = counterCount;
+    int newCounterCount = counterCount - (RestoreFence.isExclusive(this) ? 1 : 0);
     for (CounterUpdate update : updates) {
       long value = newValues.getOrDefault(update.key(), getValue(update.key()));
       long sum = value + update.delta();

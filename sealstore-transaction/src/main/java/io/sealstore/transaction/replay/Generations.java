@@ -50,8 +50,8 @@ final class Generations<G extends Generation> {
     return evictedPosition;
   }
 
-  void setEvictedPosition(long position) {
-    evictedPosition = position;
+  void raiseEvictedPosition(long position) {
+    evictedPosition = Math.max(evictedPosition, position);
   }
 
   /** Returns the generation to which the caller must add rows at {@code position}. */
@@ -91,7 +91,7 @@ final class Generations<G extends Generation> {
   /** Returns an empty generation. Reusing the evicted one spares the collector from copying it. */
   private G evictOldest() {
     G oldest = newestFirst.removeLast();
-    evictedPosition = oldest.highestPosition;
+    raiseEvictedPosition(oldest.highestPosition);
     if (oldest.isShared) {
       return factory.get();
     }

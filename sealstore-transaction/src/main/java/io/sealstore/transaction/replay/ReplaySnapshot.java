@@ -125,7 +125,7 @@ public final class ReplaySnapshot {
   private static Summary importSummary(ByteBuffer part, List<Generations<?>> tables) {
     Summary summary = RecordCodec.decode(Summary.class, readBytes(part, part.remaining()));
     for (int index = 0; index < tables.size(); index++) {
-      tables.get(index).setEvictedPosition(summary.evictedPositions()[index]);
+      tables.get(index).raiseEvictedPosition(summary.evictedPositions()[index]);
     }
     return summary;
   }

@@ -37,6 +37,7 @@ public final class Replayer {
   private final ConflictTable conflicts;
   private final ClientTable clients;
   private final CounterTable counters;
+  private final RestoreFence fence;
   private final Map<Verdict, Metrics.Counter> verdictCounters = new EnumMap<>(Verdict.class);
   private final Metrics.Counter recordCounter;
   private final Metrics.Counter duplicateCounter;
@@ -60,6 +61,7 @@ public final class Replayer {
     this.conflicts = new ConflictTable(format, format.generationCount());
     this.clients = new ClientTable(format);
     this.counters = new CounterTable(format.maxCounterCount());
+    this.fence = new RestoreFence(counters, conflicts, listTables());
     for (Verdict verdict : Verdict.values()) {
       String name =
           verdict == Verdict.COMMITTED
@@ -88,6 +90,7 @@ public final class Replayer {
     logBytes += batch.getFullSizeBytes();
     conflicts.searchSection(section);
     clients.searchSection(section);
+    fence.loadCounter();
     outcomes.clear();
     counterValues.clear();
     skippedCount = 0;
@@ -154,6 +157,11 @@ public final class Replayer {
   /** Returns the current value of the counter with this {@linkplain Key#toCounterKey key}. */
   public long getCounterValue(Key key) {
     return counters.getValue(key);
+  }
+
+  /** Returns whether a restore has begun and not finished. */
+  public boolean isFenced() {
+    return fence.isSet();
   }
 
   /** Returns a hash of all positions and outcomes so far. It is the same on every shard. */
@@ -228,6 +236,10 @@ public final class Replayer {
     if (record.isCancellation()) {
       return new Outcome(Verdict.CANCELLED, position, 0);
     }
+    Outcome fenced = fence.checkRecord(record, position);
+    if (fenced != null) {
+      return fenced;
+    }
     if (record.getSnapshot() >= position) {
       // No reader of this log can have served that snapshot, so the reads prove nothing.
       return new Outcome(Verdict.SNAPSHOT_TOO_OLD, position, 0);
@@ -256,6 +268,7 @@ public final class Replayer {
 
   private void writeCounter(Key key, long value, long position, MutationSink sink) {
     counters.setValue(key, value);
+    fence.handleCounterWrite(key, value);
     counterValues.addLong(value);
     conflicts.insertWrite(key, position);
     if (buckets.contains(BucketRange.getBucket(key.getPartitionHash()))) {
