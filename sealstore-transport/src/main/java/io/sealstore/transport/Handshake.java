@@ -23,6 +23,9 @@ final class Handshake extends ByteToMessageDecoder {
   /** "SEAL" in ASCII. */
   private static final int MAGIC = 0x5345414C;
 
+  /** No TLS record starts with it. */
+  static final byte FIRST_BYTE = MAGIC >> 24;
+
   private static final int HEADER_BYTES = 2 * Integer.BYTES + 2 * Short.BYTES;
 
   /** Bounds what a connection holds before it is verified, and the id that it then retains. */

@@ -4,14 +4,11 @@ import io.netty.handler.ssl.SslContext;
 import io.sealstore.transport.security.Credentials;
 import io.sealstore.transport.security.Identity;
 import java.net.SocketAddress;
-import java.security.cert.X509Certificate;
-import org.jspecify.annotations.Nullable;
 
 /** The other end of one accepted connection. Messages sent after it has closed are dropped. */
 final class InboundPeer extends SocketPeer {
   private final SocketAddress remoteAddress;
   private String remoteNodeId = "unidentified";
-  private @Nullable X509Certificate certificate;
 
   InboundPeer(NetworkHost host, SocketAddress remoteAddress) {
     super(host);
@@ -25,27 +22,19 @@ final class InboundPeer extends SocketPeer {
 
   @Override
   void acceptIdentity(String remoteNodeId) {
-    if (certificate == null) {
+    if (host.getCredentials() == null) {
       this.remoteNodeId = remoteNodeId;
     }
   }
 
   @Override
-  void checkCertificate(Identity remoteIdentity, X509Certificate certificate) {
-    this.remoteNodeId = remoteIdentity.name();
-    this.certificate = certificate;
+  void checkCertificate(Identity remoteIdentity) {
+    remoteNodeId = remoteIdentity.name();
   }
 
   @Override
   SslContext getSslContext(Credentials credentials) {
     return credentials.getServerContext();
-  }
-
-  /** Also closes a handshake in progress, which uses the authorities of its start. */
-  void closeIfUntrusted(Credentials credentials) {
-    if (certificate == null || !credentials.isIssuerTrusted(certificate)) {
-      disconnect();
-    }
   }
 
   @Override

@@ -48,6 +48,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   final InboundPeers inboundPeers;
   final TransportCounters counters;
   final EventBatcher batcher;
+  final @Nullable TrustMonitor trustMonitor;
 
   private final SingleThreadEventLoop eventLoop;
   private final ClusterAddresses cluster;
@@ -79,6 +80,8 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     this.counters = new TransportCounters(environment.getMetrics());
     this.batcher = new EventBatcher(this, this.eventLoop);
     this.inboundPeers = new InboundPeers(maxInboundBufferBytes, environment.getMetrics());
+    Credentials credentials = cluster.credentials();
+    this.trustMonitor = credentials == null ? null : new TrustMonitor(this, credentials);
     peersByNodeId.put(nodeId, new LocalPeer(this));
   }
 

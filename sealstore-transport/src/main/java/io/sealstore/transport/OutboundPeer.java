@@ -13,7 +13,6 @@ import io.sealstore.transport.security.Identity;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
-import java.security.cert.X509Certificate;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
@@ -70,8 +69,7 @@ final class OutboundPeer extends SocketPeer {
   }
 
   @Override
-  void checkCertificate(Identity remoteIdentity, X509Certificate certificate)
-      throws HandshakeException {
+  void checkCertificate(Identity remoteIdentity) throws HandshakeException {
     Handshake.checkField("certificateAccess", remoteIdentity.access(), Access.NODE);
     Handshake.checkField("certificateName", remoteIdentity.name(), nodeId);
   }

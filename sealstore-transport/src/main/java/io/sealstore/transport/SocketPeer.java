@@ -1,5 +1,7 @@
 package io.sealstore.transport;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
@@ -56,9 +58,8 @@ abstract class SocketPeer implements Peer {
   /** Called with the node id in the other end's preamble. */
   abstract void acceptIdentity(String remoteNodeId) throws HandshakeException;
 
-  /** Called with the certificate that the other end has proved to own. */
-  abstract void checkCertificate(Identity remoteIdentity, X509Certificate certificate)
-      throws HandshakeException;
+  /** Called with the subject of the certificate that the other end has proved to own. */
+  abstract void checkCertificate(Identity remoteIdentity) throws HandshakeException;
 
   abstract SslContext getSslContext(Credentials credentials);
 
@@ -139,7 +140,8 @@ abstract class SocketPeer implements Peer {
 
   final void acceptCertificate(Identity remoteIdentity, X509Certificate certificate)
       throws HandshakeException {
-    checkCertificate(remoteIdentity, certificate);
+    checkCertificate(remoteIdentity);
+    requireNonNull(host.trustMonitor).addPeer(this, certificate);
     identity = remoteIdentity;
   }
 
@@ -196,6 +198,9 @@ abstract class SocketPeer implements Peer {
     }
     if (closedChannel != null) {
       Sockets.abortChannel(closedChannel);
+    }
+    if (host.trustMonitor != null) {
+      host.trustMonitor.removePeer(this);
     }
     recordDisconnect(cause);
     host.reportDisconnect(this);

@@ -1,14 +1,10 @@
 package io.sealstore.transport;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.netty.channel.Channel;
 import io.sealstore.transport.security.Credentials;
-import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Queue;
 
 /**
@@ -18,22 +14,16 @@ import java.util.Queue;
  */
 final class TlsAcceptor {
   private static final int MAX_HANDSHAKES_PER_ITERATION = 16;
-  private static final long TRUST_CHECK_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   private record Connection(InboundPeer peer, Channel channel) {}
 
   private final NetworkHost host;
-  private final Credentials credentials;
 
   /** The host's connection limit bounds this. */
   private final Queue<Connection> waitingConnections = new ArrayDeque<>();
 
-  private List<X509Certificate> authorities;
-
   TlsAcceptor(NetworkHost host, Credentials credentials) {
     this.host = host;
-    this.credentials = credentials;
-    this.authorities = credentials.getAuthorities();
     host.getEnvironment().addShutdownHandler(this::closeWaitingConnections);
     var metrics = host.getEnvironment().getMetrics();
     metrics.setGauge("tls_waiting_handshakes", "Queued connections", waitingConnections::size);
@@ -41,7 +31,6 @@ final class TlsAcceptor {
         "tls_certificate_remaining_seconds",
         "Time until this node's certificate expires",
         () -> Duration.between(Instant.now(), credentials.getExpiry()).toSeconds());
-    host.getEnvironment().scheduleRepeatedly(TRUST_CHECK_INTERVAL_NANOS, this::closeUntrustedPeers);
   }
 
   void addConnection(InboundPeer peer, Channel channel) {
@@ -72,14 +61,6 @@ final class TlsAcceptor {
     if (!waitingConnections.isEmpty()) {
       // A timer runs only after the loop has polled its sockets again.
       host.schedule(0, this::startHandshakes);
-    }
-  }
-
-  /** Without this, a leaked key of a retired authority would keep its open connections. */
-  private void closeUntrustedPeers() {
-    if (!authorities.equals(credentials.getAuthorities())) {
-      authorities = credentials.getAuthorities();
-      host.inboundPeers.listPeers().forEach(peer -> peer.closeIfUntrusted(credentials));
     }
   }
 }

@@ -2,6 +2,7 @@ package io.sealstore.transport;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPipeline;
@@ -37,7 +38,7 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
   static void addHandlers(ChannelPipeline pipeline, SslContext sslContext, SocketPeer peer) {
     SslHandler sslHandler = sslContext.newHandler(Sockets.ALLOCATOR);
     sslHandler.setHandshakeTimeout(TIMEOUT_SECONDS, SECONDS);
-    pipeline.addLast(sslHandler, new TlsHandshake(sslHandler, peer));
+    pipeline.addLast(new PlaintextDetector(), sslHandler, new TlsHandshake(sslHandler, peer));
   }
 
   @Override
@@ -77,6 +78,21 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
       context.fireChannelActive();
     } catch (IOException e) {
       exceptionCaught(context, e);
+    }
+  }
+
+  /** {@link SslHandler} would take the preamble of wire versions 2 and 3 for an SSLv2 record. */
+  private static final class PlaintextDetector extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      var input = (ByteBuf) message;
+      if (input.getByte(input.readerIndex()) == Handshake.FIRST_BYTE) {
+        input.release();
+        context.fireExceptionCaught(new NotSslRecordException());
+      } else {
+        context.pipeline().remove(this);
+        context.fireChannelRead(input);
+      }
     }
   }
 

@@ -160,6 +160,25 @@ class TlsTest {
     assertThat(takeNext(server.writes).offset()).isEqualTo(2);
   }
 
+  /** The server keeps the earlier authority, as one with a leaked key would. */
+  @Test
+  void closesOutboundConnectionsToServerOfRetiredAuthority() throws Exception {
+    var identity = new Identity("node", Access.NODE);
+    RecordingHost node = createClient(identity, authority);
+    node.sendToServer(createWrite(1, 0));
+    node.host.execute(() -> node.host.createPeer(SERVER_ID).send(createWrite(2, 0)));
+    takeNext(server.writes);
+    takeNext(server.writes);
+
+    authority = createAuthority("CN=second");
+    writeFiles(directory.resolve("client"), identity, authority);
+
+    takeNext(node.disconnects);
+    takeNext(node.disconnects);
+    assertThat(node.getConnectionFailure()).hasMessageContaining("CN=first\" has been retired");
+    assertWriteIsRejected(node);
+  }
+
   @Test
   void namesUnusableCredentials() throws Exception {
     Path serverDirectory = directory.resolve("server");

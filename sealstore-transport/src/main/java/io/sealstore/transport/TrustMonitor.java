@@ -1,0 +1,64 @@
+package io.sealstore.transport;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.sealstore.transport.security.Credentials;
+import java.security.cert.X509Certificate;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Closes a host's connections, inbound and outbound, when the authority of the other end is
+ * retired. Otherwise a leaked key would keep those that are open.
+ */
+final class TrustMonitor {
+  private static final long CHECK_INTERVAL_NANOS = SECONDS.toNanos(1);
+
+  private final NetworkHost host;
+  private final Credentials credentials;
+  private final Map<SocketPeer, X509Certificate> certificatesByPeer = new HashMap<>();
+
+  /** Those of the last check; empty before the first connection, which starts the timer. */
+  private List<X509Certificate> authorities = List.of();
+
+  TrustMonitor(NetworkHost host, Credentials credentials) {
+    this.host = host;
+    this.credentials = credentials;
+  }
+
+  /** Checks the issuer again, because a handshake uses the authorities of its start. */
+  void addPeer(SocketPeer peer, X509Certificate certificate) throws HandshakeException {
+    if (authorities.isEmpty()) {
+      authorities = credentials.getAuthorities();
+      host.getEnvironment().scheduleRepeatedly(CHECK_INTERVAL_NANOS, this::closeUntrustedPeers);
+    }
+    if (!credentials.isIssuerTrusted(certificate)) {
+      throw createFailure(certificate);
+    }
+    certificatesByPeer.put(peer, certificate);
+  }
+
+  void removePeer(SocketPeer peer) {
+    certificatesByPeer.remove(peer);
+  }
+
+  private void closeUntrustedPeers() {
+    List<X509Certificate> currentAuthorities = credentials.getAuthorities();
+    if (currentAuthorities.equals(authorities)) {
+      return;
+    }
+    authorities = currentAuthorities;
+    Map.copyOf(certificatesByPeer)
+        .forEach((peer, certificate) -> {
+          if (!credentials.isIssuerTrusted(certificate)) {
+            peer.closeConnection(createFailure(certificate));
+          }
+        });
+  }
+
+  private static HandshakeException createFailure(X509Certificate certificate) {
+    return new HandshakeException(
+        "the other end's issuer=\"" + certificate.getIssuerX500Principal() + "\" has been retired");
+  }
+}
