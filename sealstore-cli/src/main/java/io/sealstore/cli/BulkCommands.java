@@ -1,8 +1,8 @@
 package io.sealstore.cli;
 
-import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.SealstoreClient;
+import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.VersionedRecord;
 import io.sealstore.tools.backup.LogTableSource;
 import io.sealstore.tools.bulk.Progress;
@@ -53,7 +53,9 @@ final class BulkCommands {
     }
   }
 
-  @Command(name = "export", description = "Write one snapshot of a table as JSON Lines.")
+  @Command(
+      name = "export",
+      description = "Write one snapshot of a table's records and counters as JSON Lines.")
   static final class Export implements Callable<Integer> {
     @Mixin ConfigOption config;
     @Mixin OutputOption output;
@@ -64,8 +66,14 @@ final class BulkCommands {
     @Option(names = "--to", required = true, paramLabel = "FILE", description = "New output file.")
     Path file;
 
-    @Option(names = "--counters", description = "Export the table's counters, not its records.")
-    boolean isCounters;
+    @Option(names = "--records", description = "Export only the table's records.")
+    boolean isRecordsSelected;
+
+    @Option(names = "--counters", description = "Export only the table's counters.")
+    boolean isCountersSelected;
+
+    @Option(names = "--allow-empty", description = "Succeed also if there is nothing to export.")
+    boolean mayBeEmpty;
 
     @Option(
         names = "--from-log",
@@ -83,34 +91,41 @@ final class BulkCommands {
         throw new IllegalArgumentException(
             "to=- is not supported: a reader of standard output could not detect an incomplete export");
       }
-      Key key = Key.of(table, "");
-      String tableName = (isCounters ? key.toCounterKey() : key).getTable();
+      var selection =
+          new TableExport.Selection(
+              table,
+              isRecordsSelected || !isCountersSelected,
+              isCountersSelected || !isRecordsSelected,
+              mayBeEmpty);
       TableExport.Result result =
           isFromLog
-              ? TableExport.exportTable(this::replayLog, tableName, file, progress)
+              ? TableExport.exportTable(this::replayLog, selection, file, progress)
               : TableExport.exportWithFallback(
-                  this::scanTable, this::replayLog, tableName, file, progress);
+                  this::scanTables, this::replayLog, selection, file, progress);
       output.printResult(
           result,
-          "Exported %,d records as of position %d."
-              .formatted(result.recordCount(), result.position()));
+          "Exported %,d records and %,d counters as of position %d."
+              .formatted(
+                  result.recordCount() - result.counterCount(),
+                  result.counterCount(),
+                  result.position()));
       return ExitCode.OK;
     }
 
-    private Position scanTable(String tableName, Consumer<List<VersionedRecord>> pageHandler) {
+    private Position scanTables(List<String> tables, Consumer<List<VersionedRecord>> pageHandler) {
       try (var client = SealstoreClient.connect(config.loadClientConfig(Access.READ_ONLY))) {
-        return client.scanTable(tableName, pageHandler);
+        return client.scanTables(TransactionOptions.DEFAULT, tables, pageHandler);
       }
     }
 
-    private Position replayLog(String tableName, Consumer<List<VersionedRecord>> pageHandler)
+    private Position replayLog(List<String> tables, Consumer<List<VersionedRecord>> pageHandler)
         throws IOException, InterruptedException {
       return new LogTableSource(
               config.loadClientConfig(Access.ADMIN),
               file.toAbsolutePath().resolveSibling("."),
               passes.getSettings(),
               progress)
-          .readTable(tableName, pageHandler);
+          .readTables(tables, pageHandler);
     }
   }
 }

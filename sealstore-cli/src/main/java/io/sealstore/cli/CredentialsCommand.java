@@ -66,12 +66,13 @@ final class CredentialsCommand {
 
   @Command(name = "renew", description = "Replace keys and certificates with new ones.")
   static final class Renew extends Subcommand {
-    @Parameters(paramLabel = "NAME", description = "Identities (default: all).")
+    @Parameters(paramLabel = "NAME", description = "Identities (default: all but removed nodes).")
     @Nullable List<String> names;
 
     @Override
     List<Path> writeFiles(CredentialIssuer issuer) throws IOException {
-      return issuer.renewCredentials(names == null ? issuer.listIdentityNames() : names);
+      return issuer.renewCredentials(
+          names == null ? issuer.listRenewableNames(System.err::println) : names);
     }
   }
 

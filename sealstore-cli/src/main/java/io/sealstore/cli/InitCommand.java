@@ -1,7 +1,10 @@
 package io.sealstore.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
+import io.sealstore.tools.files.DurableFiles;
 import io.sealstore.tools.security.CredentialIssuer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -57,11 +60,11 @@ final class InitCommand implements Callable<Integer> {
             "file=" + directory.resolve(name) + " exists, and init overwrites nothing");
       }
     }
-    Files.createDirectories(directory);
+    DurableFiles.createPublicDirectories(directory);
     if (config.usesTls()) {
       new CredentialIssuer(clusterFile, config).issueMissingCredentials();
     }
-    config.save(clusterFile);
+    DurableFiles.replacePublicFile(clusterFile, config.toToml().getBytes(UTF_8));
     output.printResult(
         Map.of(
             "config",

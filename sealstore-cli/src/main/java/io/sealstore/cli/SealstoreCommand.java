@@ -71,14 +71,21 @@ public final class SealstoreCommand implements IVersionProvider {
         System.exit(ExitCode.USAGE);
       }
     }
-    System.exit(
+    int exitCode =
         createCommandLine(arguments)
             // Otherwise a key or a value that starts with @ would name a file of arguments.
             .setExpandAtFiles(false)
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setParameterExceptionHandler((error, _) -> reportUsageError(error, isJson))
             .setExecutionExceptionHandler((error, _, _) -> reportFailure(error, isJson))
-            .execute(arguments.length == 0 ? new String[] {"--help"} : arguments));
+            .execute(arguments.length == 0 ? new String[] {"--help"} : arguments);
+    // A PrintStream records a failed write instead of throwing.
+    if (System.out.checkError() && exitCode == ExitCode.OK) {
+      printError(
+          "the command succeeded, but standard output could not be written", /* isJson= */ false);
+      exitCode = ExitCode.SOFTWARE;
+    }
+    System.exit(exitCode);
   }
 
   @Override

@@ -62,9 +62,17 @@ public interface AsyncSealstoreClient {
    * See {@link SealstoreClient#scanTable(TransactionOptions, String, Consumer)}. The next page is
    * delivered when the stage that {@code pageHandler} returned completes.
    */
-  CompletableFuture<Position> scanTable(
+  default CompletableFuture<Position> scanTable(
       TransactionOptions options,
       String table,
+      Function<List<VersionedRecord>, CompletionStage<?>> pageHandler) {
+    return scanTables(options, List.of(table), pageHandler);
+  }
+
+  /** Like {@link #scanTable}, for several tables at one snapshot. */
+  CompletableFuture<Position> scanTables(
+      TransactionOptions options,
+      List<String> tables,
       Function<List<VersionedRecord>, CompletionStage<?>> pageHandler);
 
   /**

@@ -160,8 +160,20 @@ public final class SealstoreClient implements AutoCloseable {
    */
   public Position scanTable(
       TransactionOptions options, String table, Consumer<List<VersionedRecord>> pageHandler) {
+    return scanTables(options, List.of(table), pageHandler);
+  }
+
+  /**
+   * Like {@link #scanTable(TransactionOptions, String, Consumer)}, for several tables at one
+   * snapshot.
+   */
+  public Position scanTables(
+      TransactionOptions options,
+      List<String> tables,
+      Consumer<List<VersionedRecord>> pageHandler) {
     return awaitCallRunningTasks(caller ->
-        client.scanTable(options, table, page -> runAsync(() -> pageHandler.accept(page), caller)));
+        client.scanTables(
+            options, tables, page -> runAsync(() -> pageHandler.accept(page), caller)));
   }
 
   /** Calls {@link #openChangeFeed(TransactionOptions, Position, Set)} with the default options. */

@@ -15,6 +15,7 @@ import io.sealstore.tools.bulk.Progress;
 import io.sealstore.tools.bulk.TableExport;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -27,7 +28,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** {@code import} and {@code export} on one cluster. */
 class ImportExportTest {
@@ -58,11 +59,12 @@ class ImportExportTest {
     }
     expected.put(Key.of("binary", "\"é\n", "🎫"), "line\r\n\\ 🎫".getBytes(UTF_8));
     Key counter = Key.of("binary", "stock");
+    long counterValue = (1L << 53) + 1;
     client.commitConditionally(
         Map.of(),
         writes -> {
           expected.forEach(writes::put);
-          writes.addToCounter(counter, 7, 0);
+          writes.addToCounter(counter, counterValue, 0);
         });
     Path records = directory.resolve("records.jsonl");
     Path counters = directory.resolve("counters.jsonl");
@@ -77,11 +79,29 @@ class ImportExportTest {
         });
 
     cluster.runSubcommand("import", "--from", records).assertSuccess();
-    cluster.runSubcommand("import", "--from", counters).assertSuccess();
 
-    assertThat(Files.readAllLines(records)).hasSameSizeAs(expected.keySet());
+    assertThat(Files.readAllLines(records))
+        .hasSize(expected.size() + 1)
+        .containsAll(Files.readAllLines(counters));
+    assertThat(Files.readAllLines(counters))
+        .singleElement()
+        .asString()
+        .containsPattern("\"counter\":\"9007199254740993\",\"version\":\"\\d+\"");
+    assertThat(Files.getPosixFilePermissions(records))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     assertThat(readTable("binary")).containsExactlyInAnyOrderEntriesOf(expected);
-    assertThat(client.runReadOnly(tx -> tx.getCounter(counter)).value()).isEqualTo(7);
+    assertThat(client.runReadOnly(tx -> tx.getCounter(counter)).value()).isEqualTo(counterValue);
+  }
+
+  @Test
+  void exportsEmptyTableOnlyOnRequest(@TempDir Path outputDirectory) throws Exception {
+    Path file = outputDirectory.resolve("empty.jsonl");
+
+    cluster.runSubcommand("export", "saet", "--to", file).assertFailure("saet", "--allow-empty");
+    assertThat(outputDirectory).isEmptyDirectory();
+
+    cluster.runSubcommand("export", "saet", "--to", file, "--allow-empty").assertSuccess();
+    assertThat(file).isEmptyFile();
   }
 
   @Test
@@ -104,24 +124,23 @@ class ImportExportTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void exportsTheSameLinesFromTheLogAsFromAScan(boolean isCounters, @TempDir Path outputDirectory)
-      throws Exception {
+  @CsvSource({"--records, 2999", "--counters, 1", "--counters=false, 3000"})
+  void exportsTheSameLinesFromTheLogAsFromAScan(
+      String selection, int lineCount, @TempDir Path outputDirectory) throws Exception {
     writeRecords(/* step= */ 1);
     cluster.runSubcommand("checkpoint").assertSuccess();
     writeRecords(/* step= */ 3);
     client.commitConditionally(Map.of(), writes -> writes.delete(Key.of("logged", "p1")));
     Path scanFile = outputDirectory.resolve("scan.jsonl");
     Path logFile = outputDirectory.resolve("log.jsonl");
-    String counters = "--counters=" + isCounters;
 
-    cluster.runSubcommand("export", "logged", counters, "--to", scanFile).assertSuccess();
+    cluster.runSubcommand("export", "logged", selection, "--to", scanFile).assertSuccess();
     cluster
-        .runSubcommand("export", "logged", counters, "--to", logFile, "--from-log", "--passes=2")
+        .runSubcommand("export", "logged", selection, "--to", logFile, "--from-log", "--passes=2")
         .assertSuccess();
 
     assertThat(Files.readAllLines(logFile).stream().sorted().toList())
-        .hasSize(isCounters ? 1 : 2999)
+        .hasSize(lineCount)
         .isEqualTo(Files.readAllLines(scanFile).stream().sorted().toList());
     assertThat(outputDirectory.toFile().list()).containsOnly("scan.jsonl", "log.jsonl");
   }
@@ -135,10 +154,10 @@ class ImportExportTest {
     }
     var scannedPageCount = new AtomicInteger();
     TableExport.Source scan =
-        (table, pageHandler) ->
-            client.scanTable(
+        (tables, pageHandler) ->
+            client.scanTables(
                 TransactionOptions.DEFAULT.withTimeout(ProcessCluster.TIMEOUT),
-                table,
+                tables,
                 page -> {
                   pageHandler.accept(page);
                   if (scannedPageCount.incrementAndGet() == 1) {
@@ -156,7 +175,8 @@ class ImportExportTest {
     Path file = outputDirectory.resolve("expiring.jsonl");
 
     TableExport.Result result =
-        TableExport.exportWithFallback(scan, log, "expiring", file, progress);
+        TableExport.exportWithFallback(
+            scan, log, new TableExport.Selection("expiring", true, true, false), file, progress);
 
     assertThat(result.recordCount()).isEqualTo(recordCount - 1);
     assertThat(Files.readAllLines(file).stream().distinct().count()).isEqualTo(recordCount - 1);

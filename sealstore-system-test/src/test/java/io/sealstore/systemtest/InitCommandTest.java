@@ -37,6 +37,32 @@ class InitCommandTest {
   }
 
   @Test
+  void doesNotRenewCredentialsOfRemovedNode() throws Exception {
+    runCommand("init", "--dir", directory, "--hosts=a.invalid", "--tolerance=0", "--gateways=2")
+        .assertSuccess();
+    Path clusterFile = directory.resolve("cluster.toml");
+    loadConfig().withNodes(loadConfig().nodes().subList(0, 4)).save(clusterFile);
+    Path removedFile = directory.resolve("credentials/gateway-2.pem");
+    String removedText = Files.readString(removedFile);
+    String config = "--config=" + clusterFile;
+    runCommand("credentials", "add-authority", config).assertSuccess();
+
+    CommandResult renewal = runCommand("credentials", "renew", config);
+
+    assertThat(renewal.assertSuccess())
+        .contains("gateway-1.pem", "admin.pem")
+        .doesNotContain("gateway-2");
+    assertThat(renewal.errorOutput()).contains("Not renewed: node=gateway-2");
+    runCommand("credentials", "renew", config, "gateway-2")
+        .assertFailure("not in the cluster file");
+    runCommand("credentials", "retire-authorities", config)
+        .assertFailure("delete file=" + removedFile);
+    assertThat(removedFile).hasContent(removedText);
+    Files.delete(removedFile);
+    runCommand("credentials", "retire-authorities", config).assertSuccess();
+  }
+
+  @Test
   void derivesShapeFromHostsOfEachRole() throws Exception {
     runCommand(
             "init",

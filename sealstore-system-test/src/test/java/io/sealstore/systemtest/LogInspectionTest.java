@@ -40,6 +40,7 @@ class LogInspectionTest {
           .containsExactly("reader-1", "reader-2", "storage-1", "storage-2", "storage-3");
 
       cluster.runSubcommand("checkpoint").assertSuccess();
+      assertThat(runLogCommand(cluster, "verify").parseJson().get("complete").asBoolean()).isTrue();
       // The reader learns of the trim shortly after the storage nodes.
       Polling.waitUntil(
           ProcessCluster.TIMEOUT,

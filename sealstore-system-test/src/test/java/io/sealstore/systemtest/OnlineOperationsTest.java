@@ -1,6 +1,7 @@
 package io.sealstore.systemtest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.checker.HistoryChecker;
 import io.sealstore.checker.workload.Workload;
@@ -15,6 +16,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -68,6 +71,31 @@ class OnlineOperationsTest {
       cluster.runSubcommand("restart", "gateway-1").assertFailure("no other node has role=GATEWAY");
       cluster.runSubcommand("drain", "storage-1").assertFailure("add a replacement first");
       reloadWithReplacedNodes(cluster, "storage-1").assertFailure("still needs node=storage-1");
+    }
+  }
+
+  /** Each change is interrupted just before its first restart of a reader. */
+  @Test
+  void completesInterruptedResizeOfLocalCluster() throws Exception {
+    try (var cluster = new ProcessCluster(directory, new LocalTopology(1, 0, 1, 0, 1, 2, 1))) {
+      cluster.startNodes();
+      for (int shardCount : new int[] {2, 1}) {
+        var target = new LocalTopology(cluster.getBasePort(), 0, 1, 0, shardCount, 2, 1);
+        Consumer<String> interrupter =
+            step -> {
+              if (step.startsWith("Restarting")) {
+                throw new CancellationException();
+              }
+            };
+        assertThatThrownBy(() -> new LocalCluster(directory).startNodes(target, interrupter))
+            .isInstanceOf(CancellationException.class);
+
+        CommandResult.runCommand("local", "start", "--dir", directory).assertSuccess();
+
+        JsonNode reload = cluster.runSubcommand("reload", "--json").parseJson();
+        assertThat(reload.get("nodesToRestart")).isEmpty();
+        assertThat(cluster.fetchStatus().get("nodes")).hasSize(3 + 2 * shardCount);
+      }
     }
   }
 

@@ -20,6 +20,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Valid and invalid requests to one cluster without faults. */
@@ -88,6 +90,15 @@ class RecordCommandsTest {
     runShell("put blob piped --value-file - </dev/zero").assertFailure("exceeds the limit");
 
     assertThat(cluster.runSubcommand("get", "blob", "piped").assertSuccess()).isEqualTo("text\n\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"get output key", "scan output key --json", "status", "log verify"})
+  void failsIfStandardOutputCannotBeWritten(String arguments) throws Exception {
+    cluster.runSubcommand("put", "output", "key", "--value=value").assertSuccess();
+
+    // The descriptor is open only for reading.
+    runShell(arguments + " 1</dev/null").assertFailure("standard output could not be written");
   }
 
   @Test

@@ -96,6 +96,11 @@ public record ClusterConfig(
     ClusterFile.writeConfig(file, this);
   }
 
+  /** Returns the text that {@link #save} writes. */
+  public String toToml() {
+    return ClusterFile.formatConfig(this);
+  }
+
   /** Returns the part of this configuration that the protocol depends on. */
   public Topology toTopology() {
     return createTopology(clusterId, tolerance, stripes, shards, nodes);

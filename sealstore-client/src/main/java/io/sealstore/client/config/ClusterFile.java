@@ -44,7 +44,7 @@ final class ClusterFile {
     }
   }
 
-  static void writeConfig(Path file, ClusterConfig config) {
+  static String formatConfig(ClusterConfig config) {
     // The library writes an array of tables on a single line, which an operator cannot edit.
     TomlMapper mapper = createMapper();
     var text =
@@ -53,8 +53,12 @@ final class ClusterFile {
     for (NodeConfig node : config.nodes()) {
       text.append("\n[[nodes]]\n").append(mapper.writeValueAsString(node));
     }
+    return text.toString();
+  }
+
+  static void writeConfig(Path file, ClusterConfig config) {
     try {
-      Files.writeString(file, text);
+      Files.writeString(file, formatConfig(config));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write cluster file=" + file + ": " + e, e);
     }

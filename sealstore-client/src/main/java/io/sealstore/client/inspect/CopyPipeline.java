@@ -18,10 +18,14 @@ final class CopyPipeline {
    */
   static final int MAX_PAGE_COUNT = 2;
 
+  private record Page(
+      List<ReplayedOffset> offsets,
+      Map<String, CompletableFuture<Map<Long, byte[]>>> readsByNodeId) {}
+
   private final CopyReader reader;
   private final List<String> storageIds;
   private final LogComparison comparison;
-  private final Queue<Map<String, CompletableFuture<Map<Long, byte[]>>>> pages = new ArrayDeque<>();
+  private final Queue<Page> pages = new ArrayDeque<>();
 
   CopyPipeline(CopyReader reader, List<String> storageIds, LogComparison comparison) {
     this.reader = reader;
@@ -40,7 +44,7 @@ final class CopyPipeline {
         reads.put(nodeId, reader.readCopies(nodeId, offsets));
       }
     }
-    pages.add(reads);
+    pages.add(new Page(offsets, reads));
   }
 
   void compareRemainingPages() {
@@ -51,15 +55,21 @@ final class CopyPipeline {
 
   private void compareOldestPage() {
     Map<Long, Map<String, byte[]>> copiesByOffset = new TreeMap<>();
-    pages
-        .remove()
+    Page page = pages.remove();
+    page.readsByNodeId()
         .forEach((nodeId, read) -> {
           try {
-            NodeQueries.waitForResult(read)
-                .forEach((offset, copy) ->
-                    copiesByOffset
-                        .computeIfAbsent(offset, unused -> new TreeMap<>())
-                        .put(nodeId, copy));
+            Map<Long, byte[]> copies = NodeQueries.waitForResult(read);
+            for (ReplayedOffset replayed : page.offsets()) {
+              byte[] copy = copies.get(replayed.offset());
+              if (copy != null) {
+                copiesByOffset
+                    .computeIfAbsent(replayed.offset(), unused -> new TreeMap<>())
+                    .put(nodeId, copy);
+              } else if (!replayed.isNoOp()) {
+                comparison.recordTrimmedOffset(replayed.offset());
+              }
+            }
           } catch (IOException e) {
             comparison.recordError(nodeId, String.valueOf(e.getMessage()));
           }

@@ -29,6 +29,7 @@ final class LogComparison {
   private final List<String> differences = new ArrayList<>();
   private long differenceCount;
   private long noOpCount;
+  private long trimOffset;
 
   LogComparison(Layout layout, int storageNodeCount) {
     this.layout = layout;
@@ -37,6 +38,11 @@ final class LogComparison {
 
   void recordError(String nodeId, String error) {
     errors.put(nodeId, error);
+  }
+
+  /** Records that a node had trimmed {@code offset} when it was asked for it. */
+  void recordTrimmedOffset(long offset) {
+    trimOffset = Math.max(trimOffset, offset + 1);
   }
 
   boolean hasError(String nodeId) {
@@ -119,9 +125,10 @@ final class LogComparison {
     }
     return new LogVerification(
         differenceCount == 0,
-        errors.isEmpty(),
+        errors.isEmpty() && trimOffset <= fromOffset,
         fromOffset,
         toOffset,
+        Math.max(fromOffset, trimOffset),
         noOpCount,
         differenceCount,
         List.copyOf(differences),

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * The comparison of all nodes over the offsets {@code [fromOffset, toOffset)}.
  *
  * @param consistent whether there is no difference; a missing copy is not a difference
- * @param complete whether every node answered
+ * @param complete whether every node answered, and no trim removed an offset before its turn
+ * @param trimOffset above {@code fromOffset} after such a trim: some offsets below it were skipped
  * @param differences the first few: two values for one offset, or an entry that no node has
  */
 public record LogVerification(
@@ -15,6 +16,7 @@ public record LogVerification(
     boolean complete,
     long fromOffset,
     long toOffset,
+    long trimOffset,
     long noOpCount,
     long differenceCount,
     List<String> differences,
@@ -47,6 +49,12 @@ public record LogVerification(
                     noOpCount,
                     nodes.stream().mapToLong(NodeResult::entryCount).sum(),
                     nodes.stream().mapToLong(NodeResult::digestCount).sum()));
+    if (trimOffset > fromOffset) {
+      text.append(
+          "\nINCOMPLETE: a trim removed offsets below trimOffset="
+              + trimOffset
+              + " before they were compared");
+    }
     for (NodeResult node : nodes) {
       if (node.missingEntryCount() > 0) {
         text.append("\n" + node.id() + " has missingEntryCount=" + node.missingEntryCount());

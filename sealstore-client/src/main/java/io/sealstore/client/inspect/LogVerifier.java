@@ -1,8 +1,11 @@
 package io.sealstore.client.inspect;
 
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.TagRange;
 import io.sealstore.protocol.message.AdminMessage.ReplayReply;
 import io.sealstore.protocol.message.AdminMessage.ReplayRequest;
+import io.sealstore.protocol.message.LogMessage.ReadEntries;
+import io.sealstore.protocol.message.LogMessage.StoredEntries;
 import io.sealstore.protocol.transaction.ReplayedOffset;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -31,12 +34,28 @@ final class LogVerifier {
 
   LogVerification verifyLog() throws IOException {
     ReplayReply range = queries.findLeadingReader().getValue();
-    long offset = range.trimOffset();
+    long fromOffset = Math.max(range.trimOffset(), fetchStorageTrimOffset());
+    long offset = fromOffset;
     while (offset < range.endOffset()) {
       offset = verifyPage(offset, (int) Math.min(PAGE_OFFSET_COUNT, range.endOffset() - offset));
     }
     copies.compareRemainingPages();
-    return comparison.createResult(range.trimOffset(), Math.max(offset, range.endOffset()));
+    return comparison.createResult(fromOffset, Math.max(offset, range.endOffset()));
+  }
+
+  /** Storage nodes learn of a trim before the readers do. */
+  private long fetchStorageTrimOffset() throws IOException {
+    return queries
+        .sendRequests(
+            queries.topology.getNodeIds(Role.STORAGE),
+            id -> new ReadEntries(id, /* epoch= */ 0, new long[0], TagRange.NONE),
+            StoredEntries.class,
+            comparison::recordError)
+        .values()
+        .stream()
+        .mapToLong(StoredEntries::trimOffset)
+        .max()
+        .orElseThrow();
   }
 
   /** Returns the offset at which the next page starts. */
@@ -47,6 +66,12 @@ final class LogVerifier {
             id -> new ReplayRequest(id, fromOffset, count),
             ReplayReply.class,
             comparison::recordError);
+    long trimOffset =
+        replies.values().stream().mapToLong(ReplayReply::trimOffset).max().orElseThrow();
+    if (trimOffset > fromOffset) {
+      comparison.recordTrimmedOffset(trimOffset - 1);
+      return trimOffset;
+    }
     NavigableMap<Long, Map<String, ReplayedOffset>> page = new TreeMap<>();
     replies.forEach((nodeId, reply) -> {
       for (ReplayedOffset replayed : reply.offsets()) {

@@ -86,11 +86,11 @@ final class Session implements AsyncSealstoreClient {
   }
 
   @Override
-  public CompletableFuture<Position> scanTable(
+  public CompletableFuture<Position> scanTables(
       TransactionOptions options,
-      String table,
+      List<String> tables,
       Function<List<VersionedRecord>, CompletionStage<?>> pageHandler) {
-    return new TableScan(this, options, table, pageHandler).startScan();
+    return new TableScan(this, options, tables, pageHandler).startScan();
   }
 
   @Override

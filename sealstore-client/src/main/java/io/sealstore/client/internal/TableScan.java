@@ -21,7 +21,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * Reads a whole table at one snapshot. It reads several shards at once, and visits all of them
+ * Reads whole tables at one snapshot. It reads several shards at once, and visits all of them
  * round-robin, because each page renews the retention of the snapshot at the reader that serves it.
  */
 final class TableScan {
@@ -30,7 +30,7 @@ final class TableScan {
 
   private final Session session;
   private final TransactionOptions options;
-  private final String table;
+  private final List<String> tables;
   private final Function<List<VersionedRecord>, CompletionStage<?>> pageHandler;
   private final SnapshotPolicy snapshotPolicy;
   private final Queue<Cursor> idleCursors = new ArrayDeque<>();
@@ -46,15 +46,20 @@ final class TableScan {
   TableScan(
       Session session,
       TransactionOptions options,
-      String table,
+      List<String> tables,
       Function<List<VersionedRecord>, CompletionStage<?>> pageHandler) {
     this.session = session;
     this.options = options;
-    this.table = Key.ofScannedTable(table).getTable(); // Key validates the name.
+    if (tables.isEmpty()) {
+      throw new IllegalArgumentException("tables is empty");
+    }
+    // Key validates the names.
+    this.tables =
+        tables.stream().map(name -> Key.ofScannedTable(name).getTable()).distinct().toList();
     this.pageHandler = pageHandler;
     this.snapshotPolicy = new SnapshotPolicy(session, options);
     snapshotPolicy.avoidValidation();
-    idleCursors.add(new Cursor(0));
+    idleCursors.add(new Cursor(this.tables.get(0), 0));
   }
 
   CompletableFuture<Position> startScan() {
@@ -79,8 +84,10 @@ final class TableScan {
       snapshot = reply.snapshot();
       snapshotPolicy.acceptSnapshot(snapshot);
       shardCount = reply.shardCount();
-      for (int shard = 1; shard < shardCount; shard++) {
-        idleCursors.add(new Cursor(shard));
+      for (String table : tables) {
+        for (int shard = table.equals(cursor.table) ? 1 : 0; shard < shardCount; shard++) {
+          idleCursors.add(new Cursor(table, shard));
+        }
       }
     }
     cursor.resumeToken = reply.resumeToken();
@@ -119,13 +126,15 @@ final class TableScan {
     requestPages();
   }
 
-  /** The request for the next page of one shard. */
+  /** The request for the next page of one table in one shard. */
   private final class Cursor extends Request {
+    private final String table;
     private final int shard;
     private byte[] resumeToken = {};
 
-    Cursor(int shard) {
+    Cursor(String table, int shard) {
       super(TableScan.this.session, options.priority(), /* deadlineNanos= */ 0);
+      this.table = table;
       this.shard = shard;
     }
 

@@ -65,6 +65,22 @@ class CopyPipelineTest {
         .contains(new NodeResult("a", 0, 0, 0, "connection closed"));
   }
 
+  @Test
+  void isIncompleteIfTrimRemovesOffsetsBeforeTheirComparison() {
+    addPage(1, 4);
+    while (!reads.isEmpty()) {
+      Read read = reads.remove();
+      long trimOffset = read.offset() == 1 ? 1 : 3;
+      read.reply().complete(new StoredEntries(0, trimOffset, List.of(new byte[] {1})));
+    }
+    pipeline.compareRemainingPages();
+
+    LogVerification result = comparison.createResult(1, 4);
+    assertThat(result.consistent()).isTrue();
+    assertThat(result.complete()).isFalse();
+    assertThat(result.formatSummary()).contains("INCOMPLETE", "trimOffset=3");
+  }
+
   private void addPage(long fromOffset, long toOffset) {
     pipeline.addPage(
         LongStream.range(fromOffset, toOffset)

@@ -44,26 +44,26 @@ public final class LogTableSource implements TableExport.Source {
   }
 
   @Override
-  public Position readTable(String table, Consumer<List<VersionedRecord>> pageHandler)
+  public Position readTables(List<String> tables, Consumer<List<VersionedRecord>> pageHandler)
       throws IOException, InterruptedException {
     var directory =
         new BackupDirectory(Files.createTempDirectory(parentDirectory, "sealstore-export-"));
     directory.deleteOnExit();
     BackupManifest manifest = new Backup(config, directory, progress).runBackup(null);
-    Key tableKey = Key.ofScannedTable(table);
+    List<Key> tableKeys = tables.stream().map(Key::ofScannedTable).toList();
     new BackupReplay(directory, manifest, settings, progress)
         .replayThrough(
             manifest.getLastPosition(),
-            (store, buckets) -> readRecords(store.openCursor(buckets), tableKey, pageHandler));
+            (store, buckets) -> readRecords(store.openCursor(buckets), tableKeys, pageHandler));
     pageHandler.accept(page);
     return new Position(manifest.getLastPosition());
   }
 
   private void readRecords(
-      RecordCursor cursor, Key tableKey, Consumer<List<VersionedRecord>> pageHandler) {
+      RecordCursor cursor, List<Key> tableKeys, Consumer<List<VersionedRecord>> pageHandler) {
     RecordVisitor visitor =
         (_, bytes, keySize, valueSize, version) -> {
-          if (tableKey.hasSameTable(bytes)) {
+          if (tableKeys.stream().anyMatch(tableKey -> tableKey.hasSameTable(bytes))) {
             Key key = Key.wrapEncoded(Arrays.copyOf(bytes, keySize));
             byte[] value = Arrays.copyOfRange(bytes, keySize, keySize + valueSize);
             page.add(new VersionedRecord(key, value, version));

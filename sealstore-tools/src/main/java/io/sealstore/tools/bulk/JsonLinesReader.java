@@ -115,6 +115,16 @@ final class JsonLinesReader implements AutoCloseable {
   }
 
   private long readLong(String name) {
+    if (parser.hasToken(JsonToken.VALUE_STRING)) {
+      try {
+        return Long.parseLong(parser.getString());
+      } catch (NumberFormatException e) {
+        throw new IllegalArgumentException(
+            "field=%s must be a 64-bit integer, but found \"%s\""
+                .formatted(name, parser.getString()),
+            e);
+      }
+    }
     checkToken(name, JsonToken.VALUE_NUMBER_INT, "an integer");
     return parser.getLongValue();
   }

@@ -13,7 +13,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Encodes records as one JSON object per line. Bytes that are not UTF-8 are written as Base64, in a
- * field whose name says so.
+ * field whose name says so. 64-bit integers are decimal strings, because JavaScript rounds large
+ * numbers.
  */
 final class JsonLinesWriter {
   private JsonLinesWriter() {}
@@ -39,11 +40,11 @@ final class JsonLinesWriter {
       writeBytes(json, "sortKey", key.getSortKeyBytes());
     }
     if (isCounter) {
-      json.writeNumberProperty("counter", ByteBuffer.wrap(record.value()).getLong());
+      json.writeStringProperty("counter", Long.toString(ByteBuffer.wrap(record.value()).getLong()));
     } else {
       writeBytes(json, "value", record.value());
     }
-    json.writeNumberProperty("version", record.version()).writeEndObject();
+    json.writeStringProperty("version", Long.toString(record.version())).writeEndObject();
   }
 
   private static void writeBytes(JsonGenerator json, String name, byte[] bytes) {

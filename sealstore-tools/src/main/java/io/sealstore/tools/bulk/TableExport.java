@@ -1,11 +1,10 @@
 package io.sealstore.tools.bulk;
 
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
-
+import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.VersionedRecord;
+import io.sealstore.tools.files.DurableFiles;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -18,55 +17,74 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Writes one snapshot of a table to a JSON Lines file, which appears only when it is complete. */
 public final class TableExport {
   /** Pages are encoded in parallel with the scan, whose snapshot expires under heavy writes. */
   private static final int MAX_PENDING_PAGES = 8;
 
-  /** Reads one snapshot of a table. */
+  /**
+   * Reads one snapshot of tables, which may be those of {@linkplain Key#isCounter counter keys}.
+   */
   @FunctionalInterface
   public interface Source {
     /** Passes every record to {@code pageHandler} once, and returns the snapshot's position. */
-    Position readTable(String table, Consumer<List<VersionedRecord>> pageHandler)
+    Position readTables(List<String> tables, Consumer<List<VersionedRecord>> pageHandler)
         throws IOException, InterruptedException;
   }
 
-  /** A change feed that starts after {@code position} continues the export. */
-  public record Result(long recordCount, long position) {}
+  /** What to export: the records of {@code table}, its counters, or both. */
+  public record Selection(
+      String table, boolean hasRecords, boolean hasCounters, boolean mayBeEmpty) {
+    private List<String> listScannedTables() {
+      Key key = Key.of(table, "");
+      return Stream.of(key, key.toCounterKey())
+          .filter(candidate -> candidate.isCounter() ? hasCounters : hasRecords)
+          .map(Key::getTable)
+          .toList();
+    }
+  }
+
+  /**
+   * A change feed that starts after {@code position} continues the export.
+   *
+   * @param recordCount the number of lines, including those of counters
+   */
+  public record Result(long recordCount, long counterCount, long position) {}
 
   private final Progress progress;
   private final Queue<CompletableFuture<byte[]>> pendingPages = new ArrayDeque<>();
   private long recordCount;
+  private long counterCount;
 
   private TableExport(Progress progress) {
     this.progress = progress;
   }
 
-  /** Exports {@code table}, which may be the table of a {@linkplain Key#isCounter counter key}. */
-  public static Result exportTable(Source source, String table, Path file, Progress progress)
+  public static Result exportTable(Source source, Selection selection, Path file, Progress progress)
       throws IOException, InterruptedException {
-    return new TableExport(progress).writeFile(source, table, file);
+    return new TableExport(progress).writeFile(source, selection, file);
   }
 
   /**
    * Exports from {@code scan}, and starts again with {@code log} if the scan's snapshot expires.
    */
   public static Result exportWithFallback(
-      Source scan, Source log, String table, Path file, Progress progress)
+      Source scan, Source log, Selection selection, Path file, Progress progress)
       throws IOException, InterruptedException {
     try {
-      return exportTable(scan, table, file, progress);
+      return exportTable(scan, selection, file, progress);
     } catch (NotAppliedException e) {
       if (e.getReason() != NotAppliedException.Reason.SNAPSHOT_TOO_OLD) {
         throw e;
       }
     }
     progress.printLine("The scan's snapshot expired; starting again with --from-log");
-    return exportTable(log, table, file, progress);
+    return exportTable(log, selection, file, progress);
   }
 
-  private Result writeFile(Source source, String table, Path file)
+  private Result writeFile(Source source, Selection selection, Path file)
       throws IOException, InterruptedException {
     if (Files.exists(file)) {
       throw new IOException("file=" + file + " already exists");
@@ -74,13 +92,20 @@ public final class TableExport {
     Path partialFile = Path.of(file + "." + ProcessHandle.current().pid() + ".partial");
     // A signal ends the process without running the finally block.
     partialFile.toFile().deleteOnExit();
-    try (FileChannel channel = FileChannel.open(partialFile, CREATE_NEW, WRITE)) {
+    try (FileChannel channel = DurableFiles.createFile(partialFile)) {
       OutputStream output = Channels.newOutputStream(channel);
-      Position position = source.readTable(table, page -> addPage(page, output));
+      Position position =
+          source.readTables(selection.listScannedTables(), page -> addPage(page, output));
+      if (recordCount == 0 && !selection.mayBeEmpty()) {
+        // Tables are not declared, so a misspelled name is an empty table.
+        throw new IllegalArgumentException(
+            "table=\"%s\" has nothing to export; check its name, or pass --allow-empty"
+                .formatted(selection.table()));
+      }
       writePages(output, 0);
       channel.force(/* metaData= */ false);
-      Files.move(partialFile, file);
-      return new Result(recordCount, position.value());
+      DurableFiles.renameFile(partialFile, file);
+      return new Result(recordCount, counterCount, position.value());
     } finally {
       Files.deleteIfExists(partialFile);
     }
@@ -91,6 +116,7 @@ public final class TableExport {
         CompletableFuture.supplyAsync(
             () -> JsonLinesWriter.encodeRecords(page), Thread::startVirtualThread));
     recordCount += page.size();
+    counterCount += page.stream().filter(record -> record.key().isCounter()).count();
     writePages(output, MAX_PENDING_PAGES);
     if (progress.isDue()) {
       progress.printLine("Exporting: %,d records".formatted(recordCount));

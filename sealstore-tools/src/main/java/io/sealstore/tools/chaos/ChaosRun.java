@@ -197,7 +197,8 @@ public final class ChaosRun {
     try (var inspector = new LogInspector(ClientConfig.load(cluster.getClusterFile()))) {
       LogVerification verification = inspector.verifyLog();
       lastVerification = verification;
-      if (!verification.consistent() || !verification.complete()) {
+      if (!verification.consistent()
+          || verification.nodes().stream().anyMatch(node -> node.error() != null)) {
         throw new IOException(verification.formatSummary());
       }
     }

@@ -20,6 +20,7 @@ import java.util.Set;
  */
 public final class DurableFiles {
   private static final FileAttribute<?> PRIVATE_DIRECTORY = parseMode("rwx------");
+  private static final FileAttribute<?> PUBLIC_DIRECTORY = parseMode("rwxr-xr-x");
   private static final FileAttribute<?> PRIVATE_FILE = parseMode("rw-------");
   private static final FileAttribute<?> PUBLIC_FILE = parseMode("rw-r--r--");
 
@@ -27,12 +28,12 @@ public final class DurableFiles {
 
   /** Creates {@code directory} and its missing ancestors. Existing ones keep their permissions. */
   public static void createDirectories(Path directory) throws IOException {
-    Path path = directory.toAbsolutePath();
-    if (!Files.isDirectory(path)) {
-      createDirectories(getParent(path));
-      Files.createDirectories(path, PRIVATE_DIRECTORY);
-      syncParent(path);
-    }
+    createDirectoriesWithMode(directory.toAbsolutePath(), PRIVATE_DIRECTORY);
+  }
+
+  /** Like {@link #createDirectories}, for those that all users may list if the umask allows it. */
+  public static void createPublicDirectories(Path directory) throws IOException {
+    createDirectoriesWithMode(directory.toAbsolutePath(), PUBLIC_DIRECTORY);
   }
 
   /** Creates {@code file}, which must not exist. The caller forces the channel after its writes. */
@@ -66,6 +67,15 @@ public final class DurableFiles {
   /** Like {@link #replaceFile}, for content that all users may read if the umask allows it. */
   public static void replacePublicFile(Path file, byte[] content) throws IOException {
     writeAtomically(file, content, PUBLIC_FILE);
+  }
+
+  private static void createDirectoriesWithMode(Path directory, FileAttribute<?> mode)
+      throws IOException {
+    if (!Files.isDirectory(directory)) {
+      createDirectoriesWithMode(getParent(directory), mode);
+      Files.createDirectories(directory, mode);
+      syncParent(directory);
+    }
   }
 
   private static void writeAtomically(Path file, byte[] content, FileAttribute<?> mode)

@@ -1,7 +1,6 @@
 package io.sealstore.tools.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -13,6 +12,7 @@ import io.sealstore.client.config.NodeConfig;
 import io.sealstore.tools.admin.ClusterAdmin;
 import io.sealstore.tools.admin.Polling;
 import io.sealstore.tools.admin.StatusReport;
+import io.sealstore.tools.files.DurableFiles;
 import io.sealstore.tools.security.CredentialIssuer;
 import io.sealstore.transport.security.Access;
 import java.io.IOException;
@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * A cluster with one process per node, whose files are all in one directory. The directory is the
@@ -44,11 +45,17 @@ public final class LocalCluster {
    */
   private final Path bootstrapMarker;
 
+  /**
+   * Holds the target topology during a resize, whose first step already changes the cluster file.
+   */
+  private final Path resizeMarker;
+
   public LocalCluster(Path directory) throws IOException {
     // Processes are recognized by their command line, so every spelling must give the same path.
     this.directory = directory.toFile().getCanonicalFile().toPath();
     this.clusterFile = this.directory.resolve("cluster.toml");
     this.bootstrapMarker = this.directory.resolve("bootstrap.pending");
+    this.resizeMarker = this.directory.resolve("resize.pending");
   }
 
   public Path getClusterFile() {
@@ -115,8 +122,11 @@ public final class LocalCluster {
     Runtime.getRuntime().addShutdownHook(new Thread(cleanup));
   }
 
-  /** Returns the shape of the cluster in the directory, if there is one. */
+  /** Returns the shape of the cluster in the directory, or the target of its unfinished resize. */
   public Optional<LocalTopology> readTopology() {
+    if (Files.exists(resizeMarker)) {
+      return Optional.of(JsonMapper.shared().readValue(resizeMarker, LocalTopology.class));
+    }
     return Files.exists(clusterFile)
         ? Optional.of(LocalTopology.fromConfig(ClusterConfig.load(clusterFile)))
         : Optional.empty();
@@ -138,7 +148,7 @@ public final class LocalCluster {
    */
   public void startNodes(LocalTopology topology, boolean isTlsRequired, Consumer<String> progress)
       throws IOException, InterruptedException {
-    Files.createDirectories(directory);
+    DurableFiles.createPublicDirectories(directory);
     try (var lockFile = FileChannel.open(directory.resolve("start.lock"), CREATE, WRITE);
         var _ = lockFile.lock()) {
       ClusterConfig config = prepareConfig(topology, isTlsRequired);
@@ -149,12 +159,15 @@ public final class LocalCluster {
         if (Files.exists(bootstrapMarker)) {
           progress.accept("Bootstrapping the cluster");
           admin.bootstrapCluster(START_TIMEOUT);
-          Files.delete(bootstrapMarker);
+          DurableFiles.deleteFile(bootstrapMarker);
         }
         Polling.waitUntil(START_TIMEOUT, () -> findUnavailability(admin.fetchStatus()));
       }
-      if (!LocalTopology.fromConfig(config).equals(topology)) {
+      if (Files.exists(resizeMarker) || !LocalTopology.fromConfig(config).equals(topology)) {
+        DurableFiles.replacePublicFile(
+            resizeMarker, JsonMapper.shared().writeValueAsBytes(topology));
         new LocalResize(this, progress).resizeCluster(config, topology);
+        DurableFiles.deleteFile(resizeMarker);
       }
       commitProbeTransaction();
     }
@@ -193,7 +206,7 @@ public final class LocalCluster {
         config = config.withCredentialsDirectory(CredentialIssuer.DEFAULT_DIRECTORY);
         new CredentialIssuer(clusterFile, config).issueMissingCredentials();
       }
-      Files.write(bootstrapMarker, new byte[0]);
+      DurableFiles.replacePublicFile(bootstrapMarker, new byte[0]);
       return saveConfig(config);
     }
     ClusterConfig config = ClusterConfig.load(clusterFile);
@@ -213,9 +226,7 @@ public final class LocalCluster {
   }
 
   ClusterConfig saveConfig(ClusterConfig config) throws IOException {
-    Path temporaryFile = directory.resolve("cluster.toml.tmp");
-    config.save(temporaryFile);
-    Files.move(temporaryFile, clusterFile, ATOMIC_MOVE);
+    DurableFiles.replacePublicFile(clusterFile, config.toToml().getBytes(UTF_8));
     return config;
   }
 

@@ -29,7 +29,7 @@ final class LocalResize {
     this.progress = progress;
   }
 
-  /** After an interruption, a call with the same {@code topology} completes the change. */
+  /** Works from any state that an interrupted call has left, also for another {@code topology}. */
   void resizeCluster(ClusterConfig current, LocalTopology topology)
       throws IOException, InterruptedException {
     ClusterConfig target = createTargetConfig(current, topology);
@@ -48,9 +48,12 @@ final class LocalResize {
     }
     cluster.saveConfig(union);
     try (var admin = cluster.openAdmin()) {
+      var _ = new Reload(admin).reloadNodes();
+      cluster.launchNodes(union, admin);
+      // The layout servers know the buckets only of the readers that they consider up.
+      var _ = admin.waitUntilHealthy(STEP_TIMEOUT);
       List<String> readerIds = new ArrayList<>(new Reload(admin).reloadNodes().nodesToRestart());
       readerIds.removeAll(removedIds);
-      cluster.launchNodes(union, admin);
       new RollingRestart(admin, cluster::relaunchNode, STEP_TIMEOUT, progress)
           .restartNodes(readerIds, RollingRestart.DEFAULT_GATEWAY_WARM_UP);
       new Drain(admin, STEP_TIMEOUT, progress).drainNodes(removedIds);
@@ -59,6 +62,9 @@ final class LocalResize {
       cluster.terminateNode(nodeId);
     }
     cluster.saveConfig(target);
+    if (target.usesTls()) {
+      new CredentialIssuer(cluster.getClusterFile(), target).deleteRemovedNodes();
+    }
     try (var admin = cluster.openAdmin()) {
       var _ = new Reload(admin).reloadNodes();
     }

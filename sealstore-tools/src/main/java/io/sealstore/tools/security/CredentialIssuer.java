@@ -1,13 +1,12 @@
 package io.sealstore.tools.security;
 
 import static io.sealstore.transport.security.Credentials.IDENTITY_FILE_SUFFIX;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.DSYNC;
-import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.sealstore.client.config.Address;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
+import io.sealstore.tools.files.DurableFiles;
 import io.sealstore.transport.security.Access;
 import io.sealstore.transport.security.Credentials;
 import io.sealstore.transport.security.Identity;
@@ -16,12 +15,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Writes the files of a cluster's certificate authority and of its identities. */
@@ -30,9 +29,6 @@ public final class CredentialIssuer {
 
   /** The signing key is next to the cluster file, so copying the credentials does not leak it. */
   public static final String AUTHORITY_FILE = "authority.pem";
-
-  private static final String PRIVATE_MODE = "rw-------";
-  private static final String PUBLIC_MODE = "rw-r--r--";
 
   private final ClusterConfig config;
   private final Path directory;
@@ -48,7 +44,7 @@ public final class CredentialIssuer {
 
   /** Creates what is absent of: an authority, each node's identity, one client per access level. */
   public void issueMissingCredentials() throws IOException {
-    Files.createDirectories(directory);
+    DurableFiles.createPublicDirectories(directory);
     if (!Files.exists(trustFile) || !Files.exists(authorityFile)) {
       addAuthority();
     }
@@ -65,7 +61,7 @@ public final class CredentialIssuer {
 
   /** Creates a new identity and returns its file. */
   public Path issueCredentials(String name, Access access) throws IOException {
-    boolean isNode = config.nodes().stream().anyMatch(node -> node.id().equals(name));
+    boolean isNode = isConfiguredNode(name);
     if (isNode != (access == Access.NODE)) {
       throw new IllegalArgumentException(
           isNode
@@ -83,13 +79,37 @@ public final class CredentialIssuer {
   public List<Path> renewCredentials(List<String> names) throws IOException {
     List<Identity> identities = new ArrayList<>();
     for (String name : names) {
-      Identity identity = Identity.fromCertificate(readCertificate(name));
-      identities.add(new Identity(name, identity.access()));
+      if (isRemovedNode(name)) {
+        throw new IllegalArgumentException(describeRemovedNode(name));
+      }
+      identities.add(new Identity(name, readAccess(name)));
     }
     return writeIdentities(identities);
   }
 
-  public List<String> listIdentityNames() throws IOException {
+  /** Returns the names of the clients and configured nodes, and reports each removed node. */
+  public List<String> listRenewableNames(Consumer<String> warningHandler) throws IOException {
+    List<String> names = new ArrayList<>();
+    for (String name : listIdentityNames()) {
+      if (isRemovedNode(name)) {
+        warningHandler.accept("Not renewed: " + describeRemovedNode(name));
+      } else {
+        names.add(name);
+      }
+    }
+    return names;
+  }
+
+  /** Deletes the files of the nodes that the cluster file no longer has. */
+  public void deleteRemovedNodes() throws IOException {
+    for (String name : listIdentityNames()) {
+      if (isRemovedNode(name)) {
+        DurableFiles.deleteFile(getIdentityFile(name));
+      }
+    }
+  }
+
+  private List<String> listIdentityNames() throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
       return files
           .filter(file -> !file.equals(authorityFile.normalize()))
@@ -106,8 +126,8 @@ public final class CredentialIssuer {
     var authority = CertificateAuthority.createAuthority();
     String trusted = Files.exists(trustFile) ? Files.readString(trustFile).strip() + "\n" : "";
     // In this order, an interruption never leaves a signing key that is not trusted.
-    replaceFile(trustFile, trusted + authority.formatCertificate(), PUBLIC_MODE);
-    replaceFile(authorityFile, authority.formatCertificateAndKey(), PRIVATE_MODE);
+    writeTrustFile(trusted + authority.formatCertificate());
+    DurableFiles.replaceFile(authorityFile, authority.formatCertificateAndKey().getBytes(UTF_8));
     return trustFile;
   }
 
@@ -119,12 +139,31 @@ public final class CredentialIssuer {
           .getIssuerX500Principal()
           .equals(authority.getCertificate().getSubjectX500Principal())) {
         throw new IllegalArgumentException(
-            "file=%s is signed by an earlier authority; renew it, or delete it to revoke it"
-                .formatted(getIdentityFile(name)));
+            isRemovedNode(name)
+                ? describeRemovedNode(name)
+                : "file=%s is signed by an earlier authority; renew it, or delete it to revoke it"
+                    .formatted(getIdentityFile(name)));
       }
     }
-    replaceFile(trustFile, authority.formatCertificate(), PUBLIC_MODE);
+    writeTrustFile(authority.formatCertificate());
     return trustFile;
+  }
+
+  private boolean isConfiguredNode(String name) {
+    return config.nodes().stream().anyMatch(node -> node.id().equals(name));
+  }
+
+  private boolean isRemovedNode(String name) throws IOException {
+    return readAccess(name) == Access.NODE && !isConfiguredNode(name);
+  }
+
+  private String describeRemovedNode(String name) {
+    return "node=%s is not in the cluster file; if it has been removed, delete file=%s"
+        .formatted(name, getIdentityFile(name));
+  }
+
+  private Access readAccess(String name) throws IOException {
+    return Identity.fromCertificate(readCertificate(name)).access();
   }
 
   private List<Path> writeIdentities(List<Identity> identities) throws IOException {
@@ -140,7 +179,8 @@ public final class CredentialIssuer {
             .toList();
     Path file = getIdentityFile(identity.name());
     try {
-      replaceFile(file, authority.issueCertificateAndKey(identity, hosts), PRIVATE_MODE);
+      DurableFiles.replaceFile(
+          file, authority.issueCertificateAndKey(identity, hosts).getBytes(UTF_8));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write file=" + file + ": " + e, e);
     }
@@ -175,15 +215,7 @@ public final class CredentialIssuer {
     }
   }
 
-  /** A running node never reads half a file, and a key is never readable by other users. */
-  private static void replaceFile(Path file, String text, String mode) throws IOException {
-    Path temporaryFile =
-        Files.createTempFile(
-            file.getParent(),
-            ".",
-            ".tmp",
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode)));
-    Files.writeString(temporaryFile, text, WRITE, DSYNC);
-    Files.move(temporaryFile, file, ATOMIC_MOVE);
+  private void writeTrustFile(String text) throws IOException {
+    DurableFiles.replacePublicFile(trustFile, text.getBytes(UTF_8));
   }
 }

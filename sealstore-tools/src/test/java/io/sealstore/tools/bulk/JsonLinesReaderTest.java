@@ -39,6 +39,7 @@ class JsonLinesReaderTest {
           {'table':'t','partitionKey':'p','valueBase64':'*'}             | field=valueBase64
           {'table':'t','partitionKey':'p','value':'','valueBase64':''}   | repeats
           {'table':'t','partitionKey':'p','value':'','counter':1}        | exclude each other
+          {'table':'t','partitionKey':'p','counter':'1.5'}               | a 64-bit integer
           {'table':'t','partitionKey':'p','counter':9223372036854775808} | out of range
           {'table':'t','partitionKey':'p','sortkey':'s','value':''}      | is unknown
           {'table':'$t','partitionKey':'p','value':''}                   | reserved
