@@ -106,6 +106,29 @@ inline validate_reads(readerIndex) {
   fi
 }
 
+/*
+ * Rule 8: a gateway moves the snapshot to a released position through which the reader of each key
+ * has stored no newer version of it. The shards may answer at different times.
+ */
+#define HAS_NO_VERSION_THROUGH(key, position) \
+  (((readers[key].versions[key] & (BIT((position) + 1) - 1)) >> (attempt.snapshot + 1)) == 0)
+#ifdef MUTANT_RULE_8_REFRESH_AHEAD_OF_READER
+#define IS_UNCHANGED(key, position) HAS_NO_VERSION_THROUGH(key, position)
+#else
+#define IS_UNCHANGED(key, position) (HAS_APPLIED(readers[key], position) && HAS_NO_VERSION_THROUGH(key, position))
+#endif
+#define CAN_REFRESH(key, position) \
+  (!CONTAINS(attempt.readKeys, key) || (readers[key].oldestSnapshot <= attempt.snapshot && IS_UNCHANGED(key, position)))
+
+inline refresh_snapshot(targetSnapshot) {
+  (HAS_READS || phase == VALIDATING) && attempt.snapshot <= targetSnapshot &&
+#ifndef MUTANT_RULE_8_REFRESH_AT_ONE_SHARD
+  CAN_REFRESH(1, targetSnapshot) &&
+#endif
+  CAN_REFRESH(0, targetSnapshot) ->
+  attempt.snapshot = targetSnapshot
+}
+
 inline commit_attempt() {
   HAS_READS && releasedPosition < MAX_POSITION ->
   copy_record(NEXT_ENTRY, attempt);

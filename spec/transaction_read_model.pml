@@ -17,6 +17,7 @@ active proctype client() {
   :: d_step { take_barrier() }
   :: d_step { read_key(0) }
   :: d_step { read_key(1) }
+  :: d_step { refresh_snapshot(releasedPosition) }
   :: d_step { commit_attempt() }
   :: d_step { abandon_attempt() }
   :: d_step { finish_without_writes() }

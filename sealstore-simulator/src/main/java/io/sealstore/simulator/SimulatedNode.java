@@ -77,11 +77,16 @@ public final class SimulatedNode {
 
   /** Returns the counter {@code name} of the running incarnation, or 0. */
   public long getCounter(String name) {
+    return getMetric(name + "_total");
+  }
+
+  /** Returns the sample {@code name} of the running incarnation, or 0. */
+  public long getMetric(String name) {
     if (context == null) {
       return 0;
     }
     return context.environment().getMetrics().collectSamples().stream()
-        .filter(sample -> sample.name().equals(name + "_total"))
+        .filter(sample -> sample.name().equals(name))
         .findFirst()
         .map(Metrics.Sample::value)
         .orElse(0L);

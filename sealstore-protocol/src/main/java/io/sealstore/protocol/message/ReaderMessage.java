@@ -11,21 +11,24 @@ import java.util.List;
 
 /**
  * Between a gateway and a reader. The gateway has run any read barrier, so no selector is {@code
- * FRESH}. The reader answers a request with the {@link ClientMessage} reply or refusal. Wire ids 40
+ * FRESH}. The reader answers a request with the {@link ClientMessage} reply or refusal, and shares
+ * its time equally among the client connections, which {@code sessionId} distinguishes. Wire ids 40
  * to 69.
  */
 public sealed interface ReaderMessage extends Message {
-  /** Reads keys that all belong to the reader's shard. */
+  /** Reads keys of the reader's shard. If {@code isVersionOnly}, every value is empty. */
   @WireId(40)
-  record ShardRead(ReadRequest request) implements ReaderMessage {}
+  record ShardRead(long sessionId, boolean isVersionOnly, ReadRequest request)
+      implements ReaderMessage {}
 
   /** Scans a partition of the reader's shard. */
   @WireId(41)
-  record ShardScan(ScanRequest request) implements ReaderMessage {}
+  record ShardScan(long sessionId, ScanRequest request) implements ReaderMessage {}
 
   /** Validates reads of any shard once the reader has applied {@code barrierSnapshot}. */
   @WireId(42)
-  record ShardValidate(long barrierSnapshot, ValidateRequest request) implements ReaderMessage {}
+  record ShardValidate(long sessionId, long barrierSnapshot, ValidateRequest request)
+      implements ReaderMessage {}
 
   /**
    * Sent periodically, and answered with {@link ReaderProgress}. Starts or stops {@link Verdicts}
@@ -48,7 +51,7 @@ public sealed interface ReaderMessage extends Message {
 
   /** Scans a table in the reader's shard. */
   @WireId(46)
-  record ShardTableScan(TableScanRequest request) implements ReaderMessage {}
+  record ShardTableScan(long sessionId, TableScanRequest request) implements ReaderMessage {}
 
   /** Between readers: no majority confirmed {@code digests}, so a reader that has them reloads. */
   @WireId(47)
@@ -60,5 +63,14 @@ public sealed interface ReaderMessage extends Message {
    */
   @WireId(50)
   record VerdictRequest(long requestId, long fromOffset, long lastOffset)
+      implements ReaderMessage {}
+
+  /**
+   * Checks, once the reader has applied {@code targetSnapshot}, that no record of {@code buckets}
+   * among the reads has changed since their snapshot. The answer is a {@code ValidateReply}.
+   */
+  @WireId(51)
+  record ShardRefresh(
+      long sessionId, BucketRange buckets, long targetSnapshot, ValidateRequest request)
       implements ReaderMessage {}
 }

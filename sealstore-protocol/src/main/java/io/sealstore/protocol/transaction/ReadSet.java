@@ -20,6 +20,11 @@ public record ReadSet(long[] keyHashes, List<RangeRead> ranges) {
     return sizeBytes;
   }
 
+  /** Returns the number of keys and ranges. */
+  public int getCount() {
+    return keyHashes.length + ranges.size();
+  }
+
   public boolean isEmpty() {
     return keyHashes.length == 0 && ranges.isEmpty();
   }

@@ -10,7 +10,7 @@ import java.util.List;
  *
  * @param originPosition a released position that the client knew before it first sent the record.
  *     It is the same in every copy, so every copy lies above it (rule 9). It equals {@code
- *     snapshot} unless a gateway chose the snapshot to check conditions.
+ *     snapshot} unless a gateway chose the snapshot to check conditions, or refreshed it.
  */
 public record TransactionRecord(
     TransactionId id,
@@ -33,6 +33,11 @@ public record TransactionRecord(
   public static TransactionRecord ofCancellation(TransactionId id, long originPosition) {
     return new TransactionRecord(
         id, originPosition, originPosition, ReadSet.EMPTY, List.of(), List.of());
+  }
+
+  /** Returns this record with another snapshot and the same origin position. */
+  public TransactionRecord withSnapshot(long newSnapshot) {
+    return new TransactionRecord(id, originPosition, newSnapshot, reads, mutations, counterUpdates);
   }
 
   public int getWriteCount() {

@@ -22,8 +22,10 @@ import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /** Checks each value, verdict and digest that a reader or a gateway sends against the true log. */
 public final class ReplyOracle {
@@ -32,6 +34,7 @@ public final class ReplyOracle {
   private final LogOracle log;
   private final VerdictOracle verdicts;
   private final Map<Long, ReadRequest> reads = new HashMap<>();
+  private final Set<Long> versionReadIds = new HashSet<>();
   private final Map<Long, Long> barrierOffsets = new HashMap<>();
   private final Map<Long, TransactionId> commits = new HashMap<>();
   private final Map<ShardOffset, Long> recordDigests = new HashMap<>();
@@ -44,7 +47,12 @@ public final class ReplyOracle {
   public void observeMessage(Message message) {
     switch (message) {
       case ReadRequest request -> observeRead(request);
-      case ShardRead read -> reads.put(read.request().requestId(), read.request());
+      case ShardRead read -> {
+        reads.put(read.request().requestId(), read.request());
+        if (read.isVersionOnly()) {
+          versionReadIds.add(read.request().requestId());
+        }
+      }
       case ReadReply reply -> checkValues(reply);
       case CommitRequest request -> {
         commits.put(request.requestId(), request.transaction().id());
@@ -87,7 +95,9 @@ public final class ReplyOracle {
       SAME_PREFIX.check(
           actual.isOmitted()
               || (actual.version() == expected.version()
-                  && Arrays.equals(actual.value(), expected.value())),
+                  && Arrays.equals(
+                      actual.value(),
+                      versionReadIds.contains(reply.requestId()) ? new byte[0] : expected.value())),
           "%s got %s, but the log has %s",
           request,
           reply,

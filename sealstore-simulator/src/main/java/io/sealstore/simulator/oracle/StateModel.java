@@ -2,9 +2,11 @@ package io.sealstore.simulator.oracle;
 
 import io.sealstore.Key;
 import io.sealstore.protocol.transaction.RangeRead;
+import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -66,15 +68,32 @@ public final class StateModel {
     writeValue(counterKey, bytes, position);
   }
 
+  /** Returns whether every record of {@code reads} has the same version at both positions. */
+  boolean hasSameVersions(ReadSet reads, long firstPosition, long secondPosition) {
+    for (Key key : keys) {
+      boolean isRead =
+          Arrays.stream(reads.keyHashes()).anyMatch(hash -> hash == key.getHash())
+              || reads.ranges().stream().anyMatch(read -> containsKey(read, key));
+      if (isRead
+          && getValue(key, firstPosition).version() != getValue(key, secondPosition).version()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean containsKey(RangeRead read, Key key) {
+    return key.getPartitionHash() == read.partitionHash()
+        && read.range().contains(key.getEncoded(), key.getSortKeyOffset(), key.getSortKeySize());
+  }
+
   boolean isWrittenAfter(long keyHash, long snapshot) {
     return lastWritesByKeyHash.getOrDefault(keyHash, 0L) > snapshot;
   }
 
   boolean isWrittenAfter(RangeRead read, long snapshot) {
     for (Key key : keys) {
-      if (key.getPartitionHash() == read.partitionHash()
-          && read.range().contains(key.getEncoded(), key.getSortKeyOffset(), key.getSortKeySize())
-          && isWrittenAfter(key.getHash(), snapshot)) {
+      if (containsKey(read, key) && isWrittenAfter(key.getHash(), snapshot)) {
         return true;
       }
     }

@@ -187,6 +187,13 @@ public final class VerdictOracle {
             request == null ? record.getId() : request);
     if (request != null && outcome.verdict() == Verdict.COMMITTED) {
       EXACTLY_ONCE.check(outcome.position() == position, "%s is not at %s", outcome, position);
+      TransactionRecord sent = request.transaction();
+      SERIALIZABILITY.check(
+          sent.snapshot() == record.getSnapshot()
+              || model.hasSameVersions(sent.reads(), sent.snapshot(), record.getSnapshot()),
+          "the reads of %s changed before its refreshed snapshot=%s",
+          request,
+          new Position(record.getSnapshot()));
       applyCommit(request, position);
     }
   }

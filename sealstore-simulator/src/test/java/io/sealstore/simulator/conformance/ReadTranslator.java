@@ -62,6 +62,9 @@ final class ReadTranslator {
         driver.addExpectation("phase == VALIDATING");
       }
       case ValidateReply reply -> {
+        if (reply.outcome().verdict() == Verdict.COMMITTED) {
+          refreshSnapshot(reply.snapshot()); // The client cannot tell whether the gateway did.
+        }
         log.advanceReader(0, reply.snapshot());
         driver.addAction("validate_reads", 0);
         isValidated = expectEnd(reply.outcome().verdict());
@@ -106,9 +109,18 @@ final class ReadTranslator {
     if (record.getClientId() == ClientScript.OTHER_CLIENT_ID) {
       log.releaseRecord(record);
     } else {
+      if (record.getSnapshot() > record.getOriginPosition()) {
+        refreshSnapshot(record.getSnapshot());
+      }
       expectAttempt(record.getSnapshot(), log.translateReads(record));
       driver.addAction("commit_attempt");
     }
+  }
+
+  private void refreshSnapshot(long snapshot) {
+    log.advanceReader(0, snapshot);
+    log.advanceReader(1, snapshot);
+    driver.addAction("refresh_snapshot", records.translatePosition(snapshot));
   }
 
   private void expectAttempt(long snapshot, int readKeys) {

@@ -16,12 +16,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * input      = u8 version, conflict section, submission*
- * submission = u8 isResubmission, u8 priority, i32 conflictCount, i64 firstSnapshot,
- *              i32 attemptMicros
+ * submission = u8 (isRefreshed << 1 | isResubmission), u8 priority, i32 conflictCount,
+ *              i64 firstSnapshot, i32 attemptMicros
  * output     = nothing if every record passed, otherwise Refusals
  * </pre>
  */
 public final class FilterFormat {
+  private static final int IS_RESUBMISSION = 1;
+  private static final int IS_REFRESHED = 2;
   private static final int PRIORITY_OFFSET = 1;
   private static final int CONFLICT_COUNT_OFFSET = 2;
   private static final int FIRST_SNAPSHOT_OFFSET = 6;
@@ -50,7 +52,10 @@ public final class FilterFormat {
     output.put(EntryKind.FORMAT_VERSION).put(section);
     for (Submission submission : submissions) {
       output
-          .put((byte) (submission.isResubmission() ? 1 : 0))
+          .put(
+              (byte)
+                  ((submission.isResubmission() ? IS_RESUBMISSION : 0)
+                      | (submission.isRefreshed() ? IS_REFRESHED : 0)))
           .put((byte) submission.priority().ordinal())
           .putInt(submission.contention().conflictCount())
           .putLong(submission.contention().firstSnapshot())
@@ -95,7 +100,11 @@ public final class FilterFormat {
   }
 
   public boolean isResubmission(int recordIndex) {
-    return section.getBytes()[getSubmissionOffset(recordIndex)] != 0;
+    return (section.getBytes()[getSubmissionOffset(recordIndex)] & IS_RESUBMISSION) != 0;
+  }
+
+  public boolean isRefreshed(int recordIndex) {
+    return (section.getBytes()[getSubmissionOffset(recordIndex)] & IS_REFRESHED) != 0;
   }
 
   /** Returns the record's priority as a number that is higher for a higher priority. */

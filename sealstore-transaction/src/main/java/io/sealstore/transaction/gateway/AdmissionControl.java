@@ -36,6 +36,7 @@ final class AdmissionControl {
   private final Counter shedCount;
   private final LatencySampler readLatency;
   private final LatencySampler commitLatency;
+  private long lastSessionId;
   private long inFlightBytes;
   private int inFlightCount;
   private int activeSessionCount;
@@ -107,7 +108,7 @@ final class AdmissionControl {
   }
 
   ClientSession getSession(Peer client) {
-    return sessions.computeIfAbsent(client, ClientSession::new);
+    return sessions.computeIfAbsent(client, _ -> new ClientSession(++lastSessionId, client));
   }
 
   /**

@@ -21,6 +21,7 @@ final class ClientSession {
 
   private record WaitingRead(ClientCall call, Runnable read) {}
 
+  final long id;
   final Peer client;
   long inFlightBytes;
   int inFlightCount;
@@ -32,7 +33,8 @@ final class ClientSession {
   private boolean isStartingReads;
   private boolean isClosed;
 
-  ClientSession(Peer client) {
+  ClientSession(long id, Peer client) {
+    this.id = id;
     this.client = client;
   }
 

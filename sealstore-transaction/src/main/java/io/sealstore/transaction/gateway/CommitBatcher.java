@@ -14,6 +14,7 @@ import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.format.BatchEntry;
 import io.sealstore.transaction.format.FilterFormat;
 import io.sealstore.transaction.format.Submission;
@@ -37,6 +38,7 @@ final class CommitBatcher {
   private final Environment environment;
   private final GatewaySettings settings;
   private final ReaderPool readers;
+  private final SnapshotRefresher refresher;
   private final DiskPressureTracker diskPressure;
   private final LogAppender appender;
   private final Pacer pacer;
@@ -52,10 +54,12 @@ final class CommitBatcher {
       NodeContext context,
       GatewaySettings settings,
       ReaderPool readers,
+      SnapshotRefresher refresher,
       DiskPressureTracker diskPressure) {
     this.environment = context.environment();
     this.settings = settings;
     this.readers = readers;
+    this.refresher = refresher;
     this.diskPressure = diskPressure;
     this.appender = new LogAppender(context);
     this.pacer = new Pacer(context, settings.batchIntervalNanos());
@@ -71,14 +75,17 @@ final class CommitBatcher {
 
   /** Appends {@code transaction} on behalf of {@code request}. */
   void addCommit(ClientCall call, CommitRequest request, TransactionRecord transaction) {
+    addSubmission(
+        call,
+        new Submission(
+            transaction, request.isResubmission(), request.priority(), request.contention()));
+  }
+
+  private void addSubmission(ClientCall call, Submission submission) {
     if (unansweredCount++ == 0) {
       lastProgressNanos = environment.getNanoTime();
     }
-    queue.addLast(
-        new Commit(
-            call,
-            new Submission(
-                transaction, request.isResubmission(), request.priority(), request.contention())));
+    queue.addLast(new Commit(call, submission));
     queuedBytes += call.sizeBytes();
   }
 
@@ -194,6 +201,12 @@ final class CommitBatcher {
         Outcome refusal = refusals[index];
         if (refusal == null) {
           passedCommits.add(commit);
+        } else if (refusal.verdict() == Verdict.SNAPSHOT_TOO_OLD) {
+          unansweredCount--;
+          refresher.refreshSnapshot(
+              commit.call(),
+              commit.submission(),
+              refreshed -> addSubmission(commit.call(), refreshed));
         } else {
           filteredCount.increment();
           answerCommit(commit, refusal, false);

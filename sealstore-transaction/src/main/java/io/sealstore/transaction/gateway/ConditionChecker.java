@@ -42,7 +42,8 @@ final class ConditionChecker {
 
   private void readVersions(Check check, SnapshotSelector selector, List<Condition> conditions) {
     router.routeRead(
-        check.request().priority(),
+        new ReadRouter.ReadOptions(
+            check.call().session().id, check.request().priority(), /* isVersionOnly= */ true),
         selector,
         conditions.stream().map(Condition::key).toList(),
         reply -> compareVersions(check, conditions, reply));

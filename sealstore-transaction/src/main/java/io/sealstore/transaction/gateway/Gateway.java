@@ -59,7 +59,9 @@ public final class Gateway {
     var calls = new ReaderCalls(environment, readers);
     this.router = new ReadRouter(readers, calls, barrier, environment);
     this.feed = new ChangeFeedService(context, readers, calls, barrier);
-    this.batcher = new CommitBatcher(context, settings, readers, diskPressure);
+    this.batcher =
+        new CommitBatcher(
+            context, settings, readers, new SnapshotRefresher(readers, router), diskPressure);
     this.gatewayHealth = new GatewayHealth(context, readers, this::getStallNanos);
     this.admission =
         new AdmissionControl(
@@ -104,12 +106,13 @@ public final class Gateway {
     ClientCall call =
         admitRead(client, request.requestId(), request.priority(), request.selector(), sizeBytes);
     if (call != null) {
+      var options =
+          new ReadRouter.ReadOptions(
+              call.session().id, request.priority(), /* isVersionOnly= */ false);
       call.session()
           .startRead(
               call,
-              () ->
-                  router.routeRead(
-                      request.priority(), request.selector(), request.keys(), call::sendReply));
+              () -> router.routeRead(options, request.selector(), request.keys(), call::sendReply));
     }
   }
 
@@ -121,7 +124,8 @@ public final class Gateway {
     ClientCall call =
         admitRead(client, request.requestId(), request.priority(), request.selector(), sizeBytes);
     if (call != null) {
-      call.session().startRead(call, () -> router.routeScan(request, call::sendReply));
+      call.session()
+          .startRead(call, () -> router.routeScan(call.session().id, request, call::sendReply));
     }
   }
 
@@ -130,7 +134,9 @@ public final class Gateway {
     ClientCall call =
         admitRead(client, request.requestId(), request.priority(), request.selector(), sizeBytes);
     if (call != null) {
-      call.session().startRead(call, () -> router.routeTableScan(request, call::sendReply));
+      call.session()
+          .startRead(
+              call, () -> router.routeTableScan(call.session().id, request, call::sendReply));
     }
   }
 
@@ -159,7 +165,7 @@ public final class Gateway {
             true,
             request.reads().getSizeBytes());
     if (call != null) {
-      router.routeValidation(request, call::sendReply);
+      router.routeValidation(call.session().id, request, call::sendReply);
     }
   }
 

@@ -10,8 +10,10 @@ import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.ScanRequest;
 import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
+import io.sealstore.protocol.message.ClientMessage.ValidateReply;
 import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.message.ReaderMessage.ShardRead;
+import io.sealstore.protocol.message.ReaderMessage.ShardRefresh;
 import io.sealstore.protocol.message.ReaderMessage.ShardScan;
 import io.sealstore.protocol.message.ReaderMessage.ShardTableScan;
 import io.sealstore.protocol.message.ReaderMessage.ShardValidate;
@@ -19,11 +21,18 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
+import io.sealstore.protocol.transaction.Verdict;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** Runs the read barrier that a request needs, then sends it to the readers of its shards. */
 final class ReadRouter {
+  /** Who reads keys, and whether the values are needed. */
+  record ReadOptions(long sessionId, Priority priority, boolean isVersionOnly) {}
+
+  /** A validation is one step of its reader, so a larger one runs as a refresh, in pages. */
+  private static final int MAX_VALIDATED_READ_COUNT = 2048;
+
   private final ReaderPool readers;
   private final ReaderCalls calls;
   private final ReadBarrier barrier;
@@ -38,7 +47,7 @@ final class ReadRouter {
 
   /** Passes a {@link ReadReply} or a {@link Refusal} to {@code onReply}. */
   void routeRead(
-      Priority priority,
+      ReadOptions options,
       SnapshotSelector selector,
       List<Key> keys,
       Consumer<ClientMessage> onReply) {
@@ -47,14 +56,14 @@ final class ReadRouter {
         resolved -> {
           int shard = findCommonShard(keys);
           if (shard >= 0) {
-            readShard(shard, priority, resolved, keys, onReply);
+            readShard(shard, options, resolved, keys, onReply);
           } else {
-            routeMultiShardRead(priority, resolved, keys, onReply);
+            routeMultiShardRead(options, resolved, keys, onReply);
           }
         });
   }
 
-  void routeScan(ScanRequest scan, Consumer<ClientMessage> onReply) {
+  void routeScan(long sessionId, ScanRequest scan, Consumer<ClientMessage> onReply) {
     resolveSelector(
         scan.selector(),
         selector -> {
@@ -68,11 +77,12 @@ final class ReadRouter {
                   scan.range(),
                   scan.limit(),
                   scan.isReverse());
-          calls.startCall(getShard(scan.partition()), id, new ShardScan(request), onReply);
+          calls.startCall(
+              getShard(scan.partition()), id, new ShardScan(sessionId, request), onReply);
         });
   }
 
-  void routeTableScan(TableScanRequest scan, Consumer<ClientMessage> onReply) {
+  void routeTableScan(long sessionId, TableScanRequest scan, Consumer<ClientMessage> onReply) {
 
     resolveSelector(
         scan.selector(),
@@ -88,19 +98,68 @@ final class ReadRouter {
                   scan.shardCount(),
                   scan.resumeToken());
           calls.startCall(
-              readers.getShard(scan.getNextBucket()), id, new ShardTableScan(request), onReply);
+              readers.getShard(scan.getNextBucket()),
+              id,
+              new ShardTableScan(sessionId, request),
+              onReply);
         });
   }
 
-  /** Every reader replays every conflict section, so any shard can validate any reads. */
-  void routeValidation(ValidateRequest validation, Consumer<ClientMessage> onReply) {
+  /**
+   * Every reader replays every conflict section, so any shard can validate reads that are recent
+   * enough. Others are refreshed.
+   */
+  void routeValidation(
+      long sessionId, ValidateRequest validation, Consumer<ClientMessage> onReply) {
     barrier.requestBarrier(offset -> {
+      long barrierSnapshot = Position.getSnapshotAt(offset);
+      if (validation.reads().getCount() > MAX_VALIDATED_READ_COUNT) {
+        routeRefresh(sessionId, barrierSnapshot, validation, onReply);
+        return;
+      }
       long id = environment.createRequestId();
-      var request =
-          new ValidateRequest(id, validation.priority(), validation.snapshot(), validation.reads());
-      var message = new ShardValidate(Position.getSnapshotAt(offset), request);
-      calls.startCall(readers.chooseAnyShard(), id, message, onReply);
+      calls.startCall(
+          readers.chooseAnyShard(),
+          id,
+          new ShardValidate(sessionId, barrierSnapshot, copyValidation(id, validation)),
+          reply -> {
+            if (reply instanceof ValidateReply validated
+                && validated.outcome().verdict() == Verdict.SNAPSHOT_TOO_OLD) {
+              routeRefresh(
+                  sessionId,
+                  validated.snapshot(),
+                  validation,
+                  refreshed -> onReply.accept(refreshed instanceof Refusal ? reply : refreshed));
+            } else {
+              onReply.accept(reply);
+            }
+          });
     });
+  }
+
+  /**
+   * Asks every shard whether the reads are unchanged through the released {@code targetSnapshot}.
+   * Passes a {@link Refusal} or a {@link ValidateReply} to {@code onReply}.
+   */
+  void routeRefresh(
+      long sessionId,
+      long targetSnapshot,
+      ValidateRequest validation,
+      Consumer<ClientMessage> onReply) {
+    int shardCount = readers.getShard(BucketRange.BUCKET_COUNT - 1) + 1;
+    var replies = new RefreshReplies(shardCount, targetSnapshot, onReply);
+    for (int shard = 0; shard < shardCount; shard++) {
+      long id = environment.createRequestId();
+      var message =
+          new ShardRefresh(
+              sessionId, readers.getBuckets(shard), targetSnapshot, copyValidation(id, validation));
+      calls.startCall(shard, id, message, replies::addReply);
+    }
+  }
+
+  private static ValidateRequest copyValidation(long requestId, ValidateRequest validation) {
+    return new ValidateRequest(
+        requestId, validation.priority(), validation.snapshot(), validation.reads());
   }
 
   /** Replaces {@link Mode#FRESH} by the position that a read barrier returns. */
@@ -117,7 +176,7 @@ final class ReadRouter {
 
   /** All shards must read one snapshot (rule 8), so the gateway fixes it before it splits. */
   private void routeMultiShardRead(
-      Priority priority,
+      ReadOptions options,
       SnapshotSelector selector,
       List<Key> keys,
       Consumer<ClientMessage> onReply) {
@@ -128,18 +187,18 @@ final class ReadRouter {
                 readers.getNewestSnapshot(),
                 Position.getSnapshotAt(Position.getOffset(selector.position())));
     if (selector.mode() == Mode.EXACT || selector.preferredPosition() <= snapshot) {
-      splitRead(priority, snapshot, keys, onReply);
+      splitRead(options, snapshot, keys, onReply);
       return;
     }
     // The preferred position may never be released. A reader waits for it for a bounded time.
     readShard(
         readers.chooseAnyShard(),
-        priority,
+        options,
         selector,
         List.of(),
         reply -> {
           if (reply instanceof ReadReply read) {
-            splitRead(priority, read.snapshot(), keys, onReply);
+            splitRead(options, read.snapshot(), keys, onReply);
           } else {
             onReply.accept(reply);
           }
@@ -147,22 +206,28 @@ final class ReadRouter {
   }
 
   private void splitRead(
-      Priority priority, long snapshot, List<Key> keys, Consumer<ClientMessage> onReply) {
+      ReadOptions options, long snapshot, List<Key> keys, Consumer<ClientMessage> onReply) {
     var selector = SnapshotSelector.ofExact(snapshot);
     new MultiShardRead(keys, this::getShard, onReply)
         .startReads(
-            (shard, shardKeys, onPart) -> readShard(shard, priority, selector, shardKeys, onPart));
+            (shard, shardKeys, onPart) -> readShard(shard, options, selector, shardKeys, onPart));
   }
 
   private void readShard(
       int shard,
-      Priority priority,
+      ReadOptions options,
       SnapshotSelector selector,
       List<Key> keys,
       Consumer<ClientMessage> onReply) {
     long id = environment.createRequestId();
     calls.startCall(
-        shard, id, new ShardRead(new ReadRequest(id, priority, selector, keys)), onReply);
+        shard,
+        id,
+        new ShardRead(
+            options.sessionId(),
+            options.isVersionOnly(),
+            new ReadRequest(id, options.priority(), selector, keys)),
+        onReply);
   }
 
   /** Returns the shard of all {@code keys}, or -1 if they span several. */

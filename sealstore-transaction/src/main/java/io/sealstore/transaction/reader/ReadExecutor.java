@@ -1,8 +1,11 @@
 package io.sealstore.transaction.reader;
 
+import static io.sealstore.transaction.store.ReadCost.PAGE_STEP_COUNT;
+import static io.sealstore.transaction.store.ReadCost.ROW_STEP_COUNT;
 import static io.sealstore.transaction.store.RecordStore.ROW_OVERHEAD_BYTES;
 
 import io.sealstore.Key;
+import io.sealstore.Limits;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
@@ -16,20 +19,39 @@ import io.sealstore.protocol.message.ClientMessage.ValidateReply;
 import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
+import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.TableRow;
 import io.sealstore.protocol.transaction.VersionedValue;
+import io.sealstore.transaction.store.ReadCost;
+import io.sealstore.transaction.store.ReadSetCheck;
 import io.sealstore.transaction.store.RecordCursor;
 import io.sealstore.transaction.store.RecordStore;
 import io.sealstore.transaction.store.RecordVisitor;
 import io.sealstore.transaction.store.ScanResult;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Computes the reply, bounded in size, to a request at a readable snapshot. */
+/** Computes the reply, bounded in size and in steps, to a request at a readable snapshot. */
 final class ReadExecutor {
-  /** Bounds the pause that one page of a table scan causes to about a millisecond. */
-  private static final int MAX_TABLE_VISIT_COUNT = 4096;
+  /** Enough for the CPU's outstanding misses, and few enough to stay in its first-level cache. */
+  static final int PREFETCH_KEY_COUNT = 64;
+
+  /** A request within both limits takes a few times as long as its own decoding. */
+  private static final int CHEAP_STEP_COUNT = 2 * PREFETCH_KEY_COUNT * ROW_STEP_COUNT;
+
+  private static final int CHEAP_REPLY_BYTES = 16 << 10;
+
+  /** What a reader copies, encodes and sends in the time of one step. */
+  private static final int BYTES_PER_STEP = 64;
+
+  /** A message, with the search for the start of its range. */
+  private static final int REQUEST_STEP_COUNT = 32;
+
+  private static final int MAX_TABLE_VISIT_COUNT = PAGE_STEP_COUNT / (1 + ROW_STEP_COUNT);
 
   private final Shard shard;
   private final int maxReplyBytes;
@@ -50,38 +72,103 @@ final class ReadExecutor {
     this.validationCounter = metrics.getCounter("reader_validations", "Read sets validated");
   }
 
-  ClientMessage executeRequest(ShardState state, ClientMessage request, long snapshot) {
-    return switch (request) {
-      case ReadRequest read -> readKeys(state.getStore(), read, snapshot);
-      case ScanRequest scan -> scanPartition(state.getStore(), scan, snapshot);
-      case TableScanRequest scan -> scanTable(state.getStore(), scan, snapshot);
-      case ValidateRequest validate -> {
-        validationCounter.increment();
-        yield new ValidateReply(
-            validate.requestId(),
-            snapshot,
-            state.getReplayer().validateReads(validate.snapshot(), validate.reads()));
-      }
-      default -> throw new IllegalArgumentException("request=" + request + " is not a read");
+  /** Returns the keys that are worth prefetching for {@link #tryCheapRequest}. */
+  static List<Key> getCheapKeys(ReadQuery query) {
+    return query.request() instanceof ReadRequest read && read.keys().size() <= PREFETCH_KEY_COUNT
+        ? read.keys()
+        : List.of();
+  }
+
+  /** Returns null, after few steps, unless {@code query} is about as cheap as a point read. */
+  @Nullable ClientMessage tryCheapRequest(ShardState state, ReadQuery query, long snapshot) {
+    if (query.request() instanceof ReadRequest read && read.keys().size() <= PREFETCH_KEY_COUNT) {
+      return tryCheapRead(state.getStore(), query, read, snapshot);
+    }
+    return query.request() instanceof ValidateRequest validate
+            && query.refresh() == null
+            && validate.reads().ranges().isEmpty()
+            && validate.reads().keyHashes().length <= PREFETCH_KEY_COUNT
+        ? validateReads(state, validate)
+        : null;
+  }
+
+  /** Runs {@code query} for at most a page. Returns null if it needs a further call. */
+  @Nullable ClientMessage executeRequest(ShardState state, ReadQuery query, long snapshot) {
+    RecordStore store = state.getStore();
+    store.getReadCost().addSteps(REQUEST_STEP_COUNT);
+    ReadSetCheck refresh = query.refresh();
+    if (refresh != null) {
+      Outcome outcome = refresh.checkNextPage(store);
+      return outcome == null
+          ? null
+          : new ValidateReply(query.request().requestId(), state.getAppliedSnapshot(), outcome);
+    }
+    return switch (query.request()) {
+      case ReadRequest read -> readKeys(store, query, read, snapshot);
+      case ScanRequest scan -> scanPartition(store, scan, snapshot);
+      case TableScanRequest scan -> scanTable(store, scan, snapshot);
+      case ValidateRequest validate -> validateReads(state, validate);
+      default -> throw new IllegalArgumentException("query=" + query + " is not a read");
     };
   }
 
-  private ReadReply readKeys(RecordStore store, ReadRequest request, long snapshot) {
+  private ValidateReply validateReads(ShardState state, ValidateRequest request) {
+    validationCounter.increment();
+    ReadSet reads = request.reads();
+    Outcome outcome = state.getReplayer().validateReads(request.snapshot(), reads);
+    long stepCount = (long) ROW_STEP_COUNT * reads.getCount();
+    state.getStore().getReadCost().addSteps(stepCount + state.getReplayer().getRangeStepCount());
+    return new ValidateReply(request.requestId(), state.getAppliedSnapshot(), outcome);
+  }
+
+  private @Nullable ReadReply tryCheapRead(
+      RecordStore store, ReadQuery query, ReadRequest request, long snapshot) {
     List<Key> keys = request.keys();
     List<VersionedValue> values = new ArrayList<>(keys.size());
-    long replyBytes = 0;
+    long endStepCount = store.getReadCost().getStepCount() + CHEAP_STEP_COUNT;
+    int remainingBytes = Math.min(CHEAP_REPLY_BYTES, maxReplyBytes);
     for (int index = 0; index < keys.size(); index++) {
-      if (replyBytes < maxReplyBytes) {
-        VersionedValue value = store.getValue(keys.get(index), snapshot);
-        replyBytes += value.value().length;
-        values.add(value);
-      } else {
-        omittedCounter.increment();
-        values.add(VersionedValue.OMITTED);
+      VersionedValue value = readKey(store, query, keys.get(index), snapshot, remainingBytes);
+      if (value.isOmitted() || store.getReadCost().getStepCount() > endStepCount) {
+        return null;
       }
+      remainingBytes -= value.value().length;
+      values.add(value);
     }
     keyCounter.add(keys.size());
     return new ReadReply(request.requestId(), snapshot, values);
+  }
+
+  private ReadReply readKeys(
+      RecordStore store, ReadQuery query, ReadRequest request, long snapshot) {
+    List<Key> keys = request.keys();
+    List<VersionedValue> values = new ArrayList<>(keys.size());
+    ReadCost cost = store.getReadCost();
+    long endStepCount = cost.getStepCount() + PAGE_STEP_COUNT;
+    long replyBytes = 0;
+    for (int index = 0;
+        index < keys.size() && replyBytes < maxReplyBytes && cost.getStepCount() < endStepCount;
+        index++) {
+      if (index % PREFETCH_KEY_COUNT == 0) {
+        store.prefetchRecords(
+            keys.subList(index, Math.min(keys.size(), index + PREFETCH_KEY_COUNT)));
+      }
+      values.add(readKey(store, query, keys.get(index), snapshot, Limits.MAX_VALUE_BYTES));
+      replyBytes += values.getLast().value().length;
+    }
+    int omittedCount = keys.size() - values.size();
+    values.addAll(Collections.nCopies(omittedCount, VersionedValue.OMITTED));
+    omittedCounter.add(omittedCount);
+    keyCounter.add(keys.size());
+    cost.addSteps(omittedCount + replyBytes / BYTES_PER_STEP);
+    return new ReadReply(request.requestId(), snapshot, values);
+  }
+
+  private static VersionedValue readKey(
+      RecordStore store, ReadQuery query, Key key, long snapshot, int maxBytes) {
+    return query.isVersionOnly()
+        ? store.getVersion(key, snapshot)
+        : store.getValue(key, snapshot, maxBytes);
   }
 
   private ScanReply scanPartition(RecordStore store, ScanRequest request, long snapshot) {
@@ -94,6 +181,7 @@ final class ReadExecutor {
             request.limit(),
             maxReplyBytes);
     rowCounter.add(result.rows().size());
+    store.getReadCost().addSteps(result.sizeBytes() / BYTES_PER_STEP);
     return new ScanReply(
         request.requestId(), snapshot, result.rows(), result.hasMore(), result.lastSortKey());
   }
@@ -115,6 +203,8 @@ final class ReadExecutor {
     var page = new TablePage();
     cursor.visitRecords(MAX_TABLE_VISIT_COUNT, page);
     rowCounter.add(page.rows.size());
+    // The cursor also passes the records of other tables, so every page counts as a full one.
+    store.getReadCost().addSteps(PAGE_STEP_COUNT + page.sizeBytes / BYTES_PER_STEP);
     byte[] resumeToken = cursor.getResumeToken();
     if (resumeToken.length == 0 && endBucket < requested.to()) {
       resumeToken = RecordCursor.createResumeToken(endBucket); // Another reader continues.

@@ -11,6 +11,7 @@ import io.sealstore.protocol.message.ClientMessage.ScanRequest;
 import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
 import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.message.ReaderMessage.ShardRead;
+import io.sealstore.protocol.message.ReaderMessage.ShardRefresh;
 import io.sealstore.protocol.message.ReaderMessage.ShardScan;
 import io.sealstore.protocol.message.ReaderMessage.ShardTableScan;
 import io.sealstore.protocol.message.ReaderMessage.ShardValidate;
@@ -18,31 +19,35 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.transaction.RangeRead;
+import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
 import io.sealstore.protocol.transaction.SortKeyRange;
 import io.sealstore.transaction.reader.RequestQueue.Waiter;
+import io.sealstore.transaction.store.ReadSetCheck;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 
-/** Admits reads, holds each until its snapshot is applied, and answers or refuses it. */
+/**
+ * Admits reads, holds each until its snapshot is applied, and answers or refuses it: a cheap one at
+ * once, and any other through the {@link FairScheduler}.
+ */
 final class ReadService {
-  private record Query(ClientMessage request, boolean isExact) {}
 
   /** The heap that a key or a range occupies beyond its bytes. */
   private static final int OBJECT_BYTES = 64;
 
-  /** Enough for the CPU's outstanding misses, and few enough to stay in its first-level cache. */
-  private static final int PREFETCH_KEY_COUNT = 64;
-
   private final Shard shard;
   private final long maxQueuedBytes;
   private final ReadExecutor executor;
-  private final RequestQueue<Query> queue;
+  private final RequestQueue<ReadQuery> queue;
+  private final FairScheduler<Waiter<ReadQuery>> scheduler;
+  private final Counter scheduledCounter;
   private final Map<Reason, Counter> refusalCounters = new EnumMap<>(Reason.class);
   private final List<Key> prefetchedKeys = new ArrayList<>();
 
@@ -52,48 +57,64 @@ final class ReadService {
     this.maxQueuedBytes = settings.maxQueuedBytes();
     this.executor = executor;
     this.queue = new RequestQueue<>(environment, maxQueuedBytes, this::handleTimeout);
+    this.scheduler = new FairScheduler<>(environment, maxQueuedBytes, this::refuseExpensiveRequest);
+    this.scheduledCounter =
+        environment
+            .getMetrics()
+            .getCounter(
+                "reader_scheduled_requests",
+                "Scans and large reads, which client connections get equal time for");
     for (Reason reason : Reason.values()) {
       String name = "reader_refusals_" + reason.name().toLowerCase(Locale.ROOT);
       refusalCounters.put(
           reason, environment.getMetrics().getCounter(name, "Requests refused as " + reason));
     }
-    environment.addMessageHandler(
-        ShardRead.class, (peer, read) -> handleRead(peer, read.request()));
-    environment.addMessageHandler(
-        ShardScan.class, (peer, scan) -> handleScan(peer, scan.request()));
-    environment.addMessageHandler(
-        ShardTableScan.class, (peer, scan) -> handleTableScan(peer, scan.request()));
+    environment.addMessageHandler(ShardRead.class, this::handleRead);
+    environment.addMessageHandler(ShardScan.class, this::handleScan);
+    environment.addMessageHandler(ShardTableScan.class, this::handleTableScan);
     environment.addMessageHandler(ShardValidate.class, this::handleValidate);
+    environment.addMessageHandler(ShardRefresh.class, this::handleRefresh);
   }
 
   /** Answers the requests whose position {@code state} has applied. */
   void answerRequests(ShardState state) {
-    List<Waiter<Query>> waiters = queue.removeReady(state.getAppliedSnapshot());
-    boolean isFenced = !waiters.isEmpty() && state.getReplayer().isFenced();
+    List<Waiter<ReadQuery>> waiters = queue.removeReady(state.getAppliedSnapshot());
+    if (waiters.isEmpty() && scheduler.isEmpty()) {
+      return;
+    }
+    boolean isFenced = state.getReplayer().isFenced();
     int prefetchedEnd = 0;
     for (int index = 0; index < waiters.size(); index++) {
       if (index == prefetchedEnd) {
         prefetchedEnd = prefetchRecords(state, waiters, index);
       }
-      Waiter<Query> waiter = waiters.get(index);
-      if (isFenced && !isSnapshotSelection(waiter.request.request())) {
-        refuseRequest(
-            waiter.peer, waiter.request.request(), Reason.INVALID_REQUEST, Refusal.RESTORE_DETAIL);
-      } else {
-        answerRequest(state, waiter);
+      Waiter<ReadQuery> waiter = waiters.get(index);
+      if (!tryAnswerRequest(state, waiter, isFenced, /* isScheduled= */ false)) {
+        scheduleRequest(waiter);
       }
+    }
+    if (!scheduler.isEmpty()) {
+      scheduler.runRequests(
+          state.getStore().getReadCost(),
+          waiter -> tryAnswerRequest(state, waiter, isFenced, /* isScheduled= */ true));
     }
   }
 
   /** Refuses all requests, so that their gateways turn to another reader at once. */
   void refuseRequests() {
-    for (Waiter<Query> waiter : queue.removeReady(Long.MAX_VALUE)) {
-      refuseRequest(
-          waiter.peer, waiter.request.request(), Reason.UNAVAILABLE, "the reader is catching up");
-    }
+    Consumer<Waiter<ReadQuery>> refuser =
+        waiter ->
+            refuseRequest(
+                waiter.peer,
+                waiter.request.request(),
+                Reason.UNAVAILABLE,
+                "the reader is catching up");
+    queue.removeReady(Long.MAX_VALUE).forEach(refuser);
+    scheduler.removeRequests(refuser);
   }
 
-  private void handleRead(Peer peer, ReadRequest request) {
+  private void handleRead(Peer peer, ShardRead read) {
+    ReadRequest request = read.request();
     long sizeBytes = 0;
     for (int index = 0; index < request.keys().size(); index++) {
       Key key = request.keys().get(index);
@@ -102,35 +123,51 @@ final class ReadService {
       }
       sizeBytes += OBJECT_BYTES + key.getEncoded().length;
     }
-    enqueueRead(peer, request, request.selector(), sizeBytes);
+    enqueueRead(
+        peer, read.sessionId(), request, request.selector(), read.isVersionOnly(), sizeBytes);
   }
 
-  private void handleScan(Peer peer, ScanRequest request) {
+  private void handleScan(Peer peer, ShardScan scan) {
+    ScanRequest request = scan.request();
     if (checkShard(peer, request, request.partition())) {
       long sizeBytes = request.partition().getEncoded().length + getSizeBytes(request.range());
-      enqueueRead(peer, request, request.selector(), sizeBytes);
+      enqueueRead(peer, scan.sessionId(), request, request.selector(), false, sizeBytes);
     }
   }
 
-  private void handleTableScan(Peer peer, TableScanRequest request) {
+  private void handleTableScan(Peer peer, ShardTableScan scan) {
+    TableScanRequest request = scan.request();
     if (checkBucket(peer, request, request.getNextBucket())) {
       long sizeBytes = 2L * request.table().length() + request.resumeToken().length;
-      enqueueRead(peer, request, request.selector(), sizeBytes);
+      enqueueRead(peer, scan.sessionId(), request, request.selector(), false, sizeBytes);
     }
   }
 
   private void handleValidate(Peer peer, ShardValidate validate) {
     ValidateRequest request = validate.request();
-    long sizeBytes = (long) request.reads().keyHashes().length * Long.BYTES;
-    for (RangeRead read : request.reads().ranges()) {
-      sizeBytes += getSizeBytes(read.range());
-    }
     long position = Math.max(validate.barrierSnapshot(), request.snapshot());
-    enqueueWaiter(new Waiter<>(peer, new Query(request, false), position, 0, sizeBytes));
+    var query = new ReadQuery(validate.sessionId(), request, ReadQuery.NEWEST, false, null);
+    enqueueWaiter(new Waiter<>(peer, query, position, 0, getSizeBytes(request.reads())));
+  }
+
+  private void handleRefresh(Peer peer, ShardRefresh refresh) {
+    ValidateRequest request = refresh.request();
+    if (checkBucket(peer, request, refresh.buckets().from())
+        && checkBucket(peer, request, refresh.buckets().to() - 1)) {
+      var check = new ReadSetCheck(request.snapshot(), request.reads());
+      var query = new ReadQuery(refresh.sessionId(), request, request.snapshot(), false, check);
+      enqueueWaiter(
+          new Waiter<>(peer, query, refresh.targetSnapshot(), 0, getSizeBytes(request.reads())));
+    }
   }
 
   private void enqueueRead(
-      Peer peer, ClientMessage request, SnapshotSelector selector, long sizeBytes) {
+      Peer peer,
+      long sessionId,
+      ClientMessage request,
+      SnapshotSelector selector,
+      boolean isVersionOnly,
+      long sizeBytes) {
     long position = selector.position();
     boolean isExact = selector.mode() == Mode.EXACT;
     if (selector.mode() == Mode.FRESH) {
@@ -142,12 +179,13 @@ final class ReadService {
           peer, request, Reason.INVALID_REQUEST, "position=" + position + " is not a snapshot");
     } else {
       long preferredPosition = isExact ? 0 : selector.preferredPosition();
-      enqueueWaiter(
-          new Waiter<>(peer, new Query(request, isExact), position, preferredPosition, sizeBytes));
+      long exactSnapshot = isExact ? position : ReadQuery.NEWEST;
+      var query = new ReadQuery(sessionId, request, exactSnapshot, isVersionOnly, null);
+      enqueueWaiter(new Waiter<>(peer, query, position, preferredPosition, sizeBytes));
     }
   }
 
-  private void enqueueWaiter(Waiter<Query> waiter) {
+  private void enqueueWaiter(Waiter<ReadQuery> waiter) {
     if (!queue.tryAddWaiter(waiter)) {
       refuseRequest(
           waiter.peer,
@@ -158,26 +196,31 @@ final class ReadService {
   }
 
   /** Returns the index after the last request whose keys it prefetched. */
-  private int prefetchRecords(ShardState state, List<Waiter<Query>> waiters, int startIndex) {
+  private int prefetchRecords(ShardState state, List<Waiter<ReadQuery>> waiters, int startIndex) {
     prefetchedKeys.clear();
     int index = startIndex;
-    for (; index < waiters.size() && prefetchedKeys.size() < PREFETCH_KEY_COUNT; index++) {
-      if (waiters.get(index).request.request() instanceof ReadRequest read) {
-        for (int keyIndex = 0; keyIndex < read.keys().size(); keyIndex++) {
-          prefetchedKeys.add(read.keys().get(keyIndex));
-        }
+    for (;
+        index < waiters.size() && prefetchedKeys.size() < ReadExecutor.PREFETCH_KEY_COUNT;
+        index++) {
+      List<Key> keys = ReadExecutor.getCheapKeys(waiters.get(index).request);
+      for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
+        prefetchedKeys.add(keys.get(keyIndex));
       }
     }
     state.getStore().prefetchRecords(prefetchedKeys);
     return index;
   }
 
-  private void answerRequest(ShardState state, Waiter<Query> waiter) {
+  /** Returns false if the request needs the scheduler or, if {@code isScheduled}, another page. */
+  private boolean tryAnswerRequest(
+      ShardState state, Waiter<ReadQuery> waiter, boolean isFenced, boolean isScheduled) {
     Peer peer = waiter.peer;
     ClientMessage request = waiter.request.request();
-    long snapshot = waiter.request.isExact() ? waiter.position : state.getAppliedSnapshot();
+    long snapshot = waiter.request.selectSnapshot(state);
     long horizon = state.getStore().getHorizon();
-    if (peer.getQueuedBytes() >= maxQueuedBytes) {
+    if (isFenced && !isSnapshotSelection(request)) {
+      refuseRequest(peer, request, Reason.INVALID_REQUEST, Refusal.RESTORE_DETAIL);
+    } else if (peer.getQueuedBytes() >= maxQueuedBytes) {
       refuseRequest(
           peer,
           request,
@@ -190,11 +233,35 @@ final class ReadService {
           Reason.SNAPSHOT_TOO_OLD,
           "snapshot=" + new Position(snapshot) + " is below horizon=" + new Position(horizon));
     } else {
-      sendReply(peer, executor.executeRequest(state, request, snapshot));
+      ClientMessage reply =
+          isScheduled
+              ? executor.executeRequest(state, waiter.request, snapshot)
+              : executor.tryCheapRequest(state, waiter.request, snapshot);
+      if (reply == null) {
+        return false;
+      }
+      sendReply(peer, reply);
+    }
+    return true;
+  }
+
+  private void scheduleRequest(Waiter<ReadQuery> waiter) {
+    scheduledCounter.increment();
+    if (!scheduler.tryAddRequest(
+        waiter.peer, waiter.request.sessionId(), waiter, waiter.sizeBytes)) {
+      refuseExpensiveRequest(waiter);
     }
   }
 
-  private void handleTimeout(Waiter<Query> waiter) {
+  private void refuseExpensiveRequest(Waiter<ReadQuery> waiter) {
+    refuseRequest(
+        waiter.peer,
+        waiter.request.request(),
+        Reason.OVERLOADED,
+        "the scans and large reads of this connection exceed its share of the reader");
+  }
+
+  private void handleTimeout(Waiter<ReadQuery> waiter) {
     refuseRequest(
         waiter.peer,
         waiter.request.request(),
@@ -229,6 +296,14 @@ final class ReadService {
       Objects.requireNonNull(refusalCounters.get(refusal.reason())).increment();
     }
     peer.send(reply);
+  }
+
+  private static long getSizeBytes(ReadSet reads) {
+    long sizeBytes = (long) reads.keyHashes().length * Long.BYTES;
+    for (RangeRead read : reads.ranges()) {
+      sizeBytes += getSizeBytes(read.range());
+    }
+    return sizeBytes;
   }
 
   private static long getSizeBytes(SortKeyRange range) {

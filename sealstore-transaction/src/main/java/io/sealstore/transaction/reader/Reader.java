@@ -150,6 +150,10 @@ public final class Reader {
         "reader_applied_offset", "Last applied offset", () -> state.getAppliedOffset());
     metrics.setGauge("reader_lag_offsets", "Released offsets not yet applied", tailer::getLag);
     metrics.setGauge("reader_serving", "1 if the reader answers reads", () -> isServing ? 1 : 0);
+    metrics.setGauge(
+        "reader_read_steps",
+        "Work of all reads since the last restore, in steps of about 50 ns",
+        () -> state.getStore().getReadCost().getStepCount());
     metrics.setGauge("reader_records", "Live records", () -> state.getStore().getRecordCount());
     metrics.setGauge(
         "reader_data_bytes",

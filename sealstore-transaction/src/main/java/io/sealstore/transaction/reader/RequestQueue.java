@@ -19,7 +19,7 @@ final class RequestQueue<R> {
     final Peer peer;
     final R request;
     final long position;
-    private final long sizeBytes;
+    final long sizeBytes;
 
     /** The preferred position until its timeout, and then {@code position}. */
     private long awaitedPosition;

@@ -35,9 +35,11 @@ public final class ConflictFilter implements GrantFilter {
    */
   private final ConflictTable uncertainWrites;
 
+  private final RefreshPolicy refreshPolicy;
   private final Reservations reservations;
   private final HotKeys hotKeys;
   private final Metrics.Counter conflictCounter;
+  private final Metrics.Counter refreshCounter;
   private final Metrics.Counter malformedInputCounter;
 
   /** The most recent hole for each value of {@code offset % HOLE_TABLE_SIZE}. */
@@ -50,8 +52,13 @@ public final class ConflictFilter implements GrantFilter {
 
   public ConflictFilter(Environment environment, ReplayFormat format, HotKeys hotKeys) {
     Metrics metrics = environment.getMetrics();
-    this.writes = new ConflictTable(format, GENERATION_COUNT);
-    this.uncertainWrites = new ConflictTable(format, GENERATION_COUNT);
+    int maxRangeSteps = RefreshPolicy.getMaxRangeSteps(format);
+    this.writes = new ConflictTable(format, GENERATION_COUNT, maxRangeSteps);
+    this.uncertainWrites = new ConflictTable(format, GENERATION_COUNT, maxRangeSteps);
+    this.refreshPolicy = new RefreshPolicy(format, List.of(writes, uncertainWrites));
+    this.refreshCounter =
+        metrics.getCounter(
+            "filter_refreshes", "Records returned to their gateway for a newer snapshot");
     this.reservations = new Reservations(environment);
     this.hotKeys = hotKeys;
     this.conflictCounter = metrics.getCounter("filter_conflicts", "Records refused for a conflict");
@@ -107,6 +114,12 @@ public final class ConflictFilter implements GrantFilter {
         reservations.reserveReads(section, record, claimant);
         return refusal;
       }
+      if (!input.isRefreshed(index) && refreshPolicy.needsRefresh(section, record)) {
+        refreshCounter.increment();
+        // The refresh may find a conflict that this filter does not know.
+        reservations.reserveReads(section, record, claimant);
+        return new Outcome(Verdict.SNAPSHOT_TOO_OLD, record.getSnapshot(), 0);
+      }
     }
     reservations.releaseKeys(claimant);
     // A resubmission that conflicts is a later copy or will abort, so it writes nothing.
@@ -132,6 +145,7 @@ public final class ConflictFilter implements GrantFilter {
   }
 
   private void recordWrites(ConflictSection section, RecordView record, long position) {
+    refreshPolicy.recordWrites(record, position);
     if (record.getCounterUpdates().isEmpty()) {
       writes.insertWrites(section, record, position);
     } else {

@@ -27,7 +27,7 @@ final class ConflictTable {
   private final int maxRangeSteps;
   private int remainingRangeSteps;
 
-  ConflictTable(ReplayFormat format, int generationCount) {
+  ConflictTable(ReplayFormat format, int generationCount, int maxRangeSteps) {
     this.writes =
         new Generations<>(
             generationCount, () -> new HashGeneration(ROW_WIDTH, format.writesPerGeneration()));
@@ -35,7 +35,7 @@ final class ConflictTable {
     this.sortKeys =
         new Generations<>(
             generationCount, () -> new SortKeyGeneration(format.sortKeyBytesPerGeneration()));
-    this.maxRangeSteps = format.maxRangeSteps();
+    this.maxRangeSteps = maxRangeSteps;
   }
 
   /** Returns the generations, for checkpoints. */
@@ -89,7 +89,7 @@ final class ConflictTable {
    * Checks {@code hashes[start, end)} and {@code ranges} against the writes that are not evicted.
    *
    * @return null if none above {@code snapshot} conflicts; a conflict; or {@code SNAPSHOT_TOO_OLD}
-   *     with position 0 if the ranges need more than {@link ReplayFormat#maxRangeSteps}
+   *     with position 0 if the ranges need more than {@code maxRangeSteps}
    */
   @Nullable Outcome findConflict(
       long snapshot, long[] hashes, int start, int end, List<RangeRead> ranges) {
@@ -119,6 +119,11 @@ final class ConflictTable {
       return new Outcome(Verdict.CONFLICT, latestPosition, causeHash);
     }
     return remainingRangeSteps < 0 ? new Outcome(Verdict.SNAPSHOT_TOO_OLD, 0, 0) : null;
+  }
+
+  /** Returns the steps that the ranges took in the last check of explicit reads. */
+  int getRangeStepCount() {
+    return maxRangeSteps - remainingRangeSteps;
   }
 
   void insertWrites(ConflictSection section, RecordView record, long position) {

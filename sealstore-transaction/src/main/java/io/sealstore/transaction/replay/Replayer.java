@@ -58,7 +58,7 @@ public final class Replayer {
     this.buckets = buckets;
     this.batch = new BatchEntry(buckets);
     this.section = batch.getSection();
-    this.conflicts = new ConflictTable(format, format.generationCount());
+    this.conflicts = new ConflictTable(format, format.generationCount(), format.maxRangeSteps());
     this.clients = new ClientTable(format);
     this.counters = new CounterTable(format.maxCounterCount());
     this.fence = new RestoreFence(counters, conflicts, listTables());
@@ -147,6 +147,11 @@ public final class Replayer {
     }
     Outcome failure = conflicts.findConflict(snapshot, hashes, 0, hashes.length, reads.ranges());
     return failure != null ? failure : new Outcome(Verdict.COMMITTED, 0, 0);
+  }
+
+  /** Returns the sort keys that the last {@link #validateReads} visited, at most. */
+  public int getRangeStepCount() {
+    return conflicts.getRangeStepCount();
   }
 
   /** Returns the outcome of {@code id}, or null if there is none or replay has discarded it. */

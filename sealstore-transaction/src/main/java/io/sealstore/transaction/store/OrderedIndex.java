@@ -1,17 +1,20 @@
 package io.sealstore.transaction.store;
 
 import static io.sealstore.transaction.store.NativeMemory.NULL;
+import static io.sealstore.transaction.store.TreeNodes.NOT_DELETED;
 import static io.sealstore.transaction.store.TreeNodes.allocateNode;
 import static io.sealstore.transaction.store.TreeNodes.findFloor;
 import static io.sealstore.transaction.store.TreeNodes.getCapacity;
 import static io.sealstore.transaction.store.TreeNodes.getChild;
 import static io.sealstore.transaction.store.TreeNodes.getCount;
+import static io.sealstore.transaction.store.TreeNodes.getDeletePosition;
 import static io.sealstore.transaction.store.TreeNodes.getHeight;
 import static io.sealstore.transaction.store.TreeNodes.getRecord;
 import static io.sealstore.transaction.store.TreeNodes.getSizeBytes;
 import static io.sealstore.transaction.store.TreeNodes.insertEntry;
 import static io.sealstore.transaction.store.TreeNodes.moveEntries;
 import static io.sealstore.transaction.store.TreeNodes.removeEntry;
+import static io.sealstore.transaction.store.TreeNodes.setDeletePosition;
 import static io.sealstore.transaction.store.TreeNodes.setRecord;
 
 import java.util.function.LongPredicate;
@@ -20,9 +23,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The operations on B+ trees of record addresses, one tree per partition, in sort key order. No
  * node is empty: the root of an empty tree is {@code NULL}. A root leaf starts small and doubles.
+ *
+ * <p>A traversal that finds only tombstones below a node marks it, and later traversals skip it. So
+ * the head of a queue is found in logarithmic time, and a delete still visits no tree.
  */
 final class OrderedIndex {
-  private static final int MIN_LEAF_BYTES = 16;
+  private static final int MIN_LEAF_BYTES = 32;
 
   /** Few enough that a traversal that ends early wastes little. */
   private static final int PREFETCH_RECORD_COUNT = 16;
@@ -71,6 +77,14 @@ final class OrderedIndex {
     }
   }
 
+  /** Must be called when the tombstone of {@code key} becomes a live record again. */
+  static void clearDeletePositions(long node, KeySlice key) {
+    setDeletePosition(node, NOT_DELETED);
+    if (getHeight(node) > 0) {
+      clearDeletePositions(getChild(node, findFloor(node, key)), key);
+    }
+  }
+
   /** Removes the record of {@code key}, which must still be readable, and returns the new root. */
   long removeRecord(long oldRoot, KeySlice key) {
     long root = oldRoot;
@@ -89,12 +103,21 @@ final class OrderedIndex {
 
   /**
    * Visits the records in ascending order from the last one at or below {@code start}, or with
-   * {@code isReverse} in descending order from it. A null {@code start} visits all records.
+   * {@code isReverse} in descending order from it. A null {@code start} visits all records. It may
+   * omit records that were deleted at or below {@code snapshot}.
    *
    * @return false if {@code visitor} returned false, which ends the traversal
    */
   boolean visitRecords(
-      long node, @Nullable KeySlice start, boolean isReverse, LongPredicate visitor) {
+      long node,
+      @Nullable KeySlice start,
+      boolean isReverse,
+      long snapshot,
+      LongPredicate visitor) {
+    long deletePosition = getDeletePosition(node);
+    if (deletePosition != NOT_DELETED && deletePosition <= snapshot) {
+      return true;
+    }
     int count = getCount(node);
     int endIndex = isReverse ? count - 1 : 0;
     int startIndex = start == null ? endIndex : findFloor(node, start);
@@ -109,12 +132,37 @@ final class OrderedIndex {
           isLeaf
               ? visitor.test(getRecord(node, index))
               : visitRecords(
-                  getChild(node, index), index == startIndex ? start : null, isReverse, visitor);
+                  getChild(node, index),
+                  index == startIndex ? start : null,
+                  isReverse,
+                  snapshot,
+                  visitor);
       if (!shouldContinue) {
         return false;
       }
     }
+    if (deletePosition == NOT_DELETED) {
+      markIfDeleted(node);
+    }
     return true;
+  }
+
+  private static void markIfDeleted(long node) {
+    long highestPosition = NOT_DELETED;
+    for (int index = 0; index < getCount(node); index++) {
+      long position;
+      if (getHeight(node) > 0) {
+        position = getDeletePosition(getChild(node, index));
+      } else {
+        long record = getRecord(node, index);
+        position = Records.isTombstone(record) ? Records.getVersion(record) : NOT_DELETED;
+      }
+      if (position == NOT_DELETED) {
+        return;
+      }
+      highestPosition = Math.max(highestPosition, position);
+    }
+    setDeletePosition(node, highestPosition);
   }
 
   /** Records that were not inserted in order are scattered, so each would be a cache miss. */
@@ -131,6 +179,7 @@ final class OrderedIndex {
 
   /** Returns the new right sibling of {@code node} if it was split, or {@code NULL}. */
   private long insertBelow(long node, KeySlice key, long record, boolean isRightmost) {
+    setDeletePosition(node, NOT_DELETED);
     int floor = findFloor(node, key);
     if (getHeight(node) == 0) {
       return insertOrSplit(node, floor + 1, record, NULL, isRightmost);
@@ -187,6 +236,7 @@ final class OrderedIndex {
       long right = getChild(node, leftIndex + 1);
       if (getCount(left) + getCount(right) <= getCapacity(left) * 3 / 4) {
         moveEntries(right, 0, left);
+        setDeletePosition(left, NOT_DELETED);
         freeNode(right);
         removeEntry(node, leftIndex + 1);
       }

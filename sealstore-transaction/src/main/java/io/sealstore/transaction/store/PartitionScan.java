@@ -9,12 +9,11 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One scan of a range of a partition at a snapshot. */
+/** One page of a scan of a range of a partition at a snapshot. */
 final class PartitionScan {
-  /** Bounds the pause that deleted records, and those newer than the snapshot, can cause. */
-  static final int MAX_SKIPPED_COUNT = 8192;
-
   private final UndoLog undoLog;
+  private final ReadCost cost;
+  private final long endStepCount;
   private final long snapshot;
   private final KeySlice from;
   private final @Nullable KeySlice to;
@@ -22,13 +21,14 @@ final class PartitionScan {
   private final List<Row> rows = new ArrayList<>();
   private int remainingRowCount;
   private long remainingBytes;
-  private int skippedCount;
   private boolean hasMore;
   private byte[] lastSortKey = KeySlice.NO_BYTES;
 
   PartitionScan(
-      UndoLog undoLog, long snapshot, Key partition, SortKeyRange range, boolean isReverse) {
-    this.undoLog = undoLog;
+      RecordStore store, long snapshot, Key partition, SortKeyRange range, boolean isReverse) {
+    this.undoLog = store.getUndoLog();
+    this.cost = store.getReadCost();
+    this.endStepCount = cost.getStepCount() + ReadCost.PAGE_STEP_COUNT;
     this.snapshot = snapshot;
     this.from = KeySlice.ofBound(partition, range.from());
     this.to = range.to().length == 0 ? null : KeySlice.ofBound(partition, range.to());
@@ -47,12 +47,13 @@ final class PartitionScan {
     if (root != NULL) {
       index
           .getOrderedIndex()
-          .visitRecords(root, isReverse ? to : from, isReverse, this::visitRecord);
+          .visitRecords(root, isReverse ? to : from, isReverse, snapshot, this::visitRecord);
     }
     if (isReverse && firstRecord != NULL && !hasMore) {
       visitRecord(firstRecord);
     }
-    return new ScanResult(rows, hasMore, hasMore ? lastSortKey : KeySlice.NO_BYTES);
+    return new ScanResult(
+        rows, maxBytes - remainingBytes, hasMore, hasMore ? lastSortKey : KeySlice.NO_BYTES);
   }
 
   private boolean visitRecord(long record) {
@@ -64,7 +65,7 @@ final class PartitionScan {
     }
     long version = undoLog.findVersion(record, snapshot);
     if (version == NULL) {
-      if (++skippedCount == MAX_SKIPPED_COUNT) {
+      if (cost.getStepCount() >= endStepCount) {
         hasMore = true;
         lastSortKey = Records.copySortKey(record);
       }
@@ -79,7 +80,9 @@ final class PartitionScan {
     rows.add(new Row(sortKey, Records.getVersion(version), value));
     lastSortKey = sortKey;
     remainingRowCount--;
+    cost.addSteps(ReadCost.ROW_STEP_COUNT);
     remainingBytes -= RecordStore.ROW_OVERHEAD_BYTES + sortKey.length + value.length;
-    return true;
+    hasMore = cost.getStepCount() >= endStepCount;
+    return !hasMore;
   }
 }

@@ -61,7 +61,7 @@ public final class RecordCursor {
 
   /**
    * Continues until {@code visitor} returns false or about {@code maxVisitCount} records have been
-   * examined, including those that are deleted or belong to another table.
+   * examined, including newer versions and records that are deleted or belong to another table.
    *
    * @return whether records may remain
    */
@@ -179,6 +179,7 @@ public final class RecordCursor {
                 RecordIndex.getRoot(head.block()),
                 start,
                 /* isReverse= */ false,
+                snapshot,
                 record ->
                     (start != null && start.compareSortKey(record) >= 0)
                         || visitRecord(record, bucket, visitor));
@@ -186,8 +187,10 @@ public final class RecordCursor {
 
   /** Returns whether to continue, and otherwise saves the position. */
   private boolean visitRecord(long record, int bucket, RecordVisitor visitor) {
-    boolean shouldContinue = --remainingVisitCount > 0;
+    long startStepCount = store.getReadCost().getStepCount();
     long version = store.getUndoLog().findVersion(record, snapshot);
+    remainingVisitCount -= (int) (store.getReadCost().getStepCount() - startStepCount);
+    boolean shouldContinue = remainingVisitCount > 0;
     if (version != NULL) {
       int keySize = Records.getEncodedKeySize(record);
       int valueSize = Records.getValueSize(version);

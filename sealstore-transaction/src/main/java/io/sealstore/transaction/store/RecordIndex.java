@@ -6,6 +6,8 @@ import static io.sealstore.transaction.store.NativeMemory.NULL;
 
 import io.sealstore.Key;
 import io.sealstore.protocol.KeyHashes;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,13 +126,52 @@ final class RecordIndex {
     };
     for (long firstSlot : firstSlots) {
       for (long slot = firstSlot; slot != NULL; slot = findNextSlot(slot)) {
-        Key key = Key.wrapEncoded(Records.copyEncodedKey(getBlock(slot)));
+        Key key = copyKey(getBlock(slot));
         if (key.getHash() == hash || key.getPartitionHash() == hash) {
           return key;
         }
       }
     }
     return null;
+  }
+
+  /**
+   * Returns the highest version of the records and tombstones whose key has {@code keyHash}, if it
+   * is above {@code snapshot}, and otherwise 0.
+   */
+  long findVersionAbove(long keyHash, long snapshot) {
+    long partitionSlot = partitionIndex.findFirstSlot(KeyHashes.recoverPartitionHash(keyHash));
+    return Math.max(
+        findVersionAbove(keyIndex.findFirstSlot(keyHash), keyHash, snapshot),
+        findVersionAbove(partitionSlot, keyHash, snapshot));
+  }
+
+  private static long findVersionAbove(long firstSlot, long keyHash, long snapshot) {
+    long highestVersion = 0;
+    for (long slot = firstSlot; slot != NULL; slot = findNextSlot(slot)) {
+      long version = Records.getVersion(getBlock(slot));
+      if (version > snapshot && copyKey(getBlock(slot)).getHash() == keyHash) {
+        highestVersion = Math.max(highestVersion, version);
+      }
+    }
+    return highestVersion;
+  }
+
+  /** Returns a key of each partition that has sort keys and {@code partitionHash}. */
+  List<Key> listPartitions(long partitionHash) {
+    List<Key> partitions = new ArrayList<>(1);
+    long firstSlot = partitionIndex.findFirstSlot(partitionHash);
+    for (long slot = firstSlot; slot != NULL; slot = findNextSlot(slot)) {
+      long block = getBlock(slot);
+      if (isPartitionHeader(block) && copyKey(block).getPartitionHash() == partitionHash) {
+        partitions.add(copyKey(block));
+      }
+    }
+    return partitions;
+  }
+
+  private static Key copyKey(long block) {
+    return Key.wrapEncoded(Records.copyEncodedKey(block));
   }
 
   /** Returns the root of the ordered index of the partition of {@code key}, or {@code NULL}. */

@@ -3,6 +3,7 @@ package io.sealstore.transaction.store;
 import static io.sealstore.transaction.store.NativeMemory.NULL;
 
 import io.sealstore.Key;
+import io.sealstore.Limits;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.transaction.SortKeyRange;
 import io.sealstore.protocol.transaction.VersionedValue;
@@ -35,6 +36,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
   private final UndoLog undoLog;
   private final RecordTotals totals = new RecordTotals();
   private final RecordWriter writer;
+  private final ReadCost readCost = new ReadCost();
   private final KeySlice readKey = new KeySlice();
   private final LongList readLocators = new LongList();
   private long lastPosition = 1;
@@ -44,7 +46,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     allocator = new SlabAllocator(settings);
     undoAllocator = new SlabAllocator(settings);
     index = new RecordIndex(allocator, settings);
-    undoLog = new UndoLog(undoAllocator, index, settings.maxUndoBytes());
+    undoLog = new UndoLog(undoAllocator, index, readCost, settings.maxUndoBytes());
     writer = new RecordWriter(allocator, index, undoLog, totals);
   }
 
@@ -143,17 +145,33 @@ public final class RecordStore implements MutationSink, AutoCloseable {
 
   /** Returns the value of {@code key} at {@code snapshot}, or {@link VersionedValue#ABSENT}. */
   public VersionedValue getValue(Key key, long snapshot) {
-    prepareRead(snapshot);
-    long record = index.findRecord(readKey.wrapKey(key));
-    long version = record == NULL ? NULL : undoLog.findVersion(record, snapshot);
+    return getValue(key, snapshot, Limits.MAX_VALUE_BYTES);
+  }
+
+  /**
+   * As the other overload, but a value above {@code maxBytes} is {@link VersionedValue#OMITTED}.
+   */
+  public VersionedValue getValue(Key key, long snapshot, int maxBytes) {
+    long version = findVersion(key, snapshot);
+    if (version == NULL) {
+      return VersionedValue.ABSENT;
+    }
+    return Records.getValueSize(version) > maxBytes
+        ? VersionedValue.OMITTED
+        : new VersionedValue(Records.getVersion(version), Records.copyValue(version));
+  }
+
+  /** Returns the version of {@code key} at {@code snapshot}, with an empty value. */
+  public VersionedValue getVersion(Key key, long snapshot) {
+    long version = findVersion(key, snapshot);
     return version == NULL
         ? VersionedValue.ABSENT
-        : new VersionedValue(Records.getVersion(version), Records.copyValue(version));
+        : new VersionedValue(Records.getVersion(version), KeySlice.NO_BYTES);
   }
 
   /**
    * Returns up to {@code limit} rows of the partition of the key {@code partition}. The row that
-   * reaches {@code maxBytes} is the last.
+   * reaches {@code maxBytes} or {@link ReadCost#PAGE_STEP_COUNT} is the last.
    */
   public ScanResult scanPartition(
       Key partition,
@@ -163,7 +181,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
       int limit,
       int maxBytes) {
     prepareRead(snapshot);
-    return new PartitionScan(undoLog, snapshot, partition, range, isReverse)
+    return new PartitionScan(this, snapshot, partition, range, isReverse)
         .collectRows(index, limit, maxBytes);
   }
 
@@ -193,6 +211,11 @@ public final class RecordStore implements MutationSink, AutoCloseable {
   public RecordCursor openTableCursor(
       BucketRange buckets, Key table, long snapshot, byte[] resumeToken) {
     return new RecordCursor(this, buckets, snapshot, table, resumeToken);
+  }
+
+  /** Returns the counter of the work of all reads. */
+  public ReadCost getReadCost() {
+    return readCost;
   }
 
   /** Returns a digest of the keys, versions and values of the live records. */
@@ -257,6 +280,13 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     if (snapshot < horizon) {
       throw new IllegalStateException("snapshot=" + snapshot + " is below horizon=" + horizon);
     }
+  }
+
+  private long findVersion(Key key, long snapshot) {
+    prepareRead(snapshot);
+    readCost.addSteps(ReadCost.ROW_STEP_COUNT);
+    long record = index.findRecord(readKey.wrapKey(key));
+    return record == NULL ? NULL : undoLog.findVersion(record, snapshot);
   }
 
   private void checkOpen() {

@@ -127,6 +127,9 @@ final class RecordWriter {
     if (oldRecord != NULL) {
       if (!Records.isTombstone(oldRecord)) {
         totals.removeRecord(key, oldRecord);
+      } else if (key.hasSortKey()) {
+        long root = RecordIndex.getRoot(Records.getPartitionHeader(oldRecord));
+        OrderedIndex.clearDeletePositions(root, key);
       }
       if (write.operation == Operation.PUT) {
         undoReference = undoLog.saveVersion(oldRecord, write.position);

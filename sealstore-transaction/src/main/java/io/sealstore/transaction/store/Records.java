@@ -5,7 +5,7 @@ import static io.sealstore.transaction.store.NativeMemory.setLong;
 
 /**
  * The memory layout of a record. An overwritten version in the {@link UndoLog} has the same layout
- * with an empty key.
+ * with an empty key, or with a jump in its place.
  *
  * <pre>
  * record = i64 version,

@@ -10,19 +10,25 @@ import static io.sealstore.transaction.store.NativeMemory.setLong;
  * to the lowest record below its child.
  *
  * <pre>
- * leaf  = i32 count, u32 (sizeBytes:24, height:8), record*
- * inner = i32 count, u32 (sizeBytes:24, height:8), (record, child)*
+ * header = i32 count, u32 (sizeBytes:24, height:8), i64 deletePosition
+ * leaf   = header, record*
+ * inner  = header, (record, child)*
  * </pre>
  */
 final class TreeNodes {
-  private static final int HEADER_BYTES = 8;
+  /** The {@code deletePosition} of a node that may have a live record. */
+  static final long NOT_DELETED = 0;
+
+  private static final int HEADER_BYTES = 16;
   private static final int SHAPE = 4;
+  private static final int DELETE_POSITION = 8;
 
   private TreeNodes() {}
 
   static long allocateNode(SlabAllocator allocator, int sizeBytes, int height) {
     long node = allocator.allocateBlock(sizeBytes);
     setCount(node, 0);
+    setDeletePosition(node, NOT_DELETED);
     setInt(node + SHAPE, sizeBytes << Byte.SIZE | height);
     return node;
   }
@@ -38,6 +44,15 @@ final class TreeNodes {
   /** Returns 0 for a leaf. */
   static int getHeight(long node) {
     return getInt(node + SHAPE) & 0xFF;
+  }
+
+  /** Returns a position since which all records below {@code node} have been tombstones. */
+  static long getDeletePosition(long node) {
+    return getLong(node + DELETE_POSITION);
+  }
+
+  static void setDeletePosition(long node, long position) {
+    setLong(node + DELETE_POSITION, position);
   }
 
   static int getCapacity(long node) {

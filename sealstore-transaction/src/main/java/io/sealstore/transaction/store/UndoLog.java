@@ -1,8 +1,11 @@
 package io.sealstore.transaction.store;
 
 import static io.sealstore.transaction.store.NativeMemory.NULL;
+import static io.sealstore.transaction.store.NativeMemory.getInt;
+import static io.sealstore.transaction.store.NativeMemory.getLong;
 
 import java.util.Arrays;
+import java.util.SplittableRandom;
 
 /**
  * The overwritten versions, in a ring of segments that is bounded in bytes.
@@ -13,6 +16,14 @@ import java.util.Arrays;
  *
  * <p>Versions fill a segment from its start. The locators of the tombstones that were written
  * meanwhile fill it from its end, and those tombstones are purged with the segment.
+ *
+ * <p>The versions of a key form a skip list. One in 16 has a random height of 1 or more, and in
+ * place of a key it holds a jump to the latest earlier version that is at least as high. A search
+ * among n versions takes O(log(n)^2) steps, about 200 for a million.
+ *
+ * <pre>
+ * jump = i64 overwritePosition, i32 reference, i32 height
+ * </pre>
  */
 final class UndoLog {
   private static final class Segment {
@@ -24,21 +35,34 @@ final class UndoLog {
   }
 
   private static final int ALIGNMENT_BITS = 3;
+  private static final int BITS_PER_HEIGHT = 4;
+
+  // The offsets of the fields of a jump in a version.
+  private static final int JUMP_POSITION = Records.HEADER_BYTES;
+  private static final int JUMP_REFERENCE = JUMP_POSITION + 8;
+  private static final int HEIGHT = JUMP_POSITION + 12;
+  private static final int JUMP_BYTES = 16;
 
   private final SlabAllocator allocator;
   private final RecordIndex index;
+  private final ReadCost cost;
   private final long maxBytes;
   private final int segmentBytes;
   private final int offsetBits;
   private final Segment[] segments;
   private final LongList purgedLocators = new LongList();
+
+  /** Affects no result, so every store uses the same seed. */
+  private final SplittableRandom heights = new SplittableRandom(0);
+
   private int oldestIndex;
   private int newestIndex;
   private int segmentCount;
   private long sizeBytes;
   private long horizon;
 
-  UndoLog(SlabAllocator allocator, RecordIndex index, long maxBytes) {
+  UndoLog(SlabAllocator allocator, RecordIndex index, ReadCost cost, long maxBytes) {
+    this.cost = cost;
     this.allocator = allocator;
     this.index = index;
     this.maxBytes = maxBytes;
@@ -66,13 +90,17 @@ final class UndoLog {
   /** Returns the version of {@code record} at {@code snapshot}, or {@code NULL} if it is absent. */
   long findVersion(long record, long snapshot) {
     long version = record;
+    cost.addSteps(1);
     while (Records.getVersion(version) > snapshot) {
-      int reference = Records.getUndoReference(version);
+      boolean isJumpUseful =
+          version != record && hasJump(version) && getLong(version + JUMP_POSITION) > snapshot;
+      int reference =
+          isJumpUseful ? getInt(version + JUMP_REFERENCE) : Records.getUndoReference(version);
       if (reference == Records.NO_UNDO) {
         return NULL;
       }
-      long offset = (long) (reference & ((1 << offsetBits) - 1)) << ALIGNMENT_BITS;
-      version = segments[reference >>> offsetBits].address + offset;
+      version = getAddress(reference);
+      cost.addSteps(1);
     }
     return Records.isTombstone(version) ? NULL : version;
   }
@@ -84,7 +112,10 @@ final class UndoLog {
   int saveVersion(long record, long position) {
     boolean isTombstone = Records.isTombstone(record);
     int valueSize = isTombstone ? 0 : Records.getValueSize(record);
-    int versionBytes = (Records.HEADER_BYTES + valueSize + Long.BYTES - 1) & -Long.BYTES;
+    int height = hasPredecessor(record) ? drawHeight() : 0;
+    int jumpBytes = height > 0 ? JUMP_BYTES : 0;
+    int versionBytes =
+        (Records.HEADER_BYTES + jumpBytes + valueSize + Long.BYTES - 1) & -Long.BYTES;
     Segment segment = segments[newestIndex];
     if (segmentCount == 0
         || segment.locatorsStart - segment.versionsEnd < versionBytes + Long.BYTES) {
@@ -97,9 +128,13 @@ final class UndoLog {
         Records.getVersion(record),
         Records.getUndoReference(record),
         isTombstone,
-        0,
+        jumpBytes,
         valueSize);
-    NativeMemory.copyBytes(Records.getValueAddress(record), copy + Records.HEADER_BYTES, valueSize);
+    NativeMemory.copyBytes(
+        Records.getValueAddress(record), copy + Records.HEADER_BYTES + jumpBytes, valueSize);
+    if (height > 0) {
+      writeJump(copy, height);
+    }
     segment.versionsEnd += versionBytes;
     segment.lastPosition = position;
     return newestIndex << offsetBits | offset >>> ALIGNMENT_BITS;
@@ -132,6 +167,46 @@ final class UndoLog {
         count++) {
       discardOldestSegment();
     }
+  }
+
+  private long getAddress(int reference) {
+    long offset = (long) (reference & ((1 << offsetBits) - 1)) << ALIGNMENT_BITS;
+    return segments[reference >>> offsetBits].address + offset;
+  }
+
+  /** Returns whether the version that {@code version} replaced is retained. */
+  private boolean hasPredecessor(long version) {
+    return Records.getVersion(version) > horizon
+        && Records.getUndoReference(version) != Records.NO_UNDO;
+  }
+
+  private static boolean hasJump(long savedVersion) {
+    return Records.getKeySize(savedVersion) != 0;
+  }
+
+  private int drawHeight() {
+    return Integer.numberOfTrailingZeros(heights.nextInt()) / BITS_PER_HEIGHT;
+  }
+
+  /** If no retained version is as high, the jump leads to the oldest one or below the horizon. */
+  private void writeJump(long version, int height) {
+    long overwritePosition = Records.getVersion(version);
+    int reference = Records.getUndoReference(version);
+    while (overwritePosition > horizon) {
+      long target = getAddress(reference);
+      if (hasJump(target) && getInt(target + HEIGHT) < height) {
+        overwritePosition = getLong(target + JUMP_POSITION);
+        reference = getInt(target + JUMP_REFERENCE);
+      } else if (!hasJump(target) && hasPredecessor(target)) {
+        overwritePosition = Records.getVersion(target);
+        reference = Records.getUndoReference(target);
+      } else {
+        break;
+      }
+    }
+    NativeMemory.setLong(version + JUMP_POSITION, overwritePosition);
+    NativeMemory.setInt(version + JUMP_REFERENCE, reference);
+    NativeMemory.setInt(version + HEIGHT, height);
   }
 
   private Segment addSegment(int newSegmentBytes) {

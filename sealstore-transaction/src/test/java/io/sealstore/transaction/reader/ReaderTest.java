@@ -156,7 +156,7 @@ class ReaderTest extends ReaderFixture {
   void validatesReadsOfAnotherShardAfterTheBarrier() {
     var reads = new ReadSet(new long[] {findKey(1).getHash()}, List.of());
     var request = new ValidateRequest(1, Priority.NORMAL, getSnapshotAt(0), reads);
-    sendMessage(new ShardValidate(getSnapshotAt(1), request));
+    sendMessage(new ShardValidate(1, getSnapshotAt(1), request));
 
     writeValue(1, findKey(1));
 
@@ -243,6 +243,7 @@ class ReaderTest extends ReaderFixture {
 
   private static ShardScan createScan(Key partition) {
     return new ShardScan(
+        1,
         new ScanRequest(
             1,
             Priority.NORMAL,
@@ -255,6 +256,7 @@ class ReaderTest extends ReaderFixture {
 
   private static ShardTableScan createTableScan(String table, int shard, byte[] resumeToken) {
     return new ShardTableScan(
+        1,
         new TableScanRequest(
             1, Priority.LOW, ofExact(getSnapshotAt(1)), table, shard, 2, resumeToken));
   }

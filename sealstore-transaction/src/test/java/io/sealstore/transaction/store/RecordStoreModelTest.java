@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.RangeRead;
+import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.Row;
 import io.sealstore.protocol.transaction.SortKeyRange;
+import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +19,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
@@ -27,6 +33,7 @@ class RecordStoreModelTest {
 
   private final StoreModel model = new StoreModel();
   private final List<Consumer<RecordStore>> writeLog = new ArrayList<>();
+  private final Map<Long, List<Key>> keysByPosition = new TreeMap<>();
   private SplittableRandom random;
   private RecordStore store;
   private int partitionCount;
@@ -64,6 +71,7 @@ class RecordStoreModelTest {
         assertThat(actual.value()).isEqualTo(expected.value());
       }
       checkScan(snapshot);
+      checkReadSet(snapshot);
     }
     assertThat(store.getHorizon()).isPositive();
     assertThat(store.getRecordCount()).isEqualTo(model.formatRecords(position).size());
@@ -171,6 +179,39 @@ class RecordStoreModelTest {
     assertThat(result.hasMore()).isEqualTo(rows.size() > limit);
   }
 
+  /** A key that was inserted and deleted again may count as changed, but an unwritten one not. */
+  private void checkReadSet(long snapshot) {
+    Key key = createKey();
+    Key partition = createKey();
+    var range = new SortKeyRange(createSortKey(), createSortKey());
+    var reads =
+        new ReadSet(
+            new long[] {key.getHash()},
+            List.of(new RangeRead(partition.getPartitionHash(), range)));
+    LongFunction<List<String>> getResults =
+        at ->
+            Stream.concat(
+                    Stream.of(String.valueOf(model.getValue(key, at).version())),
+                    model.scanRows(partition, range, at).stream().map(StoreModel::formatRow))
+                .toList();
+
+    Outcome outcome = new ReadSetCheck(snapshot, reads).checkNextPage(store);
+
+    if (outcome.verdict() == Verdict.COMMITTED) {
+      assertThat(getResults.apply(position)).isEqualTo(getResults.apply(snapshot));
+    } else {
+      assertThat(outcome.position()).isGreaterThan(snapshot);
+      assertThat(keysByPosition.get(outcome.position()))
+          .anyMatch(written ->
+              written.equals(key)
+                  || (written.getPartitionHash() == partition.getPartitionHash()
+                      && range.contains(
+                          written.getEncoded(),
+                          written.getSortKeyOffset(),
+                          written.getSortKeySize())));
+    }
+  }
+
   private void writeRandomly(int writeCount) {
     for (int count = 0; count < writeCount; count++) {
       position += random.nextInt(2);
@@ -178,6 +219,7 @@ class RecordStoreModelTest {
       Key key = createKey();
       byte[] value = random.nextInt(100) < deletePercent ? null : createValue();
       model.addWrite(key, value, writePosition);
+      keysByPosition.computeIfAbsent(writePosition, _ -> new ArrayList<>()).add(key);
       writeLog.add(target -> StoreModel.applyWrite(target, key, value, writePosition));
       writeLog.getLast().accept(store);
     }

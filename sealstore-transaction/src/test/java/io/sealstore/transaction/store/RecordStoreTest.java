@@ -72,7 +72,7 @@ class RecordStoreTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void endsScanPageAfterManyDeletedRecords(boolean isReverse) {
-    int recordCount = 2 * PartitionScan.MAX_SKIPPED_COUNT;
+    int recordCount = 2 * ReadCost.PAGE_STEP_COUNT;
     for (int number = 0; number < recordCount; number++) {
       applyWrite(store, createKey(KEY, number), new byte[1], 1);
     }
@@ -85,7 +85,7 @@ class RecordStoreTest {
     assertThat(page.rows()).isEmpty();
     assertThat(page.hasMore()).isTrue();
     assertThat(ByteBuffer.wrap(page.lastSortKey()).getInt())
-        .isEqualTo(PartitionScan.MAX_SKIPPED_COUNT - (isReverse ? 0 : 1));
+        .isEqualTo(ReadCost.PAGE_STEP_COUNT - (isReverse ? 0 : 1));
   }
 
   @ParameterizedTest
@@ -104,11 +104,7 @@ class RecordStoreTest {
       for (int number : numbers) {
         applyWrite(store, createKey(partition, number), new byte[64 - 8 * round], 2L * round);
       }
-      List<Row> rows =
-          store
-              .scanPartition(
-                  partition, SortKeyRange.ALL, /* isReverse= */ false, 2L * round, 1 << 20, 1 << 30)
-              .rows();
+      List<Row> rows = StoreModel.scanPages(store, partition, 2L * round, 1 << 20);
       assertThat(rows.stream().mapToInt(row -> ByteBuffer.wrap(row.sortKey()).getInt()).toArray())
           .isEqualTo(IntStream.range(0, numbers.size()).toArray());
       for (int number : numbers) {

@@ -39,6 +39,23 @@ final class StoreModel {
     return version + ":" + value.length + ":" + Arrays.hashCode(value);
   }
 
+  /** Returns the first {@code limit} rows of a partition, from as many pages as they take. */
+  static List<Row> scanPages(RecordStore store, Key partition, long snapshot, int limit) {
+    List<Row> rows = new ArrayList<>();
+    SortKeyRange range = SortKeyRange.ALL;
+    while (true) {
+      ScanResult page =
+          store.scanPartition(
+              partition, range, /* isReverse= */ false, snapshot, limit - rows.size(), 1 << 30);
+      rows.addAll(page.rows());
+      if (!page.hasMore() || rows.size() == limit) {
+        return rows;
+      }
+      byte[] lastSortKey = page.lastSortKey();
+      range = new SortKeyRange(Arrays.copyOf(lastSortKey, lastSortKey.length + 1), new byte[0]);
+    }
+  }
+
   static String formatRow(Row row) {
     return HexFormat.of().formatHex(row.sortKey()) + "=" + formatValue(row.version(), row.value());
   }

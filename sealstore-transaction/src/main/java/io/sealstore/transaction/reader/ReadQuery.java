@@ -1,0 +1,25 @@
+package io.sealstore.transaction.reader;
+
+import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.transaction.store.ReadSetCheck;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request that a reader has admitted.
+ *
+ * @param exactSnapshot the snapshot that must be readable, or {@link #NEWEST}
+ * @param refresh the progress of a refresh, or null for another request
+ */
+record ReadQuery(
+    long sessionId,
+    ClientMessage request,
+    long exactSnapshot,
+    boolean isVersionOnly,
+    @Nullable ReadSetCheck refresh) {
+  /** Selects the snapshot that is applied when the request runs. */
+  static final long NEWEST = Long.MAX_VALUE;
+
+  long selectSnapshot(ShardState state) {
+    return exactSnapshot == NEWEST ? state.getAppliedSnapshot() : exactSnapshot;
+  }
+}
