@@ -24,10 +24,10 @@ public final class NodeHealth {
   /** Storage: the highest epoch that is sealed on this node, or -1. */
   public long sealedEpoch = -1;
 
-  /** Storage: the epoch as whose member the node holds everything released of its stripe, or 0. */
+  /** Storage: the epoch as whose member the node has verified its disk and lacks nothing, or 0. */
   public long repairedEpoch;
 
-  /** Storage: the first offset of its stripe that the node lacks, or 0 if it is repaired. */
+  /** Storage: the first offset of its stripe that the node lacks, or 0 if it lacks none. */
   public long missingOffset;
 
   /** Storage: whether the node refuses writes for lack of disk space. */

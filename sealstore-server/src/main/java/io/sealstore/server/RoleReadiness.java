@@ -44,10 +44,13 @@ final class RoleReadiness {
         && layout.layoutServers().hasNode(self.nodeId()) == layout.layoutServers().isNamed(self);
   }
 
+  /**
+   * Does not wait for the verification of the disk, which would delay the other roles of a node.
+   */
   private static boolean isStorageReady(Layout layout, Member self, NodeHealth health) {
     boolean isSpare = layout.stripes().stream().noneMatch(group -> group.hasNode(self.nodeId()));
     return health.isStorageReady
         && !health.isDiskFull
-        && (isSpare || health.repairedEpoch == layout.epoch());
+        && (isSpare || (layout.findStripeIndex(self) >= 0 && health.missingOffset == 0));
   }
 }

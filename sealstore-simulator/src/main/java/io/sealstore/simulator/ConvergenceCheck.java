@@ -46,7 +46,7 @@ public final class ConvergenceCheck {
   }
 
   /** The reads also reveal damage that no node has noticed yet, which must then be repaired. */
-  private boolean hasAllCopies() {
+  public boolean hasAllCopies() {
     Layout layout = cluster.getLayout();
     long endOffset = log.getEndOffset();
     for (int stripeIndex = 0; stripeIndex < layout.stripes().size(); stripeIndex++) {

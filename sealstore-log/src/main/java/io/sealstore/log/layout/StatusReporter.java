@@ -266,8 +266,8 @@ final class StatusReporter {
     } else if (!unrepairedIds.isEmpty()) {
       problems.add(
           new Problem(
-              groupName + " is being repaired on nodes=" + unrepairedIds + ".",
-              "Wait until the repair has finished."));
+              groupName + " is being repaired or verified on nodes=" + unrepairedIds + ".",
+              "Wait until they have read their disks and copied what they lack."));
     }
   }
 

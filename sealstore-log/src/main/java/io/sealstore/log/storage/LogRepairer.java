@@ -16,7 +16,7 @@ import org.agrona.collections.LongArrayList;
 
 /**
  * Finds the released entries of this member's stripe that it lacks, in every untrimmed segment and
- * in the current epoch, and reports when none is left (rules 3 and 6).
+ * in the current epoch, and reports when none is left and the disk is verified (rules 3 and 6).
  */
 final class LogRepairer {
   private static final long TICK_NANOS = MILLISECONDS.toNanos(25);
@@ -36,6 +36,7 @@ final class LogRepairer {
   private final Environment environment;
   private final LocalLog log;
   private final ReleaseTracker releases;
+  private final LogScrubber scrubber;
   private final RepairQueue queue;
 
   /** The end of the released offsets at each of the last ticks of this epoch, oldest first. */
@@ -58,11 +59,13 @@ final class LogRepairer {
       StorageSettings settings,
       LocalLog log,
       ReleaseTracker releases,
+      LogScrubber scrubber,
       LongSupplier appendedBytes) {
     this.context = context;
     this.environment = context.environment();
     this.log = log;
     this.releases = releases;
+    this.scrubber = scrubber;
     this.queue = new RepairQueue(context, settings, log, appendedBytes);
     environment
         .getMetrics()
@@ -131,11 +134,12 @@ final class LogRepairer {
     boolean isUnfinished = advanceDurableEnd() || queueMissingEntries();
     queue.startFetches();
     // A node that has yet to copy the anchor lacks something that the others rely on.
-    boolean isRepaired =
+    boolean isComplete =
         log.getIndex().getTrimOffset() >= releases.getLayout().trimOffset()
             && durableEndOffset >= recentEndOffsets.getFirst();
+    boolean isRepaired = isComplete && scrubber.isVerified();
     context.health().repairedEpoch = isRepaired ? releases.getLayout().epoch() : 0;
-    context.health().missingOffset = isRepaired ? 0 : durableEndOffset;
+    context.health().missingOffset = isComplete ? 0 : durableEndOffset;
     if (isUnfinished && !isStepScheduled) {
       isStepScheduled = true;
       environment.schedule(

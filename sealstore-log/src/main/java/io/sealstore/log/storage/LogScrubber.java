@@ -5,65 +5,154 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.Disk;
+import io.sealstore.log.storage.file.EntryIndex;
 import io.sealstore.log.storage.file.EntryLocation;
 import io.sealstore.log.storage.file.EntryReader;
 import io.sealstore.log.storage.file.LocalLog;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Slowly verifies every stored entry, so that damage is repaired before a reader needs it. */
+/**
+ * Reads every stored entry from the device, in repeated scans. After a start and after any damage,
+ * the disk is unverified until a whole scan has found no damage (rule 3). Those scans run at the
+ * repair rate, and the others at the scrub rate.
+ */
 final class LogScrubber {
-  private static final int STEPS_PER_SECOND = 8;
-  private static final long STEP_NANOS = SECONDS.toNanos(1) / STEPS_PER_SECOND;
+  private static final int MIN_STEPS_PER_SECOND = 8;
+  private static final long IDLE_NANOS = SECONDS.toNanos(1) / MIN_STEPS_PER_SECOND;
+
+  /**
+   * The delay after a read as a multiple of its duration, which leaves a slow device to commits.
+   */
+  private static final int DELAY_FACTOR = 3;
+
+  /** Bounds that delay after a read during which the process was paused. */
+  private static final long MAX_DELAY_NANOS = SECONDS.toNanos(1);
 
   private final NodeContext context;
+  private final Environment environment;
   private final Disk disk;
+  private final StorageSettings settings;
   private final LocalLog log;
   private final EntryReader reader;
-  private final int bytesPerStep;
   private final Counter scrubbedBytes;
-  private @Nullable EntryLocation lastLocation;
+
+  /** The highest epoch of the records that earlier incarnations wrote, or 0 without any. */
+  private final long inheritedEpoch;
+
+  private EntryIndex.@Nullable Scan scan;
+  private long scanStartNanos;
+  private boolean hasDamageDuringScan;
+  private boolean isVerified;
+
+  /** The start of the last scan without damage, or of the incarnation. */
+  private long verifiedNanos;
+
+  private boolean isReading;
+  private long lastTimerId;
 
   LogScrubber(NodeContext context, Disk disk, StorageSettings settings, LocalLog log) {
     this.context = context;
+    this.environment = context.environment();
     this.disk = disk;
+    this.settings = settings;
     this.log = log;
-    this.reader = new EntryReader(settings.files());
-    this.bytesPerStep = Math.max(1, settings.scrubBytesPerSecond() / STEPS_PER_SECOND);
-    this.scrubbedBytes =
-        context.environment().getMetrics().getCounter("storage_scrubbed_bytes", "Bytes verified");
-    scheduleStep(0);
+    this.reader = EntryReader.createUncached(settings.files());
+    this.inheritedEpoch = log.getIndex().getHighestEpoch();
+    this.isVerified = inheritedEpoch == 0;
+    this.verifiedNanos = environment.getNanoTime();
+    Metrics metrics = environment.getMetrics();
+    this.scrubbedBytes = metrics.getCounter("storage_scrubbed_bytes", "Bytes verified");
+    metrics.setGauge(
+        "storage_verification_age_seconds",
+        "Damage that is older has been found and dropped; -1 while the disk is unverified",
+        () -> isVerified ? (environment.getNanoTime() - verifiedNanos) / SECONDS.toNanos(1) : -1);
+    log.addDamageListener(_ -> handleDamage());
+    scheduleStep(IDLE_NANOS);
   }
 
-  private void scheduleStep(long verifiedBytes) {
-    long delayNanos = STEP_NANOS * Math.max(1, verifiedBytes / bytesPerStep);
-    context.environment().schedule(delayNanos, this::runStep);
+  /** Returns whether this incarnation has written or read every entry, with no damage since. */
+  boolean isVerified() {
+    return isVerified;
+  }
+
+  /** Damage is correlated, so one damaged entry makes the whole disk unverified. */
+  private void handleDamage() {
+    isVerified = false;
+    hasDamageDuringScan = true;
+    if (!isReading) {
+      scheduleStep(0);
+    }
+  }
+
+  /** Replaces the step that is scheduled. */
+  private void scheduleStep(long delayNanos) {
+    long timerId = ++lastTimerId;
+    environment.schedule(
+        delayNanos,
+        () -> {
+          if (timerId == lastTimerId) {
+            runStep();
+          }
+        });
   }
 
   private void runStep() {
-    // Without a layout no segment is known to be decided, so any damage would end the incarnation.
-    List<EntryLocation> locations =
-        context.layouts().getLayout().isBootstrapped()
-            ? log.getIndex().collectEntriesAfter(lastLocation, bytesPerStep)
-            : List.of();
-    if (locations.isEmpty()) {
-      lastLocation = null;
-      scheduleStep(0);
+    // Damage in an undecided segment ends the incarnation, which would delay that decision.
+    if (context.layouts().getLayout().epoch() <= inheritedEpoch) {
+      scheduleStep(IDLE_NANOS);
       return;
     }
-    lastLocation = locations.getLast();
-    long sizeBytes = locations.stream().mapToLong(EntryLocation::getEntrySize).sum();
+    if (scan == null) {
+      scan = log.getIndex().startScan(environment.getRandom());
+      scanStartNanos = environment.getNanoTime();
+      hasDamageDuringScan = false;
+    }
+    List<EntryLocation> locations =
+        scan.collectNextEntries(
+            Math.min(settings.files().chunkBytes(), getBytesPerSecond() / MIN_STEPS_PER_SECOND));
+    if (locations.isEmpty()) {
+      finishScan();
+    } else {
+      startRead(locations);
+    }
+  }
+
+  private void finishScan() {
+    scan = null;
+    if (!hasDamageDuringScan) {
+      isVerified = true;
+      verifiedNanos = scanStartNanos;
+    }
+    scheduleStep(IDLE_NANOS);
+  }
+
+  private void startRead(List<EntryLocation> locations) {
+    long startNanos = environment.getNanoTime();
+    isReading = true;
     disk.submit(
         Disk.Queue.BACKGROUND,
         directory -> findDamage(directory, locations),
         damagedLocations -> {
-          scrubbedBytes.add(sizeBytes);
           damagedLocations.forEach(log::handleDamage);
-          scheduleStep(sizeBytes);
+          isReading = false;
+          long sizeBytes = locations.stream().mapToLong(EntryLocation::getEntrySize).sum();
+          scrubbedBytes.add(sizeBytes);
+          long readNanos = environment.getNanoTime() - startNanos;
+          scheduleStep(
+              Math.max(
+                  SECONDS.toNanos(sizeBytes) / getBytesPerSecond() - readNanos,
+                  Math.min(DELAY_FACTOR * readNanos, MAX_DELAY_NANOS)));
         });
+  }
+
+  private long getBytesPerSecond() {
+    return isVerified ? settings.scrubBytesPerSecond() : settings.repairBytesPerSecond();
   }
 
   private List<EntryLocation> findDamage(Directory directory, List<EntryLocation> locations)

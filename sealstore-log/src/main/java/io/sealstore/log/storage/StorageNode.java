@@ -24,8 +24,8 @@ public final class StorageNode {
               context.environment(), disk, settings, log, cache, writes::getReceivedBytes);
           new SealHandler(context.environment(), settings, log, releases);
           new TrimHandler(context, log, releases);
-          new LogRepairer(context, settings, log, releases, writes::getReceivedBytes);
-          new LogScrubber(context, disk, settings, log);
+          var scrubber = new LogScrubber(context, disk, settings, log);
+          new LogRepairer(context, settings, log, releases, scrubber, writes::getReceivedBytes);
           context.health().isStorageReady = true;
         });
   }

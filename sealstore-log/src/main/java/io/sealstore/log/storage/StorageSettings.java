@@ -10,8 +10,9 @@ import io.sealstore.log.storage.file.FileSettings;
  * @param maxReplyBytes bounds a reply to a read, which always holds at least one entry
  * @param maxReadBytes bounds what is read from disk for one reply
  * @param maxPeerQueueBytes pushes and replies to reads are dropped while this much is queued
- * @param repairBytesPerSecond the repair rate of an idle node; twice the append rate is added
- * @param scrubBytesPerSecond the rate at which stored entries are verified
+ * @param repairBytesPerSecond the rate at which an unverified disk is read, and the repair rate of
+ *     an idle node, to which twice the append rate is added
+ * @param scrubBytesPerSecond the rate at which a verified disk is read again
  */
 public record StorageSettings(
     FileSettings files,

@@ -119,6 +119,41 @@ class RepairTest {
   }
 
   @Test
+  void countsAsRepairedAfterRestartOnlyWhenItHasVerifiedAllEntries() {
+    fixture.startMember(SETTINGS).writeEntries(1, 1, 601);
+    Node member = fixture.startNode("b");
+    member.deliver(fixture.createLayout(1, List.of(), member));
+    member.writeEntries(1, 1, 601);
+    member.disk.corruptEntry(createEntry(1, 20), 100);
+    member.disk.corruptEntry(createEntry(1, 520), 100);
+
+    Node restarted = member.restart();
+    restarted.deliver(fixture.createLayout(2, List.of(createSegment(601)), restarted));
+    assertThat(restarted.readEntries(1, 1)).containsExactly(createEntry(1, 1));
+    assertThat(restarted.health.repairedEpoch).isZero();
+    assertThat(restarted.health.missingOffset).isZero();
+    waitUntilRepaired(restarted);
+
+    assertThat(restarted.getMetric("storage_repaired_entries_total")).isEqualTo(2);
+  }
+
+  @Test
+  void verifiesAllEntriesAgainAfterReadFindsDamage() {
+    fixture.startMember(SETTINGS).writeEntries(1, 1, 201);
+    Node member = fixture.startNode("b");
+    member.deliver(fixture.createLayout(2, List.of(createSegment(201)), member));
+    waitUntilRepaired(member);
+    for (long offset : new long[] {1, 100, 200}) {
+      member.disk.corruptEntry(createEntry(1, offset), 100);
+    }
+
+    assertThat(member.readEntries(1, 100)).containsExactly(new byte[0]);
+    waitUntilRepaired(member);
+
+    assertThat(member.getMetric("storage_repaired_entries_total")).isEqualTo(203);
+  }
+
+  @Test
   void resumesRepairOfLowerOffsetsAfterDamage() {
     Node source = fixture.startMember(SETTINGS);
     Node member = fixture.startNode("b");
@@ -170,6 +205,13 @@ class RepairTest {
     restarted.deliver(fixture.createLayout(1, List.of(), member));
     fixture.runFor(1000);
     assertThat(restarted.sealEpoch(1).entryRuns()).containsExactly(1, 1, 1, 3, 1, 18);
+  }
+
+  private void waitUntilRepaired(Node node) {
+    for (int millis = 0; millis < 10_000 && node.health.repairedEpoch == 0; millis++) {
+      fixture.runFor(1);
+    }
+    assertThat(node.health.repairedEpoch).isEqualTo(2);
   }
 
   private static Segment createSegment(long endOffset) {

@@ -84,10 +84,11 @@ final class DiskFaults {
   /** Damages up to three files of a running or a stopped node. */
   @Nullable Runnable damageFiles(
       SimulatedNode node, BiConsumer<SimulatedDirectory, Predicate<String>> damage) {
-    if (!budget.tryChargeDamage(node)) {
+    boolean isStopped = simulation.drawBoolean(0.4);
+    if (!(isStopped ? budget.tryChargeReplacement(node) : budget.tryChargeDamage(node))) {
       return null;
     }
-    if (simulation.drawBoolean(0.4)) {
+    if (isStopped) {
       node.kill();
     }
     for (int count = simulation.getRandom().nextInt(1, 4); count > 0; count--) {

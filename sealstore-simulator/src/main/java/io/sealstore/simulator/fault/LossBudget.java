@@ -14,7 +14,9 @@ import java.util.Set;
 final class LossBudget {
   private final SimulatedCluster cluster;
 
-  /** Nodes whose disk was replaced. They stop counting when the cluster has repaired them. */
+  /**
+   * Nodes whose disk was changed before a start. They count until the cluster is fully replicated.
+   */
   private final Set<SimulatedNode> replacedNodes = new LinkedHashSet<>();
 
   /** Nodes whose damage may be undetected for any time, so they count until the end of the run. */

@@ -54,11 +54,18 @@ final class RecordSource {
             snapshot,
             drawReads(),
             drawKeys(KEYS.stream()).map(key -> Mutation.ofPut(key, new byte[1])).toList(),
-            drawKeys(Stream.of(COUNTER))
-                .map(key -> new CounterUpdate(key, random.nextInt(3) == 0 ? 1 : -1, 0))
-                .toList());
+            drawCounterUpdates());
     sentRecords.add(record);
     return record;
+  }
+
+  /** Decrements prevail, so only a first increment puts a counter into most checkpoint traces. */
+  private List<CounterUpdate> drawCounterUpdates() {
+    return sentRecords.isEmpty()
+        ? List.of(new CounterUpdate(COUNTER, 2, 0))
+        : drawKeys(Stream.of(COUNTER))
+            .map(key -> new CounterUpdate(key, random.nextInt(3) == 0 ? 1 : -1, 0))
+            .toList();
   }
 
   private ReadSet drawReads() {

@@ -4,9 +4,11 @@ import io.sealstore.protocol.log.Layout;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +62,37 @@ public final class EntryIndex {
       entryCount += (file == null ? 0 : 1) - (files[slot] == null ? 0 : 1);
       files[slot] = file;
       extents[slot] = extent;
+    }
+  }
+
+  /** Visits each entry once. It omits those that are trimmed or dropped before it reaches them. */
+  public final class Scan {
+    private final List<PageKey> keys;
+    private int keyIndex;
+    private int slot;
+
+    private Scan(List<PageKey> keys) {
+      this.keys = keys;
+    }
+
+    /** Returns entries until their size reaches {@code maxBytes}, and none at the end. */
+    public List<EntryLocation> collectNextEntries(long maxBytes) {
+      List<EntryLocation> locations = new ArrayList<>();
+      long totalBytes = 0;
+      for (; keyIndex < keys.size(); keyIndex++, slot = 0) {
+        Page page = pages.get(keys.get(keyIndex));
+        while (page != null && slot < PAGE_SLOTS) {
+          EntryLocation location = page.findEntry(slot++);
+          if (location != null) {
+            locations.add(location);
+            totalBytes += RecordFormat.getRecordSize(location.getEntrySize());
+            if (totalBytes >= maxBytes) {
+              return locations;
+            }
+          }
+        }
+      }
+      return locations;
     }
   }
 
@@ -140,28 +173,13 @@ public final class EntryIndex {
   }
 
   /**
-   * Returns the durable entries that follow {@code previous} in the order of the index, until their
-   * size reaches {@code maxBytes}. With a null {@code previous}, it starts at the first entry.
+   * Starts a scan of the entries that are durable now. It begins at a random page, so that a node
+   * which restarts before its scans end still reaches every entry.
    */
-  public List<EntryLocation> collectEntriesAfter(@Nullable EntryLocation previous, long maxBytes) {
-    List<EntryLocation> locations = new ArrayList<>();
-    PageKey firstKey =
-        previous == null ? new PageKey(0, 0, 0) : createKey(previous.epoch(), previous.offset());
-    long totalBytes = 0;
-    for (Page page : pages.tailMap(firstKey, true).values()) {
-      int slot = previous != null && page.key.equals(firstKey) ? getSlot(previous.offset()) + 1 : 0;
-      for (; slot < PAGE_SLOTS; slot++) {
-        EntryLocation location = page.findEntry(slot);
-        if (location != null) {
-          locations.add(location);
-          totalBytes += RecordFormat.getRecordSize(location.getEntrySize());
-          if (totalBytes >= maxBytes) {
-            return locations;
-          }
-        }
-      }
-    }
-    return locations;
+  public Scan startScan(RandomGenerator random) {
+    List<PageKey> keys = new ArrayList<>(pages.keySet());
+    Collections.rotate(keys, random.nextInt());
+    return new Scan(keys);
   }
 
   void markPending(long epoch, long offset) {

@@ -1,0 +1,47 @@
+# What `fullyReplicated` proves
+
+## Problem
+
+The failure model allows F damaged disks at a time, and a disk counted until `fullyReplicated`. That flag meant only that
+every member's *index* listed every entry. Start-up builds the index from index files, so a damaged record counted as held.
+The scrubber was meant to close the gap, and had three faults: it read the page cache (161 MB scrubbed without one read of
+the device), it began at the first entry after each restart, and nothing waited for it.
+
+On real processes at `8954518`: commit a booking behind 48 MiB of log, then for each replica in turn kill it, flip one
+bit, start it and wait for `fullyReplicated`. The flag was true after the first two. After the third, `status` said "No
+member of stripe 0 holds the released offset=50".
+
+The simulator could not find this, because its loss budget charged a damaged node until the end of the run. That was
+written around the weakness instead of the documented promise. It now releases a node that was damaged while stopped
+as soon as the cluster is fully replicated.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Scan all log files at start-up | 15 GB take minutes where the index files take 0.84 s, and after a power loss every node is in that phase. |
+| Store the scrubber's position, and verify only what it has not reached | A position says nothing about what happened to the disk while the node was down, which is when operators and tests touch it. |
+| Skip the verification if the files' modification times are unchanged | Misses all damage below the file system. |
+| **Serve at once, and report "repaired" only after one whole scan without damage** | Chosen. It needs no durable state and no new message. |
+
+The same rule covers damage that a read finds under a running node: errors cluster (Bairavasundaram et al., FAST 2008),
+so one bad entry makes the disk unverified. A scan that finds damage is followed by another, which also reads the
+repaired copies back. Each scan begins at a random page of the index, like a tour of TigerBeetle's scrubber, so a node
+that restarts more often than a scan lasts still reaches every entry without a stored position.
+
+Three details keep the verification off the recovery's path:
+
+- It waits until a layout has sealed the inherited epochs. Damage in an undecided segment ends the incarnation, and a
+  scan that found it early would restart a node that the seal needs.
+- `/ready` does not wait for it, because a node can also be a gateway behind a load balancer.
+- A fixed rate is either too slow for NVMe or most of a small cloud volume. The scrubber sleeps three times as long as each
+  read took, so it occupies at most a quarter of the device's time, and less when commits queue there.
+
+A layout server's file had the same weakness in a purer form: only a start read it, so two files could decay over months
+and stop the cluster at the next power loss. Memory holds the truth, so the server rewrites the file every minute. Reading
+it first would add code and change nothing about the outcome.
+
+## What remains
+
+No flag can cover damage that happened under a running node a moment ago. `storage_verification_age_seconds` gives the
+size of that window, and a restart closes it.
