@@ -1,5 +1,7 @@
 package io.sealstore.systemtest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.client.ClientConfig;
@@ -10,6 +12,7 @@ import io.sealstore.http.server.HttpLimits;
 import io.sealstore.protocol.Role;
 import io.sealstore.tools.admin.Polling;
 import io.sealstore.tools.local.LocalTopology;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -111,6 +114,36 @@ class HttpFaultTest {
 
     assertThat(readCounter() - initialValue)
         .isEqualTo(outcome.get("committed").asBoolean() ? 1 : 0);
+  }
+
+  /** This heap allows 512 connections. */
+  @Test
+  void servesProbesAndReadsBesideSubscribersThatNeverRead() throws Exception {
+    Address address = requireNonNull(cluster.getNode("gateway-1").httpAddress());
+    byte[] request = "GET /v1/changes HTTP/1.1\r\nHost: localhost\r\n\r\n".getBytes(UTF_8);
+    List<Socket> subscribers = new ArrayList<>();
+    try {
+      while (subscribers.size() < 600) {
+        var socket = new Socket(address.host(), address.port());
+        subscribers.add(socket);
+        socket.getOutputStream().write(request);
+        assertThat(socket.getInputStream().read()).as("first byte of the response").isEqualTo('H');
+      }
+
+      gateway.getPath("/health").parseJson(200);
+      gateway.getPath("/ready").parseJson(200);
+      assertThat(gateway.getPath("/metrics").status()).isEqualTo(200);
+      gateway.postJson("/v1/read", Map.of("counters", List.of(COUNTER))).parseJson(200);
+    } finally {
+      for (Socket socket : subscribers) {
+        socket.close();
+      }
+    }
+    Polling.waitUntil(
+        ProcessCluster.TIMEOUT,
+        () ->
+            Optional.of(gateway.getPath("/metrics").body())
+                .filter(body -> !body.contains("\nsealstore_http_streams 0.0\n")));
   }
 
   @Test

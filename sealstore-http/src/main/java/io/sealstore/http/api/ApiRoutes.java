@@ -31,8 +31,9 @@ public final class ApiRoutes {
             "/v1/outcome", Access.READ_WRITE, OutcomeRequest.class, commits::resolveOutcome),
         // A client remembers the positions that it reads, and a subscriber chooses its own.
         Route.ofGet(
-            "/v1/changes",
-            request -> new ChangeStream(clientFactory.get(), eventLoop, request).startStream()),
+                "/v1/changes",
+                request -> new ChangeStream(clientFactory.get(), eventLoop, request).startStream())
+            .withKind(Route.Kind.STREAM),
         Route.ofResource("/openapi.json", ApiRoutes.class, "openapi.json", Response.JSON));
   }
 }

@@ -50,11 +50,12 @@ public final class NodeRoutes {
 
   private Route createRoute(String path, Function<MetricsReply, Response> formatter) {
     return Route.ofGet(
-        path,
-        _ ->
-            admin
-                .sendRequest(nodeId, MetricsRequest::new, MetricsReply.class, TIMEOUT)
-                .thenApplyAsync(formatter, httpThread));
+            path,
+            _ ->
+                admin
+                    .sendRequest(nodeId, MetricsRequest::new, MetricsReply.class, TIMEOUT)
+                    .thenApplyAsync(formatter, httpThread))
+        .withKind(Route.Kind.PROBE);
   }
 
   private Response formatMetrics(MetricsReply reply) {

@@ -4,7 +4,7 @@ import io.sealstore.protocol.runtime.Metrics;
 
 /** Bounds the request and response bodies of all connections of one listener. */
 final class BufferBudget {
-  /** Such a body is always admitted, so large requests cannot lock out probes and commits. */
+  /** Such a body is always admitted, so large requests cannot lock out commits. */
   static final int SMALL_BODY_BYTES = 16 << 10;
 
   private final long maxBytes;

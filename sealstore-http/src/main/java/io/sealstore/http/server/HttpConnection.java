@@ -67,6 +67,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private @Nullable RequestReader reader;
   private boolean isKeepAlive;
   private boolean isStreaming;
+  private boolean isClient;
 
   HttpConnection(
       HttpListener listener, Router router, Channel channel, ConnectionIdentity identity) {
@@ -144,12 +145,26 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     var uri = new QueryStringDecoder(head.uri());
     route = router.findRoute(head, uri.rawPath());
     identity.checkAccess(route.access());
-    reader = new RequestReader(listener, head, uri);
-    isKeepAlive = isKeepAliveRequested;
+    var newReader = new RequestReader(listener, head, uri);
+    // A refusal for a limit closes the connection, which a client that never reads would keep.
+    isKeepAlive = false;
+    admitConnection(route.kind());
+    reader = newReader;
+    isKeepAlive = isKeepAliveRequested && route.kind() != Route.Kind.STREAM;
     if (isContinueExpected) {
       var _ =
           channel.writeAndFlush(
               new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+  }
+
+  private void admitConnection(Route.Kind kind) {
+    if (kind != Route.Kind.PROBE && !isClient) {
+      listener.addClient(channel);
+      isClient = true;
+    }
+    if (kind == Route.Kind.STREAM) {
+      listener.streams.addStream(channel);
     }
   }
 
@@ -173,16 +188,25 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     int sizeBytes = response.body().length;
     if (isStreaming && !response.contentType().equals(Response.EVENT_STREAM)) {
       Sockets.abortChannel(channel);
+    } else if (response.contentType().equals(Response.EVENT_STREAM)) {
+      listener.streams.reserveBytes(channel, sizeBytes);
+      startWrite(response, () -> listener.streams.releaseBytes(channel));
+    } else if (route != null && route.kind() == Route.Kind.PROBE) {
+      startWrite(response, () -> {});
     } else if (listener.budget.tryReserve(0, sizeBytes)) {
-      writeResponse(response)
-          .addListener(result -> {
-            listener.budget.releaseBytes(sizeBytes);
-            finishWrite(result.isSuccess(), response);
-          });
+      startWrite(response, () -> listener.budget.releaseBytes(sizeBytes));
     } else {
       // The response to a commit is always small, so this never hides one that took effect.
       sendResponse(router.createErrorResponse(listener.budget.createOverloadFailure()));
     }
+  }
+
+  private void startWrite(Response response, Runnable releaseBytes) {
+    writeResponse(response)
+        .addListener(result -> {
+          releaseBytes.run();
+          finishWrite(result.isSuccess(), response);
+        });
   }
 
   /** A stream has neither a length nor chunks: it ends with the connection. */
@@ -194,7 +218,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     var status = HttpResponseStatus.valueOf(response.status());
     isStreaming = response.nextPart() != null;
     if (isStreaming) {
-      isKeepAlive = false;
       var _ =
           channel.write(
               addHeaders(new DefaultHttpResponse(HttpVersion.HTTP_1_1, status), response));

@@ -7,7 +7,8 @@ import java.time.Duration;
  * The bounds on what HTTP clients can occupy.
  *
  * @param maxBodyBytes the size of one request body
- * @param maxBufferedBytes the size of all request bodies in progress and all unsent responses
+ * @param maxBufferedBytes the size of all request bodies in progress and all unsent responses, and
+ *     also that of all unsent events
  * @param timeout how long a client may take to start and finish a request, or to accept a response
  */
 public record HttpLimits(
@@ -21,6 +22,16 @@ public record HttpLimits(
   private static final int MAX_CONNECTION_COUNT = 4096;
   private static final int HEAP_BYTES_PER_CONNECTION = 256 << 10;
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  /** Returns how many of the connections can be event streams. */
+  int getMaxStreamCount() {
+    return Math.ceilDiv(maxConnectionCount, 16);
+  }
+
+  /** Returns how many of the connections can send other requests than probes. */
+  int getMaxClientCount() {
+    return maxConnectionCount - maxConnectionCount / 16;
+  }
 
   /** Returns the limits for a process with this heap and this many file descriptors for HTTP. */
   public static HttpLimits ofResources(long maxHeapBytes, long descriptorCount) {

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class HttpListener {
   final HttpLimits limits;
   final BufferBudget budget;
+  final StreamBudget streams;
   final LongAdder requestCount;
   final LongAdder timeoutCount;
   final LongAdder clientErrorCount;
@@ -35,6 +36,7 @@ public final class HttpListener {
   private final Function<EventLoop, List<Route>> routeFactory;
   private final Map<EventLoop, Router> routersByEventLoop = new ConcurrentHashMap<>();
   private final AtomicInteger connectionCount = new AtomicInteger();
+  private final AtomicInteger clientCount = new AtomicInteger();
 
   /**
    * {@code routeFactory} is called once on each event loop, at its first connection. Any thread may
@@ -51,6 +53,7 @@ public final class HttpListener {
     this.limits = limits;
     this.routeFactory = routeFactory;
     budget = new BufferBudget(limits.maxBufferedBytes(), metrics);
+    streams = new StreamBudget(limits, metrics);
     requestCount = addCounter(metrics, "http_requests", "HTTP requests");
     timeoutCount = addCounter(metrics, "http_timeouts", "Idle or slow HTTP connections closed");
     clientErrorCount = addCounter(metrics, "http_client_errors", "HTTP errors with status 4xx");
@@ -64,6 +67,18 @@ public final class HttpListener {
   public void listen(EventLoopGroup eventLoops) throws IOException {
     Sockets.openListener(
         eventLoops, new InetSocketAddress(address.host(), address.port()), this::acceptChannel);
+  }
+
+  /** Counts {@code channel} as a client until it closes, or throws {@link HttpFailure}. */
+  void addClient(Channel channel) {
+    if (clientCount.incrementAndGet() > limits.getMaxClientCount()) {
+      clientCount.decrementAndGet();
+      refusedConnectionCount.increment();
+      throw new HttpFailure(
+          ErrorCode.OVERLOADED,
+          "the connections reached maxClientCount=" + limits.getMaxClientCount());
+    }
+    channel.closeFuture().addListener(_ -> clientCount.decrementAndGet());
   }
 
   private static LongAdder addCounter(Metrics metrics, String name, String description) {

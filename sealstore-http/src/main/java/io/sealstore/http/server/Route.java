@@ -23,10 +23,23 @@ public record Route(
     HttpMethod method,
     String path,
     Access access,
+    Kind kind,
     Function<Request, CompletionStage<Response>> handler) {
+  /** Each kind has limits of its own, so that it cannot lock out another. */
+  public enum Kind {
+    REQUEST,
+    /** Its response continues until the connection closes. */
+    STREAM,
+    /** Monitors the node, so it is served when the other kinds have reached their limits. */
+    PROBE
+  }
+
+  public Route withKind(Kind newKind) {
+    return new Route(method, path, access, newKind, handler);
+  }
 
   public static Route ofGet(String path, Function<Request, CompletionStage<Response>> handler) {
-    return new Route(HttpMethod.GET, path, Access.READ_ONLY, handler);
+    return new Route(HttpMethod.GET, path, Access.READ_ONLY, Kind.REQUEST, handler);
   }
 
   /** Returns a route whose request and response bodies are JSON. */
@@ -36,6 +49,7 @@ public record Route(
         HttpMethod.POST,
         path,
         access,
+        Kind.REQUEST,
         request -> {
           request.checkParameters(Set.of());
           return handler

@@ -16,6 +16,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -30,6 +31,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 @Timeout(30)
 class HttpListenerTest {
   private static final int MAX_BODY_BYTES = 100_000;
+  private static final int PART_BYTES = 1 << 20;
   private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration SHORT_TIMEOUT = Duration.ofMillis(300);
   private static final String CLOSE = "Connection: close\r\n";
@@ -188,10 +190,68 @@ class HttpListenerTest {
 
     // The kernel's socket buffers accept a few parts of the endless stream.
     assertThat(partCount.get()).isBetween(1, 64);
-    waitForMetric("http_buffered_bytes", 0);
+    waitForMetric("http_stream_bytes", 0);
+  }
+
+  @Test
+  void refusesStreamsBeyondTheirLimitAndServesOtherRequests() throws Exception {
+    startListener(LONG_TIMEOUT);
+
+    try (var _ = sendText(formatGet("/stream"))) {
+      waitForMetric("http_stream_bytes", PART_BYTES);
+
+      assertThat(exchangeText(formatGet("/stream")))
+          .startsWith("HTTP/1.1 503")
+          .contains("maxStreamCount=1");
+      String largeRequest = formatPost(" ".repeat(MAX_BODY_BYTES - 2) + "{}");
+      assertThat(exchangeText(largeRequest + LAST_REQUEST)).startsWith("HTTP/1.1 200");
+    }
+    waitForMetric("http_streams", 0);
+  }
+
+  @Test
+  void dropsTheSubscriberThatDoesNotReadWhenAnotherNeedsItsBuffer() throws Exception {
+    startListener(LONG_TIMEOUT, 32);
+
+    try (var _ = sendText(formatGet("/stream"))) {
+      waitForMetric("http_stream_bytes", PART_BYTES);
+      try (Socket socket = sendText(formatGet("/stream"))) {
+        assertThat(socket.getInputStream().readNBytes(64 * PART_BYTES)).hasSize(64 * PART_BYTES);
+        waitForMetric("http_dropped_streams_total", 1);
+      }
+    }
+  }
+
+  @Test
+  void servesProbesWhileClientsHoldAllTheirConnectionsAndBuffers() throws Exception {
+    startListener(LONG_TIMEOUT, 32);
+    String largeRequest = formatPost(" ".repeat(MAX_BODY_BYTES - 2) + "{}");
+    List<Socket> sockets = new ArrayList<>();
+
+    try {
+      sockets.add(sendText(largeRequest.substring(0, largeRequest.length() - 1)));
+      while (sockets.size() < 30) {
+        sockets.add(sendText(formatGet("/delayed")));
+      }
+      waitForMetric("http_requests_total", 30);
+      waitForMetric("http_buffered_bytes", MAX_BODY_BYTES);
+
+      assertThat(exchangeText(formatGet("/text")))
+          .startsWith("HTTP/1.1 503")
+          .contains("maxClientCount=30");
+      assertThat(exchangeText(LAST_REQUEST.replace("/text", "/probe"))).startsWith("HTTP/1.1 200");
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
   }
 
   private void startListener(Duration timeout) throws IOException {
+    startListener(timeout, 3);
+  }
+
+  private void startListener(Duration timeout, int maxConnectionCount) throws IOException {
     try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       port = socket.getLocalPort();
     }
@@ -201,19 +261,23 @@ class HttpListenerTest {
             Route.ofGet(
                 "/text", request -> completedFuture(Response.ofJson(200, request.uri().uri()))),
             Route.ofGet("/delayed", _ -> delayedResponse),
-            Route.ofGet("/stream", _ -> createPart()),
+            Route.ofGet("/stream", _ -> createPart()).withKind(Route.Kind.STREAM),
+            Route.ofGet(
+                    "/probe",
+                    _ -> completedFuture(Response.ofJson(200, "p".repeat(MAX_BODY_BYTES))))
+                .withKind(Route.Kind.PROBE),
             Route.ofPost(
                 "/echo", Access.READ_ONLY, Echo.class, CompletableFuture::completedFuture));
     // Loading the JSON classes can take longer than SHORT_TIMEOUT.
     var _ = Response.ofJson(200, new Echo(""));
-    var limits = new HttpLimits(MAX_BODY_BYTES, MAX_BODY_BYTES, 3, timeout);
+    var limits = new HttpLimits(MAX_BODY_BYTES, MAX_BODY_BYTES, maxConnectionCount, timeout);
     new HttpListener(new Address("127.0.0.1", port), null, limits, metrics, _ -> routes)
         .listen(eventLoops.next());
   }
 
   private CompletionStage<Response> createPart() {
     partCount.incrementAndGet();
-    return completedFuture(Response.ofEvents(new byte[1 << 20], this::createPart));
+    return completedFuture(Response.ofEvents(new byte[PART_BYTES], this::createPart));
   }
 
   private void waitForMetric(String name, long expectedValue) throws Exception {
