@@ -15,7 +15,7 @@ alternatives below were compared by reasoning; only the figures at the end were 
 | A random salt in the file's header | One damaged header loses the whole file, and reuse needs a write as well as a rename. |
 | **A random salt in the file's name** | Chosen. Reuse is one atomic rename, and the salt is also the pattern that a scan searches for after a bad record. |
 
-The scan treats a torn tail and a damaged record alike: it skips to the next salt with a valid checksum. Keeping a record
+Version 1 treated a torn tail and a damaged record alike, [which lost data](storage-damage.md). The scan skips to the next salt with a valid checksum. Keeping a record
 that follows a torn one is safe, because a position has only one candidate entry. An incarnation never appends to an
 earlier one's file, and fsyncs each file that it scans, since a killed process can leave records only in the page cache.
 

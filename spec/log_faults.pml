@@ -30,9 +30,24 @@ inline discard_write_buffer(node) {
     nodes[node].needs_fsync = false
 }
 
+/*
+ * A crash, a power loss or a failed fsync. Start-up counts only what it reads from the device. The mutant
+ * counts what a failed fsync left in the page cache, which is gone after the next restart.
+ */
 inline restart_node(node) {
     IS_RUNNING(node) ->
     nodes[node].incarnation++;
+#ifdef MUTANT_RULE_3_TRUST_PAGE_CACHE
+    for (each_position : 0 .. POSITION_COUNT - 1) {
+        nodes[node].disk.has_entry[each_position] =
+            nodes[node].disk.has_entry[each_position] && !nodes[node].is_only_cached[each_position];
+        nodes[node].is_only_cached[each_position] =
+            nodes[node].is_buffered[each_position] && !nodes[node].disk.has_entry[each_position];
+        nodes[node].disk.has_entry[each_position] =
+            nodes[node].disk.has_entry[each_position] || nodes[node].is_only_cached[each_position]
+    }
+    check_durability();
+#endif
     discard_write_buffer(node)
 }
 
@@ -64,6 +79,11 @@ inline restart_with_empty_disk(node) {
     for (each_epoch : 0 .. EPOCH_COUNT) {
         nodes[node].disk.start_records[each_epoch] = 0
     }
+#ifdef WITH_CHECKSUM_FAILURES
+    for (each_epoch : 0 .. EPOCH_COUNT - 1) {
+        nodes[node].disk.lost_end_offset[each_epoch] = 0
+    }
+#endif
     nodes[node].disk.trim_offset = 0;
     record_disk_fault(node)
 }
@@ -121,13 +141,29 @@ inline restart_with_old_disk(node, index) {
 #define IS_SEGMENT_DECIDED(node, epoch) (epoch < current_epoch)
 #endif
 
+/* The disk knows a bound of the damaged entry's offset. The lowest bound is the worst case. */
 inline fail_checksum(node, epoch, offset) {
     TOLERATES_DISK_FAULT(node) && HAS_ENTRY(node, epoch, offset) ->
     HAS_ENTRY(node, epoch, offset) = false;
     if
     :: IS_SEGMENT_DECIDED(node, epoch)
-    :: else -> restart_node(node)
+    :: else ->
+#ifndef MUTANT_RULE_5_DAMAGE_IS_TORN_TAIL
+        nodes[node].disk.lost_end_offset[epoch] = MAX(nodes[node].disk.lost_end_offset[epoch], offset + 1);
+#endif
+        restart_node(node)
     fi;
+    record_disk_fault(node)
+}
+
+/* Only start-up reads markers. Without its marker, an entry would pass for a kept one. */
+inline fail_marker_checksum(node, epoch, offset) {
+    TOLERATES_DISK_FAULT(node) && HAS_MARKER(node, epoch, offset) ->
+    HAS_MARKER(node, epoch, offset) = false;
+#ifndef MUTANT_RULE_4_LOST_MARKER_KEEPS_START_RECORD
+    nodes[node].disk.start_records[epoch] = 0;
+#endif
+    restart_node(node);
     record_disk_fault(node)
 }
 

@@ -34,6 +34,9 @@ inline inject_disk_fault(index) {
     ANY_PAIR(EPOCH_COUNT, OFFSET_COUNT, fail_checksum, 0)
     ANY_PAIR(EPOCH_COUNT, OFFSET_COUNT, fail_checksum, 1)
     ANY_PAIR(EPOCH_COUNT, OFFSET_COUNT, fail_checksum, 2)
+    ANY_PAIR(EPOCH_COUNT, OFFSET_COUNT, fail_marker_checksum, 0)
+    ANY_PAIR(EPOCH_COUNT, OFFSET_COUNT, fail_marker_checksum, 1)
+    ANY_PAIR(EPOCH_COUNT, OFFSET_COUNT, fail_marker_checksum, 2)
 #endif
 #ifdef WITH_PERMANENT_CRASHES
     ANY(SERVER_COUNT, crash_node_permanently)

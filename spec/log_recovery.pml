@@ -12,6 +12,9 @@ typedef Controller {
     byte reported_trim_offset;
     bool has_reported_marker[OFFSET_COUNT];
     byte holders[OFFSET_COUNT];            /* the nodes that reported the entry or replied Copied */
+#ifdef WITH_CHECKSUM_FAILURES
+    byte damaged_nodes[OFFSET_COUNT];      /* the nodes whose reported lostOffset covers the offset */
+#endif
     int pending_copies                     /* the set of kept offsets with fewer than f+1 holders */
 }
 
@@ -43,6 +46,10 @@ inline merge_report(controller, node, epoch) {
         MAX(controllers[controller].reported_trim_offset, nodes[node].disk.trim_offset);
 #endif
     for (each_offset : 0 .. OFFSET_COUNT - 1) {
+#ifdef WITH_CHECKSUM_FAILURES
+        ADD_IF(each_offset < nodes[node].disk.lost_end_offset[epoch] && STRIPE_OF(each_offset) == STRIPE_OF(node),
+            controllers[controller].damaged_nodes[each_offset], node);
+#endif
         if
 #ifndef MUTANT_RULE_5_IGNORE_MARKERS
         :: controllers[controller].has_reported_marker[each_offset] || HAS_MARKER(node, epoch, each_offset) ->
@@ -83,9 +90,24 @@ inline handle_Sealed(controller, node) {
 #define IS_KEPT(controller, offset) \
     (offset >= controllers[controller].reported_trim_offset && controllers[controller].holders[offset] != 0)
 
+/* An offset without a record is refused if damage may hide a quorum that acknowledged it (OFFSET_COUNT <= 2). */
+#ifdef WITH_CHECKSUM_FAILURES
+#define MAY_BE_LOST(controller, offset) (controllers[controller].damaged_nodes[offset] != 0 && \
+    offset >= controllers[controller].reported_trim_offset && controllers[controller].holders[offset] == 0 && \
+    !controllers[controller].has_reported_marker[offset] && \
+    HAS_MORE_THAN_F(GROUP(SEALING_EPOCH(controller), STRIPE_OF(offset)) & (~controllers[controller].replied | \
+        controllers[controller].without_start_record | controllers[controller].damaged_nodes[offset])))
+#else
+#define MAY_BE_LOST(controller, offset) false
+#endif
+
 inline finish_sealing(controller) {
-    controllers[controller].phase == SEALING && IS_EPOCH_SEALED(controller) ->
+    controllers[controller].phase == SEALING && IS_EPOCH_SEALED(controller) &&
+    !MAY_BE_LOST(controller, 0) && !MAY_BE_LOST(controller, OFFSET_COUNT - 1) ->
     for (each_offset : 0 .. OFFSET_COUNT - 1) {
+#ifdef WITH_CHECKSUM_FAILURES
+        controllers[controller].damaged_nodes[each_offset] = 0;
+#endif
         if
         :: IS_KEPT(controller, each_offset) && !HAS_MORE_THAN_F(controllers[controller].holders[each_offset]) ->
             ADD(controllers[controller].pending_copies, each_offset)
@@ -119,6 +141,9 @@ inline reset_controller(controller) {
         controllers[controller].replied_incarnation[each_node] = 0
     }
     for (each_offset : 0 .. OFFSET_COUNT - 1) {
+#ifdef WITH_CHECKSUM_FAILURES
+        controllers[controller].damaged_nodes[each_offset] = 0;
+#endif
         controllers[controller].has_reported_marker[each_offset] = false;
         controllers[controller].holders[each_offset] = 0
     }

@@ -58,6 +58,9 @@ typedef Sequencer {
 typedef Disk {
     bool has_entry[POSITION_COUNT];        /* the position's candidate entry */
     bool has_marker[POSITION_COUNT];
+#ifdef WITH_CHECKSUM_FAILURES
+    byte lost_end_offset[EPOCH_COUNT];     /* damaged entries of each epoch are below this offset */
+#endif
     byte start_records[EPOCH_COUNT + 1];   /* [e]: the set of incarnations that recorded Seal of e - 1 */
     byte trim_offset
 }
@@ -66,6 +69,9 @@ typedef StorageNode {
     byte incarnation;                      /* NONE after a permanent crash */
     bool is_buffered[POSITION_COUNT];      /* accepted, but not yet durable */
     bool needs_fsync;
+#ifdef MUTANT_RULE_3_TRUST_PAGE_CACHE
+    bool is_only_cached[POSITION_COUNT];   /* counted as stored, but a failed fsync left it unwritten */
+#endif
     Disk disk
 }
 

@@ -14,7 +14,7 @@ import java.util.random.RandomGenerator;
 
 /** A directory in memory that separates what is durable from what is only written. */
 public final class MemoryDirectory implements Directory {
-  private static final int SECTOR_BYTES = 512;
+  public static final int SECTOR_BYTES = 512;
 
   /** A file that a test can damage. */
   public final class MemoryFile implements DiskFile {

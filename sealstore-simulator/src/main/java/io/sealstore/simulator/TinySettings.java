@@ -8,6 +8,7 @@ import io.sealstore.log.sequencer.StagingSettings;
 import io.sealstore.log.storage.StorageSettings;
 import io.sealstore.log.storage.file.FileSettings;
 import io.sealstore.server.NodeSettings;
+import io.sealstore.simulator.disk.SimulatedDirectory;
 import io.sealstore.simulator.runtime.Simulation;
 import io.sealstore.transaction.checkpoint.CheckpointSettings;
 import io.sealstore.transaction.gateway.GatewaySettings;
@@ -75,6 +76,7 @@ final class TinySettings {
   private StorageSettings createStorageSettings() {
     var files =
         new FileSettings(
+            SimulatedDirectory.SECTOR_BYTES,
             /* minFileBytes= */ 8 << 10,
             /* maxFileBytes= */ 8192 * pickValue(2, 8),
             /* chunkBytes= */ 4096 * pickValue(1, 4),

@@ -25,12 +25,17 @@ final class SmallDiskClusters {
   /** The minimum free space, the reserve file and the two open log files of a node. */
   private static final long FIXED_NODE_BYTES = 400 << 10;
 
+  /** The summary and the mean padding of a group. Each commit has a group to itself. */
+  private static final int GROUP_OVERHEAD_BYTES = 80 + SimulatedDirectory.SECTOR_BYTES / 2;
+
   private SmallDiskClusters() {}
 
   static SimulatedCluster startOnSharedFileSystem(
       ClusterSpec spec, double checkpointsPerCopy, boolean hasBudget) {
     // Header and padding take a fifth of the simulator's usual files, unlike those of a real node.
-    var files = new FileSettings(8 << 10, 128 << 10, 16 << 10, 64 << 10, 24 << 10);
+    var files =
+        new FileSettings(
+            SimulatedDirectory.SECTOR_BYTES, 8 << 10, 128 << 10, 16 << 10, 64 << 10, 24 << 10);
     var storage =
         new StorageSettings(
             files, 1 << 20, 64 << 10, 64 << 10, 128 << 10, 1 << 20, 4 << 20, 64 << 10);
@@ -43,7 +48,8 @@ final class SmallDiskClusters {
                     settings.layout(), storage, settings.reader(), settings.gateway())));
     List<SimulatedDirectory> directories =
         cluster.getNodes(Role.STORAGE).stream().map(SimulatedNode::getDirectory).toList();
-    long logBytes = (long) (3 * checkpointsPerCopy * RECORD_COUNT * RECORD_BYTES);
+    long logBytes =
+        (long) (3 * checkpointsPerCopy * RECORD_COUNT * (RECORD_BYTES + GROUP_OVERHEAD_BYTES));
     SimulatedDirectory.shareFileSystem(
         directories, logBytes + directories.size() * FIXED_NODE_BYTES);
     if (!hasBudget) {

@@ -89,6 +89,13 @@ final class ProcessCluster implements AutoCloseable {
     runCommand(getStartArguments()).assertSuccess();
   }
 
+  /** Starts all nodes of a stopped cluster, and does not wait until it serves. */
+  void launchNodes() throws Exception {
+    for (NodeConfig node : ClusterConfig.load(getClusterFile()).nodes()) {
+      localCluster.launchNode(node.id());
+    }
+  }
+
   CommandResult stopNodes() throws Exception {
     return runCommand("local", "stop", "--dir", directory);
   }

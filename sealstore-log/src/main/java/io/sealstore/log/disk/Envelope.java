@@ -4,6 +4,7 @@ import io.sealstore.protocol.codec.RecordCodec;
 import io.sealstore.protocol.log.Entries;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 
 /**
@@ -14,6 +15,7 @@ import java.util.zip.CRC32C;
  * </pre>
  */
 public record Envelope<T extends Record>(Class<T> type, int version, DiskOwner owner) {
+  private static final int VERSION_INDEX = 2 * Integer.BYTES;
   private static final int PREFIX_BYTES = 3 * Integer.BYTES;
 
   /** What follows the prefix, encoded by {@link RecordCodec}. */
@@ -54,6 +56,14 @@ public record Envelope<T extends Record>(Class<T> type, int version, DiskOwner o
     Body body = RecordCodec.decode(Body.class, bodyBytes);
     checkOwner(fileName, body.owner());
     return Optional.of(RecordCodec.decode(type, body.value()));
+  }
+
+  /** Like {@link #decode(String, byte[])}, but also accepts the version before this one. */
+  public <P extends Record> Optional<T> decode(
+      String fileName, byte[] bytes, Class<P> previousType, Function<P, T> upgrade) {
+    return bytes.length >= PREFIX_BYTES && Entries.wrap(bytes).getInt(VERSION_INDEX) == version - 1
+        ? new Envelope<>(previousType, version - 1, owner).decode(fileName, bytes).map(upgrade)
+        : decode(fileName, bytes);
   }
 
   private void checkOwner(String fileName, DiskOwner storedOwner) {

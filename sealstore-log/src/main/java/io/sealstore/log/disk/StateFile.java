@@ -3,6 +3,7 @@ package io.sealstore.log.disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +30,17 @@ public final class StateFile<T extends Record> {
    * @throws IncompatibleDiskException if the file has another version or owner
    */
   public Optional<T> read(Directory directory) throws IOException {
+    return readValue(directory, bytes -> envelope.decode(name, bytes));
+  }
+
+  /** Like {@link #read(Directory)}, but also accepts the version before this file's. */
+  public <P extends Record> Optional<T> read(
+      Directory directory, Class<P> previousType, Function<P, T> upgrade) throws IOException {
+    return readValue(directory, bytes -> envelope.decode(name, bytes, previousType, upgrade));
+  }
+
+  private Optional<T> readValue(Directory directory, Function<byte[], Optional<T>> decoder)
+      throws IOException {
     if (!directory.listFiles().contains(name)) {
       return Optional.empty();
     }
@@ -37,7 +49,7 @@ public final class StateFile<T extends Record> {
     try (DiskFile file = directory.openFile(name)) {
       ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(file.getSize()));
       file.read(contents, 0);
-      Optional<T> value = envelope.decode(name, contents.array());
+      Optional<T> value = decoder.apply(contents.array());
       if (value.isEmpty()) {
         LOG.warn("file={} fails its checksum and is treated as missing", name);
       }

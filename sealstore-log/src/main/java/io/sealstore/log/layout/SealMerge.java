@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The contents of a sealed epoch according to the {@link Sealed} replies of recovery quorums (rule
@@ -36,7 +37,7 @@ final class SealMerge {
   private final long endOffset;
   private final long[] markerOffsets;
   private final long[] noOpOffsets;
-  private long lostOffset;
+  private @Nullable Problem refusal;
 
   /** {@code repliesByStripe} holds the replies of the members of each stripe of {@code layout}. */
   SealMerge(Layout layout, List<List<Sealed>> repliesByStripe) {
@@ -75,14 +76,9 @@ final class SealMerge {
     return noOpOffsets.length;
   }
 
-  /** Reports a released offset with neither entry nor marker, which takes more than f bad disks. */
+  /** Reports an offset whose entry may be lost, which takes more than f bad disks. */
   Optional<Problem> findRefusal() {
-    return lostOffset == 0
-        ? Optional.empty()
-        : Optional.of(
-            new Problem(
-                "No replica holds the released offset=" + lostOffset + ".",
-                RecoveryQuorum.LOST_DISKS_REMEDY));
+    return Optional.ofNullable(refusal);
   }
 
   Layout createNextLayout(Membership membership) {
@@ -124,6 +120,7 @@ final class SealMerge {
 
   /** Between two consecutive edges, the same replicas hold every offset of the stripe. */
   private void mergeStripe(int stripeIndex, List<Sealed> replies) {
+    var damage = new StripeDamage(layout, stripeIndex, replies);
     int[] openRunCounts = new int[replies.size()];
     long fromOffset = startOffset;
     for (Edge edge : collectEdges(replies)) {
@@ -133,12 +130,14 @@ final class SealMerge {
                 .filter(index -> openRunCounts[index] > 0)
                 .mapToObj(index -> replies.get(index).replica().nodeId())
                 .toList();
-        mergeRange(stripeIndex, fromOffset, edge.offset(), holderIds);
+        mergeRange(stripeIndex, fromOffset, edge.offset(), holderIds, damage);
         fromOffset = edge.offset();
       }
       openRunCounts[edge.replicaIndex()] += edge.delta();
     }
-    mergeRange(stripeIndex, fromOffset, endOffset, List.of());
+    mergeRange(stripeIndex, fromOffset, endOffset, List.of(), damage);
+    // A damaged entry may also follow the last one that is left.
+    checkAbsence(endOffset + Math.floorMod(stripeIndex - endOffset, stripeCount), damage);
   }
 
   private List<Edge> collectEdges(List<Sealed> replies) {
@@ -162,7 +161,12 @@ final class SealMerge {
     return edges;
   }
 
-  private void mergeRange(int stripeIndex, long fromOffset, long toOffset, List<String> holderIds) {
+  private void mergeRange(
+      int stripeIndex,
+      long fromOffset,
+      long toOffset,
+      List<String> holderIds,
+      StripeDamage damage) {
     if (holderIds.size() > layout.tolerance()) {
       return;
     }
@@ -175,12 +179,23 @@ final class SealMerge {
       }
       if (!holderIds.isEmpty()) {
         copies.add(new Copy(offset, holderIds));
-      } else if (offset >= releasedOffset) {
+      } else if (checkAbsence(offset, damage)) {
         holes.add(offset);
       } else {
-        lostOffset = offset;
         return;
       }
     }
+  }
+
+  /** Returns whether {@code offset}, of which no replica reports a record, was never released. */
+  private boolean checkAbsence(long offset, StripeDamage damage) {
+    Optional<String> cause =
+        offset < releasedOffset
+            ? Optional.of("No replica holds the released offset=" + offset + ".")
+            : damage.findRefusalCause(offset);
+    if (cause.isPresent() && refusal == null) {
+      refusal = new Problem(cause.get(), RecoveryQuorum.LOST_DISKS_REMEDY);
+    }
+    return cause.isEmpty();
   }
 }

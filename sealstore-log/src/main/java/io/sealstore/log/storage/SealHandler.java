@@ -4,6 +4,7 @@ import io.sealstore.log.client.ReleaseTracker;
 import io.sealstore.log.storage.file.EntryIndex;
 import io.sealstore.log.storage.file.LocalLog;
 import io.sealstore.log.storage.file.LogRecord;
+import io.sealstore.log.storage.file.Position;
 import io.sealstore.log.storage.file.StorageState;
 import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.message.LayoutMessage.Copied;
@@ -36,6 +37,8 @@ final class SealHandler {
     this.settings = settings;
     this.log = log;
     this.releases = releases;
+    log.setReleasedEndSource(
+        () -> new Position(releases.getLayout().epoch(), releases.getEndOffset()));
     Metrics metrics = environment.getMetrics();
     sealCount = metrics.getCounter("storage_seals", "Seal requests");
     backlogSealCount = metrics.getCounter("storage_backlog_seals", "Seals during a pending fsync");
@@ -67,15 +70,17 @@ final class SealHandler {
     long epoch = seal.epoch();
     StorageState state = log.getDurableState();
     EntryIndex index = log.getIndex();
+    Position lostEntryBound = log.getLostEntryBound();
     return new Sealed(
         seal.requestId(),
         environment.getSelf(),
         state.getStartIncarnations(epoch),
-        Math.max(state.sealedEpoch(), index.getHighestEpoch()),
+        Math.max(state.sealedEpoch(), Math.max(index.getHighestEpoch(), lostEntryBound.epoch())),
         index.getTrimOffset(),
-        releases.getLayout().epoch() == epoch ? releases.getEndOffset() : 0,
+        state.releasedEnd().getOffsetIn(epoch),
         index.collectEntryRuns(epoch, Math.max(1, releases.getLayout().stripes().size())),
-        index.collectMarkerOffsets(epoch));
+        index.collectMarkerOffsets(epoch),
+        lostEntryBound.getOffsetIn(epoch));
   }
 
   private void handleCopy(Peer sender, CopyEntry copy) {

@@ -84,6 +84,7 @@ final class FakeStorage {
         Layout.FIRST_OFFSET,
         0,
         runs,
-        new long[0]);
+        new long[0],
+        0);
   }
 }

@@ -14,7 +14,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Rule 5. */
 class SealMergeTest {
@@ -48,6 +51,39 @@ class SealMergeTest {
                     createReply("b", 1, 0, new long[0]))));
 
     assertThat(merge.findRefusal().orElseThrow().cause()).contains("offset=3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "a-c, 2, a-c, 2, a--, 0, offset=2",
+    "ab-, 3, ab-, 3, a--, 0, offset=3",
+    "a-c, 2, a-c, 0, a-c, 0,",
+    "a-c, 2, ab-, 3, ---, 0,",
+    "-b-d, 1, a--d, 2, ----, 0,",
+    "a-c, 2, a-c, 0, , 0, offset=2"
+  })
+  void refusesOnlyIfQuorumMayHaveLostAbsentOffset(
+      String first,
+      long firstLostOffset,
+      String second,
+      long secondLostOffset,
+      @Nullable String third,
+      long thirdLostOffset,
+      @Nullable String expectedCause) {
+    List<Sealed> replies = new ArrayList<>();
+    replies.add(createDamagedReply("a", first, firstLostOffset));
+    replies.add(createDamagedReply("b", second, secondLostOffset));
+    if (third != null) {
+      replies.add(createDamagedReply("c", third, thirdLostOffset));
+    }
+
+    var refusal = new SealMerge(LAYOUT, List.of(replies)).findRefusal();
+
+    if (expectedCause == null) {
+      assertThat(refusal).isEmpty();
+    } else {
+      assertThat(refusal.orElseThrow().cause()).contains(expectedCause);
+    }
   }
 
   @Test
@@ -158,7 +194,19 @@ class SealMergeTest {
         trimOffset,
         releasedOffset,
         runs,
-        markers);
+        markers,
+        0);
+  }
+
+  /** Each letter of {@code offsets} is an entry, and each dash a missing one, from offset 1. */
+  private static Sealed createDamagedReply(String nodeId, String offsets, long lostOffset) {
+    long[] runs =
+        LongStream.range(0, offsets.length())
+            .filter(index -> offsets.charAt((int) index) != '-')
+            .flatMap(index -> LongStream.of(index + 1, 1, 1))
+            .toArray();
+    return new Sealed(
+        1, Fixtures.createMember(nodeId), new long[] {1}, 1, 1, 0, runs, new long[0], lostOffset);
   }
 
   private static Layout createNextLayout(SealMerge merge) {

@@ -14,6 +14,7 @@ import io.sealstore.protocol.message.LogMessage.ReadEntries;
 import io.sealstore.protocol.message.LogMessage.StoredEntries;
 import io.sealstore.protocol.message.LogMessage.Trim;
 import io.sealstore.protocol.message.LogMessage.Write;
+import io.sealstore.protocol.message.Message;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -63,9 +64,11 @@ class ReadTest {
 
   @Test
   void boundsReplySizeAndBytesRead() {
-    node.writeEntries(1, 1, 101);
-    fixture.runFor(200);
     long[] offsets = LongStream.range(1, 101).toArray();
+    // One group has no padding between its entries, which would count as read.
+    node.deliver(
+        LongStream.of(offsets).mapToObj(offset -> createWrite(1, offset)).toArray(Message[]::new));
+    fixture.runFor(200);
 
     assertThat(node.readEntries(1, offsets)).hasSize(SETTINGS.maxReplyBytes() / ENTRY_BYTES);
     List<byte[]> headers =

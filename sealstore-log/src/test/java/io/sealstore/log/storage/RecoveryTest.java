@@ -11,6 +11,7 @@ import io.sealstore.log.disk.IncompatibleDiskException;
 import io.sealstore.log.storage.StorageFixture.Node;
 import io.sealstore.protocol.log.Segment;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
+import io.sealstore.protocol.message.LogMessage.Release;
 import io.sealstore.protocol.message.LogMessage.Trim;
 import io.sealstore.protocol.message.LogMessage.WriteMarkers;
 import java.io.UncheckedIOException;
@@ -20,6 +21,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,6 +55,7 @@ class RecoveryTest {
     Node restarted = node.restart();
     Sealed sealed = restarted.sealEpoch(1);
     assertThat(sealed.hasStartRecord(node.getSelf())).isTrue();
+    assertThat(sealed.lostOffset()).isZero();
     assertThat(sealed.trimOffset()).isGreaterThanOrEqualTo(node.health.trimOffset);
     for (long offset : node.takeAcknowledgedOffsets()) {
       byte[] expectedEntry = offset < sealed.trimOffset() ? new byte[0] : createEntry(1, offset);
@@ -80,7 +83,85 @@ class RecoveryTest {
 
     Node restarted = node.restart();
     assertThat(restarted.sealEpoch(1).entryRuns()).containsExactly(1, 1, 1, 3, 1, 1);
-    assertThat(restarted.getMetric("storage_skipped_ranges_total")).isEqualTo(1);
+    assertThat(restarted.getMetric("storage_lost_records_total")).isEqualTo(1);
+  }
+
+  /** Without the progress file, only the following group shows that a record was durable. */
+  @ParameterizedTest
+  @CsvSource({"1, true", "2, true", "3, true", "1, false", "2, false"})
+  void reportsDamagedEntryAfterEveryRestart(long offset, boolean hasProgressFile) {
+    node.writeEntries(1, 1, 4);
+    node.disk.corruptEntry(createEntry(1, offset), 0);
+    if (!hasProgressFile) {
+      node.disk.deleteFile("storage.progress");
+    }
+
+    for (int restartCount = 0; restartCount < 3; restartCount++) {
+      Sealed sealed = node.restart().sealEpoch(1);
+      assertThat(sealed.lostOffset()).isEqualTo(offset);
+      assertThat(sealed.hasStartRecord(node.getSelf())).isTrue();
+    }
+  }
+
+  /** Covers the last record of a finished file, which no group of that file follows. */
+  @Test
+  void reportsDamageToAnyEntryWithoutIndexFiles() {
+    for (long offset = 1; offset <= 20; offset++) {
+      Node member = fixture.startMember(SETTINGS);
+      member.writeEntries(1, 1, 21);
+      member.disk.listLogFiles().forEach(name -> member.disk.deleteFile(name + ".index"));
+      member.disk.corruptEntry(createEntry(1, offset), 0);
+
+      assertThat(member.restart().sealEpoch(1).lostOffset()).isEqualTo(offset);
+    }
+  }
+
+  @Test
+  void reportsNoDamageOnceFileIsRestored() {
+    node.writeEntries(1, 1, 4);
+    var file = node.disk.openFile(node.disk.listLogFiles().getFirst());
+    file.flipBit(4096 + 500);
+    assertThat(node.restart().sealEpoch(1).lostOffset()).isEqualTo(1);
+
+    file.flipBit(4096 + 500);
+
+    Sealed sealed = node.restart().sealEpoch(1);
+    assertThat(sealed.lostOffset()).isZero();
+    assertThat(sealed.entryRuns()).containsExactly(1, 1, 3);
+  }
+
+  @Test
+  void countsAsOldDiskAfterDamagedMarker() {
+    node.deliver(new WriteMarkers(1, new long[] {0x7654321}));
+    fixture.runFor(1);
+    node.disk.corruptEntry(new byte[] {0x21, 0x43, 0x65, 0x07}, 0);
+
+    assertThat(node.restart().restart().sealEpoch(1).hasStartRecord(node.getSelf())).isFalse();
+  }
+
+  @Test
+  void countsAsOldDiskAfterTruncationOfNewestFile() {
+    node.writeEntries(1, 1, 3);
+    fixture.runFor(300);
+    node.disk.losePower(new SplittableRandom(1));
+    node.disk.openFile(node.disk.listLogFiles().getFirst()).truncate(4096 + 1500);
+
+    assertThat(node.restart().restart().sealEpoch(1).hasStartRecord(node.getSelf())).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsReleasedOffsetAfterSealOrPause(boolean isSealed) {
+    node.writeEntries(1, 1, 3);
+    node.deliver(new Release(1, 1, 6, new long[0], 1));
+    if (isSealed) {
+      node.sealEpoch(1);
+    } else {
+      fixture.runFor(300);
+    }
+    node.disk.losePower(new SplittableRandom(1));
+
+    assertThat(node.restart().restart().sealEpoch(1).releasedOffset()).isEqualTo(6);
   }
 
   @Test

@@ -47,6 +47,9 @@ import java.util.stream.Stream;
 final class StorageFixture {
   static final int ENTRY_BYTES = 1000;
 
+  /** What an entry takes in a group of its own, with the group's summary and padding. */
+  static final int GROUP_BYTES = 3 * MemoryDirectory.SECTOR_BYTES;
+
   /** No cache, and scrubbing so slow that a test decides when the disk is read. */
   static final StorageSettings SETTINGS = createSettings(0, 1);
 
@@ -230,7 +233,8 @@ final class StorageFixture {
 
   static StorageSettings createSettings(long cacheBytes, int scrubBytesPerSecond) {
     return new StorageSettings(
-        new FileSettings(8 << 10, 32 << 10, 16 << 10, 64 << 10, 8 << 10),
+        new FileSettings(
+            MemoryDirectory.SECTOR_BYTES, 8 << 10, 32 << 10, 16 << 10, 64 << 10, 8 << 10),
         /* maxBacklogBytes= */ 100_000,
         cacheBytes,
         /* maxReplyBytes= */ 20_000,

@@ -1,5 +1,6 @@
 package io.sealstore.log.storage;
 
+import static io.sealstore.log.storage.StorageFixture.GROUP_BYTES;
 import static io.sealstore.log.storage.StorageFixture.SETTINGS;
 import static io.sealstore.log.storage.StorageFixture.createEntry;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -106,7 +107,7 @@ class TrimTest {
     node.deliver(new DiskReserve(/* checkpointBytes= */ 250_000, /* shareCount= */ 1));
     node.writeEntries(1, 1, 1001);
     assertThat(node.health.isDiskFull).isTrue();
-    assertThat(node.takeAcknowledgedOffsets()).hasSizeBetween(400, 600);
+    assertThat(node.takeAcknowledgedOffsets().length * GROUP_BYTES).isBetween(400_000, 600_000);
 
     for (long offset = 1001; offset <= 1200; offset++) {
       node.deliver(new Write(1, offset, createEntry(1, offset), /* mayUseReserve= */ true));

@@ -29,6 +29,7 @@ public sealed interface LayoutMessage extends Message {
    * @param highestEpoch the highest epoch of which the disk has a seal, an entry or a marker
    * @param releasedOffset a lower bound of the sequencer's watermark
    * @param entryRuns triples {@code (firstOffset, stride, count)} that list the stored entries
+   * @param lostOffset the disk has damaged entries at unknown offsets up to this one, or 0
    */
   @WireId(122)
   record Sealed(
@@ -39,7 +40,8 @@ public sealed interface LayoutMessage extends Message {
       long trimOffset,
       long releasedOffset,
       long[] entryRuns,
-      long[] markerOffsets)
+      long[] markerOffsets,
+      long lostOffset)
       implements LayoutMessage {
     /**
      * Returns whether the disk has the start record of {@code namedMember}, the incarnation that

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's data directory, which outlives its incarnations, and the faults that damage it. */
 public final class SimulatedDirectory implements Directory {
+  /** The unit that a power loss keeps, drops or garbles. It is scaled down like the files. */
+  public static final int SECTOR_BYTES = 64;
+
   private static final long UNLIMITED_BYTES = 1L << 40;
 
   private final Simulation simulation;
@@ -292,7 +295,6 @@ public final class SimulatedDirectory implements Directory {
       beginOperation();
       if (failsNextSync) {
         failsNextSync = false;
-        isDamaged = true;
         file.persistPartially(simulation.getRandom());
         simulation.countPath("disk_failed_syncs", 1);
         throw new InjectedDiskFault("fsync failed");

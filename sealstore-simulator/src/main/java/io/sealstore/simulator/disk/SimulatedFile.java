@@ -1,5 +1,7 @@
 package io.sealstore.simulator.disk;
 
+import static io.sealstore.simulator.disk.SimulatedDirectory.SECTOR_BYTES;
+
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -7,7 +9,7 @@ import java.util.random.RandomGenerator;
 
 /** The contents of one file in the page cache and on the medium. Bytes past a size are zero. */
 final class SimulatedFile {
-  private static final int SECTOR_BYTES = 512;
+  private static final double GARBAGE_RATE = 0.1;
 
   private final BitSet dirtySectors = new BitSet();
   private byte[] cachedBytes = {};
@@ -71,12 +73,19 @@ final class SimulatedFile {
     durableSize = size;
   }
 
-  /** Writes some dirty sectors and, as Linux does after a failed fsync, marks all as clean. */
+  /**
+   * Writes or garbles some dirty sectors and, as Linux does after a failed fsync, marks all as
+   * clean.
+   */
   void persistPartially(RandomGenerator random) {
     double keepRate = random.nextInt(3) / 2.0;
     for (int sector : dirtySectors.stream().toArray()) {
       if (random.nextDouble() < keepRate) {
         persistSectors(sector, sector + 1);
+      } else if (random.nextDouble() < GARBAGE_RATE) {
+        byte[] garbage = new byte[Math.clamp(size - sector * SECTOR_BYTES, 0, SECTOR_BYTES)];
+        random.nextBytes(garbage);
+        System.arraycopy(garbage, 0, durableBytes, sector * SECTOR_BYTES, garbage.length);
       }
     }
     dirtySectors.clear();

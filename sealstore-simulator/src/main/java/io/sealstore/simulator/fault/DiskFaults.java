@@ -72,10 +72,8 @@ final class DiskFaults {
     };
   }
 
-  @Nullable Runnable failSync(SimulatedNode node) {
-    if (!budget.tryChargeDamage(node)) {
-      return null;
-    }
+  /** A failed fsync loses nothing that was acknowledged, so it can hit any number of disks. */
+  Runnable failSync(SimulatedNode node) {
     SimulatedDirectory directory = node.getDirectory();
     directory.failNextSync();
     return directory::cancelSyncFailure;

@@ -210,7 +210,8 @@ class ConformanceTest {
                     old.trimOffset(),
                     old.releasedOffset(),
                     new long[0],
-                    old.markerOffsets()));
+                    old.markerOffsets(),
+                    old.lostOffset()));
 
     assertRejected(LogTranslator.translateTrace(trace), "reported_entries");
   }

@@ -2,6 +2,7 @@ package io.sealstore.log.storage.file;
 
 import static io.sealstore.log.storage.file.LogFile.BLOCK_BYTES;
 
+import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -26,6 +27,14 @@ final class BlockReader {
       LOG.warn("A read at position={} failed; unreadable blocks count as damaged", position, e);
       target.position(startIndex);
       readBlocks(handle, target, position);
+    }
+  }
+
+  static byte[] readFile(Directory directory, String name) throws IOException {
+    try (DiskFile handle = directory.openFile(name)) {
+      ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(handle.getSize()));
+      readRange(handle, contents, 0);
+      return contents.array();
     }
   }
 

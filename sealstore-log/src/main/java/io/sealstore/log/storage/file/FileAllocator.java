@@ -9,7 +9,6 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,7 +100,7 @@ final class FileAllocator {
         directory -> createFile(directory, file, recycledFile),
         sizeBytes ->
             state.updateState(
-                old -> old.withFiles(Stream.concat(old.files().stream(), Stream.of(file)).toList()),
+                old -> old.withFiles(old.files().withUnfinishedFile(file)),
                 () -> {
                   nextFile = emptyFile;
                   onReady.run();

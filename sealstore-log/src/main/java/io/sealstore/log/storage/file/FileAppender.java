@@ -16,12 +16,14 @@ final class FileAppender {
 
   private final ByteBuffer header = Entries.wrap(new byte[RecordFormat.HEADER_BYTES]);
   private final ByteBuffer buffer;
+  private final int blockBytes;
   private @Nullable LogFile openedFile;
   private @Nullable DiskFile openedHandle;
   private long bufferPosition;
 
-  FileAppender(int chunkBytes) {
-    this.buffer = ByteBuffer.allocateDirect(chunkBytes);
+  FileAppender(FileSettings settings) {
+    this.buffer = ByteBuffer.allocateDirect(settings.chunkBytes());
+    this.blockBytes = settings.blockBytes();
   }
 
   /** Durably writes {@code records} to {@code file}, starting at {@code position}. */
@@ -36,9 +38,8 @@ final class FileAppender {
       appendBytes(handle, record.entry(), entrySize);
       appendPadding(handle, RecordFormat.ALIGNMENT_BYTES);
     }
-    // The kernel would first read a partly written block that is not cached. The next group
-    // overwrites this padding, so it takes no space.
-    appendPadding(handle, BLOCK_BYTES);
+    // The kernel would first read a partly written block that is not cached.
+    appendPadding(handle, blockBytes);
     writeBuffer(handle);
     handle.sync();
   }

@@ -9,9 +9,7 @@ import io.sealstore.protocol.runtime.Metrics.Counter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,26 +23,21 @@ final class FileCatalog {
   private final Disk disk;
   private final FileSettings settings;
   private final StateStore state;
-  private final List<FinishedFile> files;
-  private final Deque<FinishedFile> recyclableFiles = new ArrayDeque<>();
+  private final List<FileSummary> files;
+  private final Deque<FileSummary> recyclableFiles = new ArrayDeque<>();
   private final Counter deletionCount;
   private long storedBytes;
   private long trimmedBytes;
   private long unmeasuredDeletedBytes;
   private int recentFileCount;
 
-  FileCatalog(
-      NodeContext context,
-      Disk disk,
-      FileSettings settings,
-      StateStore state,
-      List<FinishedFile> loadedFiles) {
+  FileCatalog(NodeContext context, Disk disk, FileSettings settings, StateStore state) {
     this.context = context;
     this.disk = disk;
     this.settings = settings;
     this.state = state;
-    this.files = new ArrayList<>(loadedFiles);
-    this.storedBytes = files.stream().mapToLong(FinishedFile::sizeBytes).sum();
+    this.files = new ArrayList<>(state.getDurableState().files().finishedFiles());
+    this.storedBytes = files.stream().mapToLong(FileSummary::endPosition).sum();
     this.deletionCount =
         context.environment().getMetrics().getCounter("storage_deleted_files", "Deleted log files");
   }
@@ -63,18 +56,21 @@ final class FileCatalog {
     unmeasuredDeletedBytes = 0;
   }
 
-  /** Takes over {@code file}, whose records are all durable, from the writer. */
-  void addFile(LogFile file, FileIndex fileIndex) {
+  /** Takes over a file, whose records are all durable, from the writer. */
+  void addFile(FileIndex fileIndex) {
+    FileSummary summary = fileIndex.getSummary();
+    // The progress file holds this summary until the next file is listed.
+    state.stageUpdate(old -> old.withFiles(old.files().withFinishedFile(summary)));
     DiskOwner owner = DiskOwner.of(context);
     disk.submit(
         Disk.Queue.BACKGROUND,
         directory -> {
-          fileIndex.write(directory, file, owner);
-          return fileIndex.createSummary(file);
+          fileIndex.write(directory, owner);
+          return summary;
         },
         finishedFile -> {
           files.add(finishedFile);
-          storedBytes += finishedFile.sizeBytes();
+          storedBytes += finishedFile.endPosition();
           retireTrimmedFiles();
         });
     recentFileCount++;
@@ -89,34 +85,30 @@ final class FileCatalog {
   }
 
   @Nullable LogFile takeRecyclableFile() {
-    FinishedFile file = recyclableFiles.poll();
+    FileSummary file = recyclableFiles.poll();
     if (file == null) {
       return null;
     }
-    trimmedBytes -= file.sizeBytes();
+    trimmedBytes -= file.endPosition();
     return file.file();
   }
 
   /** Retires the files whose records are all below the durable trim offset. */
   void retireTrimmedFiles() {
     long trimOffset = state.getDurableState().trimOffset();
-    List<FinishedFile> trimmedFiles =
+    List<FileSummary> trimmedFiles =
         files.stream().filter(file -> file.highestOffset() < trimOffset).toList();
     if (trimmedFiles.isEmpty()) {
       return;
     }
     files.removeIf(file -> file.highestOffset() < trimOffset);
-    Set<LogFile> unlistedFiles = new HashSet<>();
-    for (FinishedFile file : trimmedFiles) {
-      storedBytes -= file.sizeBytes();
-      trimmedBytes += file.sizeBytes();
-      unlistedFiles.add(file.file());
+    for (FileSummary file : trimmedFiles) {
+      storedBytes -= file.endPosition();
+      trimmedBytes += file.endPosition();
     }
     // A listed file that is missing counts as lost, and a queued read may still refer to a file.
     state.updateState(
-        old ->
-            old.withFiles(
-                old.files().stream().filter(file -> !unlistedFiles.contains(file)).toList()),
+        old -> old.withFiles(old.files().withoutFinishedFiles(trimmedFiles)),
         () -> disk.submit(Disk.Queue.READ, _ -> trimmedFiles, this::releaseFiles));
   }
 
@@ -132,9 +124,9 @@ final class FileCatalog {
     }
   }
 
-  private void releaseFiles(List<FinishedFile> trimmedFiles) {
-    for (FinishedFile file : trimmedFiles) {
-      if (file.sizeBytes() >= settings.maxFileBytes() / 2) {
+  private void releaseFiles(List<FileSummary> trimmedFiles) {
+    for (FileSummary file : trimmedFiles) {
+      if (file.endPosition() >= settings.maxFileBytes() / 2) {
         recyclableFiles.add(file);
       } else {
         deleteFile(file);
@@ -143,7 +135,7 @@ final class FileCatalog {
     deleteRecyclableFilesIfIdle();
   }
 
-  private void deleteFile(FinishedFile trimmedFile) {
+  private void deleteFile(FileSummary trimmedFile) {
     LogFile file = trimmedFile.file();
     disk.submit(
         Disk.Queue.BACKGROUND,
@@ -154,8 +146,8 @@ final class FileCatalog {
         },
         _ -> {
           deletionCount.increment();
-          trimmedBytes -= trimmedFile.sizeBytes();
-          unmeasuredDeletedBytes += trimmedFile.sizeBytes();
+          trimmedBytes -= trimmedFile.endPosition();
+          unmeasuredDeletedBytes += trimmedFile.endPosition();
         });
   }
 }

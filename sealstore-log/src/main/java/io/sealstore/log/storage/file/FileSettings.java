@@ -3,6 +3,7 @@ package io.sealstore.log.storage.file;
 /**
  * The sizes of a storage node's files.
  *
+ * @param blockBytes the most that a torn write destroys; each group starts at a multiple of it
  * @param minFileBytes the capacity of an incarnation's first log file; each next file doubles it
  * @param maxFileBytes the highest capacity of a log file
  * @param chunkBytes the size of one read or write system call, unless a record is larger
@@ -10,7 +11,12 @@ package io.sealstore.log.storage.file;
  * @param reserveFileBytes the size of the file that is deleted when free space runs out
  */
 public record FileSettings(
-    int minFileBytes, int maxFileBytes, int chunkBytes, long minFreeBytes, int reserveFileBytes) {
+    int blockBytes,
+    int minFileBytes,
+    int maxFileBytes,
+    int chunkBytes,
+    long minFreeBytes,
+    int reserveFileBytes) {
   public static final FileSettings DEFAULT =
-      new FileSettings(1 << 20, 64 << 20, 512 << 10, 32 << 20, 2 << 20);
+      new FileSettings(LogFile.BLOCK_BYTES, 1 << 20, 64 << 20, 512 << 10, 32 << 20, 2 << 20);
 }

@@ -8,6 +8,7 @@ import io.sealstore.protocol.runtime.Metrics;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /** The entries, markers, seals and trim offset on one node's disk. It knows no messages. */
 public final class LocalLog {
@@ -17,18 +18,23 @@ public final class LocalLog {
   private final FileCatalog catalog;
   private final SpaceMonitor space;
   private final LogWriter writer;
+  private final ProgressStore progress;
+  private final Position lostEntryBound;
   private final DamageHandler damageHandler;
 
   private LocalLog(
       NodeContext context,
       Disk disk,
-      EntryIndex index,
+      LogLoader.Result loaded,
       StateStore state,
       FileCatalog catalog,
       SpaceMonitor space,
+      ProgressStore progress,
       LogWriter writer) {
     this.context = context;
-    this.index = index;
+    this.index = loaded.index();
+    this.lostEntryBound = loaded.lostEntryBound();
+    this.progress = progress;
     this.state = state;
     this.catalog = catalog;
     this.space = space;
@@ -71,19 +77,29 @@ public final class LocalLog {
         .getCounter("storage_lost_files", "Log files found deleted or truncated at start-up")
         .add(loaded.lostFileCount());
     metrics
-        .getCounter("storage_skipped_ranges", "Torn or damaged ranges skipped at start-up")
-        .add(loaded.skippedRangeCount());
+        .getCounter("storage_lost_records", "Records found damaged at start-up")
+        .add(loaded.lostRecordCount());
     EntryIndex index = loaded.index();
     var state = new StateStore(disk, DiskOwner.of(context), loaded.state());
-    var catalog = new FileCatalog(context, disk, settings, state, loaded.files());
+    var catalog = new FileCatalog(context, disk, settings, state);
     var space = new SpaceMonitor(context, disk, settings, catalog);
     var allocator =
         new FileAllocator(context, disk, settings, state, catalog, space, loaded.nextFileNumber());
     Runnable startWriter =
         () -> {
+          var progress = new ProgressStore(context, disk);
           var writer =
-              new LogWriter(context.environment(), disk, settings, index, allocator, catalog);
-          onOpen.accept(new LocalLog(context, disk, index, state, catalog, space, writer));
+              new LogWriter(
+                  context.environment(),
+                  disk,
+                  settings,
+                  index,
+                  allocator,
+                  catalog,
+                  progress,
+                  space);
+          onOpen.accept(
+              new LocalLog(context, disk, loaded, state, catalog, space, progress, writer));
         };
     space.start(() -> allocator.start(startWriter));
   }
@@ -94,6 +110,16 @@ public final class LocalLog {
 
   public StorageState getDurableState() {
     return state.getDurableState();
+  }
+
+  /** Returns a position that no entry exceeds which start-up found damaged. */
+  public Position getLostEntryBound() {
+    return lostEntryBound;
+  }
+
+  /** {@code source} returns the end of the released positions, which is stored now and then. */
+  public void setReleasedEndSource(Supplier<Position> source) {
+    progress.setReleasedEndSource(source);
   }
 
   /** Returns true from the call of {@link #sealEpoch} on, before the seal is durable. */
@@ -141,7 +167,7 @@ public final class LocalLog {
   public void sealEpoch(long epoch, Runnable onDurable) {
     var record = new SealRecord(epoch, context.environment().getSelf().incarnation());
     state.updateState(
-        old -> old.withSeal(record),
+        old -> old.withSeal(record).withReleasedEnd(progress.getReleasedEnd()),
         () -> {
           publishHealth();
           writer.runWhenDurable(onDurable);

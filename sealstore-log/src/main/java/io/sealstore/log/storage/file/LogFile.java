@@ -16,9 +16,9 @@ import java.util.regex.Pattern;
  *     which invalidates all of its previous records in one atomic step.
  */
 public record LogFile(long number, long salt) {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
 
-  /** The unit in which the kernel reads and writes a file. */
+  /** The unit in which the kernel reads and writes a file, and in which a device tears. */
   static final int BLOCK_BYTES = 4096;
 
   /** The position of the first record. The header has a block to itself. */

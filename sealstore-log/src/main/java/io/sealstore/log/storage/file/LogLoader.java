@@ -3,16 +3,20 @@ package io.sealstore.log.storage.file;
 import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.DiskFile;
 import io.sealstore.log.disk.DiskOwner;
+import io.sealstore.log.storage.file.ProgressFile.Progress;
+import io.sealstore.log.storage.file.StorageState.FileList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,30 +25,33 @@ final class LogLoader {
   private static final Logger LOG = LoggerFactory.getLogger(LogLoader.class);
 
   /**
-   * What a data directory holds.
+   * What a data directory holds. All files of {@code state} are finished.
    *
+   * @param lostEntryBound no damaged entry has a higher position
    * @param lostFileCount the number of log files that were deleted or truncated
    */
   record Result(
       StorageState state,
       EntryIndex index,
-      List<FinishedFile> files,
+      Position lostEntryBound,
       long nextFileNumber,
       int scannedFileCount,
-      int skippedRangeCount,
+      int lostRecordCount,
       int lostFileCount) {}
 
   private final Directory directory;
   private final DiskOwner owner;
   private final NavigableSet<String> names;
   private final StorageState storedState;
+  private final Progress progress;
   private final Set<LogFile> expectedFiles;
+  private final Map<LogFile, FileSummary> finalSummaries = new HashMap<>();
   private final EntryIndex index;
-  private final List<FinishedFile> files = new ArrayList<>();
-  private final Map<LogFile, FileIndex> scannedFiles = new LinkedHashMap<>();
+  private final List<FileSummary> files = new ArrayList<>();
+  private final List<FileScan> scans = new ArrayList<>();
   private final List<LogFile> headerlessFiles = new ArrayList<>();
+  private Position lostEntryBound = Position.NONE;
   private long highestFileNumber;
-  private int skippedRangeCount;
   private int lostFileCount;
   private long highestLostEpoch;
 
@@ -52,10 +59,15 @@ final class LogLoader {
     this.directory = directory;
     this.owner = owner;
     this.names = new TreeSet<>(directory.listFiles());
-    this.storedState = StateStore.createFile(owner).read(directory).orElse(StorageState.EMPTY);
-    this.expectedFiles = Set.copyOf(storedState.files());
+    this.storedState =
+        StateStore.createFile(owner)
+            .read(directory, StorageState.Version1.class, StorageState.Version1::upgradeState)
+            .orElse(StorageState.EMPTY);
+    this.progress = new ProgressFile(owner).read(directory).orElse(Progress.NONE);
+    this.expectedFiles = Set.copyOf(storedState.files().listAllFiles());
     this.index = new EntryIndex(stripeCount);
     index.trimBelow(storedState.trimOffset());
+    storedState.files().finishedFiles().forEach(file -> finalSummaries.put(file.file(), file));
   }
 
   Result loadLog(FileSettings settings) throws IOException {
@@ -65,10 +77,10 @@ final class LogLoader {
         loadFile(file.get());
       }
     }
-    for (LogFile file : storedState.files()) {
+    for (LogFile file : storedState.files().listAllFiles()) {
       highestFileNumber = Math.max(highestFileNumber, file.number());
       if (!names.contains(file.getName())) {
-        reportLoss(file, readStoredIndex(file), "is missing");
+        reportLoss(file, findFinalSummary(file, readStoredIndex(file)), "is missing");
       }
     }
     // Nothing is changed before this point, so the disk of another node is refused intact.
@@ -77,11 +89,13 @@ final class LogLoader {
     // More than f such disks then make a recovery refuse instead of deciding no-ops (rule 4).
     StorageState state =
         storedState
-            .withFiles(files.stream().map(FinishedFile::file).toList())
+            .withFiles(new FileList(List.of(), files))
+            .withReleasedEnd(progress.releasedEnd())
             .withoutStartRecords(highestLostEpoch);
     directory.sync();
     StateStore.createFile(owner).write(directory, state);
-    // A new index file would hide a truncation, so it is written only after the state.
+    // These two would destroy the evidence of a loss, so they follow the state.
+    new ProgressFile(owner).reset(directory);
     rewriteIndexFiles(settings);
     for (LogFile file : headerlessFiles) {
       directory.deleteFile(file.getName());
@@ -90,34 +104,38 @@ final class LogLoader {
     return new Result(
         state,
         index,
-        files,
+        lostEntryBound,
         highestFileNumber + 1,
-        scannedFiles.size(),
-        skippedRangeCount,
+        scans.size(),
+        scans.stream().mapToInt(FileScan::getLostRecordCount).sum(),
         lostFileCount);
   }
 
   private void loadFile(LogFile file) throws IOException {
     highestFileNumber = Math.max(highestFileNumber, file.number());
+    long size;
     try (DiskFile handle = directory.openFile(file.getName())) {
       checkHeader(handle, file);
-      Optional<FileIndex> storedIndex = readStoredIndex(file);
-      long minimumSize = storedIndex.map(FileIndex::getEndPosition).orElse(0L);
-      long size = handle.getSize();
-      boolean isTruncated = size < Math.max(minimumSize, LogFile.HEADER_BYTES);
-      if (isTruncated && expectedFiles.contains(file)) {
-        reportLoss(file, storedIndex, "is truncated to sizeBytes=" + size);
-      }
-      if (size < LogFile.HEADER_BYTES) {
-        // A crash during creation leaves such a file. Listed, it would count as lost at the next
-        // start.
-        headerlessFiles.add(file);
-        return;
-      }
-      FileIndex fileIndex =
-          storedIndex.isPresent() && !isTruncated ? storedIndex.get() : scanFile(handle, file);
-      fileIndex.copyTo(index, file);
-      files.add(fileIndex.createSummary(file));
+      size = handle.getSize();
+    }
+    Optional<FileIndex> storedIndex = readStoredIndex(file);
+    Optional<FileSummary> finalSummary = findFinalSummary(file, storedIndex);
+    Optional<FileSummary> summary = finalSummary.or(() -> findProgressSummary(file));
+    boolean isTruncated = size < summary.orElse(FileSummary.createEmpty(file)).endPosition();
+    if (isTruncated && expectedFiles.contains(file)) {
+      reportLoss(file, finalSummary, "is truncated to sizeBytes=" + size);
+    }
+    if (size < LogFile.HEADER_BYTES) {
+      // A crash during creation leaves such a file. Listed, it would count as lost at the next
+      // start.
+      headerlessFiles.add(file);
+    } else if (isTruncated) {
+      scanFile(file, List.of());
+    } else if (storedIndex.isPresent() && summary.equals(storedIndex.map(FileIndex::getSummary))) {
+      storedIndex.get().copyTo(index);
+      files.add(storedIndex.get().getSummary());
+    } else {
+      scanFile(file, summary.stream().toList());
     }
   }
 
@@ -127,26 +145,44 @@ final class LogLoader {
         : Optional.empty();
   }
 
+  private Optional<FileSummary> findFinalSummary(LogFile file, Optional<FileIndex> storedIndex) {
+    return Optional.ofNullable(finalSummaries.get(file))
+        .or(() -> storedIndex.map(FileIndex::getSummary));
+  }
+
+  private Optional<FileSummary> findProgressSummary(LogFile file) {
+    return Stream.of(progress.currentFile(), progress.previousFile())
+        .filter(summary -> summary.file().equals(file))
+        .findFirst();
+  }
+
   /** Throws if the header names another owner. Records stay usable after a damaged header. */
   private void checkHeader(DiskFile handle, LogFile file) throws IOException {
     ByteBuffer header = ByteBuffer.allocate(LogFile.HEADER_BYTES);
     BlockReader.readRange(handle, header, 0);
-    if (LogFile.createHeaderEnvelope(owner).decode(file.getName(), header.array()).isEmpty()) {
+    if (LogFile.createHeaderEnvelope(owner)
+        .decode(file.getName(), header.array(), LogFile.Header.class, Function.identity())
+        .isEmpty()) {
       LOG.warn("file={} has a damaged header", file.getName());
     }
   }
 
-  private FileIndex scanFile(DiskFile handle, LogFile file) throws IOException {
-    // After a process crash, the last group may be only in the page cache.
-    handle.sync();
-    FileIndex fileIndex = FileIndex.scanFile(handle, file.salt());
-    scannedFiles.put(file, fileIndex);
-    int gapCount = fileIndex.countGaps();
-    if (gapCount > 0) {
-      skippedRangeCount += gapCount;
-      LOG.warn("file={} has rangeCount={} torn or damaged ranges", file.getName(), gapCount);
+  private void scanFile(LogFile file, List<FileSummary> summaries) throws IOException {
+    FileScan scan = FileScan.scanFile(directory, file, summaries);
+    scans.add(scan);
+    scan.getIndex().copyTo(index);
+    files.add(scan.createSummary());
+    if (scan.getLostRecordCount() > 0) {
+      LOG.warn(
+          "file={} has recordCount={} damaged records; they will be repaired from other nodes",
+          file.getName(),
+          scan.getLostRecordCount());
     }
-    return fileIndex;
+    lostEntryBound = lostEntryBound.selectHigher(scan.getLostEntryBound());
+    // Without its marker, a discarded entry would pass for a kept one, so no bound can help.
+    if (scan.getLostMarkerBound().offset() >= storedState.trimOffset()) {
+      highestLostEpoch = Math.max(highestLostEpoch, scan.getLostMarkerBound().epoch());
+    }
   }
 
   private void rewriteIndexFiles(FileSettings settings) throws IOException {
@@ -158,18 +194,18 @@ final class LogLoader {
         }
       }
     }
-    for (Map.Entry<LogFile, FileIndex> scanned : scannedFiles.entrySet()) {
+    for (FileScan scan : scans) {
       // An index can be larger than the reserve file, whose space the state file needs.
-      if (directory.getFreeBytes() >= settings.minFreeBytes()) {
-        scanned.getValue().write(directory, scanned.getKey(), owner);
+      if (scan.getLostRecordCount() == 0 && directory.getFreeBytes() >= settings.minFreeBytes()) {
+        scan.getIndex().write(directory, owner);
       } else {
-        directory.deleteFile(scanned.getKey().getIndexName());
+        directory.deleteFile(scan.getIndex().getSummary().file().getIndexName());
       }
     }
   }
 
-  private void reportLoss(LogFile file, Optional<FileIndex> storedIndex, String problem) {
-    long highestEpoch = storedIndex.map(FileIndex::getHighestEpoch).orElse(Long.MAX_VALUE);
+  private void reportLoss(LogFile file, Optional<FileSummary> finalSummary, String problem) {
+    long highestEpoch = finalSummary.map(FileSummary::highestEpoch).orElse(Long.MAX_VALUE);
     highestLostEpoch = Math.max(highestLostEpoch, highestEpoch);
     lostFileCount++;
     LOG.warn("file={} {}; its entries will be repaired from other nodes", file.getName(), problem);

@@ -12,8 +12,8 @@ import java.util.function.Consumer;
 
 /**
  * Group fsync without a timer: one group is on its way to the disk, and whatever arrives meanwhile
- * forms the next. An incarnation never appends to a file of an earlier one, so it never writes
- * behind a torn record.
+ * forms the next. A group starts a new block, and an incarnation a new file, so no write can tear
+ * an acknowledged record.
  */
 final class LogWriter {
   private static final class Group {
@@ -27,13 +27,16 @@ final class LogWriter {
   private final EntryIndex index;
   private final FileAllocator allocator;
   private final FileCatalog catalog;
+  private final ProgressStore progress;
+  private final SpaceMonitor space;
   private final FileAppender appender;
+  private final int blockBytes;
   private final List<Consumer<List<LogRecord>>> listeners = new ArrayList<>();
   private final Counter groupCount;
   private final Counter writtenBytes;
   private final Counter writeMicros;
   private EmptyFile currentFile;
-  private FileIndex fileIndex = new FileIndex();
+  private FileIndex fileIndex;
   private Group writingGroup = new Group();
   private Group nextGroup = new Group();
 
@@ -44,14 +47,20 @@ final class LogWriter {
       FileSettings settings,
       EntryIndex index,
       FileAllocator allocator,
-      FileCatalog catalog) {
+      FileCatalog catalog,
+      ProgressStore progress,
+      SpaceMonitor space) {
     this.environment = environment;
     this.disk = disk;
     this.index = index;
     this.allocator = allocator;
     this.catalog = catalog;
-    this.appender = new FileAppender(settings.chunkBytes());
+    this.progress = progress;
+    this.space = space;
+    this.appender = new FileAppender(settings);
+    this.blockBytes = settings.blockBytes();
     this.currentFile = Objects.requireNonNull(allocator.takeFile());
+    this.fileIndex = new FileIndex(currentFile.file());
     Metrics metrics = environment.getMetrics();
     this.groupCount = metrics.getCounter("storage_fsyncs", "Groups written to the log");
     this.writtenBytes = metrics.getCounter("storage_written_bytes", "Bytes written to the log");
@@ -67,9 +76,9 @@ final class LogWriter {
     return writingGroup.sizeBytes + nextGroup.sizeBytes;
   }
 
-  /** Returns the size of the durable records that the catalog does not know yet. */
+  /** Returns the size of the records that the catalog does not know yet. */
   long getCurrentFileBytes() {
-    return fileIndex.getEndPosition();
+    return fileIndex.getSummary().endPosition();
   }
 
   void appendRecord(LogRecord record) {
@@ -95,37 +104,55 @@ final class LogWriter {
     writingGroup = group;
     nextGroup = new Group();
     switchFileIfFull(group.sizeBytes);
-    LogFile file = currentFile.file();
-    long position = fileIndex.getEndPosition();
+    FileSummary durableSummary = fileIndex.getSummary();
+    LogFile file = durableSummary.file();
+    long position = Math.ceilDiv(durableSummary.endPosition(), blockBytes) * blockBytes;
+    List<LogRecord> records = new ArrayList<>(1 + group.records.size());
+    records.add(RecordFormat.createSummaryRecord(durableSummary));
+    long firstPosition = position + RecordFormat.getRecordSize(records.getFirst().entry().length);
+    records.addAll(group.records);
+    long[] extents = assignExtents(group.records, firstPosition);
+    space.recordUsage(firstPosition - durableSummary.endPosition());
+    Disk.Task<?> progressWrite = progress.prepareWrite(fileIndex.getSummary());
     long startNanos = environment.getNanoTime();
-    List<LogRecord> records = group.records;
     disk.submit(
         Disk.Queue.LOG,
         directory -> {
           appender.writeGroup(directory, file, position, records);
-          return records;
+          return progressWrite.run(directory);
         },
-        _ -> completeGroup(group, startNanos));
+        _ -> completeGroup(group, extents, startNanos));
+  }
+
+  private long[] assignExtents(List<LogRecord> records, long firstPosition) {
+    long[] extents = new long[records.size()];
+    long position = firstPosition;
+    for (int recordIndex = 0; recordIndex < extents.length; recordIndex++) {
+      LogRecord record = records.get(recordIndex);
+      extents[recordIndex] = Extents.pack(position, record.entry().length);
+      fileIndex.addRecord(record.epoch(), record.offset(), extents[recordIndex]);
+      position = Extents.getEndPosition(extents[recordIndex]);
+    }
+    return extents;
   }
 
   /** A file grows past its capacity if the next one is not ready, so a group never waits. */
   private void switchFileIfFull(long groupBytes) {
-    long position = fileIndex.getEndPosition();
+    long position = getCurrentFileBytes();
     if (position > LogFile.HEADER_BYTES && position + groupBytes > currentFile.capacityBytes()) {
       EmptyFile nextFile = allocator.takeFile();
       if (nextFile != null) {
-        catalog.addFile(currentFile.file(), fileIndex);
+        catalog.addFile(fileIndex);
         currentFile = nextFile;
-        fileIndex = new FileIndex();
+        fileIndex = new FileIndex(nextFile.file());
       }
     }
   }
 
-  private void completeGroup(Group group, long startNanos) {
-    for (LogRecord record : group.records) {
-      long extent = Extents.pack(fileIndex.getEndPosition(), record.entry().length);
-      fileIndex.addRecord(record.epoch(), record.offset(), extent);
-      index.addRecord(record.epoch(), record.offset(), currentFile.file(), extent);
+  private void completeGroup(Group group, long[] extents, long startNanos) {
+    for (int recordIndex = 0; recordIndex < extents.length; recordIndex++) {
+      LogRecord record = group.records.get(recordIndex);
+      index.addRecord(record.epoch(), record.offset(), currentFile.file(), extents[recordIndex]);
     }
     groupCount.increment();
     writtenBytes.add(group.sizeBytes);

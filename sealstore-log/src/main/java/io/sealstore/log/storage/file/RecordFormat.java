@@ -1,5 +1,6 @@
 package io.sealstore.log.storage.file;
 
+import io.sealstore.protocol.codec.RecordCodec;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
@@ -10,11 +11,15 @@ import java.util.zip.CRC32C;
  * record = u64 salt, u64 epoch, u64 offset, u32 size, u32 crc32c, entry, padding to 8 bytes
  * </pre>
  *
- * <p>The checksum covers the fields before it and the entry. A marker has size 0.
+ * <p>The checksum covers the fields before it and the entry. A marker has size 0. Each group starts
+ * with a record that holds the {@link FileSummary} of the groups before it.
  */
 final class RecordFormat {
   static final int HEADER_BYTES = 32;
   static final int ALIGNMENT_BYTES = Long.BYTES;
+
+  /** The epoch of a record that holds a summary. */
+  static final long SUMMARY_EPOCH = -1;
 
   private static final int EPOCH_INDEX = 8;
   private static final int OFFSET_INDEX = 16;
@@ -25,6 +30,10 @@ final class RecordFormat {
 
   static int getRecordSize(int entrySize) {
     return (HEADER_BYTES + entrySize + ALIGNMENT_BYTES - 1) & -ALIGNMENT_BYTES;
+  }
+
+  static LogRecord createSummaryRecord(FileSummary summary) {
+    return new LogRecord(SUMMARY_EPOCH, 0, RecordCodec.encode(summary), false);
   }
 
   /** Fills the heap buffer {@code header}, which has exactly {@link #HEADER_BYTES}. */

@@ -43,6 +43,11 @@ final class StateStore {
     startWrite();
   }
 
+  /** Applies {@code change} now, and leaves it to the write of the next update. */
+  void stageUpdate(UnaryOperator<StorageState> change) {
+    latestState = change.apply(latestState);
+  }
+
   @SuppressWarnings("ReferenceEquality") // A change without effect returns the same instance.
   private void startWrite() {
     if (isWriting || callbacks.isEmpty()) {

@@ -2,7 +2,10 @@ package io.sealstore.log.storage.file;
 
 import io.sealstore.protocol.log.Layout;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What a storage node keeps outside its log files.
@@ -10,20 +13,72 @@ import java.util.List;
  * @param sealedEpoch this epoch and all earlier ones are sealed, or -1
  * @param sealRecords of {@code sealedEpoch} and the epoch before it; older ones prove nothing that
  *     an undecided recovery needs
- * @param files the log files that must exist, so that a deleted one is detected
+ * @param releasedEnd the lowest position that was not known to be released at a seal or a start
  */
 public record StorageState(
     long sealedEpoch,
     List<SealRecord> sealRecords,
+    Position releasedEnd,
     long trimOffset,
     long anchorOffset,
     byte[] anchor,
-    List<LogFile> files) {
+    FileList files) {
   static final StorageState EMPTY =
-      new StorageState(-1, List.of(), Layout.FIRST_OFFSET, 0, new byte[0], List.of());
+      new StorageState(
+          -1,
+          List.of(),
+          Position.NONE,
+          Layout.FIRST_OFFSET,
+          0,
+          new byte[0],
+          new FileList(List.of(), List.of()));
 
   /** {@code incarnation} sealed {@code epoch}: its start record of the next epoch (rule 4). */
   public record SealRecord(long epoch, long incarnation) {}
+
+  /** The log files that must exist, and all that the finished ones must hold. */
+  public record FileList(List<LogFile> unfinishedFiles, List<FileSummary> finishedFiles) {
+    List<LogFile> listAllFiles() {
+      return Stream.concat(finishedFiles.stream().map(FileSummary::file), unfinishedFiles.stream())
+          .toList();
+    }
+
+    FileList withUnfinishedFile(LogFile file) {
+      return new FileList(append(unfinishedFiles, file), finishedFiles);
+    }
+
+    FileList withFinishedFile(FileSummary summary) {
+      return new FileList(
+          unfinishedFiles.stream().filter(file -> !file.equals(summary.file())).toList(),
+          append(finishedFiles, summary));
+    }
+
+    FileList withoutFinishedFiles(Collection<FileSummary> summaries) {
+      Set<FileSummary> removedSummaries = Set.copyOf(summaries);
+      return new FileList(
+          unfinishedFiles,
+          finishedFiles.stream().filter(summary -> !removedSummaries.contains(summary)).toList());
+    }
+
+    private static <T> List<T> append(List<T> list, T element) {
+      return Stream.concat(list.stream(), Stream.of(element)).toList();
+    }
+  }
+
+  /** The state file of format version 1. */
+  public record Version1(
+      long sealedEpoch,
+      List<SealRecord> sealRecords,
+      long trimOffset,
+      long anchorOffset,
+      byte[] anchor,
+      List<LogFile> files) {
+    StorageState upgradeState() {
+      var fileList = new FileList(files, List.of());
+      return new StorageState(
+          sealedEpoch, sealRecords, Position.NONE, trimOffset, anchorOffset, anchor, fileList);
+    }
+  }
 
   /** Returns the incarnations that have a start record of {@code epoch}. */
   public long[] getStartIncarnations(long epoch) {
@@ -41,14 +96,24 @@ public record StorageState(
     List<SealRecord> records = new ArrayList<>(sealRecords);
     records.removeIf(record -> record.epoch() < seal.epoch() - 1);
     records.add(seal);
-    return new StorageState(seal.epoch(), records, trimOffset, anchorOffset, anchor, files);
+    return new StorageState(
+        seal.epoch(), records, releasedEnd, trimOffset, anchorOffset, anchor, files);
   }
 
   /** Drops the start records of {@code highestEpoch} and all earlier epochs. */
   StorageState withoutStartRecords(long highestEpoch) {
     List<SealRecord> records =
         sealRecords.stream().filter(record -> record.epoch() >= highestEpoch).toList();
-    return new StorageState(sealedEpoch, records, trimOffset, anchorOffset, anchor, files);
+    return new StorageState(
+        sealedEpoch, records, releasedEnd, trimOffset, anchorOffset, anchor, files);
+  }
+
+  /** Keeps the higher position. Returns this state if that does not rise. */
+  StorageState withReleasedEnd(Position position) {
+    return releasedEnd.selectHigher(position).equals(releasedEnd)
+        ? this
+        : new StorageState(
+            sealedEpoch, sealRecords, position, trimOffset, anchorOffset, anchor, files);
   }
 
   /** Keeps the highest trim offset and the highest anchor. Returns this state if neither rises. */
@@ -59,13 +124,15 @@ public record StorageState(
     return new StorageState(
         sealedEpoch,
         sealRecords,
+        releasedEnd,
         Math.max(trimOffset, newTrimOffset),
         Math.max(anchorOffset, newAnchorOffset),
         newAnchorOffset > anchorOffset ? newAnchor : anchor,
         files);
   }
 
-  StorageState withFiles(List<LogFile> newFiles) {
-    return new StorageState(sealedEpoch, sealRecords, trimOffset, anchorOffset, anchor, newFiles);
+  StorageState withFiles(FileList newFiles) {
+    return new StorageState(
+        sealedEpoch, sealRecords, releasedEnd, trimOffset, anchorOffset, anchor, newFiles);
   }
 }

@@ -1,0 +1,130 @@
+package io.sealstore.log.storage.file;
+
+import io.sealstore.log.disk.Directory;
+import io.sealstore.log.disk.DiskFile;
+import io.sealstore.protocol.codec.RecordCodec;
+import io.sealstore.protocol.log.Entries;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+
+/**
+ * The intact records of one log file, compared with the summaries of what was once durable in it. A
+ * record that a summary counts and the scan lacks is damaged. After the last summary it is torn,
+ * and so was never acknowledged.
+ */
+final class FileScan {
+  private final FileIndex index;
+  private final Queue<FileSummary> summaries =
+      new PriorityQueue<>(Comparator.comparingLong(FileSummary::endPosition));
+  private FileSummary lastSummary;
+  private int lostEntryCount;
+  private int lostMarkerCount;
+  private Position lostEntryBound = Position.NONE;
+  private Position lostMarkerBound = Position.NONE;
+
+  private FileScan(LogFile file) {
+    this.index = new FileIndex(file);
+    this.lastSummary = index.getSummary();
+  }
+
+  /** {@code storedSummaries} are the summaries of {@code file} that other files hold. */
+  static FileScan scanFile(Directory directory, LogFile file, List<FileSummary> storedSummaries)
+      throws IOException {
+    var scan = new FileScan(file);
+    scan.summaries.addAll(storedSummaries);
+    for (StoredRecord record : scan.parseRecords(readDevice(directory, file), file.salt())) {
+      scan.compareSummariesThrough(Extents.getPosition(record.extent()));
+      scan.index.addRecord(record.epoch(), record.offset(), record.extent());
+    }
+    scan.compareSummariesThrough(Long.MAX_VALUE);
+    return scan;
+  }
+
+  FileIndex getIndex() {
+    return index;
+  }
+
+  int getLostRecordCount() {
+    return lostEntryCount + lostMarkerCount;
+  }
+
+  /** Returns a position that no lost entry exceeds. */
+  Position getLostEntryBound() {
+    return lostEntryBound;
+  }
+
+  Position getLostMarkerBound() {
+    return lostMarkerBound;
+  }
+
+  /** Counts the lost records too, so that every later scan misses them again. */
+  FileSummary createSummary() {
+    FileSummary found = index.getSummary();
+    return new FileSummary(
+        found.file(),
+        Math.max(found.endPosition(), lastSummary.endPosition()),
+        found.entryCount() + lostEntryCount,
+        found.markerCount() + lostMarkerCount,
+        Math.max(found.highestEpoch(), lastSummary.highestEpoch()),
+        Math.max(found.highestOffset(), lastSummary.highestOffset()));
+  }
+
+  private record StoredRecord(long epoch, long offset, long extent) {}
+
+  /** Returns only durable bytes (rule 3). */
+  private static ByteBuffer readDevice(Directory directory, LogFile file) throws IOException {
+    try (DiskFile handle = directory.openUncachedFile(file.getName())) {
+      // After a process crash, the last group may not have reached the medium yet.
+      handle.sync();
+      ByteBuffer contents = Entries.wrap(new byte[Math.toIntExact(handle.getSize())]);
+      BlockReader.readRange(handle, contents, 0);
+      return contents.flip();
+    }
+  }
+
+  /** After padding or a bad record, it continues at the next aligned occurrence of the salt. */
+  private Queue<StoredRecord> parseRecords(ByteBuffer contents, long salt) {
+    Queue<StoredRecord> records = new ArrayDeque<>();
+    int position = LogFile.HEADER_BYTES;
+    while (position < contents.limit()) {
+      if (!RecordFormat.isIntact(contents, position, salt)) {
+        position += RecordFormat.ALIGNMENT_BYTES;
+        continue;
+      }
+      long epoch = RecordFormat.getEpoch(contents, position);
+      int size = RecordFormat.getEntrySize(contents, position);
+      if (epoch == RecordFormat.SUMMARY_EPOCH) {
+        int start = position + RecordFormat.HEADER_BYTES;
+        byte[] bytes = Arrays.copyOfRange(contents.array(), start, start + size);
+        summaries.add(RecordCodec.decode(FileSummary.class, bytes));
+      } else {
+        long offset = RecordFormat.getOffset(contents, position);
+        records.add(new StoredRecord(epoch, offset, Extents.pack(position, size)));
+      }
+      position += RecordFormat.getRecordSize(size);
+    }
+    return records;
+  }
+
+  /** The first summary that counts a lost record gives the lowest bound of its position. */
+  private void compareSummariesThrough(long position) {
+    FileSummary found = index.getSummary();
+    while (!summaries.isEmpty() && summaries.element().endPosition() <= position) {
+      lastSummary = summaries.remove();
+      if (lastSummary.entryCount() - found.entryCount() > lostEntryCount) {
+        lostEntryCount = lastSummary.entryCount() - found.entryCount();
+        lostEntryBound = lastSummary.getHighestPosition();
+      }
+      if (lastSummary.markerCount() - found.markerCount() > lostMarkerCount) {
+        lostMarkerCount = lastSummary.markerCount() - found.markerCount();
+        lostMarkerBound = lastSummary.getHighestPosition();
+      }
+    }
+  }
+}
