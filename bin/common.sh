@@ -31,7 +31,11 @@ select_java_home() {
 run_maven() {
   command -v mvn >/dev/null || exit_with_error "mvn not found on PATH." \
     "Install Maven 3.8.7 or later ('apt-get install maven' or 'brew install maven')."
-  (cd "${root_directory:?}" && mvn --batch-mode --no-transfer-progress "$@")
+  local commit=""
+  [[ -e ${root_directory:?}/.git ]] &&
+    commit=$(git -C "$root_directory" describe --always --dirty --exclude='*' 2>/dev/null || true)
+  (cd "$root_directory" &&
+    mvn --batch-mode --no-transfer-progress "-Dbuild.suffix=${commit:++$commit}" "$@")
 }
 
 # Builds the module $1, which is not part of the distribution, and prints its class path.

@@ -29,4 +29,26 @@
       <artifactId>sealstore-http</artifactId>
     </dependency>
   </dependencies>
+
+  <properties>
+    <!-- bin/common.sh sets it to +COMMIT. -->
+    <build.suffix></build.suffix>
+  </properties>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <!-- The commit can change while the classes of this module do not. -->
+          <forceCreation>true</forceCreation>
+          <archive>
+            <manifestEntries>
+              <Implementation-Version>${project.version}${build.suffix}</Implementation-Version>
+            </manifestEntries>
+          </archive>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

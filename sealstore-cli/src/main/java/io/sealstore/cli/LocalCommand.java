@@ -5,6 +5,7 @@ import io.sealstore.tools.local.LocalTopology;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -50,8 +51,14 @@ final class LocalCommand {
           cluster.readTopology().orElseGet(() -> LocalTopology.createDefault(shape.getTolerance()));
       cluster.startNodes(shape.applyTo(defaults), isTlsRequired, System.err::println);
       String clusterFile = cluster.getClusterFile().toString();
-      output.printResult(
-          Map.of("config", clusterFile), "The cluster is serving: --config " + clusterFile);
+      Map<String, String> result = new TreeMap<>(Map.of("config", clusterFile));
+      String text = "The cluster is serving: --config " + clusterFile;
+      String statusPageUrl = cluster.fetchStatusPageUrl();
+      if (statusPageUrl != null) {
+        result.put("statusPageUrl", statusPageUrl);
+        text = "Status page: " + statusPageUrl + "\n" + text;
+      }
+      output.printResult(result, text);
       return ExitCode.OK;
     }
   }

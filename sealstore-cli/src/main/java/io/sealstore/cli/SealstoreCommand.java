@@ -1,5 +1,6 @@
 package io.sealstore.cli;
 
+import io.sealstore.server.Build;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
@@ -90,7 +91,7 @@ public final class SealstoreCommand implements IVersionProvider {
 
   @Override
   public String[] getVersion() {
-    return new String[] {"sealstore " + getClass().getPackage().getImplementationVersion()};
+    return new String[] {"sealstore " + Build.VERSION};
   }
 
   /** Adds only the subcommand that is named, if any, because inspecting all of them is slow. */

@@ -33,7 +33,7 @@ final class ServerCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     NodeSettings settings =
-        NodeSettings.createForMachine().withCluster(ClusterConfig.load(config.clusterFile));
+        NodeSettings.createForNode(ClusterConfig.load(config.clusterFile), nodeId);
     var server =
         new NodeServer(
             config.clusterFile,

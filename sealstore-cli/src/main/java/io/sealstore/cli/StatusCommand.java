@@ -16,7 +16,10 @@ import picocli.CommandLine.Option;
 /** {@code sealstore status}. */
 @Command(name = "status", description = "Show the state of the cluster and of each node.")
 final class StatusCommand implements Callable<Integer> {
-  private static final String NODE_ROW = "%-16s %-5s %-8s %-22s %s";
+  private static final String NODE_ROW = "%-16s %-5s %-8s %-22s %-20s %s";
+
+  /** Differs from the codes of a command that has failed. */
+  private static final int UNHEALTHY_EXIT_CODE = 3;
 
   @Mixin ConfigOption config;
   @Mixin OutputOption output;
@@ -26,6 +29,9 @@ final class StatusCommand implements Callable<Integer> {
   @Option(names = "--wait", description = "First wait until all nodes are up and fully replicated.")
   boolean shouldWait;
 
+  @Option(names = "--check", description = "Exit with 3 if there is a problem or a node is down.")
+  boolean shouldCheck;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (var admin = new ClusterAdmin(config.loadClientConfig(Access.READ_ONLY))) {
@@ -34,12 +40,13 @@ final class StatusCommand implements Callable<Integer> {
       }
       StatusReport report = admin.fetchStatus();
       output.printResult(report, formatReport(report));
+      return shouldCheck && !report.isHealthy() ? UNHEALTHY_EXIT_CODE : ExitCode.OK;
     }
-    return ExitCode.OK;
   }
 
   private static String formatReport(StatusReport report) {
     var lines = new StringJoiner("\n");
+    lines.add("Healthy:           " + (report.isHealthy() ? "yes" : "NO"));
     lines.add("Available:         " + (report.available() ? "yes" : "NO"));
     lines.add("Fully replicated:  " + (report.fullyReplicated() ? "yes" : "NO"));
     if (report.epoch() > 0) {
@@ -48,10 +55,13 @@ final class StatusCommand implements Callable<Integer> {
       lines.add("Released offset:   " + Position.getOffset(report.releasedPosition()));
       lines.add("Trim offset:       " + Position.getOffset(report.trimPosition()));
     }
+    if (report.getStatusPageUrl() != null) {
+      lines.add("Status page:       " + report.getStatusPageUrl());
+    }
     for (var problem : report.problems()) {
       lines.add("\nProblem: " + problem.cause()).add("Remedy:  " + problem.remedy());
     }
-    lines.add("").add(NODE_ROW.formatted("NODE", "STATE", "PID", "ADDRESS", "ROLES"));
+    lines.add("").add(NODE_ROW.formatted("NODE", "STATE", "PID", "ADDRESS", "VERSION", "ROLES"));
     for (var node : report.nodes()) {
       lines.add(
           NODE_ROW.formatted(
@@ -59,6 +69,7 @@ final class StatusCommand implements Callable<Integer> {
               node.up() ? "up" : "DOWN",
               Objects.toString(node.pid(), "-"),
               node.address(),
+              Objects.toString(node.version(), "-"),
               String.join(",", node.roles())));
     }
     return lines.toString();

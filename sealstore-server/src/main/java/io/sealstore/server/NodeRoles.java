@@ -33,6 +33,7 @@ public final class NodeRoles {
                 new MetricsReply(
                     request.requestId(),
                     environment.getSelf(),
+                    Build.VERSION,
                     environment.getMetrics().collectSamples(),
                     environment.getMetrics().collectHistograms())));
     environment

@@ -196,8 +196,9 @@ public final class NodeServer {
       gracefulStopTask.run();
     }
     LOG.info(
-        "Started member={} roles={} address={} dataDirectory={}",
+        "Started member={} version={} roles={} address={} dataDirectory={}",
         environment.getSelf(),
+        Build.VERSION,
         node.roles(),
         node.address(),
         dataDirectory);

@@ -5,6 +5,7 @@ import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.log.layout.LayoutSettings;
 import io.sealstore.log.sequencer.StagingSettings;
 import io.sealstore.log.storage.StorageSettings;
+import io.sealstore.protocol.Role;
 import io.sealstore.transaction.checkpoint.CheckpointSettings;
 import io.sealstore.transaction.gateway.GatewaySettings;
 import io.sealstore.transaction.reader.ReaderSettings;
@@ -30,8 +31,8 @@ public record NodeSettings(
   private static final String MEMORY_LIMIT_PROPERTY = "sealstore.readerMemoryLimitMiB";
   private static final long READER_HEAP_BYTES = 2L << 30;
 
-  /** Returns the default, with a reader memory limit that suits this machine or container. */
-  public static NodeSettings createForMachine() {
+  /** Returns the settings of {@code nodeId} in {@code cluster}, on this machine or container. */
+  public static NodeSettings createForNode(ClusterConfig cluster, String nodeId) {
     long totalBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     Executor populator =
@@ -39,8 +40,12 @@ public record NodeSettings(
     ReaderSettings reader =
         DEFAULT.reader.withMemory(
             DEFAULT.reader.store().withPopulator(populator::execute),
-            computeMemoryLimitBytes(totalBytes, System.getProperty(MEMORY_LIMIT_PROPERTY)));
-    return new NodeSettings(DEFAULT.layout, DEFAULT.storage, reader, DEFAULT.gateway);
+            computeMemoryLimitBytes(
+                totalBytes,
+                countHostReaders(cluster, nodeId),
+                System.getProperty(MEMORY_LIMIT_PROPERTY)));
+    return new NodeSettings(DEFAULT.layout, DEFAULT.storage, reader, DEFAULT.gateway)
+        .withCluster(cluster);
   }
 
   public NodeSettings withReaderMemoryLimit(long limitBytes) {
@@ -65,10 +70,20 @@ public record NodeSettings(
     return new NodeSettings(layout, storage, reader, gateway.withStaging(staging));
   }
 
+  static int countHostReaders(ClusterConfig cluster, String nodeId) {
+    String host = cluster.getNode(nodeId).address().host();
+    return (int)
+        cluster.nodes().stream()
+            .filter(node -> node.hasRole(Role.READER) && node.address().host().equals(host))
+            .count();
+  }
+
   /** The rest of {@code totalBytes} is for the undo log, free blocks, buffers and other roles. */
-  static long computeMemoryLimitBytes(long totalBytes, @Nullable String configuredMiB) {
+  static long computeMemoryLimitBytes(
+      long totalBytes, int readerCount, @Nullable String configuredMiB) {
     if (configuredMiB == null) {
-      return Math.max(totalBytes / 5, totalBytes * 7 / 10 - READER_HEAP_BYTES);
+      return Math.max(totalBytes / 5, totalBytes * 7 / 10 - READER_HEAP_BYTES)
+          / Math.max(1, readerCount);
     }
     if (!configuredMiB.matches("[1-9][0-9]{0,8}")) {
       throw new IllegalArgumentException(

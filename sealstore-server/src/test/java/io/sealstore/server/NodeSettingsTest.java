@@ -17,14 +17,25 @@ class NodeSettingsTest {
 
   @Test
   void derivesMemoryLimitFromTotalMemoryUnlessConfigured() {
-    assertThat(NodeSettings.computeMemoryLimitBytes(40 * GIB, null)).isEqualTo(26 * GIB);
-    assertThat(NodeSettings.computeMemoryLimitBytes(GIB, null)).isEqualTo(GIB / 5);
-    assertThat(NodeSettings.computeMemoryLimitBytes(40 * GIB, "2048")).isEqualTo(2 * GIB);
+    assertThat(NodeSettings.computeMemoryLimitBytes(40 * GIB, 1, null)).isEqualTo(26 * GIB);
+    assertThat(NodeSettings.computeMemoryLimitBytes(GIB, 1, null)).isEqualTo(GIB / 5);
+    assertThat(NodeSettings.computeMemoryLimitBytes(40 * GIB, 2, "2048")).isEqualTo(2 * GIB);
+  }
+
+  @Test
+  void dividesMemoryAmongReadersOfOneHost() {
+    List<NodeConfig> nodes =
+        List.of(createNode("a", 7001), createNode("a", 7002), createNode("b", 7003));
+    var cluster = new ClusterConfig("cluster", 0, 1, 1, null, nodes);
+
+    assertThat(NodeSettings.createForNode(cluster, "node-7001").reader().memoryLimitBytes())
+        .isEqualTo(
+            NodeSettings.createForNode(cluster, "node-7003").reader().memoryLimitBytes() / 2);
   }
 
   @Test
   void rejectsMalformedMemoryLimit() {
-    assertThatThrownBy(() -> NodeSettings.computeMemoryLimitBytes(GIB, "2g"))
+    assertThatThrownBy(() -> NodeSettings.computeMemoryLimitBytes(GIB, 1, "2g"))
         .hasMessageContaining("sealstore.readerMemoryLimitMiB=2g");
   }
 

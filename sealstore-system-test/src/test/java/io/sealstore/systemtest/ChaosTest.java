@@ -33,7 +33,9 @@ class ChaosTest {
     assertThat(result.get("rounds")).isNotEmpty();
     assertThat(result.at("/history/operationCounts/COMMITTED").asInt()).isPositive();
     assertThat(result.at("/log/complete").asBoolean()).isTrue();
-    assertThat(directory.resolve("report.html")).content().contains("<rect class='fault'");
+    assertThat(directory.resolve("report.html"))
+        .content()
+        .contains("<rect class='fault'", "--duration 25", "--faults kill,", "--onsale-rate 0");
 
     Path historyFile = directory.resolve("history.jsonl");
     runCommand("check", "--history", historyFile).assertSuccess();

@@ -3,6 +3,7 @@ package io.sealstore.systemtest;
 import static io.sealstore.systemtest.CommandResult.runProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.example.booking.BookingDemo;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -32,15 +34,20 @@ class DistributionTest {
   }
 
   @Test
-  void runsSecuredClusterAndSeparateClientProject() throws Exception {
+  void runsSecuredClusterAndExample() throws Exception {
     String archive = runIn(directory, CHECKOUT.resolve("scripts/package"), directory).strip();
     runIn(directory, "tar", "-xzf", archive);
     Path home = Path.of(archive.replace(".tar.gz", ""));
     Path launcher = home.resolve("bin/sealstore");
-    assertThat(List.of("LICENSE", "docs/security.md", "systemd/sealstore@.service"))
+    assertThat(
+            List.of(
+                "LICENSE",
+                "docs/security.md",
+                "systemd/sealstore@.service",
+                "prometheus/alerts.yml"))
         .allSatisfy(name -> assertThat(home.resolve(name)).isRegularFile());
     assertThat(DocumentationLinksTest.findBrokenLinks(home)).isEmpty();
-    Path project = buildClientProject(home);
+    Path project = buildExample(home);
 
     runIn(
         directory,
@@ -62,10 +69,24 @@ class DistributionTest {
     runIn(directory, launcher, "bootstrap", "--config=operator/cluster.toml");
 
     String classPath = "target/classes:target/dependency/*";
-    runIn(project, findOldestJava(), "-cp", classPath, "HoldSeat", copyFilesOf("read-write"));
+    String mainClass = BookingDemo.class.getName();
     assertThat(
-            runIn(directory, launcher, "get", "--config", copyFilesOf("read-only"), "seat", "A1"))
-        .isEqualTo("held\n");
+            runIn(
+                project, findOldestJava(), "-cp", classPath, mainClass, copyFilesOf("read-write")))
+        .contains("{A1=SOLD, A2=SOLD, A3=FREE}");
+    String version = runIn(directory, launcher, "--version").strip().replace("sealstore ", "");
+    assertThat(version).matches("\\d+\\.\\d+\\.\\d+(\\+.+)?");
+    assertThat(
+            runIn(
+                directory,
+                launcher,
+                "status",
+                "--config",
+                copyFilesOf("read-only"),
+                "--wait",
+                "--check"))
+        .containsPattern("reader-1 +up .* " + Pattern.quote(version));
+    assertThat(directory.resolve("reader-1/node.log")).content().contains("version=" + version);
   }
 
   /** Returns the cluster file of a directory that has no credentials but those of one identity. */
@@ -80,21 +101,18 @@ class DistributionTest {
   }
 
   /** The local repository is empty, so the client can come only from the archive. */
-  private Path buildClientProject(Path home) throws Exception {
-    Path source = CHECKOUT.resolve("sealstore-system-test/src/test/resources/client-project");
-    Path project = directory.resolve("client-project");
-    runIn(directory, "cp", "-R", source, project);
+  private Path buildExample(Path home) throws Exception {
+    Path project = home.resolve("examples/booking-service");
+    Path settings = CHECKOUT.resolve("sealstore-system-test/src/test/resources/maven-settings.xml");
     runIn(
         project,
         "mvn",
         "--batch-mode",
         "--quiet",
-        "--settings=settings.xml",
-        "--global-settings=settings.xml",
+        "--settings=" + settings,
+        "--global-settings=" + settings,
         "-Dmaven.repo.local=" + directory.resolve("local-repository"),
         "-Dbuild.cache=" + System.getProperty("localRepository"),
-        "-Dsealstore.home=" + home,
-        "-Dsealstore.version=" + home.getFileName().toString().replace("sealstore-", ""),
         "compiler:compile",
         "dependency:copy-dependencies");
     return project;

@@ -54,7 +54,7 @@ class DocumentationLinksTest {
     return brokenLinks;
   }
 
-  private static List<Path> listPages(Path rootDirectory) throws IOException {
+  static List<Path> listPages(Path rootDirectory) throws IOException {
     List<Path> pages = new ArrayList<>();
     for (String name : PAGE_DIRECTORIES) {
       try (Stream<Path> paths = Files.list(rootDirectory.resolve(name))) {

@@ -143,18 +143,6 @@ class DocumentationTest {
     assertThat(output).startsWith("true at ").contains("seat=1", expectedOutput);
   }
 
-  @Test
-  void namesOnlyExistingMetrics() throws Exception {
-    var metrics = new StringBuilder();
-    for (String nodeId : List.of("layout-1", "storage-1", "reader-1", "gateway-1")) {
-      metrics.append(HttpEndpoint.ofNode(cluster, nodeId).getPath("/metrics").body());
-    }
-
-    assertThat(findMatches("docs/monitoring.md", "`(sealstore_\\w+)`"))
-        .allSatisfy(
-            name -> assertThat(metrics.indexOf("# HELP " + name + " ")).as(name).isNotNegative());
-  }
-
   /** Runs a JVM with the libraries of the launcher, and returns its output. */
   static String runJava(Path directory, String... arguments) throws Exception {
     List<String> command = new ArrayList<>();

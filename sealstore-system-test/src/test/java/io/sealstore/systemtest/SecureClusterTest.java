@@ -12,9 +12,14 @@ import io.sealstore.tools.admin.Polling;
 import io.sealstore.tools.local.LocalTopology;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -88,6 +93,37 @@ class SecureClusterTest {
                     new ProcessBuilder("python3", example.toString(), url, credentials.toString()))
                 .assertSuccess())
         .contains("80 120");
+  }
+
+  /** Only a cluster with TLS has all metrics. The simulator's page lists counters of its own. */
+  @Test
+  void exportsEveryMetricUnderItsDocumentedName() throws Exception {
+    Set<String> exportedNames = new TreeSet<>();
+    for (String nodeId : List.of("layout-1", "storage-1", "reader-1", "gateway-1")) {
+      String url = "https://" + cluster.getNode(nodeId).httpAddress() + "/metrics";
+      String metrics = runCurl("--cert credentials/read-only.pem " + url).assertSuccess();
+      exportedNames.addAll(findMatches(metrics, "# HELP (\\w+)"));
+    }
+    Path root = DocumentationTest.ROOT_DIRECTORY;
+    List<Path> files = new ArrayList<>(DocumentationLinksTest.listPages(root));
+    files.removeIf(
+        file -> file.startsWith(root.resolve("journal")) || file.endsWith("simulation.md"));
+    files.add(root.resolve("config/prometheus/alerts.yml"));
+
+    assertThat(files)
+        .allSatisfy(file -> {
+          String text = Files.readString(file);
+          assertThat(findMatches(text, "\\b(sealstore_\\w+)")).isSubsetOf(exportedNames);
+          assertThat(findMatches(text, "`(\\w+_\\w+)`"))
+              .as("metric names without their prefix")
+              .noneMatch(name ->
+                  exportedNames.contains("sealstore_" + name)
+                      || exportedNames.contains("sealstore_" + name + "_total"));
+        });
+  }
+
+  private static List<String> findMatches(String text, String regex) {
+    return Pattern.compile(regex).matcher(text).results().map(match -> match.group(1)).toList();
   }
 
   @Test

@@ -4,13 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.SimpleFileServer;
 import io.sealstore.Key;
+import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.SealstoreClient;
+import io.sealstore.tools.admin.Polling;
+import io.sealstore.tools.local.LocalTopology;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -51,6 +57,65 @@ class StatusPageTest {
         writer.get();
       }
       checkWriteFromOtherOrigin(browser, client);
+    }
+  }
+
+  /** The cluster has a small heap, and a memory limit that a few puts exceed. */
+  @Test
+  void showsEveryDegradation() throws Exception {
+    try (var ownCluster =
+            new ProcessCluster(
+                directory.resolve("cluster"), new LocalTopology(1, 0, 1, 0, 1, 2, 2));
+        var browser = new Browser(directory)) {
+      ProcessBuilder start = CommandResult.createCommand(ownCluster.getStartArguments());
+      start
+          .environment()
+          .put("SEALSTORE_JAVA_OPTIONS", "-Xmx256m -Dsealstore.readerMemoryLimitMiB=16");
+      String layoutUrl = "http://127.0.0.1:" + (ownCluster.getBasePort() + 1);
+      assertThat(CommandResult.runProcess(start).assertSuccess())
+          .contains("Status page: " + layoutUrl);
+      ownCluster.runSubcommand("status", "--wait", "--check").assertSuccess();
+      browser.openPage(HttpEndpoint.ofNode(ownCluster, "gateway-1").url());
+      browser.waitForText("state", "^Available, fully replicated$");
+      browser.evaluateExpression(
+          "getSelection().selectAllChildren(document.querySelector('#nodes td'))");
+
+      ownCluster.getNodeProcess("reader-2").sendSignal("STOP");
+      ownCluster.killNode("gateway-2");
+      browser.waitForText("problems", "No heartbeat arrives from nodes=.reader-2, gateway-2");
+      browser.waitForText("state", "^Available, with problems$");
+      assertThat(ownCluster.runSubcommand("status", "--check").exitCode()).isEqualTo(3);
+      assertThat(new HttpEndpoint(layoutUrl).getPath("/metrics").body())
+          .contains(
+              "cluster_available 1.0", "cluster_fully_replicated 1.0", "cluster_problems 1.0");
+
+      checkRefusals(ownCluster, browser);
+      browser.waitForText("nodes", "reader-2\tdown\treader\t\t[1-9]");
+
+      ownCluster.killNode("layout-1");
+      browser.waitForText("problems", "No layout server answers.*Start nodes=.layout-1");
+      browser.waitForText("commit-rate", "^[0–]$");
+      assertThat(browser.evaluateExpression("getSelection().toString()")).isEqualTo("layout-1");
+      assertThat(ownCluster.runSubcommand("status", "--check").exitCode()).isEqualTo(3);
+    }
+  }
+
+  private static void checkRefusals(ProcessCluster ownCluster, Browser browser) throws Exception {
+    try (SealstoreClient client = ownCluster.connectClient()) {
+      Polling.waitUntil(
+          ProcessCluster.TIMEOUT,
+          () -> {
+            try {
+              Key key = Key.of("blob", UUID.randomUUID().toString());
+              client.commitConditionally(Map.of(), writes -> writes.put(key, new byte[500_000]));
+            } catch (NotAppliedException e) {
+              assertThat(e.getReason()).isEqualTo(NotAppliedException.Reason.MEMORY_FULL);
+            }
+            return Optional.of(browser.evaluateExpression("document.body.innerText"))
+                .filter(text ->
+                    !text.contains("memory full: ")
+                        || !text.contains("Available, refusing requests"));
+          });
     }
   }
 

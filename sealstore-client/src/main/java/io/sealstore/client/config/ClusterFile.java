@@ -3,6 +3,7 @@ package io.sealstore.client.config;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,6 +35,12 @@ final class ClusterFile {
         checkKeys("nodes[" + index + "].", tree.path("nodes").path(index), NodeConfig.class);
       }
       return mapper.treeToValue(tree, ClusterConfig.class);
+    } catch (CharacterCodingException e) {
+      throw new IllegalArgumentException(
+          "invalid cluster file="
+              + file
+              + ": TOML must be UTF-8, but this file has another encoding, such as UTF-16; save it as UTF-8",
+          e);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read cluster file=" + file + ": " + e, e);
     } catch (IllegalArgumentException e) {

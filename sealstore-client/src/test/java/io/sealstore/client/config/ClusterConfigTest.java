@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterConfigTest {
   private static final String TEXT =
@@ -62,6 +64,16 @@ class ClusterConfigTest {
         .isEqualTo(new Topology.Node("n2", List.of(Role.GATEWAY), "rack-2", 0));
     config.save(file);
     assertThat(ClusterConfig.load(file)).isEqualTo(config);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-16", "x-UTF-16LE-BOM", "windows-1252"})
+  void namesTheRequiredEncoding(Charset charset, @TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("cluster.toml"), "# Zürich\n" + TEXT, charset);
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> ClusterConfig.load(file))
+        .withMessageContainingAll(file.toString(), "save it as UTF-8");
   }
 
   @ParameterizedTest

@@ -61,7 +61,7 @@ public final class NodeRoutes {
   private Response formatMetrics(MetricsReply reply) {
     List<Sample> samples = new ArrayList<>(reply.samples());
     samples.addAll(httpMetrics.collectSamples());
-    return PrometheusFormat.createResponse(samples, reply.histograms());
+    return PrometheusFormat.createResponse(reply.version(), samples, reply.histograms());
   }
 
   private static Response formatHealth(MetricsReply reply) {

@@ -8,6 +8,9 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.InfoSnapshot;
+import io.prometheus.metrics.model.snapshots.InfoSnapshot.InfoDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.sealstore.http.server.Response;
@@ -27,8 +30,10 @@ final class PrometheusFormat {
 
   private PrometheusFormat() {}
 
-  static Response createResponse(List<Sample> samples, List<LatencyHistogram.Snapshot> histograms) {
+  static Response createResponse(
+      String version, List<Sample> samples, List<LatencyHistogram.Snapshot> histograms) {
     var snapshots = MetricSnapshots.builder();
+    snapshots.metricSnapshot(convertVersion(version));
     samples.forEach(sample -> snapshots.metricSnapshot(convertSample(sample)));
     histograms.forEach(histogram -> snapshots.metricSnapshot(convertHistogram(histogram)));
     var output = new ByteArrayOutputStream();
@@ -45,6 +50,14 @@ final class PrometheusFormat {
     return Arrays.stream(LatencyHistogram.getBoundsNanos())
         .mapToObj(nanos -> nanos / NANOS_PER_SECOND)
         .toList();
+  }
+
+  private static MetricSnapshot convertVersion(String version) {
+    return InfoSnapshot.builder()
+        .name(PREFIX + "build")
+        .help("The version that this node runs")
+        .dataPoint(new InfoDataPointSnapshot(Labels.of("version", version)))
+        .build();
   }
 
   private static MetricSnapshot convertSample(Sample sample) {

@@ -9,6 +9,7 @@ import io.sealstore.client.inspect.LogInspector;
 import io.sealstore.http.server.Route;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.ClusterStatus;
+import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.AdminMessage.MetricsReply;
 import io.sealstore.protocol.message.AdminMessage.MetricsRequest;
@@ -21,6 +22,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -39,12 +41,13 @@ public final class StatusRoutes {
   private record NodeMetrics(
       Member member, Map<String, Long> values, Map<String, long[]> histograms) {}
 
-  /** {@code status} is absent if no layout server has answered. */
+  /** {@code status} is absent if no layout server has answered, which is then the only problem. */
   private record Overview(
       String clusterId,
       long timeMillis,
       Map<String, List<Role>> roles,
       @Nullable ClusterStatus status,
+      List<Problem> problems,
       List<NodeMetrics> metrics,
       List<Double> latencyBoundsSeconds) {}
 
@@ -71,6 +74,7 @@ public final class StatusRoutes {
     admin.updateAddresses(cluster.toSocketAddresses());
     Map<String, List<Role>> roles = new LinkedHashMap<>();
     cluster.nodes().forEach(node -> roles.put(node.id(), node.roles()));
+    List<String> layoutIds = findNodes(cluster, Role.LAYOUT);
     var metrics =
         admin.collectReplies(
             findNodes(cluster, Role.READER, Role.GATEWAY),
@@ -78,21 +82,27 @@ public final class StatusRoutes {
             MetricsReply.class,
             TIMEOUT);
     return admin
-        .collectReplies(
-            findNodes(cluster, Role.LAYOUT), StatusRequest::new, StatusReply.class, TIMEOUT)
+        .collectReplies(layoutIds, StatusRequest::new, StatusReply.class, TIMEOUT)
         .thenCombine(
             metrics,
-            (statusReplies, metricsReplies) ->
-                new Overview(
-                    cluster.clusterId(),
-                    timeMillis,
-                    roles,
-                    statusReplies.stream()
-                        .map(StatusReply::status)
-                        .max(ClusterStatus.BY_RECENCY)
-                        .orElse(null),
-                    metricsReplies.stream().map(StatusRoutes::toNodeMetrics).toList(),
-                    PrometheusFormat.getBoundsSeconds()));
+            (statusReplies, metricsReplies) -> {
+              Optional<ClusterStatus> status =
+                  statusReplies.stream().map(StatusReply::status).max(ClusterStatus.BY_RECENCY);
+              return new Overview(
+                  cluster.clusterId(),
+                  timeMillis,
+                  roles,
+                  status.orElse(null),
+                  status
+                      .map(ClusterStatus::listAllProblems)
+                      .orElseGet(() ->
+                          List.of(
+                              Problem.ofSilentLayoutServers(
+                                  layoutIds,
+                                  "this node has no reply within " + TIMEOUT.toMillis() + " ms"))),
+                  metricsReplies.stream().map(StatusRoutes::toNodeMetrics).toList(),
+                  PrometheusFormat.getBoundsSeconds());
+            });
   }
 
   /** The inspector blocks, and its threads would be idle on a node whose page is never opened. */

@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
@@ -68,6 +69,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private boolean isKeepAlive;
   private boolean isStreaming;
   private boolean isClient;
+  private boolean isHeadRequest;
 
   HttpConnection(
       HttpListener listener, Router router, Channel channel, ConnectionIdentity identity) {
@@ -137,6 +139,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void startRequest(HttpRequest head) {
     listener.requestCount.increment();
+    isHeadRequest = head.method().equals(HttpMethod.HEAD);
     boolean isContinueExpected = HttpUtil.is100ContinueExpected(head);
     boolean isKeepAliveRequested =
         head.protocolVersion().isKeepAliveDefault() && HttpUtil.isKeepAlive(head);
@@ -209,7 +212,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         });
   }
 
-  /** A stream has neither a length nor chunks: it ends with the connection. */
+  /**
+   * A stream has neither a length nor chunks: it ends with the connection. The codec omits the body
+   * of a response to HEAD.
+   */
   private ChannelFuture writeResponse(Response response) {
     ByteBuf body = Unpooled.wrappedBuffer(response.body());
     if (isStreaming) {
@@ -241,7 +247,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void finishWrite(boolean isSuccess, Response response) {
     Supplier<CompletionStage<Response>> nextPart = response.nextPart();
-    if (isSuccess && nextPart != null) {
+    if (isSuccess && nextPart != null && !isHeadRequest) {
       enterState(State.HANDLING);
       try {
         identity.checkAccess(requireNonNull(route).access());

@@ -34,7 +34,8 @@ final class Router {
           "path=%s is not one of %s; only gateways serve /v1"
               .formatted(path, routesByPath.keySet()));
     }
-    if (!route.method().equals(head.method())) {
+    HttpMethod method = head.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : head.method();
+    if (!route.method().equals(method)) {
       throw new HttpFailure(
           ErrorCode.METHOD_NOT_ALLOWED,
           "path=" + path + " requires method=" + route.method() + ", not " + head.method());

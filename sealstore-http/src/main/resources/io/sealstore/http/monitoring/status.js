@@ -2,36 +2,54 @@
 
 const POLL_INTERVAL_MILLIS = 1000;
 const FETCH_TIMEOUT_MILLIS = 8000;
-const LATENCY_WINDOW_LENGTH = 5;
+const WINDOW_LENGTH = 5;
 const RATE_HISTORY_LENGTH = 120;
+
+const REFUSAL_REASONS = {
+  gateway_refusals_total: "overload",
+  gateway_disk_full_refusals_total: "disk full",
+  gateway_memory_full_refusals_total: "memory full",
+};
 
 const recentOverviews = [];
 const commitRates = [];
 
 const getElement = (id) => document.getElementById(id);
 const formatCount = (value) => Math.round(value).toLocaleString("en-US");
+// Offsets are strings, and after a restore can exceed the exact range of a number.
+const subtractOffsets = (high, low) => Number(BigInt(high) - BigInt(low));
 const formatMember = (member) => `${member.nodeId}/${member.incarnation}`;
 const formatBytes = (bytes = "") => (typeof bytes === "string" ? bytes : `base64:${bytes.base64}`);
 
-function createElement(tag, text, className = "") {
-  return Object.assign(document.createElement(tag), { textContent: text, className });
+/** Changes the page only where it differs, because replacing a text clears its selection. */
+function setText(element, text) {
+  if (element.textContent !== text) {
+    element.textContent = text;
+  }
 }
 
-function createRow(cells, className) {
-  const row = createElement("tr", "", className);
-  row.append(...cells.map((cell) => createElement("td", cell)));
-  return row;
+function renderChildren(parent, tag, items, renderItem) {
+  while (parent.children.length > items.length) {
+    parent.lastElementChild.remove();
+  }
+  items.forEach((item, index) =>
+    renderItem(parent.children[index] ?? parent.appendChild(document.createElement(tag)), item),
+  );
 }
 
 function renderRows(id, rows, emptyText) {
-  const emptyRow = createRow([emptyText]);
-  Object.assign(emptyRow.firstChild, { className: "empty", colSpan: 5 });
-  getElement(id).replaceChildren(...(rows.length > 0 ? rows : [emptyRow]));
+  const shownRows = rows.length > 0 ? rows : [{ cells: [emptyText], className: "empty" }];
+  renderChildren(getElement(id), "tr", shownRows, (row, { cells, className = "" }) => {
+    row.className = className;
+    renderChildren(row, "td", cells, setText);
+    row.firstChild.colSpan = rows.length > 0 ? 1 : 5;
+  });
 }
 
 function renderState(className, text, problems) {
-  Object.assign(getElement("state"), { className, textContent: text });
-  getElement("problems").replaceChildren(...problems.map((problem) => createElement("li", problem)));
+  getElement("state").className = className;
+  setText(getElement("state"), text);
+  renderChildren(getElement("problems"), "li", problems, setText);
 }
 
 /** Pairs the metrics of each incarnation that is in both overviews: a restart resets counters. */
@@ -46,16 +64,31 @@ function pairMetrics(earlier, later) {
 function renderCommitRate(earlier, later) {
   const [pair] = pairMetrics(earlier, later)
     .filter((nodes) => nodes.every((node) => node.values.reader_ready === "1"))
-    .sort(([a], [b]) => b.values.reader_applied_offset - a.values.reader_applied_offset);
+    .sort(([a], [b]) => subtractOffsets(b.values.reader_applied_offset, a.values.reader_applied_offset));
   const commitCount = pair ? pair[1].values.replay_commits_total - pair[0].values.replay_commits_total : 0;
   const rate = (1000 * commitCount) / (later.timeMillis - earlier.timeMillis);
-  getElement("commit-rate").textContent = pair ? formatCount(rate) : "–";
+  setText(getElement("commit-rate"), pair ? formatCount(rate) : "–");
   commitRates.push(rate);
   commitRates.splice(0, commitRates.length - RATE_HISTORY_LENGTH);
   const maxRate = Math.max(1, ...commitRates);
   const step = RATE_HISTORY_LENGTH / Math.max(1, commitRates.length - 1);
   const points = commitRates.map((value, index) => `${index * step},${31 - (30 * value) / maxRate}`);
   getElement("commit-history").setAttribute("points", points.join(" "));
+}
+
+/** Returns whether a gateway has refused a request between the two overviews. */
+function renderRefusals(earlier, later) {
+  const seconds = (later.timeMillis - earlier.timeMillis) / 1000;
+  const pairs = pairMetrics(earlier, later).filter(([node]) => "gateway_ready" in node.values);
+  const rates = Object.entries(REFUSAL_REASONS)
+    .map(([name, reason]) => [reason, pairs.reduce((sum, [a, b]) => sum + (b.values[name] - a.values[name]), 0) / seconds])
+    .filter(([, rate]) => rate > 0);
+  const formatRate = (rate) => formatCount(Math.ceil(rate));
+  const totalRate = rates.reduce((sum, [, rate]) => sum + rate, 0);
+  getElement("refusal-rate").className = totalRate > 0 ? "refusing" : "";
+  setText(getElement("refusal-rate"), pairs.length > 0 ? formatRate(totalRate) : "–");
+  setText(getElement("refusal-reasons"), rates.map(([reason, rate]) => `${reason}: ${formatRate(rate)}`).join(", "));
+  return totalRate > 0;
 }
 
 /** Interpolates within the bucket, as Prometheus does. */
@@ -79,9 +112,11 @@ function renderLatency(id, histogramName, earlier, later) {
       counts[index] += count - earlierNode.histograms[histogramName][index];
     });
   }
-  getElement(id).textContent = counts.some((count) => count > 0)
-    ? `${formatQuantile(counts, bounds, 0.5)} / ${formatQuantile(counts, bounds, 0.99)} ms`
-    : "–";
+  const hasSamples = counts.some((count) => count > 0);
+  setText(
+    getElement(id),
+    hasSamples ? `${formatQuantile(counts, bounds, 0.5)} / ${formatQuantile(counts, bounds, 0.99)} ms` : "–",
+  );
 }
 
 function findGroups(layout, member) {
@@ -95,19 +130,29 @@ function findGroups(layout, member) {
     .map(([name]) => name);
 }
 
-function createNodeRow({ member, isUp }, { status, roles, metrics }) {
-  const values = metrics.find((node) => node.member.nodeId === member.nodeId)?.values ?? {};
-  const readerLag = values.reader_ready === "0" ? "not serving" : values.reader_lag_offsets ?? "";
-  return createRow(
-    [
-      member.nodeId,
-      isUp ? "up" : "down",
-      (roles[member.nodeId] ?? []).join(", ").toLowerCase(),
-      findGroups(status.layout, member).join(", "),
-      readerLag,
-    ],
-    isUp ? "" : "down",
-  );
+/** A reader that is paused or cut off cannot report its lag, but its last heartbeat has its offset. */
+function formatReaderLag(values, health, status) {
+  if (values?.reader_ready === "0") {
+    return "not serving";
+  }
+  if (values?.reader_lag_offsets !== undefined) {
+    return formatCount(values.reader_lag_offsets);
+  }
+  return health?.isReaderServing
+    ? formatCount(Math.max(0, subtractOffsets(status.watermark, health.appliedOffset) - 1))
+    : "";
+}
+
+function createNodeRow(nodeId, { status, roles, metrics }) {
+  const node = status?.nodes.find(({ member }) => member.nodeId === nodeId);
+  const values = metrics.find(({ member }) => member.nodeId === nodeId)?.values;
+  const state = node ? (node.isUp ? "up" : "down") : values ? "up" : "unknown";
+  const groups = node ? findGroups(status.layout, node.member) : [];
+  const roleNames = roles[nodeId].join(", ").toLowerCase();
+  return {
+    cells: [nodeId, state, roleNames, groups.join(", "), formatReaderLag(values, node?.health, status)],
+    className: state,
+  };
 }
 
 function formatAge(ageMillis) {
@@ -117,43 +162,64 @@ function formatAge(ageMillis) {
   return `${formatCount(count)} ${unit} ago`;
 }
 
-function renderOverview(overview) {
-  const { status } = overview;
-  if (!status) {
-    throw new Error("no layout server answers");
+/** Returns whether requests have been refused in the last seconds. */
+function renderFigures(overview) {
+  if (recentOverviews.at(-1)?.timeMillis !== overview.timeMillis) {
+    if (recentOverviews.length > 0) {
+      renderCommitRate(recentOverviews.at(-1), overview);
+    }
+    recentOverviews.push(overview);
+    recentOverviews.splice(0, recentOverviews.length - 1 - WINDOW_LENGTH);
   }
-  const problems = status.problems.map(({ cause, remedy }) => `${cause} ${remedy}`);
-  if (!status.isAvailable) {
-    renderState("unavailable", "Unavailable", problems);
-  } else if (!status.isFullyReplicated) {
-    renderState("degraded", "Available, not fully replicated", problems);
-  } else {
-    renderState("healthy", "Available, fully replicated", problems);
+  if (recentOverviews.length < 2) {
+    return false;
   }
-  getElement("summary").textContent =
-    `cluster ${overview.clusterId} · epoch ${status.layout.epoch} · ` +
-    `${formatCount(status.watermark - status.trimOffset)} entries in the log`;
-  renderRows("nodes", status.nodes.map((node) => createNodeRow(node, overview)), "No nodes");
-  const epochRows = status.epochChanges.map((change) =>
-    createRow([change.epoch, change.reason, formatAge(change.ageMillis)]),
-  );
-  renderRows("epochs", epochRows.reverse(), "No epoch yet");
+  renderLatency("commit-latency", "gateway_commit_latency", recentOverviews[0], overview);
+  renderLatency("read-latency", "gateway_read_latency", recentOverviews[0], overview);
+  return renderRefusals(recentOverviews[0], overview);
+}
 
-  const previous = recentOverviews.at(-1);
-  if (previous && previous.timeMillis !== overview.timeMillis) {
-    renderCommitRate(previous, overview);
-    renderLatency("commit-latency", "gateway_commit_latency", recentOverviews[0], overview);
-    renderLatency("read-latency", "gateway_read_latency", recentOverviews[0], overview);
+function clearFigures() {
+  recentOverviews.length = 0;
+  document.querySelectorAll(".figure p").forEach((figure) => setText(figure, "–"));
+  setText(getElement("refusal-reasons"), "");
+}
+
+function selectState({ status, problems }, isRefusing) {
+  if (!status) {
+    return ["unavailable", "No layout server answers"];
   }
-  recentOverviews.push(overview);
-  recentOverviews.splice(0, recentOverviews.length - LATENCY_WINDOW_LENGTH);
+  if (!status.isAvailable) {
+    return ["unavailable", "Unavailable"];
+  }
+  if (!status.isFullyReplicated) {
+    return ["degraded", "Available, not fully replicated"];
+  }
+  if (isRefusing) {
+    return ["degraded", "Available, refusing requests"];
+  }
+  return problems.length > 0 ? ["degraded", "Available, with problems"] : ["healthy", "Available, fully replicated"];
+}
+
+function renderOverview(overview) {
+  const { status, problems } = overview;
+  const [className, text] = selectState(overview, renderFigures(overview));
+  renderState(className, text, problems.map(({ cause, remedy }) => `${cause} ${remedy}`));
+  setText(getElement("cluster-id"), `cluster ${overview.clusterId}`);
+  const entryCount = status && subtractOffsets(status.watermark, status.trimOffset);
+  setText(getElement("summary"), status ? `epoch ${status.layout.epoch} · ${formatCount(entryCount)} entries in the log` : "");
+  renderRows("nodes", Object.keys(overview.roles).map((nodeId) => createNodeRow(nodeId, overview)), "No nodes");
+  const epochRows = (status?.epochChanges ?? []).map((change) => ({
+    cells: [change.epoch, change.reason, formatAge(change.ageMillis)],
+  }));
+  renderRows("epochs", epochRows.reverse(), status ? "No epoch yet" : "Unknown");
 }
 
 function createHotKeyRow({ hash, key, isRange, conflictCount }) {
   const cells = key
     ? [key.table, formatBytes(key.partitionKey), isRange ? "(range)" : formatBytes(key.sortKey)]
     : ["", `(no record, hash ${BigInt.asUintN(64, BigInt(hash)).toString(16)})`, ""];
-  return createRow([...cells, formatCount(conflictCount)]);
+  return { cells: [...cells, formatCount(conflictCount)] };
 }
 
 async function pollDocument(path, renderDocument, renderError) {
@@ -180,7 +246,8 @@ pollDocument(
     mainElement.className = "";
   },
   (message) => {
-    renderState("unavailable", "Unknown", [message]);
+    renderState("unavailable", "Unknown", [`${message} Open the page of another node.`]);
+    clearFigures();
     mainElement.className = "outdated";
   },
 );

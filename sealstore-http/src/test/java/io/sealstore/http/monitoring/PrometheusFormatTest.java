@@ -20,12 +20,14 @@ class PrometheusFormatTest {
     histogram.recordDuration(60_000_000_000L, 1);
 
     Response response =
-        PrometheusFormat.createResponse(metrics.collectSamples(), metrics.collectHistograms());
+        PrometheusFormat.createResponse(
+            "1.2.3+abc", metrics.collectSamples(), metrics.collectHistograms());
 
     assertThat(new String(response.body(), UTF_8).lines())
         .contains(
             "# TYPE sealstore_commits_total counter",
             "sealstore_commits_total 7.0",
+            "sealstore_build_info{version=\"1.2.3+abc\"} 1",
             "# TYPE sealstore_lag gauge",
             "sealstore_lag 3.0",
             "sealstore_latency_seconds_bucket{le=\"0.001\"} 2",

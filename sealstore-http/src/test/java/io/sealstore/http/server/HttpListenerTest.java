@@ -92,6 +92,19 @@ class HttpListenerTest {
   }
 
   @Test
+  void answersHeadRequestWithoutBody() throws Exception {
+    startListener(LONG_TIMEOUT);
+
+    assertThat(exchangeText(formatGet("/text?first").replace("GET", "HEAD") + LAST_REQUEST))
+        .startsWith("HTTP/1.1 200")
+        .contains("?last")
+        .doesNotContain("?first");
+    assertThat(exchangeText(formatGet("/stream").replace("GET", "HEAD")))
+        .startsWith("HTTP/1.1 200")
+        .endsWith("\r\n\r\n");
+  }
+
+  @Test
   void discardsBodyOfRefusedRequest() throws Exception {
     startListener(LONG_TIMEOUT);
     String request =

@@ -62,6 +62,7 @@ public final class LayoutServer {
             planner,
             epochLog,
             () -> controller.findRefusal().or(detector::findPeerRefusal));
+    ClusterGauges.registerGauges(environment.getMetrics(), reporter::createStatus);
     environment.addMessageHandler(
         BootstrapRequest.class, (sender, request) -> sender.send(admin.handleBootstrap(request)));
     environment.addMessageHandler(

@@ -262,13 +262,20 @@ final class StatusReporter {
           new Problem(
               "%s has %s of %s live members: nodes=%s."
                   .formatted(groupName, liveIds.size(), fullSize, liveIds),
-              "Start the nodes that are down, or add a node in another failure domain. It joins automatically."));
+              canChangeEpoch()
+                  ? "Start the nodes that are down, or add a node in another failure domain to the cluster file, run 'sealstore reload' and start it."
+                  : "Start the nodes that are down. A new node cannot join while a group has no quorum."));
     } else if (!unrepairedIds.isEmpty()) {
       problems.add(
           new Problem(
               groupName + " is being repaired or verified on nodes=" + unrepairedIds + ".",
               "Wait until they have read their disks and copied what they lack."));
     }
+  }
+
+  private boolean canChangeEpoch() {
+    return planner.hasLayoutQuorum()
+        && cluster.getLayout().stripes().stream().allMatch(planner::hasStripeQuorum);
   }
 
   private Problem describeMissingQuorum(String groupName, Group group) {

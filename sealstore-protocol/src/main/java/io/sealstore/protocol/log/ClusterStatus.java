@@ -1,7 +1,10 @@
 package io.sealstore.protocol.log;
 
+import io.sealstore.protocol.BucketRange;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * The state of the cluster as one layout server sees it.
@@ -30,6 +33,37 @@ public record ClusterStatus(
           .thenComparingLong(ClusterStatus::watermark);
 
   /**
+   * Returns {@link #problems}, followed by the nodes that do no work although the cluster can do
+   * without them. The cluster is healthy if there is none.
+   */
+  public List<Problem> listAllProblems() {
+    List<Problem> allProblems = new ArrayList<>(problems);
+    List<String> downIds = selectNodeIds(node -> !node.isUp());
+    if (!downIds.isEmpty()) {
+      allProblems.add(
+          new Problem(
+              "No heartbeat arrives from nodes=" + downIds + ".",
+              "Start them, or remove them from the cluster file. If they run, check their network."));
+    }
+    List<String> readerIds =
+        selectNodeIds(node ->
+            node.isUp()
+                && !node.health().readerBuckets().equals(BucketRange.NONE)
+                && !node.health().isReaderServing());
+    if (!readerIds.isEmpty()) {
+      allProblems.add(
+          new Problem(
+              "The reader nodes=" + readerIds + " are not serving.",
+              "Wait until they have restored their state and caught up."));
+    }
+    return allProblems;
+  }
+
+  private List<String> selectNodeIds(Predicate<NodeStatus> isSelected) {
+    return nodes.stream().filter(isSelected).map(node -> node.member().nodeId()).toList();
+  }
+
+  /**
    * The last heartbeat of one node.
    *
    * @param member the incarnation is 0 if the node has sent no heartbeat
@@ -43,5 +77,14 @@ public record ClusterStatus(
   public record EpochChange(long epoch, long ageMillis, String reason) {}
 
   /** A fault and what an operator can do about it, as sentences. */
-  public record Problem(String cause, String remedy) {}
+  public record Problem(String cause, String remedy) {
+    /** Returns the only problem that is known without a status. */
+    public static Problem ofSilentLayoutServers(List<String> nodeIds, String detail) {
+      return new Problem(
+          "No layout server answers: " + detail + ".",
+          "Start nodes="
+              + nodeIds
+              + " with 'sealstore server' or 'sealstore local start', and check that this cluster file is theirs.");
+    }
+  }
 }

@@ -21,11 +21,12 @@ public sealed interface AdminMessage extends Message {
   @WireId(160)
   record MetricsRequest(long requestId) implements AdminMessage {}
 
-  /** The current value of each metric of {@code node}. */
+  /** The current value of each metric of {@code node}, which runs {@code version}. */
   @WireId(161)
   record MetricsReply(
       long requestId,
       Member node,
+      String version,
       List<Metrics.Sample> samples,
       List<LatencyHistogram.Snapshot> histograms)
       implements AdminMessage {}

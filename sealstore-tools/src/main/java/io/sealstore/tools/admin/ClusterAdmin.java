@@ -179,17 +179,18 @@ public final class ClusterAdmin implements AutoCloseable {
 
   private CompletableFuture<StatusReport.Node> fetchNodeStatus(NodeConfig node) {
     return fetchMetrics(node.id())
-        .thenApply(reply -> createNodeStatus(node, getProcessId(reply), null))
+        .thenApply(reply -> createNodeStatus(node, reply, null))
         .exceptionally(failure -> createNodeStatus(node, null, describeFailure(failure)));
   }
 
   private StatusReport.Node createNodeStatus(
-      NodeConfig node, @Nullable Long processId, @Nullable String error) {
+      NodeConfig node, @Nullable MetricsReply reply, @Nullable String error) {
     return new StatusReport.Node(
         node.id(),
         node.roles().stream().map(role -> role.name().toLowerCase(Locale.ROOT)).toList(),
         error == null,
-        processId,
+        reply == null ? null : getProcessId(reply),
+        reply == null ? null : reply.version(),
         node.address().toString(),
         node.resolveDataDirectory(clusterFile).toString(),
         node.httpAddress() == null

@@ -1,5 +1,6 @@
 package io.sealstore.tools.admin;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.sealstore.Position;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.ClusterStatus.EpochChange;
@@ -25,6 +26,22 @@ public record StatusReport(
     List<Problem> problems,
     List<EpochChange> epochChanges) {
 
+  /** Returns whether there is no problem and every node has answered. */
+  @JsonProperty
+  public boolean isHealthy() {
+    return problems.isEmpty() && nodes.stream().allMatch(Node::up);
+  }
+
+  /** Returns the address of the status page on a node that is up, if one serves HTTP. */
+  @JsonProperty
+  public @Nullable String getStatusPageUrl() {
+    return nodes.stream()
+        .filter(node -> node.up() && node.httpUrl() != null)
+        .map(node -> node.httpUrl() + "/")
+        .findFirst()
+        .orElse(null);
+  }
+
   /**
    * One configured node.
    *
@@ -36,6 +53,7 @@ public record StatusReport(
       List<String> roles,
       boolean up,
       @Nullable Long pid,
+      @Nullable String version,
       String address,
       String dataDirectory,
       @Nullable String httpUrl,
@@ -51,7 +69,7 @@ public record StatusReport(
         Position.getSnapshotAt(Math.max(0, status.watermark() - 1)),
         Position.pack(status.trimOffset(), 0),
         nodes,
-        status.problems(),
+        status.listAllProblems(),
         status.epochChanges());
   }
 
@@ -59,10 +77,9 @@ public record StatusReport(
     List<Node> layoutNodes =
         nodes.stream().filter(node -> node.roles().contains("layout")).toList();
     var problem =
-        new Problem(
-            "No layout server answers: " + layoutNodes.stream().map(Node::error).toList() + ".",
-            "Start the nodes %s with 'sealstore server' or 'sealstore local start', and check that this cluster file is theirs."
-                .formatted(layoutNodes.stream().map(Node::id).toList()));
+        Problem.ofSilentLayoutServers(
+            layoutNodes.stream().map(Node::id).toList(),
+            layoutNodes.stream().map(Node::error).toList().toString());
     return new StatusReport(0, false, false, null, 0, 0, nodes, List.of(problem), List.of());
   }
 }

@@ -26,13 +26,13 @@ final class ChaosReport {
       path.grid { stroke: #0002; stroke-width: 1 }
       path.throughput, path.median { stroke: #1f5fbf }
       path.p99 { stroke: #b45309 }
-      tspan.median { fill: #1f5fbf }
-      tspan.p99 { fill: #b45309 }
+      tspan.median, circle.median { fill: #1f5fbf }
+      tspan.p99, circle.p99 { fill: #b45309 }
       .fault { fill: #f9d5d3; background: #f9d5d3 }
       .recovery { fill: #fdf0c2; background: #fdf0c2 }
       </style>
       <h1>Chaos run: %s</h1>
-      <p>%s</p>
+      <p>To repeat this run: <code>%s</code></p>
       <pre>%s</pre>
       <p>Each numbered round has <span class="fault">active faults</span>, then a
       <span class="recovery">recovery</span> until every node is up and fully replicated.</p>
@@ -72,9 +72,14 @@ final class ChaosReport {
 
   private static String formatSettings(ChaosRun.Settings settings) {
     LocalTopology topology = settings.topology();
-    return "--seed %d --tolerance %d --stripes %d --spares %d --shards %d --clients %d --rate %d --bind-interval-micros %d"
+    return "sealstore chaos --seed %d --duration %d --faults %s --onsale-rate %d --tolerance %d --stripes %d --spares %d --shards %d --clients %d --rate %d --bind-interval-micros %d"
         .formatted(
             settings.load().seed(),
+            settings.duration().toSeconds(),
+            settings.kinds().stream()
+                .map(kind -> kind.name().toLowerCase(Locale.ROOT))
+                .collect(joining(",")),
+            settings.onsaleRate(),
             topology.tolerance(),
             topology.stripeCount(),
             topology.spareCount(),

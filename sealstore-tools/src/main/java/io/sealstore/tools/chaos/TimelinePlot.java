@@ -4,7 +4,9 @@ import io.sealstore.tools.chaos.ChaosResult.Round;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.IntPredicate;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 
 /** Draws throughput above latency in SVG, on one time axis on which the rounds are marked. */
 final class TimelinePlot {
@@ -99,19 +101,25 @@ final class TimelinePlot {
         : Math.log10(latencyNanos[(int) (quantile * latencyNanos.length)] / 1e6) / DECADE_COUNT;
   }
 
-  /** {@code getHeight} returns a fraction of the panel, or NaN for a gap in the line. */
+  /**
+   * {@code getHeight} returns a fraction of the panel, or NaN for a gap in the line. A point
+   * between two gaps becomes a circle, since it has no line.
+   */
   private void drawSeries(String styleClass, int top, ToDoubleFunction<long[]> getHeight) {
-    appendElement("<path class='%s' d='", styleClass);
-    boolean isLineOpen = false;
-    for (int interval = 0; interval < timeline.latencyNanos.length; interval++) {
-      double height = getHeight.applyAsDouble(timeline.latencyNanos[interval]);
-      if (!Double.isNaN(height)) {
-        double x = getX(interval * timeline.intervalNanos + timeline.intervalNanos / 2);
-        appendElement("%s%.1f %.1f", isLineOpen ? "L" : "M", x, getY(top, height));
+    double[] heights = Arrays.stream(timeline.latencyNanos).mapToDouble(getHeight).toArray();
+    IntPredicate hasPoint =
+        interval -> interval >= 0 && interval < heights.length && !Double.isNaN(heights[interval]);
+    var path = new StringBuilder();
+    for (int interval : IntStream.range(0, heights.length).filter(hasPoint).toArray()) {
+      double x = getX(interval * timeline.intervalNanos + timeline.intervalNanos / 2);
+      double y = getY(top, heights[interval]);
+      path.append(
+          String.format(Locale.ROOT, "%s%.1f %.1f", hasPoint.test(interval - 1) ? "L" : "M", x, y));
+      if (!hasPoint.test(interval - 1) && !hasPoint.test(interval + 1)) {
+        appendElement("<circle class='%s' cx='%.1f' cy='%.1f' r='2'/>", styleClass, x, y);
       }
-      isLineOpen = !Double.isNaN(height);
     }
-    svg.append("'/>");
+    appendElement("<path class='%s' d='%s'/>", styleClass, path);
   }
 
   private void drawGridLine(int top, double height, String label) {

@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import java.lang.management.ManagementFactory;
+import java.util.Locale;
 
 /** Divides one machine among the nodes of a local cluster: each JVM would assume it is alone. */
 final class JvmSizing {
@@ -34,9 +35,14 @@ final class JvmSizing {
     int gcThreadCount =
         Math.clamp(Runtime.getRuntime().availableProcessors() / config.nodes().size(), 1, 2);
     long targetMebibytes = shareMebibytes * getHeapShares(node);
+    long initialMebibytes = YOUNG_GENERATION_MEBIBYTES + targetMebibytes / 2;
     return String.join(
         " ",
-        "-Xms" + (YOUNG_GENERATION_MEBIBYTES + targetMebibytes / 2) + "m",
+        // Unlike -Xms, this yields to a lower -Xmx of the user.
+        String.format(
+            Locale.ROOT,
+            "-XX:InitialRAMPercentage=%.4f",
+            Math.min(100, 100.0 * initialMebibytes / memoryMebibytes)),
         "-Xmx" + Math.max(MIN_HEAP_LIMIT_MEBIBYTES, 2 * targetMebibytes) + "m",
         "-XX:ConcGCThreads=" + gcThreadCount,
         "-XX:ParallelGCThreads=" + gcThreadCount,

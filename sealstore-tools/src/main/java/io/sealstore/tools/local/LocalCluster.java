@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -170,6 +171,13 @@ public final class LocalCluster {
         DurableFiles.deleteFile(resizeMarker);
       }
       commitProbeTransaction();
+    }
+  }
+
+  /** Returns the address of the status page, unless no running node serves HTTP. */
+  public @Nullable String fetchStatusPageUrl() {
+    try (var admin = openAdmin()) {
+      return admin.fetchStatus().getStatusPageUrl();
     }
   }
 

@@ -3,10 +3,12 @@
   <modelVersion>4.0.0</modelVersion>
 
   <groupId>com.example</groupId>
-  <artifactId>client-project</artifactId>
+  <artifactId>booking-service</artifactId>
   <version>1</version>
 
   <properties>
+    <!-- Where the Sealstore archive is unpacked. -->
+    <sealstore.home>${project.basedir}/../..</sealstore.home>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
   </properties>
@@ -22,11 +24,10 @@
     <dependency>
       <groupId>io.sealstore</groupId>
       <artifactId>sealstore-client</artifactId>
-      <version>${sealstore.version}</version>
+      <version>@VERSION@</version>
     </dependency>
   </dependencies>
 
-  <!-- The versions of the main build, whose local repository stands in for Maven Central. -->
   <build>
     <plugins>
       <plugin>

@@ -1,0 +1,78 @@
+# Run with: promtool test rules alerts-test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 30s
+tests:
+  - name: one layout server is cut off, and then none answers
+    interval: 30s
+    input_series:
+      - series: 'sealstore_cluster_available{job="tickets", instance="a"}'
+        values: 1x40
+      - series: 'sealstore_cluster_available{job="tickets", instance="b"}'
+        values: 0x40
+      - series: 'sealstore_cluster_fully_replicated{job="tickets", instance="a"}'
+        values: 1x40
+      - series: 'sealstore_cluster_fully_replicated{job="tickets", instance="b"}'
+        values: 0x40
+      - series: 'sealstore_cluster_problems{job="tickets", instance="a"}'
+        values: 0x40
+      - series: 'sealstore_cluster_problems{job="tickets", instance="b"}'
+        values: 3x40
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples:
+          - {labels: '{alertname="SealstoreNoLayoutServer"}', value: 1}
+  - name: everything fails
+    interval: 30s
+    input_series:
+      - series: 'sealstore_cluster_available{job="tickets", instance="a"}'
+        values: 0x40
+      - series: 'sealstore_cluster_fully_replicated{job="tickets", instance="a"}'
+        values: 0x40
+      - series: 'sealstore_cluster_problems{job="tickets", instance="a"}'
+        values: 1x40
+      - series: 'sealstore_epoch{job="tickets", instance="a"}'
+        values: 0+2x40
+      - series: 'sealstore_gateway_disk_full_refusals_total{job="tickets", instance="a"}'
+        values: 0x40
+      - series: 'sealstore_gateway_memory_full_refusals_total{job="tickets", instance="a"}'
+        values: 0+1x40
+      - series: 'sealstore_gateway_refusals_total{job="tickets", instance="a"}'
+        values: 0+1x40
+      - series: 'sealstore_storage_log_bytes{job="tickets", instance="a"}'
+        values: 95x40
+      - series: 'sealstore_storage_capacity_bytes{job="tickets", instance="a"}'
+        values: 100x40
+      - series: 'sealstore_reader_used_bytes{job="tickets", instance="a"}'
+        values: 90x40
+      - series: 'sealstore_reader_memory_limit_bytes{job="tickets", instance="a"}'
+        values: 100x40
+      - series: 'sealstore_process_failed_incarnations_total{job="tickets", instance="a"}'
+        values: 0x20 1x20
+      - series: 'sealstore_storage_damaged_entries_total{job="tickets", instance="a"}'
+        values: 0x20 1x20
+      - series: 'sealstore_reader_divergences_total{job="tickets", instance="a"}'
+        values: 0x40
+      - series: 'sealstore_reader_digest_mismatches_total{job="tickets", instance="a"}'
+        values: 0x20 1x20
+      - series: 'sealstore_tls_certificate_remaining_seconds{job="tickets", instance="a"}'
+        values: 86400x40
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="SealstoreUnavailable"}', value: 1}
+          - {labels: '{alertname="SealstoreNotFullyReplicated"}', value: 1}
+          - {labels: '{alertname="SealstoreUnhealthy"}', value: 1}
+          - {labels: '{alertname="SealstoreFrequentEpochChanges"}', value: 1}
+          - {labels: '{alertname="SealstoreWritesRefused"}', value: 1}
+          - {labels: '{alertname="SealstoreOverloaded"}', value: 1}
+          - {labels: '{alertname="SealstoreDiskAlmostFull"}', value: 1}
+          - {labels: '{alertname="SealstoreReaderMemoryAlmostFull"}', value: 1}
+          - {labels: '{alertname="SealstoreNodeFailed"}', value: 1}
+          - {labels: '{alertname="SealstoreDiskDamaged"}', value: 1}
+          - {labels: '{alertname="SealstoreReaderDiverged"}', value: 1}
+          - {labels: '{alertname="SealstoreCertificateExpiring"}', value: 1}

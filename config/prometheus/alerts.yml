@@ -1,0 +1,77 @@
+# Alert rules for one scrape job per cluster. A layout server that is cut off sees every node as
+# down, so the rules for the whole cluster take the best view.
+groups:
+  - name: sealstore
+    rules:
+      - alert: SealstoreUnavailable
+        expr: max by (job) (sealstore_cluster_available) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Transactions cannot commit or a shard cannot be read. Run 'sealstore status'."
+      - alert: SealstoreNoLayoutServer
+        expr: absent(sealstore_cluster_available)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No layout server is scraped, so the cluster cannot recover from a failure."
+      - alert: SealstoreNotFullyReplicated
+        expr: max by (job) (sealstore_cluster_fully_replicated) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A group tolerates fewer failures than configured. Run 'sealstore status'."
+      - alert: SealstoreUnhealthy
+        expr: min by (job) (sealstore_cluster_problems) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "'sealstore status' lists a problem and its remedy."
+      - alert: SealstoreFrequentEpochChanges
+        expr: max by (job) (delta(sealstore_epoch[15m])) > 30
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster keeps reconfiguring. 'sealstore status --json' has the reasons."
+      - alert: SealstoreWritesRefused
+        expr: rate(sealstore_gateway_disk_full_refusals_total[1m]) + rate(sealstore_gateway_memory_full_refusals_total[1m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses commits because disks or readers are full."
+      - alert: SealstoreOverloaded
+        expr: rate(sealstore_gateway_refusals_total[1m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses requests for overload."
+      - alert: SealstoreDiskAlmostFull
+        expr: sealstore_storage_log_bytes > 0.9 * sealstore_storage_capacity_bytes
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Checkpoints do not free the disk of {{ $labels.instance }}."
+      - alert: SealstoreReaderMemoryAlmostFull
+        expr: sealstore_reader_used_bytes > 0.85 * sealstore_reader_memory_limit_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} will soon refuse puts. Add shards or memory."
+      - alert: SealstoreNodeFailed
+        expr: increase(sealstore_process_failed_incarnations_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The roles of {{ $labels.instance }} restarted after an exception, which is in its log."
+      - alert: SealstoreDiskDamaged
+        expr: increase(sealstore_storage_damaged_entries_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} returned an entry with a wrong checksum."
+      - alert: SealstoreReaderDiverged
+        expr: increase(sealstore_reader_divergences_total[1h]) + increase(sealstore_reader_digest_mismatches_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The state of {{ $labels.instance }} differs from that of the log. Run 'sealstore log verify'."
+      - alert: SealstoreCertificateExpiring
+        expr: sealstore_tls_certificate_remaining_seconds < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires within 30 days. Run 'sealstore credentials renew'."
