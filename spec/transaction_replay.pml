@@ -25,6 +25,9 @@
 #endif
 #define COUNTER_KEY KEY_COUNT
 #define COUNTER_MINIMUM 0
+#ifndef COUNTER_MAXIMUM
+#define COUNTER_MAXIMUM 32767
+#endif
 #define NEWEST 0
 #define OLDEST 1
 
@@ -33,9 +36,10 @@
 #define CONTAINS(mask, index) (((mask) & BIT(index)) != 0)
 #define MAX(left, right) ((left) > (right) -> (left) : (right))
 #define MODIFIED_KEYS(source) (source.writeKeys | (source.delta != 0 -> BIT(COUNTER_KEY) : 0))
+#define IS_IN_BOUNDS(value) ((value) >= COUNTER_MINIMUM && (value) <= COUNTER_MAXIMUM)
 #define IS_CANCELLATION(source) (source.writeKeys == 0 && source.delta == 0)
 
-mtype = { COMMITTED, CONFLICT, SNAPSHOT_TOO_OLD, OUT_OF_BOUNDS, CANCELLED, UNKNOWN };
+mtype = { COMMITTED, CONFLICT, SNAPSHOT_TOO_OLD, OUT_OF_BOUNDS, CANCELLED, UNKNOWN, MEMORY_FULL };
 
 /* One transaction in the conflict section. */
 typedef Record {
@@ -46,7 +50,8 @@ typedef Record {
   byte readKeys;       /* point reads, absent keys included */
   byte scanKeys;       /* the sort keys inside a scanned range, present or not */
   byte writeKeys;
-  short delta          /* add(delta, COUNTER_MINIMUM) */
+  bool isMemoryFull;   /* set by the gateway: the record must not create the counter */
+  short delta          /* add(delta, COUNTER_MINIMUM, COUNTER_MAXIMUM) */
 }
 
 typedef WriteGeneration {
@@ -97,6 +102,7 @@ inline copy_record(toRecord, fromRecord) {
   toRecord.readKeys = fromRecord.readKeys;
   toRecord.scanKeys = fromRecord.scanKeys;
   toRecord.writeKeys = fromRecord.writeKeys;
+  toRecord.isMemoryFull = fromRecord.isMemoryFull;
   toRecord.delta = fromRecord.delta
 }
 
@@ -238,11 +244,24 @@ inline decide_record(state, record, position) {
 #endif
 #ifndef MUTANT_RULE_8_NO_BOUND_CHECK
   if
+#ifdef MUTANT_RULE_8_NO_MAXIMUM_CHECK
   :: resultVerdict == COMMITTED && state.counter + record.delta < COUNTER_MINIMUM ->
+#else
+  :: resultVerdict == COMMITTED && !IS_IN_BOUNDS(state.counter + record.delta) ->
+#endif
     resultVerdict = OUT_OF_BOUNDS
   :: else
   fi;
 #endif
+  if
+  :: resultVerdict == COMMITTED && record.isMemoryFull && state.counter == 0 && record.delta != 0 ->
+#ifdef MUTANT_RULE_8_FULL_MEMORY_IS_OUT_OF_BOUNDS
+    resultVerdict = OUT_OF_BOUNDS
+#else
+    resultVerdict = MEMORY_FULL
+#endif
+  :: else
+  fi;
   resultPosition = position;
   resultApplied = (resultVerdict == COMMITTED);
   if

@@ -54,10 +54,12 @@ inline check_verdict() {
   :: resultVerdict == SNAPSHOT_TOO_OLD ->
     CHECK(no_spurious_abort, dependencyKeys != 0 && staleKeys != 0)
   :: resultVerdict == OUT_OF_BOUNDS ->
-    CHECK(no_spurious_abort, expectedCounter + proposal.delta < COUNTER_MINIMUM)
+    CHECK(no_spurious_abort, !IS_IN_BOUNDS(expectedCounter + proposal.delta))
+  :: resultVerdict == MEMORY_FULL ->
+    CHECK(no_spurious_abort, proposal.isMemoryFull && expectedCounter == 0 && IS_IN_BOUNDS(proposal.delta))
   :: else -> CHECK(no_spurious_abort, resultVerdict == CANCELLED && IS_CANCELLATION(proposal))
   fi;
-  CHECK(counter_bound, tables.counter == expectedCounter && tables.counter >= COUNTER_MINIMUM)
+  CHECK(counter_bound, tables.counter == expectedCounter && IS_IN_BOUNDS(tables.counter))
 }
 
 inline release_proposal() {
@@ -96,6 +98,9 @@ active proctype driver() {
       select (choice : 0 .. (BIT(KEY_COUNT) - 1));
       proposal.writeKeys = choice;
       if :: proposal.delta = -1 :: proposal.delta = 0 :: proposal.delta = 1 fi;
+#ifdef WITH_FULL_MEMORY
+      if :: proposal.isMemoryFull = true :: skip fi;
+#endif
       d_step { release_proposal(); choice = 0; rangeEnd = 0 }
     }
   od

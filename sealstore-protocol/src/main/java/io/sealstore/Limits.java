@@ -1,5 +1,7 @@
 package io.sealstore;
 
+import java.time.Duration;
+
 /** Size limits of keys, values and transactions. Clients check them and servers enforce them. */
 public final class Limits {
   /** Maximum UTF-8 size of a table name. */
@@ -20,8 +22,11 @@ public final class Limits {
   /** Maximum number of keys and ranges that one transaction reads, and of keys that it writes. */
   public static final int MAX_TRANSACTION_KEYS = 20_000;
 
-  /** Maximum number of counters in a cluster whose value is not 0. */
-  public static final int MAX_COUNTER_COUNT = 1 << 18;
+  /** Maximum time to live of a record, and maximum lifetime of an idempotency key. */
+  public static final Duration MAX_TIME_TO_LIVE = Duration.ofDays(36_500);
+
+  /** Maximum size of the result that is stored with an idempotency key. */
+  public static final int MAX_STORED_RESULT_BYTES = 64 << 10;
 
   /** Maximum size of one message on the wire. */
   public static final int MAX_FRAME_BYTES = 24 << 20;

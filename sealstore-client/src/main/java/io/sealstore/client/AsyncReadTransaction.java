@@ -30,4 +30,7 @@ public interface AsyncReadTransaction {
 
   /** See {@link ReadTransaction#scan}. */
   CompletableFuture<ScanPage> scan(ScanQuery query);
+
+  /** See {@link ReadTransaction#scanCounters}. */
+  CompletableFuture<CounterPage> scanCounters(ScanQuery query);
 }

@@ -75,6 +75,21 @@ public interface AsyncSealstoreClient {
       List<String> tables,
       Function<List<VersionedRecord>, CompletionStage<?>> pageHandler);
 
+  /** See {@link SealstoreClient#scanCounterTable}. */
+  CompletableFuture<Position> scanCounterTable(
+      TransactionOptions options,
+      String table,
+      Function<List<CounterValue>, CompletionStage<?>> pageHandler);
+
+  /** See {@link SealstoreClient#deleteRange}. */
+  CompletableFuture<Long> deleteRange(TransactionOptions options, ScanQuery query);
+
+  /** See {@link SealstoreClient#deleteIdempotencyKey}. */
+  CompletableFuture<Boolean> deleteIdempotencyKey(TransactionOptions options, String name);
+
+  /** See {@link SealstoreClient#deleteIdempotencyKeys}. */
+  CompletableFuture<Long> deleteIdempotencyKeys(TransactionOptions options, String prefix);
+
   /**
    * Reads the page of the change feed that follows {@code after}. See {@link
    * SealstoreClient#openChangeFeed(TransactionOptions, Position, Set)} and {@link

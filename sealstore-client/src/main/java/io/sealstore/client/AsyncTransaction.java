@@ -8,6 +8,9 @@ public interface AsyncTransaction extends AsyncReadTransaction, WriteOperations 
   /** See {@link Transaction#getSnapshotView}. */
   AsyncReadTransaction getSnapshotView();
 
+  /** See {@link Transaction#deleteRange}. */
+  CompletableFuture<RangeDeletion> deleteRange(ScanQuery query);
+
   /** See {@link Transaction#commit}. */
   CompletableFuture<Position> commit();
 }

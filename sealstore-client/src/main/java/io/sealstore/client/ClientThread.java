@@ -64,11 +64,6 @@ final class ClientThread implements ClientHost {
   }
 
   @Override
-  public long getWallClockMillis() {
-    return System.currentTimeMillis();
-  }
-
-  @Override
   public boolean isAuthenticating(Peer peer) {
     return host.isAuthenticating(peer);
   }

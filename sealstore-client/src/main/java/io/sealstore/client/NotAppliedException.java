@@ -14,7 +14,7 @@ public final class NotAppliedException extends SealstoreException {
     CONFLICT,
     /** A record did not have the version that a conditional transaction expected. */
     CONDITION_FAILED,
-    /** A counter would have passed its minimum, overflowed, or exceeded the number of counters. */
+    /** A counter would have passed its minimum or its maximum, or overflowed. */
     OUT_OF_BOUNDS,
     /** The last attempt stayed open for so long that the cluster discarded its snapshot. */
     SNAPSHOT_TOO_OLD,
@@ -30,8 +30,10 @@ public final class NotAppliedException extends SealstoreException {
     POSITION_TRIMMED,
     /** The storage nodes have no space for the commit. Reads continue. */
     DISK_FULL,
-    /** A reader has no memory for a put. Reads, and commits without puts, continue. */
+    /** A reader has no memory for a put or a new counter. Reads and other commits continue. */
     MEMORY_FULL,
+    /** A different request has committed with the idempotency key. */
+    IDEMPOTENCY_KEY_REUSED,
     /** The client's identity lacks the access that the request needs. */
     PERMISSION_DENIED,
     /** The client was closed while no commit was in flight. */

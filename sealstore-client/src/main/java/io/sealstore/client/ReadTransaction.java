@@ -51,4 +51,12 @@ public sealed class ReadTransaction permits Transaction {
   public ScanPage scan(ScanQuery query) {
     return BlockingCalls.awaitCall(() -> transaction.scan(query));
   }
+
+  /**
+   * As {@link #scan}, for the counters whose names {@code query} selects and whose value is not 0.
+   * It conflicts with concurrent additions to them unless it uses the snapshot view.
+   */
+  public CounterPage scanCounters(ScanQuery query) {
+    return BlockingCalls.awaitCall(() -> transaction.scanCounters(query));
+  }
 }

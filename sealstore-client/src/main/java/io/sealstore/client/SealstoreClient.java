@@ -176,6 +176,35 @@ public final class SealstoreClient implements AutoCloseable {
             options, tables, page -> runAsync(() -> pageHandler.accept(page), caller)));
   }
 
+  /** As {@link #scanTable}, for the counters in {@code table} whose value is not 0. */
+  public Position scanCounterTable(
+      TransactionOptions options, String table, Consumer<List<CounterValue>> pageHandler) {
+    return awaitCallRunningTasks(caller ->
+        client.scanCounterTable(
+            options, table, page -> runAsync(() -> pageHandler.accept(page), caller)));
+  }
+
+  /**
+   * Deletes the records that {@code query} selects, in as many transactions as they need, and
+   * returns their number. A record that is written meanwhile may remain. The timeout applies to
+   * each transaction. {@link Transaction#deleteRange} is atomic.
+   *
+   * @throws PartialDeletionException if a transaction fails after another has deleted records
+   */
+  public long deleteRange(TransactionOptions options, ScanQuery query) {
+    return awaitCall(() -> client.deleteRange(options, query));
+  }
+
+  /** Forgets an idempotency key, so that it can commit again, and returns whether it existed. */
+  public boolean deleteIdempotencyKey(TransactionOptions options, String name) {
+    return awaitCall(() -> client.deleteIdempotencyKey(options, name));
+  }
+
+  /** As {@link #deleteRange}, for the idempotency keys whose names start with {@code prefix}. */
+  public long deleteIdempotencyKeys(TransactionOptions options, String prefix) {
+    return awaitCall(() -> client.deleteIdempotencyKeys(options, prefix));
+  }
+
   /** Calls {@link #openChangeFeed(TransactionOptions, Position, Set)} with the default options. */
   public ChangeFeed openChangeFeed(Position after, Set<String> tables) {
     return openChangeFeed(TransactionOptions.DEFAULT, after, tables);

@@ -2,6 +2,8 @@ package io.sealstore.client;
 
 import io.sealstore.Key;
 import io.sealstore.Position;
+import java.time.Duration;
+import java.time.Instant;
 
 /** One attempt of a transaction that can write. It commits only if what it read is unchanged. */
 public final class Transaction extends ReadTransaction implements WriteOperations {
@@ -18,13 +20,36 @@ public final class Transaction extends ReadTransaction implements WriteOperation
   }
 
   @Override
+  public void put(Key key, byte[] value, Duration timeToLive) {
+    transaction.put(key, value, timeToLive);
+  }
+
+  @Override
+  public void put(Key key, byte[] value, Instant expiryTime) {
+    transaction.put(key, value, expiryTime);
+  }
+
+  @Override
   public void delete(Key key) {
     transaction.delete(key);
   }
 
   @Override
-  public void addToCounter(Key key, long delta, long minimum) {
-    transaction.addToCounter(key, delta, minimum);
+  public void addToCounter(Key key, long delta, long minimum, long maximum) {
+    transaction.addToCounter(key, delta, minimum, maximum);
+  }
+
+  @Override
+  public void setStoredResult(byte[] result) {
+    transaction.setStoredResult(result);
+  }
+
+  /**
+   * Deletes the records that {@code query} selects. It conflicts like a {@linkplain #scan scan},
+   * and each record counts as one write. {@link SealstoreClient#deleteRange} deletes any number.
+   */
+  public RangeDeletion deleteRange(ScanQuery query) {
+    return BlockingCalls.awaitCall(() -> transaction.deleteRange(query));
   }
 
   /**

@@ -1,8 +1,5 @@
 package io.sealstore.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.sealstore.Limits;
 import io.sealstore.Position;
 import io.sealstore.protocol.transaction.Priority;
 import java.time.Duration;
@@ -25,11 +22,11 @@ public record TransactionOptions(
     Priority priority,
     ReadMode readMode,
     Position minimumPosition,
-    @Nullable String idempotencyKey,
+    @Nullable IdempotencyKey idempotencyKey,
     long maxReadBytes) {
   private static final Duration MAX_TIMEOUT = Duration.ofDays(1);
 
-  /** How long after its transaction began an idempotency key is remembered at least. */
+  /** The default {@linkplain IdempotencyKey#lifetime lifetime} of an idempotency key. */
   public static final Duration IDEMPOTENCY_KEY_RETENTION = Duration.ofHours(24);
 
   /** Strictly serializable, with normal priority and any number of attempts within 10 seconds. */
@@ -58,13 +55,6 @@ public record TransactionOptions(
     if (minimumPosition.value() < 0) {
       throw new IllegalArgumentException(
           "minimumPosition=" + minimumPosition.value() + " is negative");
-    }
-    if (idempotencyKey != null) {
-      if (idempotencyKey.isEmpty() || !UTF_8.newEncoder().canEncode(idempotencyKey)) {
-        throw new IllegalArgumentException("idempotencyKey is empty or has an unpaired surrogate");
-      }
-      Limits.checkLimit(
-          "idempotencyKeyBytes", idempotencyKey.getBytes(UTF_8).length, Limits.MAX_SORT_KEY_BYTES);
     }
   }
 
@@ -133,11 +123,11 @@ public record TransactionOptions(
 
   /**
    * Returns a copy for a transaction of which at most one with {@code idempotencyKey} commits
-   * writes, in any process, within {@link #IDEMPOTENCY_KEY_RETENTION}. A repeat returns a
-   * {@linkplain TransactionResult#isDuplicate duplicate} result. A transaction that writes nothing
-   * does not use up its key. The key costs one more round trip and one more record.
+   * writes, in any process, within the key's lifetime. A repeat returns a {@linkplain
+   * TransactionResult#isDuplicate duplicate} result. A transaction that writes nothing does not use
+   * up its key. The key costs one more round trip and one more record.
    */
-  public TransactionOptions withIdempotencyKey(String idempotencyKey) {
+  public TransactionOptions withIdempotencyKey(IdempotencyKey idempotencyKey) {
     return new TransactionOptions(
         timeout,
         maxAttemptCount,
@@ -146,6 +136,11 @@ public record TransactionOptions(
         minimumPosition,
         idempotencyKey,
         maxReadBytes);
+  }
+
+  /** Calls {@link #withIdempotencyKey(IdempotencyKey)} with {@link IdempotencyKey#of}. */
+  public TransactionOptions withIdempotencyKey(String idempotencyKey) {
+    return withIdempotencyKey(IdempotencyKey.of(idempotencyKey));
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.sealstore.client;
 
 import io.sealstore.Position;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What a successful transaction returned, and its position in the order of all transactions. */
@@ -19,9 +20,21 @@ public final class TransactionResult<T extends @Nullable Object> {
   private final @Nullable T value;
   private final Position position;
   private final int attemptCount;
+  private final byte @Nullable [] storedResult;
 
   /** Creates a result. {@code value} is ignored for {@link Kind#DUPLICATE}. */
   public TransactionResult(Kind kind, @Nullable T value, Position position, int attemptCount) {
+    this(kind, value, position, attemptCount, null);
+  }
+
+  /** Creates a result with a {@link #storedResult}. */
+  public TransactionResult(
+      Kind kind,
+      @Nullable T value,
+      Position position,
+      int attemptCount,
+      byte @Nullable [] storedResult) {
+    this.storedResult = storedResult;
     this.kind = kind;
     this.value = value;
     this.position = position;
@@ -53,6 +66,14 @@ public final class TransactionResult<T extends @Nullable Object> {
    */
   public Position position() {
     return position;
+  }
+
+  /**
+   * Returns what the committed transaction, which for a duplicate is the first one, passed to
+   * {@link WriteOperations#setStoredResult}.
+   */
+  public Optional<byte[]> storedResult() {
+    return Optional.ofNullable(storedResult);
   }
 
   /** Returns the number of attempts, including the successful one. */

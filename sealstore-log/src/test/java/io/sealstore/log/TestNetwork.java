@@ -51,6 +51,11 @@ public final class TestNetwork {
             }
 
             @Override
+            public long getWallClockMillis() {
+              return 0;
+            }
+
+            @Override
             public void schedule(long delayNanos, Runnable task) {
               post(delayNanos, task);
             }

@@ -18,6 +18,7 @@ import io.sealstore.transaction.reader.Reader;
 import io.sealstore.transaction.replay.ConflictFilter;
 import io.sealstore.transaction.replay.HotKeys;
 import io.sealstore.transaction.replay.ReplayFormat;
+import io.sealstore.transaction.time.ClusterClock;
 
 /** Starts the roles of one incarnation, for the server and the simulator alike. */
 public final class NodeRoles {
@@ -50,6 +51,7 @@ public final class NodeRoles {
     if (node.hasRole(Role.READER) || node.hasRole(Role.GATEWAY)) {
       var _ = new SequencerMonitor(context, settings.layout());
     }
+    ClusterClock.startSource(environment);
     RoleReadiness.registerGauges(context);
     var _ = new HeartbeatSender(context, settings.layout());
   }

@@ -97,8 +97,7 @@ public final class NodeServer {
     // time.
     MessageCodec.getMessageTypes().forEach(RecordCodec::prepareCodec);
     EventLoopGroup eventLoops = EventLoops.createGroup(node.id(), 1);
-    try (var _ = new IdempotencySweeper(reloader::getConfig, node.id());
-        var _ = startHttpService()) {
+    try (var _ = startHttpService()) {
       Duration backoff = MIN_BACKOFF;
       while (true) {
         long startNanos = System.nanoTime();

@@ -31,19 +31,26 @@ public record NodeSettings(
   private static final String MEMORY_LIMIT_PROPERTY = "sealstore.readerMemoryLimitMiB";
   private static final long READER_HEAP_BYTES = 2L << 30;
 
+  /** During a checkpoint, the counters and the other replay tables can double in size. */
+  private static final int COUNTER_HEAP_DIVISOR = 4;
+
   /** Returns the settings of {@code nodeId} in {@code cluster}, on this machine or container. */
   public static NodeSettings createForNode(ClusterConfig cluster, String nodeId) {
+
     long totalBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     Executor populator =
         Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("populator").factory());
     ReaderSettings reader =
-        DEFAULT.reader.withMemory(
-            DEFAULT.reader.store().withPopulator(populator::execute),
-            computeMemoryLimitBytes(
-                totalBytes,
-                countHostReaders(cluster, nodeId),
-                System.getProperty(MEMORY_LIMIT_PROPERTY)));
+        DEFAULT
+            .reader
+            .withMemory(
+                DEFAULT.reader.store().withPopulator(populator::execute),
+                computeMemoryLimitBytes(
+                    totalBytes,
+                    countHostReaders(cluster, nodeId),
+                    System.getProperty(MEMORY_LIMIT_PROPERTY)))
+            .withCounterLimit(Runtime.getRuntime().maxMemory() / COUNTER_HEAP_DIVISOR);
     return new NodeSettings(DEFAULT.layout, DEFAULT.storage, reader, DEFAULT.gateway)
         .withCluster(cluster);
   }

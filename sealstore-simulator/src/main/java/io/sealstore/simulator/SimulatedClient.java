@@ -1,7 +1,5 @@
 package io.sealstore.simulator;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.internal.ClientCore;
 import io.sealstore.client.internal.ClientHost;
@@ -29,11 +27,6 @@ public final class SimulatedClient {
           @Override
           public Peer createPeer(String gatewayId) {
             return process.createPeer(gatewayId);
-          }
-
-          @Override
-          public long getWallClockMillis() {
-            return NANOSECONDS.toMillis(process.getNanoTime());
           }
 
           @Override

@@ -10,6 +10,7 @@ import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.AdminMessage.BootstrapRequest;
 import io.sealstore.protocol.message.AdminMessage.StatusReply;
 import io.sealstore.protocol.message.AdminMessage.StatusRequest;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.simulator.oracle.LogOracle;
 import io.sealstore.simulator.oracle.ReplyOracle;
@@ -56,12 +57,15 @@ public final class SimulatedCluster implements AutoCloseable {
     this.simulation = simulation;
     this.spec = spec;
     this.network = new SimulatedNetwork(simulation, spec.networkLatencyNanos());
-    this.verdictOracle = new VerdictOracle(spec.settings().reader().replayFormat());
+    this.verdictOracle = new VerdictOracle(simulation, spec.settings().reader().replayFormat());
     this.logOracle = new LogOracle(verdictOracle::applyDecision);
     var replyOracle = new ReplyOracle(logOracle, verdictOracle);
     network.observeSends(sent -> {
       logOracle.observeMessage(sent.message());
       replyOracle.observeMessage(sent.message());
+      if (sent.message() instanceof CommitRequest request && nodes.containsKey(sent.senderId())) {
+        verdictOracle.getExpiryOracle().observeSweep(request.transaction().id());
+      }
     });
     for (var node : spec.topology().nodes()) {
       nodes.put(

@@ -118,7 +118,8 @@ final class TinySettings {
         /* maxQueuedBytes= */ pickValue(2 << 10, 2 << 20),
         /* snapshotRetentionNanos= */ MILLISECONDS.toNanos(pickValue(300, 30_000)),
         /* digestHistorySize= */ 256,
-        /* memoryLimitBytes= */ Long.MAX_VALUE);
+        /* memoryLimitBytes= */ Long.MAX_VALUE,
+        /* counterLimitBytes= */ Long.MAX_VALUE);
   }
 
   private int pickValue(int minimum, int maximum) {

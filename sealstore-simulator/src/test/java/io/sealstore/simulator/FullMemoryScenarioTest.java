@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
+import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.TransactionOptions;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.server.NodeSettings;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -62,6 +66,44 @@ class FullMemoryScenarioTest {
       }
       assertPutIsRefused(client);
     }
+  }
+
+  @Test
+  void refusesNewCountersAndReportsItUntilCountersReturnToZero() {
+    ClusterSpec spec = ClusterSpec.of(1, 1, 2, 0);
+    NodeSettings base = spec.settings();
+    var settings =
+        new NodeSettings(
+            base.layout(), base.storage(), base.reader().withCounterLimit(5000), base.gateway());
+    try (var cluster = SimulatedCluster.startCluster(1, spec.withSettings(settings))) {
+      AsyncSealstoreClient client = cluster.connectClient().getApi();
+      Key customer = Key.of("limit", "c".repeat(1000));
+      Key newCustomer = Key.of("limit", "new");
+      List<Key> counters =
+          IntStream.range(0, 5).mapToObj(index -> customer.withSortKey(new byte[index])).toList();
+      addToCounters(cluster, client, counters, 1);
+      cluster.runFor(POLL_DELAY);
+
+      assertThatThrownBy(() -> addToCounters(cluster, client, List.of(newCustomer), 1))
+          .hasMessageContaining("reason=MEMORY_FULL, key=" + newCustomer);
+      assertThat(cluster.fetchStatus().orElseThrow().problems())
+          .singleElement()
+          .satisfies(problem -> assertThat(problem.remedy()).contains("counters"));
+      addToCounters(cluster, client, counters, 1);
+      addToCounters(cluster, client, counters, -2);
+      cluster.runFor(POLL_DELAY);
+      assertThat(cluster.fetchStatus().orElseThrow().problems()).isEmpty();
+      addToCounters(cluster, client, List.of(newCustomer), 1);
+    }
+  }
+
+  private static void addToCounters(
+      SimulatedCluster cluster, AsyncSealstoreClient client, List<Key> names, long delta) {
+    cluster.waitForResult(
+        client.commitConditionally(
+            TransactionOptions.DEFAULT,
+            Map.of(),
+            writes -> names.forEach(name -> writes.addToCounter(name, delta, 0))));
   }
 
   /** The fourth record exceeds the limit, and commits because it was admitted below the limit. */

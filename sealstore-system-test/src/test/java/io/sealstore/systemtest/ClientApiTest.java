@@ -25,7 +25,6 @@ import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.VersionedRecord;
 import io.sealstore.client.config.ClusterConfig;
-import io.sealstore.client.internal.IdempotencyRecords;
 import io.sealstore.tools.local.LocalCluster;
 import io.sealstore.tools.local.LocalTopology;
 import java.nio.file.Path;
@@ -212,7 +211,7 @@ class ClientApiTest {
   }
 
   @Test
-  void appliesIdempotencyKeyOnceUntilItIsSwept() throws Exception {
+  void appliesIdempotencyKeyOnceUntilItIsDeleted() throws Exception {
     Key counter = Key.of("idempotent", "a");
     var options = DEFAULT.withIdempotencyKey("order-1");
     List<TransactionResult<Boolean>> results = new ArrayList<>();
@@ -230,14 +229,8 @@ class ClientApiTest {
         .map(TransactionResult::position)
         .containsOnly(results.getFirst().position());
 
-    long nowMillis = System.currentTimeMillis();
-    assertThat(IdempotencyRecords.deleteExpiredRecords(client.getAsyncClient(), nowMillis).join())
-        .isZero();
-    assertThat(
-            IdempotencyRecords.deleteExpiredRecords(
-                    client.getAsyncClient(), nowMillis + Duration.ofHours(25).toMillis())
-                .join())
-        .isOne();
+    assertThat(client.deleteIdempotencyKey(DEFAULT, "order-")).isFalse();
+    assertThat(client.deleteIdempotencyKey(DEFAULT, "order-1")).isTrue();
     assertThat(addToCounter(options, counter, 1).isDuplicate()).isFalse();
     assertThat(client.runReadOnly(tx -> tx.getCounter(counter)).value()).isEqualTo(2);
   }

@@ -108,6 +108,11 @@ public final class TestNetwork implements AutoCloseable {
     }
 
     @Override
+    public long getWallClockMillis() {
+      return 0;
+    }
+
+    @Override
     public void schedule(long delayNanos, Runnable task) {
       Runnable event =
           () -> {

@@ -141,6 +141,11 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   }
 
   @Override
+  public long getWallClockMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
   public void schedule(long delayNanos, Runnable task) {
     if (isRunning) {
       var unused = eventLoop.schedule(() -> runEvent(task), delayNanos, NANOSECONDS);

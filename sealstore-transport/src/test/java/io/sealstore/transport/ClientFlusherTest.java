@@ -19,6 +19,11 @@ class ClientFlusherTest implements Scheduler {
   }
 
   @Override
+  public long getWallClockMillis() {
+    return 0;
+  }
+
+  @Override
   public void schedule(long delayNanos, Runnable task) {
     timerDelaysNanos.add(delayNanos);
   }

@@ -9,9 +9,12 @@ import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.ChangeReply;
 import io.sealstore.protocol.message.ClientMessage.ChangeRequest;
 import io.sealstore.protocol.transaction.ChangeRow;
+import io.sealstore.protocol.transaction.Mutation;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Reads one page of the change feed. Every copy of the request starts at the same position. */
@@ -65,6 +68,13 @@ final class ChangeRead extends SingleRequest<ChangePage> {
       return new Change(Change.Kind.COUNTER, row.key().toCounterName(), NO_VALUE, value);
     }
     return new Change(
-        row.isDelete() ? Change.Kind.DELETE : Change.Kind.PUT, row.key(), row.value(), 0);
+        row.isDelete() ? Change.Kind.DELETE : Change.Kind.PUT,
+        row.key(),
+        row.value(),
+        0,
+        row.expiryMillis() == Mutation.NO_EXPIRY
+            ? Optional.empty()
+            : Optional.of(Instant.ofEpochMilli(row.expiryMillis())),
+        row.isExpired());
   }
 }

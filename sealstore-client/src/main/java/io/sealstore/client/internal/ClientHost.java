@@ -10,9 +10,6 @@ public interface ClientHost {
   /** Returns a peer for {@code gatewayId} that no other connection or role currently uses. */
   Peer createPeer(String gatewayId);
 
-  /** Returns the time since 1970, which affects only the retention of idempotency keys. */
-  long getWallClockMillis();
-
   /**
    * Runs {@code task} on the environment's thread, immediately if that is the current one.
    *

@@ -3,7 +3,6 @@ package io.sealstore.client.internal;
 import static io.sealstore.client.internal.ClientCore.NO_POSITION;
 
 import io.sealstore.Key;
-import io.sealstore.Limits;
 import io.sealstore.Position;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
@@ -82,18 +81,24 @@ final class Commit extends Request {
     }
   }
 
-  /** Returns the exception for an {@code OUT_OF_BOUNDS} outcome of {@code writes}. */
-  static NotAppliedException createBoundsFailure(WriteBuffer writes, Outcome outcome) {
-    for (CounterUpdate update : writes.getCounterUpdates()) {
-      Key key = update.key();
-      if (key.getHash() == outcome.causeHash()) {
-        String detail =
-            "adding delta=%d would pass minimum=%d, overflow, or exceed maxCounterCount=%d"
-                .formatted(update.delta(), update.minimum(), Limits.MAX_COUNTER_COUNT);
-        return new NotAppliedException(Reason.OUT_OF_BOUNDS, key.toCounterName(), detail);
-      }
+  /** Returns the exception for an {@code OUT_OF_BOUNDS} or {@code MEMORY_FULL} outcome. */
+  static NotAppliedException createCounterFailure(WriteBuffer writes, Outcome outcome) {
+    CounterUpdate update =
+        writes.getCounterUpdates().stream()
+            .filter(candidate -> candidate.key().getHash() == outcome.causeHash())
+            .findFirst()
+            .orElseThrow();
+    Key name = update.key().toCounterName();
+    if (outcome.verdict() == Verdict.MEMORY_FULL) {
+      return new NotAppliedException(
+          Reason.MEMORY_FULL,
+          name,
+          "a reader has no memory for a new counter; see the cluster's status");
     }
-    return new NotAppliedException(Reason.OUT_OF_BOUNDS, null, "a counter would pass its bound");
+    String detail =
+        "adding delta=%d would pass minimum=%d or maximum=%d"
+            .formatted(update.delta(), update.minimum(), update.maximum());
+    return new NotAppliedException(Reason.OUT_OF_BOUNDS, name, detail);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.sealstore.client.internal;
 import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.Position;
+import io.sealstore.client.IdempotencyKey;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.TransactionOptions;
@@ -11,6 +12,7 @@ import io.sealstore.client.TransactionResult.Kind;
 import io.sealstore.client.VersionedRecord;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +20,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +34,7 @@ final class ConditionalCommit implements Commit.Listener {
   private final WriteBuffer writes = new WriteBuffer();
   private final CompletableFuture<TransactionResult<@Nullable Void>> result =
       new CompletableFuture<>();
+  private final @Nullable IdempotencyKey idempotencyKey;
   private int attemptCount;
 
   ConditionalCommit(
@@ -46,12 +50,13 @@ final class ConditionalCommit implements Commit.Listener {
       throw new IllegalArgumentException("the writer of a conditional transaction wrote nothing");
     }
     Map<Key, Long> versions = expectedVersions;
-    String idempotencyKey = options.idempotencyKey();
+    this.idempotencyKey = addFingerprint(options.idempotencyKey(), writes);
     if (idempotencyKey != null) {
       versions = new HashMap<>(expectedVersions);
-      versions.put(IdempotencyRecords.createKey(idempotencyKey), VersionedRecord.ABSENT_VERSION);
-      IdempotencyRecords.putRecord(writes, idempotencyKey, session.core.host.getWallClockMillis());
+      versions.put(
+          IdempotencyRecord.createKey(idempotencyKey.name()), VersionedRecord.ABSENT_VERSION);
     }
+    IdempotencyRecords.putRecord(writes, idempotencyKey);
     addConditions(versions);
     writes.trySeal();
   }
@@ -67,11 +72,16 @@ final class ConditionalCommit implements Commit.Listener {
       case COMMITTED ->
           result.complete(
               new TransactionResult<>(
-                  Kind.COMMITTED, null, new Position(outcome.position()), attemptCount));
+                  Kind.COMMITTED,
+                  null,
+                  new Position(outcome.position()),
+                  attemptCount,
+                  writes.getStoredResult()));
       case CANCELLED ->
           failUnlessDuplicate(
               Reason.CONDITION_FAILED, outcome, "the record does not have the expected version");
-      case OUT_OF_BOUNDS -> handleFailure(Commit.createBoundsFailure(writes, outcome));
+      case OUT_OF_BOUNDS, MEMORY_FULL ->
+          handleFailure(Commit.createCounterFailure(writes, outcome));
       default -> {
         // A conflict does not prove that a version has changed: the other write may be discarded.
         if (attemptCount < options.maxAttemptCount()) {
@@ -88,6 +98,17 @@ final class ConditionalCommit implements Commit.Listener {
   @Override
   public void handleFailure(RuntimeException failure) {
     result.completeExceptionally(failure);
+  }
+
+  /**
+   * The conditions are no part of it, because a repeat may have read the first commit's versions.
+   */
+  private static @Nullable IdempotencyKey addFingerprint(
+      @Nullable IdempotencyKey key, WriteBuffer writes) {
+    return key == null || key.fingerprint().isPresent()
+        ? key
+        : new IdempotencyKey(
+            key.name(), key.lifetime(), OptionalLong.of(Fingerprints.hashWrites(writes)));
   }
 
   private void addConditions(Map<Key, Long> expectedVersions) {
@@ -119,12 +140,11 @@ final class ConditionalCommit implements Commit.Listener {
 
   /** The gateway names only one failed condition, and the first copy may have caused any. */
   private void failUnlessDuplicate(Reason reason, Outcome outcome, String detail) {
-    String idempotencyKey = options.idempotencyKey();
     if (idempotencyKey == null) {
       failWithKey(reason, outcome, detail);
       return;
     }
-    Key key = IdempotencyRecords.createKey(idempotencyKey);
+    Key key = IdempotencyRecord.createKey(idempotencyKey.name());
     long remainingNanos = Math.max(1, deadlineNanos - session.core.environment.getNanoTime());
     TransactionOptions lookupOptions =
         TransactionOptions.DEFAULT
@@ -137,9 +157,8 @@ final class ConditionalCommit implements Commit.Listener {
               if (error != null) {
                 result.completeExceptionally(error);
               } else if (lookup.value().isPresent()) {
-                var position = new Position(lookup.value().get().version());
-                result.complete(
-                    new TransactionResult<>(Kind.DUPLICATE, null, position, attemptCount));
+                IdempotencyRecords.completeRepeat(
+                    idempotencyKey, lookup.value().get(), attemptCount, result);
               } else if (outcome.causeHash() == key.getHash()) {
                 handleFailure(
                     new NotAppliedException(

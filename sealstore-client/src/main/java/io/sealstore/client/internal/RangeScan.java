@@ -26,12 +26,14 @@ final class RangeScan extends AttemptRead<ScanPage> {
   private final Comparator<Key> order;
   private final List<Mutation> ownWrites;
   private final List<VersionedRecord> records = new ArrayList<>();
+  private final long maxBytes;
   private int ownWriteIndex;
   private long receivedBytes;
   private SortKeyRange unreadRange;
 
-  RangeScan(Attempt attempt, boolean isTracked, ScanQuery query) {
+  RangeScan(Attempt attempt, boolean isTracked, ScanQuery query, long maxBytes) {
     super(attempt, isTracked);
+    this.maxBytes = maxBytes;
     this.query = query;
     this.range = new SortKeyRange(query.getFrom(), query.getTo());
     this.order = query.isReverse() ? Comparator.reverseOrder() : Comparator.naturalOrder();
@@ -119,8 +121,7 @@ final class RangeScan extends AttemptRead<ScanPage> {
   }
 
   private boolean isFull() {
-    return records.size() == query.getLimit()
-        || receivedBytes >= attempt.runner.options.maxReadBytes();
+    return records.size() == query.getLimit() || receivedBytes >= maxBytes;
   }
 
   /** Returns what follows {@code sortKey} in the scan's order, or null if nothing can. */

@@ -2,6 +2,7 @@ package io.sealstore.client.internal;
 
 import io.sealstore.Key;
 import io.sealstore.client.AsyncReadTransaction;
+import io.sealstore.client.CounterPage;
 import io.sealstore.client.ScanPage;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.VersionedRecord;
@@ -48,7 +49,13 @@ class ReadView implements AsyncReadTransaction {
 
   @Override
   public CompletableFuture<ScanPage> scan(ScanQuery query) {
-    return new RangeScan(attempt, isTracked, query).startRead();
+    return new RangeScan(attempt, isTracked, query, attempt.runner.options.maxReadBytes())
+        .startRead();
+  }
+
+  @Override
+  public CompletableFuture<CounterPage> scanCounters(ScanQuery query) {
+    return CounterScan.scanCounters(this, query);
   }
 
   private <T> CompletableFuture<T> readKeys(List<Key> keys, KeyRead.Converter<T> converter) {

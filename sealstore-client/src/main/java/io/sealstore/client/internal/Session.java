@@ -6,10 +6,14 @@ import io.sealstore.client.AsyncReadTransaction;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.ChangePage;
+import io.sealstore.client.CounterValue;
+import io.sealstore.client.IdempotencyKey;
+import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.VersionedRecord;
 import io.sealstore.client.WriteOperations;
+import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.TransactionId;
 import java.util.Arrays;
 import java.util.List;
@@ -94,6 +98,40 @@ final class Session implements AsyncSealstoreClient {
   }
 
   @Override
+  public CompletableFuture<Position> scanCounterTable(
+      TransactionOptions options,
+      String table,
+      Function<List<CounterValue>, CompletionStage<?>> pageHandler) {
+    return scanTable(
+        options,
+        Key.of(table, "").toCounterKey().getTable(),
+        page -> pageHandler.apply(page.stream().map(CounterScan::decodeCounter).toList()));
+  }
+
+  @Override
+  public CompletableFuture<Long> deleteRange(TransactionOptions options, ScanQuery query) {
+    return deleteRanges(options, List.of(query));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> deleteIdempotencyKey(TransactionOptions options, String name) {
+    Key key = IdempotencyRecord.createKey(IdempotencyKey.of(name).name());
+    byte[] successor = Arrays.copyOf(key.getSortKeyBytes(), key.getSortKeySize() + 1);
+    return deleteRange(
+            options, ScanQuery.ofPartition(key).withRange(key.getSortKeyBytes(), successor))
+        .thenApply(count -> count > 0);
+  }
+
+  @Override
+  public CompletableFuture<Long> deleteIdempotencyKeys(TransactionOptions options, String prefix) {
+    return deleteRanges(
+        options,
+        IdempotencyRecord.listPartitions().stream()
+            .map(partition -> ScanQuery.ofPartition(partition).withPrefix(prefix))
+            .toList());
+  }
+
+  @Override
   public CompletableFuture<ChangePage> readChanges(
       TransactionOptions options, Position after, Position through, Set<String> tables) {
     return new ChangeRead(this, options, after, through, tables).startRequest();
@@ -149,12 +187,18 @@ final class Session implements AsyncSealstoreClient {
     return true;
   }
 
+  private CompletableFuture<Long> deleteRanges(
+      TransactionOptions options, List<ScanQuery> queries) {
+    rejectIdempotencyKey("a deletion in several transactions", options);
+    return new RangeDeleter(this, options, queries).startDeletion();
+  }
+
   private static void rejectIdempotencyKey(String method, TransactionOptions options) {
     if (options.idempotencyKey() != null) {
       throw new IllegalArgumentException(
           method
               + " does not support idempotencyKey="
-              + options.idempotencyKey()
+              + options.idempotencyKey().name()
               + "; use runTransaction");
     }
   }

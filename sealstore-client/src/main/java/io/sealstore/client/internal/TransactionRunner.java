@@ -8,6 +8,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.AsyncTransaction;
+import io.sealstore.client.IdempotencyKey;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.ReadMode;
@@ -16,11 +17,11 @@ import io.sealstore.client.TransactionResult;
 import io.sealstore.client.TransactionResult.Kind;
 import io.sealstore.client.VersionedRecord;
 import io.sealstore.protocol.transaction.Contention;
+import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.Verdict;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
@@ -48,6 +49,7 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
   private int conflictCount;
   private long firstSnapshot = NO_POSITION;
   private @Nullable Key lastConflictKey;
+  private @Nullable VersionedRecord idempotencyRecord;
   private @Nullable T functionValue;
   private @Nullable Throwable functionError;
 
@@ -79,6 +81,7 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
     if (function != null) {
       throw new IllegalStateException("runTransaction commits when its function returns");
     }
+    IdempotencyRecords.putRecord(attempt.writes, options.idempotencyKey());
     if (!attempt.writes.trySeal()) {
       throw new IllegalStateException(Attempt.ENDED_DETAIL);
     }
@@ -90,7 +93,8 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
   public void handleOutcome(Outcome outcome, boolean isFromLog) {
     switch (outcome.verdict()) {
       case COMMITTED -> completeTransaction(Kind.COMMITTED, outcome.position());
-      case OUT_OF_BOUNDS -> handleFailure(Commit.createBoundsFailure(attempt.writes, outcome));
+      case OUT_OF_BOUNDS, MEMORY_FULL ->
+          handleFailure(Commit.createCounterFailure(attempt.writes, outcome));
       case CANCELLED ->
           handleFailure(
               new NotAppliedException(Reason.CANCELLED, null, "the log cancelled the record"));
@@ -138,31 +142,28 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
 
   private void startAttempt() {
     var transaction = new ReadWriteView(attempt);
-    String idempotencyKey = options.idempotencyKey();
+    idempotencyRecord = null;
+    IdempotencyKey idempotencyKey = options.idempotencyKey();
     if (idempotencyKey == null) {
       runFunction(transaction);
       return;
     }
     var unused =
         transaction
-            .getRecord(IdempotencyRecords.createKey(idempotencyKey))
+            .getRecord(IdempotencyRecord.createKey(idempotencyKey.name()))
             .handle((record, error) -> {
               if (error != null) {
                 handleFunctionResult(null, error);
+              } else if (record
+                  .isPresent()) { // The key may have been deleted since the snapshot, so this read
+                // is validated too.
+                idempotencyRecord = record.get();
+                handleFunctionResult(null, null);
               } else {
-                runUnlessDuplicate(transaction, record);
+                runFunction(transaction);
               }
               return null;
             });
-  }
-
-  private void runUnlessDuplicate(
-      AsyncTransaction transaction, Optional<VersionedRecord> idempotencyRecord) {
-    if (idempotencyRecord.isPresent()) {
-      completeTransaction(Kind.DUPLICATE, idempotencyRecord.get().version());
-    } else {
-      runFunction(transaction);
-    }
   }
 
   private void runFunction(AsyncTransaction transaction) {
@@ -179,10 +180,9 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
     functionValue = value;
     functionError =
         error instanceof CompletionException && error.getCause() != null ? error.getCause() : error;
-    if (options.idempotencyKey() != null && error == null && !attempt.writes.isEmpty()) {
+    if (error == null) {
       try {
-        IdempotencyRecords.putRecord(
-            attempt.writes, options.idempotencyKey(), session.core.host.getWallClockMillis());
+        IdempotencyRecords.putRecord(attempt.writes, options.idempotencyKey());
       } catch (IllegalArgumentException limitFailure) {
         functionError = limitFailure;
       }
@@ -292,6 +292,9 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
   private void returnWithoutWrites(long snapshot) {
     if (functionError != null) {
       result.completeExceptionally(functionError);
+    } else if (idempotencyRecord != null) {
+      IdempotencyRecords.completeRepeat(
+          requireNonNull(options.idempotencyKey()), idempotencyRecord, attemptCount, result);
     } else {
       completeTransaction(Kind.READ_ONLY, snapshot);
     }
@@ -299,6 +302,11 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
 
   private void completeTransaction(Kind kind, long position) {
     result.complete(
-        new TransactionResult<T>(kind, functionValue, new Position(position), attemptCount));
+        new TransactionResult<T>(
+            kind,
+            functionValue,
+            new Position(position),
+            attemptCount,
+            kind == Kind.COMMITTED ? attempt.writes.getStoredResult() : null));
   }
 }

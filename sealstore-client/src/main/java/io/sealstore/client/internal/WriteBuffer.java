@@ -7,6 +7,8 @@ import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.SortKeyRange;
 import java.math.BigInteger;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -14,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +30,7 @@ final class WriteBuffer implements WriteOperations {
   private final List<Mutation> mutations = new ArrayList<>();
   private @Nullable Map<Key, Integer> indexesByKey;
   private @Nullable Map<Key, CounterUpdate> counterUpdates;
+  private byte @Nullable [] storedResult;
   private int writeCount;
   private long sizeBytes;
   private boolean isSealed;
@@ -37,14 +41,27 @@ final class WriteBuffer implements WriteOperations {
   }
 
   @Override
+  public void put(Key key, byte[] value, Duration timeToLive) {
+    addMutation(Mutation.ofPut(key, value.clone(), timeToLive));
+  }
+
+  @Override
+  public void put(Key key, byte[] value, Instant expiryTime) {
+    addMutation(Mutation.ofPut(key, value.clone(), expiryTime));
+  }
+
+  @Override
   public void delete(Key key) {
     addMutation(Mutation.ofDelete(key));
   }
 
   @Override
-  public synchronized void addToCounter(Key key, long delta, long minimum) {
+  public synchronized void addToCounter(Key key, long delta, long minimum, long maximum) {
     checkUnsealed();
-    var update = new CounterUpdate(key.toCounterKey(), delta, minimum);
+    if (minimum > maximum) {
+      throw new IllegalArgumentException("minimum=" + minimum + " exceeds maximum=" + maximum);
+    }
+    var update = new CounterUpdate(key.toCounterKey(), delta, minimum, maximum);
     if (counterUpdates == null) {
       counterUpdates = new LinkedHashMap<>();
     }
@@ -53,6 +70,26 @@ final class WriteBuffer implements WriteOperations {
       reserveCapacity(1, update.getSizeBytes());
     }
     counterUpdates.put(update.key(), previous == null ? update : mergeUpdates(previous, update));
+  }
+
+  @Override
+  public synchronized void setStoredResult(byte[] result) {
+    checkUnsealed();
+    Limits.checkLimit("resultBytes", result.length, Limits.MAX_STORED_RESULT_BYTES);
+    storedResult = result.clone();
+  }
+
+  synchronized byte @Nullable [] getStoredResult() {
+    return storedResult;
+  }
+
+  /** Deletes all of the distinct {@code keys}, or none if that would exceed a limit. */
+  synchronized void deleteAll(List<Key> keys) {
+    checkUnsealed();
+    List<Key> addedKeys = keys.stream().filter(key -> findIndex(key) < 0).toList();
+    checkCapacity(
+        addedKeys.size(), addedKeys.stream().mapToLong(key -> key.getEncoded().length).sum());
+    keys.forEach(this::delete);
   }
 
   /** Rejects all later writes. Returns whether this call was the first. */
@@ -75,8 +112,7 @@ final class WriteBuffer implements WriteOperations {
     return mutations;
   }
 
-  /** Valid after {@link #trySeal}. */
-  List<CounterUpdate> getCounterUpdates() {
+  synchronized List<CounterUpdate> getCounterUpdates() {
     return counterUpdates == null ? List.of() : List.copyOf(counterUpdates.values());
   }
 
@@ -154,13 +190,17 @@ final class WriteBuffer implements WriteOperations {
   }
 
   private void reserveCapacity(int addedCount, long addedBytes) {
-    Limits.checkLimit("writeCount", (long) writeCount + addedCount, Limits.MAX_TRANSACTION_KEYS);
-    Limits.checkLimit("transactionBytes", sizeBytes + addedBytes, Limits.MAX_TRANSACTION_BYTES);
+    checkCapacity(addedCount, addedBytes);
     writeCount += addedCount;
     sizeBytes += addedBytes;
   }
 
-  /** Returns one update that respects the minimum after {@code first} and that after both. */
+  private void checkCapacity(int addedCount, long addedBytes) {
+    Limits.checkLimit("writeCount", (long) writeCount + addedCount, Limits.MAX_TRANSACTION_KEYS);
+    Limits.checkLimit("transactionBytes", sizeBytes + addedBytes, Limits.MAX_TRANSACTION_BYTES);
+  }
+
+  /** Returns one update that respects the bounds after {@code first} and those after both. */
   private static CounterUpdate mergeUpdates(CounterUpdate first, CounterUpdate second) {
     BigInteger secondDelta = BigInteger.valueOf(second.delta());
     BigInteger delta = secondDelta.add(BigInteger.valueOf(first.delta()));
@@ -168,16 +208,16 @@ final class WriteBuffer implements WriteOperations {
         secondDelta
             .add(BigInteger.valueOf(first.minimum()))
             .max(BigInteger.valueOf(second.minimum()));
-    if (delta.bitLength() >= Long.SIZE || minimum.bitLength() >= Long.SIZE) {
-      throw new IllegalArgumentException(
-          "the combined delta="
-              + delta
-              + " or minimum="
-              + minimum
-              + " of key="
-              + first.key()
-              + " overflows");
+    BigInteger maximum = BigInteger.valueOf(second.maximum());
+    if (first.maximum() != Long.MAX_VALUE) {
+      maximum = maximum.min(secondDelta.add(BigInteger.valueOf(first.maximum())));
     }
-    return new CounterUpdate(first.key(), delta.longValue(), minimum.longValue());
+    if (Stream.of(delta, minimum, maximum).anyMatch(number -> number.bitLength() >= Long.SIZE)) {
+      throw new IllegalArgumentException(
+          "the combined delta=%d, minimum=%d or maximum=%d of key=%s overflows"
+              .formatted(delta, minimum, maximum, first.key()));
+    }
+    return new CounterUpdate(
+        first.key(), delta.longValue(), minimum.longValue(), maximum.longValue());
   }
 }

@@ -2,7 +2,6 @@ package io.sealstore.client.internal;
 
 import static io.sealstore.client.TransactionOptions.DEFAULT;
 import static io.sealstore.client.internal.ScriptedCluster.SNAPSHOT;
-import static io.sealstore.client.internal.ScriptedCluster.WALL_CLOCK_MILLIS;
 import static io.sealstore.client.internal.ScriptedCluster.encodeText;
 import static io.sealstore.client.internal.ScriptedCluster.getValue;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,14 +16,11 @@ import io.sealstore.protocol.message.ClientMessage.ScanReply;
 import io.sealstore.protocol.message.ClientMessage.ScanRequest;
 import io.sealstore.protocol.message.ClientMessage.TableScanReply;
 import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
-import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.RangeRead;
 import io.sealstore.protocol.transaction.Row;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SortKeyRange;
 import io.sealstore.protocol.transaction.TableRow;
-import io.sealstore.protocol.transaction.VersionedValue;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -115,44 +111,6 @@ class ScanTest {
     assertThat(result).isNotDone();
     stages.get(2).complete(true);
     assertThat(result).isCompletedExceptionally();
-  }
-
-  @Test
-  void sweepsExpiredIdempotencyRecordsAndConflictsOnlyOnThem() {
-    var cluster = new ScriptedCluster();
-    var result = IdempotencyRecords.deleteExpiredRecords(cluster.client, WALL_CLOCK_MILLIS);
-    List<Row> rows =
-        List.of(createIdempotencyRow("expired", 25), createIdempotencyRow("recent", 23));
-    ScanRequest scan = cluster.receiveRequest(ScanRequest.class);
-    cluster.sendReply(new ScanReply(scan.requestId(), SNAPSHOT, rows, false, new byte[0]));
-    cluster.answerRead(SNAPSHOT, new VersionedValue(1, rows.get(0).value()));
-    var record = cluster.acceptCommit().transaction();
-    while (cluster.hasRequests()) {
-      cluster.sendReply(
-          new ScanReply(
-              cluster.receiveRequest(ScanRequest.class).requestId(),
-              SNAPSHOT,
-              List.of(),
-              false,
-              new byte[0]));
-    }
-
-    Key expiredKey = scan.partition().withSortKey(encodeText("expired"));
-    assertThat(record.mutations()).containsExactly(Mutation.ofDelete(expiredKey));
-    assertThat(record.reads().keyHashes()).containsExactly(expiredKey.getHash());
-    assertThat(record.reads().ranges()).isEmpty();
-    assertThat(getValue(result)).isEqualTo(1);
-  }
-
-  @Test
-  void startsSweepsAtDifferentPartitionsSoThatFailuresStarveNone() {
-    var cluster = new ScriptedCluster();
-    var unusedFirst = IdempotencyRecords.deleteExpiredRecords(cluster.client, WALL_CLOCK_MILLIS);
-    var unusedSecond =
-        IdempotencyRecords.deleteExpiredRecords(cluster.client, WALL_CLOCK_MILLIS + 3_600_001);
-
-    assertThat(cluster.receiveRequest(ScanRequest.class).partition())
-        .isNotEqualTo(cluster.receiveRequest(ScanRequest.class).partition());
   }
 
   private static void checkRandomScan(int seed) {
@@ -264,15 +222,6 @@ class ScanTest {
 
   private static boolean containsKey(SortKeyRange range, String sortKey) {
     return range.contains(encodeText(sortKey), 0, sortKey.length());
-  }
-
-  private static Row createIdempotencyRow(String idempotencyKey, int ageHours) {
-    byte[] value =
-        ByteBuffer.allocate(9)
-            .put((byte) 1)
-            .putLong(WALL_CLOCK_MILLIS - ageHours * 3_600_000L)
-            .array();
-    return new Row(encodeText(idempotencyKey), 1, value);
   }
 
   private static TableScanRequest answerPage(

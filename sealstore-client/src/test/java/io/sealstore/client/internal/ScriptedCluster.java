@@ -32,7 +32,6 @@ final class ScriptedCluster implements Scheduler, ClientHost {
   static final long SNAPSHOT = Position.getSnapshotAt(10);
   static final long LATER_SNAPSHOT = Position.getSnapshotAt(20);
   static final long POSITION = Position.pack(15, 3);
-  static final long WALL_CLOCK_MILLIS = 1_000_000_000_000L;
 
   private record Timer(long dueNanos, Runnable task) {}
 
@@ -118,7 +117,7 @@ final class ScriptedCluster implements Scheduler, ClientHost {
 
   @Override
   public long getWallClockMillis() {
-    return WALL_CLOCK_MILLIS;
+    return 0;
   }
 
   /** Runs timers until the client sends something, which must have {@code type}. */

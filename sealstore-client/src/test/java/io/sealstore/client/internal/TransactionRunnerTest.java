@@ -25,6 +25,7 @@ import io.sealstore.protocol.message.ClientMessage.ScanReply;
 import io.sealstore.protocol.message.ClientMessage.ScanRequest;
 import io.sealstore.protocol.message.ClientMessage.ValidateReply;
 import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
+import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.SnapshotSelector;
@@ -204,14 +205,15 @@ class TransactionRunnerTest {
 
   @Test
   void returnsFirstPositionWhenIdempotencyKeyLosesRace() {
-    Key recordKey = IdempotencyRecords.createKey("order-1");
+    Key recordKey = IdempotencyRecord.createKey("order-1");
     var result =
         cluster.client.runTransaction(
             DEFAULT.withIdempotencyKey("order-1"), TransactionRunnerTest::holdSeat);
     cluster.answerRead(SNAPSHOT, VersionedValue.ABSENT);
     cluster.answerRead(SNAPSHOT, FREE);
     var record = cluster.answerCommit(Verdict.CONFLICT, recordKey.getHash(), true).transaction();
-    cluster.answerRead(LATER_SNAPSHOT, new VersionedValue(POSITION, new byte[9]));
+    cluster.answerRead(
+        LATER_SNAPSHOT, new VersionedValue(POSITION, new byte[] {1, 0, 0, 0, 0, 0, 0, 0, 0}));
 
     assertThat(record.reads().keyHashes()).contains(recordKey.getHash());
     assertThat(record.mutations()).map(Mutation::key).containsExactly(SEAT, recordKey);

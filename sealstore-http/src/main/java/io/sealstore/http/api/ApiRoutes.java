@@ -2,6 +2,7 @@ package io.sealstore.http.api;
 
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.http.api.Bodies.CommitRequest;
+import io.sealstore.http.api.Bodies.DeleteIdempotencyKeysRequest;
 import io.sealstore.http.api.Bodies.OutcomeRequest;
 import io.sealstore.http.api.Bodies.ReadRequest;
 import io.sealstore.http.api.Bodies.ScanRequest;
@@ -25,7 +26,15 @@ public final class ApiRoutes {
     return List.of(
         Route.ofPost("/v1/read", Access.READ_ONLY, ReadRequest.class, reads::readKeys),
         Route.ofPost("/v1/scan", Access.READ_ONLY, ScanRequest.class, reads::scanPartition),
+        Route.ofPost("/v1/scan-counters", Access.READ_ONLY, ScanRequest.class, reads::scanCounters),
         Route.ofPost("/v1/commit", Access.READ_WRITE, CommitRequest.class, commits::commitWrites),
+        Route.ofPost(
+            "/v1/delete-range", Access.READ_WRITE, ScanRequest.class, commits::deleteRange),
+        Route.ofPost(
+            "/v1/delete-idempotency-keys",
+            Access.READ_WRITE,
+            DeleteIdempotencyKeysRequest.class,
+            commits::deleteIdempotencyKeys),
         // A lookup cancels a transaction that is still undecided.
         Route.ofPost(
             "/v1/outcome", Access.READ_WRITE, OutcomeRequest.class, commits::resolveOutcome),

@@ -39,11 +39,19 @@ interface Bodies {
 
   record ScanResponse(long position, List<StoredRecord> records, @Nullable ScanRequest next) {}
 
+  record CounterScanResponse(
+      long position, List<CounterValue> counters, @Nullable ScanRequest next) {}
+
   record Condition(@Required Key key, @Required Long version) {}
 
-  record Put(@Required Key key, @Required byte[] value) {}
+  record Put(
+      @Required Key key,
+      @Required byte[] value,
+      @Nullable Long timeToLiveMillis,
+      @Nullable Long expiryTimeMillis) {}
 
-  record Addition(@Required Key key, @Required Long delta, @Nullable Long minimum) {}
+  record Addition(
+      @Required Key key, @Required Long delta, @Nullable Long minimum, @Nullable Long maximum) {}
 
   record CommitRequest(
       @Nullable List<Condition> conditions,
@@ -51,16 +59,30 @@ interface Bodies {
       @Nullable List<Key> deletes,
       @Nullable List<Addition> additions,
       @Nullable String idempotencyKey,
+      @Nullable Long idempotencyLifetimeMillis,
+      byte @Nullable [] idempotencyFingerprint,
+      byte @Nullable [] storedResult,
       @Nullable Options options) {}
 
-  record CommitResponse(long position, boolean duplicate) {}
+  record CommitResponse(long position, boolean duplicate, byte @Nullable [] storedResult) {}
+
+  record DeleteRangeResponse(long position, int deletedCount, @Nullable ScanRequest next) {}
+
+  record DeleteIdempotencyKeysRequest(
+      @Nullable String key, @Nullable String prefix, @Nullable Options options) {}
+
+  record DeleteIdempotencyKeysResponse(long deletedCount) {}
 
   record OutcomeRequest(@Required String transactionId, @Nullable Options options) {}
 
   record OutcomeResponse(boolean committed, @Nullable Long position) {}
 
   record ChangeEvent(
-      long position, List<Put> puts, List<Key> deletes, List<CounterValue> counters) {}
+      long position,
+      List<Put> puts,
+      List<Key> deletes,
+      List<Key> expired,
+      List<CounterValue> counters) {}
 
   /** The settings that any request can have. */
   record Options(

@@ -16,6 +16,7 @@ import io.sealstore.http.server.HttpFailure;
 import io.sealstore.http.server.Request;
 import io.sealstore.http.server.Response;
 import java.io.ByteArrayOutputStream;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -123,12 +124,24 @@ final class ChangeStream {
             transaction.position().value(),
             new ArrayList<>(),
             new ArrayList<>(),
+            new ArrayList<>(),
             new ArrayList<>());
     for (Change change : transaction.changes()) {
       switch (change.kind()) {
-        case PUT -> event.puts().add(new Put(change.key(), change.value()));
+        case PUT ->
+            event
+                .puts()
+                .add(
+                    new Put(
+                        change.key(),
+                        change.value(),
+                        null,
+                        change.expiryTime().map(Instant::toEpochMilli).orElse(null)));
         case DELETE -> event.deletes().add(change.key());
         case COUNTER -> event.counters().add(new CounterValue(change.key(), change.counterValue()));
+      }
+      if (change.isExpired()) {
+        event.expired().add(change.key());
       }
     }
     return event;

@@ -3,19 +3,28 @@ package io.sealstore.http.api;
 import static java.util.Objects.requireNonNullElse;
 
 import io.sealstore.Key;
+import io.sealstore.Limits;
 import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.IdempotencyKey;
 import io.sealstore.client.ReadMode;
+import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.http.api.Bodies.Addition;
 import io.sealstore.http.api.Bodies.CommitRequest;
 import io.sealstore.http.api.Bodies.CommitResponse;
 import io.sealstore.http.api.Bodies.Condition;
+import io.sealstore.http.api.Bodies.DeleteIdempotencyKeysRequest;
+import io.sealstore.http.api.Bodies.DeleteIdempotencyKeysResponse;
+import io.sealstore.http.api.Bodies.DeleteRangeResponse;
 import io.sealstore.http.api.Bodies.Options;
 import io.sealstore.http.api.Bodies.OutcomeRequest;
 import io.sealstore.http.api.Bodies.OutcomeResponse;
 import io.sealstore.http.api.Bodies.Put;
+import io.sealstore.http.api.Bodies.ScanRequest;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,9 +32,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Commits conditional transactions and looks up their outcomes. */
+/** Commits conditional transactions and deletions, and looks up outcomes. */
 final class CommitHandler {
+  private static final int DEFAULT_DELETE_LIMIT = 1000;
+
   private final AsyncSealstoreClient client;
 
   CommitHandler(AsyncSealstoreClient client) {
@@ -33,18 +45,52 @@ final class CommitHandler {
   }
 
   CompletionStage<CommitResponse> commitWrites(CommitRequest request) {
-    TransactionOptions options = Options.toTransactionOptions(request.options());
-    if (options.readMode() == ReadMode.STALE) {
-      throw new IllegalArgumentException("options.stale=true is not valid for a commit");
-    }
+    TransactionOptions options = createOptions(request.options());
     Map<Key, Long> expectedVersions = collectVersions(request);
     Consumer<WriteOperations> writer = createWriter(request);
     if (request.idempotencyKey() != null) {
-      options = options.withIdempotencyKey(request.idempotencyKey());
+      options = options.withIdempotencyKey(createIdempotencyKey(request.idempotencyKey(), request));
+    } else if (request.idempotencyLifetimeMillis() != null
+        || request.idempotencyFingerprint() != null
+        || request.storedResult() != null) {
+      throw new IllegalArgumentException(
+          "idempotencyLifetimeMillis, idempotencyFingerprint and storedResult need an idempotencyKey");
     }
     return client
         .commitConditionally(options, expectedVersions, writer)
-        .thenApply(result -> new CommitResponse(result.position().value(), result.isDuplicate()));
+        .thenApply(result ->
+            new CommitResponse(
+                result.position().value(),
+                result.isDuplicate(),
+                result.storedResult().orElse(null)));
+  }
+
+  CompletionStage<DeleteRangeResponse> deleteRange(ScanRequest request) {
+    ScanQuery query =
+        ScanRequests.createQuery(request, Limits.MAX_TRANSACTION_KEYS, DEFAULT_DELETE_LIMIT);
+    return client
+        .runTransaction(createOptions(request.options()), tx -> tx.deleteRange(query))
+        .thenApply(result ->
+            new DeleteRangeResponse(
+                result.position().value(),
+                result.value().deletedCount(),
+                ScanRequests.createNextRequest(request, result.value().nextQuery())));
+  }
+
+  CompletionStage<DeleteIdempotencyKeysResponse> deleteIdempotencyKeys(
+      DeleteIdempotencyKeysRequest request) {
+    TransactionOptions options = createOptions(request.options());
+    if (request.key() != null && request.prefix() == null) {
+      return client
+          .deleteIdempotencyKey(options, request.key())
+          .thenApply(existed -> new DeleteIdempotencyKeysResponse(existed ? 1 : 0));
+    }
+    if (request.key() == null && request.prefix() != null) {
+      return client
+          .deleteIdempotencyKeys(options, request.prefix())
+          .thenApply(DeleteIdempotencyKeysResponse::new);
+    }
+    throw new IllegalArgumentException("exactly one of key and prefix is required");
   }
 
   CompletionStage<OutcomeResponse> resolveOutcome(OutcomeRequest request) {
@@ -52,6 +98,24 @@ final class CommitHandler {
         .resolveOutcome(Options.toTransactionOptions(request.options()), request.transactionId())
         .thenApply(position ->
             new OutcomeResponse(position.isPresent(), position.map(Position::value).orElse(null)));
+  }
+
+  private static TransactionOptions createOptions(@Nullable Options requested) {
+    TransactionOptions options = Options.toTransactionOptions(requested);
+    if (options.readMode() == ReadMode.STALE) {
+      throw new IllegalArgumentException("options.stale=true is not valid for a commit");
+    }
+    return options;
+  }
+
+  private static IdempotencyKey createIdempotencyKey(String name, CommitRequest request) {
+    IdempotencyKey key = IdempotencyKey.of(name);
+    if (request.idempotencyLifetimeMillis() != null) {
+      key = key.withLifetime(Duration.ofMillis(request.idempotencyLifetimeMillis()));
+    }
+    return request.idempotencyFingerprint() == null
+        ? key
+        : key.withFingerprint(request.idempotencyFingerprint());
   }
 
   private static Map<Key, Long> collectVersions(CommitRequest request) {
@@ -76,13 +140,30 @@ final class CommitHandler {
     puts.forEach(put -> checkFirstWrite(writtenKeys, put.key()));
     deletes.forEach(key -> checkFirstWrite(writtenKeys, key));
     return writes -> {
-      puts.forEach(put -> writes.put(put.key(), put.value()));
+      puts.forEach(put -> addPut(writes, put));
       deletes.forEach(writes::delete);
       for (Addition addition : additions) {
         long minimum = requireNonNullElse(addition.minimum(), Long.MIN_VALUE);
-        writes.addToCounter(addition.key(), addition.delta(), minimum);
+        long maximum = requireNonNullElse(addition.maximum(), Long.MAX_VALUE);
+        writes.addToCounter(addition.key(), addition.delta(), minimum, maximum);
+      }
+      if (request.storedResult() != null) {
+        writes.setStoredResult(request.storedResult());
       }
     };
+  }
+
+  private static void addPut(WriteOperations writes, Put put) {
+    if (put.timeToLiveMillis() != null && put.expiryTimeMillis() != null) {
+      throw new IllegalArgumentException(
+          "key=" + put.key() + " has both timeToLiveMillis and expiryTimeMillis");
+    } else if (put.timeToLiveMillis() != null) {
+      writes.put(put.key(), put.value(), Duration.ofMillis(put.timeToLiveMillis()));
+    } else if (put.expiryTimeMillis() != null) {
+      writes.put(put.key(), put.value(), Instant.ofEpochMilli(put.expiryTimeMillis()));
+    } else {
+      writes.put(put.key(), put.value());
+    }
   }
 
   private static void checkFirstWrite(Set<Key> writtenKeys, Key key) {

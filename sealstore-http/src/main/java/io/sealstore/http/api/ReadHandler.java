@@ -8,6 +8,7 @@ import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.VersionedRecord;
+import io.sealstore.http.api.Bodies.CounterScanResponse;
 import io.sealstore.http.api.Bodies.CounterValue;
 import io.sealstore.http.api.Bodies.Options;
 import io.sealstore.http.api.Bodies.ReadRequest;
@@ -30,8 +31,6 @@ final class ReadHandler {
   /** Fits into one reply of a reader, so no request holds records while it waits for more. */
   private static final int MAX_READ_BYTES = 4_000_000;
 
-  private static final byte[] NO_BOUND = {};
-
   private record Values(List<StoredRecord> records, List<CounterValue> counters) {}
 
   private final AsyncSealstoreClient client;
@@ -43,7 +42,7 @@ final class ReadHandler {
   CompletionStage<ReadResponse> readKeys(ReadRequest request) {
     List<Key> keys = requireNonNullElse(request.keys(), List.of());
     List<Key> counters = requireNonNullElse(request.counters(), List.of());
-    checkRecordCount("keyCount", keys.size() + counters.size());
+    ScanRequests.checkCount("keyCount", keys.size() + counters.size(), MAX_RECORD_COUNT);
     return client
         .runReadOnly(
             createOptions(request.options()),
@@ -59,14 +58,27 @@ final class ReadHandler {
   }
 
   CompletionStage<ScanResponse> scanPartition(ScanRequest request) {
-    ScanQuery query = createQuery(request);
+    ScanQuery query = ScanRequests.createQuery(request, MAX_RECORD_COUNT, DEFAULT_SCAN_LIMIT);
     return client
         .runReadOnly(createOptions(request.options()), tx -> tx.scan(query))
         .thenApply(result ->
             new ScanResponse(
                 result.position().value(),
                 result.value().records().stream().map(ReadHandler::toRecord).toList(),
-                result.value().nextQuery().map(next -> toRequest(next, request)).orElse(null)));
+                ScanRequests.createNextRequest(request, result.value().nextQuery())));
+  }
+
+  CompletionStage<CounterScanResponse> scanCounters(ScanRequest request) {
+    ScanQuery query = ScanRequests.createQuery(request, MAX_RECORD_COUNT, DEFAULT_SCAN_LIMIT);
+    return client
+        .runReadOnly(createOptions(request.options()), tx -> tx.scanCounters(query))
+        .thenApply(result ->
+            new CounterScanResponse(
+                result.position().value(),
+                result.value().counters().stream()
+                    .map(counter -> new CounterValue(counter.key(), counter.value()))
+                    .toList(),
+                ScanRequests.createNextRequest(request, result.value().nextQuery())));
   }
 
   private static TransactionOptions createOptions(@Nullable Options options) {
@@ -98,42 +110,5 @@ final class ReadHandler {
 
   private static StoredRecord toRecord(VersionedRecord record) {
     return new StoredRecord(record.key(), record.value(), record.version());
-  }
-
-  private static ScanQuery createQuery(ScanRequest request) {
-    int limit = requireNonNullElse(request.limit(), DEFAULT_SCAN_LIMIT);
-    checkRecordCount("limit", limit);
-    ScanQuery query =
-        ScanQuery.ofPartition(Key.of(request.table(), request.partitionKey(), NO_BOUND))
-            .withLimit(limit);
-    if (requireNonNullElse(request.reverse(), false)) {
-      query = query.withReverseOrder();
-    }
-    if (request.prefix() == null) {
-      return query.withRange(
-          requireNonNullElse(request.from(), NO_BOUND), requireNonNullElse(request.to(), NO_BOUND));
-    }
-    if (request.from() != null || request.to() != null) {
-      throw new IllegalArgumentException("prefix cannot be combined with from or to");
-    }
-    return query.withPrefix(request.prefix());
-  }
-
-  private static ScanRequest toRequest(ScanQuery query, ScanRequest previous) {
-    return new ScanRequest(
-        previous.table(),
-        previous.partitionKey(),
-        null,
-        query.getFrom(),
-        query.getTo(),
-        previous.limit(),
-        previous.reverse(),
-        previous.options());
-  }
-
-  private static void checkRecordCount(String name, int count) {
-    if (count < 1 || count > MAX_RECORD_COUNT) {
-      throw new IllegalArgumentException(name + "=" + count + " is not in 1.." + MAX_RECORD_COUNT);
-    }
   }
 }

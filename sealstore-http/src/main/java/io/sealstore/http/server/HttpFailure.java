@@ -3,6 +3,7 @@ package io.sealstore.http.server;
 import io.sealstore.Key;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.OutcomeUnknownException;
+import io.sealstore.client.PartialDeletionException;
 import java.io.IOException;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,7 @@ public final class HttpFailure extends RuntimeException {
               null);
       case OutcomeUnknownException failure ->
           new HttpFailure(ErrorCode.OUTCOME_UNKNOWN, message, null, failure.getTransactionId());
+      case PartialDeletionException _ -> new HttpFailure(ErrorCode.OUTCOME_UNKNOWN, message);
       case IllegalArgumentException _ -> new HttpFailure(ErrorCode.INVALID_REQUEST, message);
       case IOException _ -> new HttpFailure(ErrorCode.UNAVAILABLE, message);
       default -> new HttpFailure(ErrorCode.INTERNAL_ERROR, "see the node's log");

@@ -94,6 +94,7 @@ class OpenApiTest {
     return switch (name) {
       case "byte[]" -> "Bytes";
       case "long", "Long" -> "Int64";
+      case "int" -> "integer";
       case "Integer", "Boolean", "String" -> name.toLowerCase(Locale.ROOT);
       case "ErrorCode" -> "string";
       default -> name;

@@ -113,6 +113,11 @@ final class StorageFixture {
     }
 
     @Override
+    public long getWallClockMillis() {
+      return 0;
+    }
+
+    @Override
     public void schedule(long delayNanos, Runnable task) {
       events.add(new Event(nowNanos + delayNanos, eventCount++, this, task));
     }

@@ -12,8 +12,8 @@ import java.util.List;
 /**
  * Between a gateway and a reader. The gateway has run any read barrier, so no selector is {@code
  * FRESH}. The reader answers a request with the {@link ClientMessage} reply or refusal, and shares
- * its time equally among the client connections, which {@code sessionId} distinguishes. Wire ids 40
- * to 69.
+ * its time equally among the client connections, which {@code sessionId} distinguishes. Wire ids 21
+ * to 26 and 40 to 69.
  */
 public sealed interface ReaderMessage extends Message {
   /** Reads keys of the reader's shard. If {@code isVersionOnly}, every value is empty. */
@@ -72,5 +72,14 @@ public sealed interface ReaderMessage extends Message {
   @WireId(51)
   record ShardRefresh(
       long sessionId, BucketRange buckets, long targetSnapshot, ValidateRequest request)
+      implements ReaderMessage {}
+
+  /** From a gateway or a reader to any node. The reply repeats both fields. */
+  @WireId(21)
+  record ClockRequest(long incarnation, long sendNanos) implements ReaderMessage {}
+
+  /** The wall clock of the node when it received {@code request}. */
+  @WireId(22)
+  record ClockReply(ClockRequest request, String nodeId, long wallClockMillis)
       implements ReaderMessage {}
 }

@@ -67,6 +67,11 @@ public final class Environment {
     return scheduler.getNanoTime();
   }
 
+  /** See {@link Scheduler#getWallClockMillis}. */
+  public long getWallClockMillis() {
+    return scheduler.getWallClockMillis();
+  }
+
   /**
    * Returns increasing ids from a random start, so a reply to an earlier incarnation matches none.
    */

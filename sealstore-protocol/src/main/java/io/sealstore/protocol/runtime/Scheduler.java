@@ -5,6 +5,9 @@ public interface Scheduler {
   /** Returns nanoseconds since a point at or before the start of this incarnation. */
   long getNanoTime();
 
+  /** Returns this host's time since 1970, which may be wrong by any amount and may go back. */
+  long getWallClockMillis();
+
   /** Runs {@code task} as an event of this state machine after at least {@code delayNanos}. */
   void schedule(long delayNanos, Runnable task);
 }

@@ -5,15 +5,20 @@ import io.sealstore.Limits;
 
 /**
  * Adds {@code delta} to a counter, which starts at 0. The transaction aborts if the sum would be
- * below {@code minimum} or overflow.
+ * below {@code minimum}, above {@code maximum} or overflow.
  *
  * @param key a {@linkplain Key#toCounterKey counter key}
  */
-public record CounterUpdate(Key key, long delta, long minimum) {
+public record CounterUpdate(Key key, long delta, long minimum, long maximum) {
   public CounterUpdate {
     if (!key.isCounter()) {
       throw new IllegalArgumentException("key=" + key + " is not a counter key");
     }
+  }
+
+  /** Creates an update without a maximum. */
+  public CounterUpdate(Key key, long delta, long minimum) {
+    this(key, delta, minimum, Long.MAX_VALUE);
   }
 
   /** Returns what this update counts towards {@link Limits#MAX_TRANSACTION_BYTES}. */

@@ -15,5 +15,7 @@ public enum Verdict {
   /** This copy had no effect, and replay no longer knows whether an earlier copy had. */
   UNKNOWN,
   /** The restore of a backup had begun and not finished (rule 12). */
-  RESTORING
+  RESTORING,
+  /** The record would have created a counter while a reader had no memory for one. */
+  MEMORY_FULL
 }

@@ -149,6 +149,11 @@ public final class StorageBenchmark implements Scheduler, Peer {
   }
 
   @Override
+  public long getWallClockMillis() {
+    return 0;
+  }
+
+  @Override
   public void schedule(long delayNanos, Runnable task) {
     CompletableFuture.delayedExecutor(delayNanos, NANOSECONDS, events::add).execute(task);
   }

@@ -1,5 +1,6 @@
 package io.sealstore.simulator.fault;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.protocol.Role;
@@ -16,6 +17,7 @@ import io.sealstore.simulator.runtime.Host;
 import io.sealstore.simulator.runtime.SimulatedProcess;
 import io.sealstore.simulator.runtime.Simulation;
 import io.sealstore.simulator.runtime.Transmission;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -77,6 +79,8 @@ public final class FaultInjector {
   private final long maxDurationMillis;
   private final double triggerRate;
   private boolean isRunning = true;
+
+  private @Nullable Host wrongClockHost;
 
   private FaultInjector(SimulatedCluster cluster, boolean exceedsTolerance) {
     this.cluster = cluster;
@@ -216,6 +220,7 @@ public final class FaultInjector {
               process ->
                   process.advanceClock(
                       MILLISECONDS.toNanos(simulation.drawLogUniform(10, 100_000))));
+      case WALL_CLOCK_JUMP -> startWallClockError(host);
       case CONNECTION_RESET -> applyToProcess(host, SimulatedProcess::resetConnections);
       case ISOLATION -> networkFaults.isolateHost(host.getId());
       case SPLIT -> networkFaults.splitNetwork();
@@ -228,6 +233,18 @@ public final class FaultInjector {
       case HELD_MESSAGES -> networkFaults.holdMessages(host.getId());
       default -> throw new IllegalArgumentException("kind=" + kind + " needs a node");
     };
+  }
+
+  /**
+   * Other nodes keep their last reading of an unreachable clock, so only one host is ever wrong.
+   */
+  private Runnable startWallClockError(Host candidate) {
+    Host host = requireNonNullElse(wrongClockHost, candidate);
+    wrongClockHost = host;
+    long errorHours = simulation.drawLogUniform(2, 100);
+    host.setWallClockError(
+        Duration.ofHours(simulation.drawBoolean(0.7) ? errorHours : -errorHours));
+    return () -> host.setWallClockError(Duration.ZERO);
   }
 
   private @Nullable Runnable startNodeFault(FaultKind kind, SimulatedNode node) {

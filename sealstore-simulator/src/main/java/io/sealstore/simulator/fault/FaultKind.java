@@ -7,6 +7,8 @@ public enum FaultKind {
   POWER_LOSS_OF_ALL,
   PAUSE,
   CLOCK_JUMP,
+  /** Sets the wall clock of one host, the same throughout a run, hours or days forward or back. */
+  WALL_CLOCK_JUMP,
   ISOLATION,
   SPLIT,
   /**

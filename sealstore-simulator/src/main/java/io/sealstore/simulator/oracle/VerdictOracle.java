@@ -15,6 +15,7 @@ import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
+import io.sealstore.simulator.runtime.Simulation;
 import io.sealstore.transaction.format.BatchEntry;
 import io.sealstore.transaction.format.BatchOrigin;
 import io.sealstore.transaction.format.ConflictSection;
@@ -46,6 +47,7 @@ public final class VerdictOracle {
   private final StateModel model = new StateModel();
   private final ReplayFormat format;
   private final Replayer proposer;
+  private final ExpiryOracle expiries;
   private final BatchEntry batch = new BatchEntry(BucketRange.ALL);
   private final Map<TransactionId, CommitRequest> requests = new HashMap<>();
   private final Map<TransactionId, Outcome> firstOutcomes = new HashMap<>();
@@ -59,10 +61,17 @@ public final class VerdictOracle {
   private long restoreBasePosition;
   private long lastCommitPosition;
 
-  public VerdictOracle(ReplayFormat format) {
+  public VerdictOracle(Simulation simulation, ReplayFormat format) {
+    this.expiries = new ExpiryOracle(simulation);
+    commitListeners.add(expiries::checkCommit);
+
     this.format = format;
     this.proposer = new Replayer(format, BucketRange.ALL, new Metrics());
     digestsByOffset.put(0L, proposer.getDigest());
+  }
+
+  public ExpiryOracle getExpiryOracle() {
+    return expiries;
   }
 
   public StateModel getModel() {
@@ -96,6 +105,7 @@ public final class VerdictOracle {
   void observeRequest(CommitRequest request) {
     if (!request.transaction().isCancellation()) {
       requests.putIfAbsent(request.transaction().id(), request);
+      expiries.observeTransaction(request.transaction().id());
     }
   }
 
@@ -103,9 +113,10 @@ public final class VerdictOracle {
     byte[] entry = decision.entry();
     long offset = decision.offset();
     if (entry != null && EntryKind.of(entry) == EntryKind.BATCH) {
-      proposer.applyBatch(offset, entry, (_, _, _, _, _, _, _) -> {});
+      proposer.applyBatch(offset, entry, expiries::applyMutation);
       List<Outcome> outcomes = proposer.collectOutcomes();
       batch.decodeEntry(entry);
+      expiries.checkLogTime(batch.getTimeMillis());
       for (BatchOrigin origin : batch.getOrigins()) {
         var applied = new AppliedBatch(offset, origin.selectRange(outcomes));
         EXACTLY_ONCE.check(
@@ -171,8 +182,13 @@ public final class VerdictOracle {
     } else if (hasConflict(record)
         || (findFenceDelta(request).orElse(0) < 0 && lastCommitPosition > record.getSnapshot())) {
       expected = Verdict.CONFLICT;
+    } else if (!isInBounds(request, position)) {
+      expected = Verdict.OUT_OF_BOUNDS;
     } else {
-      expected = isInBounds(request, position) ? Verdict.COMMITTED : Verdict.OUT_OF_BOUNDS;
+      expected =
+          record.isMemoryFull() && createsCounter(request, position)
+              ? Verdict.MEMORY_FULL
+              : Verdict.COMMITTED;
     }
     boolean hasReads = record.getReadStart() < record.getReadEnd() || !record.getRanges().isEmpty();
     (outcome.verdict() == Verdict.COMMITTED ? SERIALIZABILITY : JUSTIFIED_VERDICT)
@@ -220,11 +236,18 @@ public final class VerdictOracle {
     for (CounterUpdate update : request.transaction().counterUpdates()) {
       long value = model.getCounter(update.key(), position);
       long sum = value + update.delta();
-      if (sum < update.minimum() || (sum < value) != (update.delta() < 0)) {
+      if (sum < update.minimum()
+          || sum > update.maximum()
+          || (sum < value) != (update.delta() < 0)) {
         return false;
       }
     }
     return true;
+  }
+
+  private boolean createsCounter(CommitRequest request, long position) {
+    return request.transaction().counterUpdates().stream()
+        .anyMatch(update -> update.delta() != 0 && model.getCounter(update.key(), position) == 0);
   }
 
   private void applyCommit(CommitRequest request, long position) {

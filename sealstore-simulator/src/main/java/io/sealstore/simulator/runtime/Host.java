@@ -1,5 +1,6 @@
 package io.sealstore.simulator.runtime;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -15,6 +16,7 @@ public final class Host {
   @Nullable SimulatedProcess process;
   boolean isPoweredOn = true;
   long congestionNanos;
+  long wallClockErrorMillis;
 
   private final String id;
   private double clockRate = 1;
@@ -35,6 +37,11 @@ public final class Host {
   /** Sets the speed of the clocks of later processes, relative to simulated time. */
   public void setClockRate(double rate) {
     clockRate = rate;
+  }
+
+  /** Sets by how much the wall clock of this host is ahead of the true time. */
+  public void setWallClockError(Duration error) {
+    wallClockErrorMillis = error.toMillis();
   }
 
   /** Delays each packet from or to this host by up to {@code delayNanos} more. */

@@ -66,6 +66,11 @@ public final class SimulatedProcess implements Scheduler, Network {
   }
 
   @Override
+  public long getWallClockMillis() {
+    return simulation.getWallClockMillis() + host.wallClockErrorMillis;
+  }
+
+  @Override
   public void schedule(long delayNanos, Runnable task) {
     long latenessNanos = simulation.getRandom().nextInt(2, MAX_TIMER_DELAY_NANOS);
     scheduleEvent((long) (delayNanos / clockRate) + latenessNanos, task);

@@ -1,5 +1,8 @@
 package io.sealstore.simulator.runtime;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -13,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The clock, the event queue and the only random source of one run. */
 public final class Simulation {
+  private static final long START_MILLIS = Instant.parse("2030-01-01T00:00:00Z").toEpochMilli();
+
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   /** More events at one instant mean that a role schedules itself without ever waiting. */
@@ -49,6 +54,11 @@ public final class Simulation {
 
   public long getNanoTime() {
     return nowNanos;
+  }
+
+  /** Returns the true time since 1970. */
+  public long getWallClockMillis() {
+    return START_MILLIS + NANOSECONDS.toMillis(getNanoTime());
   }
 
   public boolean drawBoolean(double probability) {

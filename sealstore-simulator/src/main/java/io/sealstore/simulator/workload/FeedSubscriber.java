@@ -66,7 +66,18 @@ final class FeedSubscriber {
     for (Mutation mutation : transaction.mutations()) {
       if (mutation.key().getTable().equals(KeySpace.TABLE)) {
         Change.Kind kind = mutation.isDelete() ? Change.Kind.DELETE : Change.Kind.PUT;
-        changes.add(formatChange(new Change(kind, mutation.key(), mutation.value(), 0)));
+        changes.add(
+            formatChange(
+                new Change(
+                    kind,
+                    mutation.key(),
+                    mutation.value(),
+                    0,
+                    cluster
+                        .getVerdictOracle()
+                        .getExpiryOracle()
+                        .findExpiryTime(commitPosition, mutation.key()),
+                    mutation.kind() == Mutation.Kind.EXPIRE)));
       }
     }
     for (CounterUpdate update : transaction.counterUpdates()) {
@@ -165,8 +176,13 @@ final class FeedSubscriber {
   }
 
   private static String formatChange(Change change) {
-    return "%s %s %s %d"
+    return "%s %s %s %d %s %b"
         .formatted(
-            change.kind(), change.key(), Arrays.toString(change.value()), change.counterValue());
+            change.kind(),
+            change.key(),
+            Arrays.toString(change.value()),
+            change.counterValue(),
+            change.expiryTime(),
+            change.isExpired());
   }
 }

@@ -6,8 +6,12 @@ import static io.sealstore.simulator.runtime.Property.READ_YOUR_WRITES;
 import static io.sealstore.simulator.runtime.Property.REAL_TIME_ORDER;
 import static io.sealstore.simulator.runtime.Property.SAME_PREFIX;
 import static io.sealstore.simulator.runtime.Property.SERIALIZABILITY;
+import static java.util.Objects.requireNonNull;
 
+import io.sealstore.Key;
 import io.sealstore.Position;
+import io.sealstore.client.IdempotencyKey;
+import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.simulator.oracle.StateModel;
@@ -26,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class HistoryOracle {
   private final StateModel model;
   private final List<Attempt> attempts = new ArrayList<>();
-  private final Map<String, Long> positionsByIdempotencyKey = new HashMap<>();
+  private final Map<Long, Operation> operationsByPosition = new HashMap<>();
   private final Map<String, Long> highestPositionsByClient = new HashMap<>();
   private long highestPosition;
   private long operationCount;
@@ -37,7 +41,7 @@ final class HistoryOracle {
   }
 
   Operation beginOperation(
-      String clientId, boolean allowsStaleReads, @Nullable String idempotencyKey) {
+      String clientId, boolean allowsStaleReads, @Nullable IdempotencyKey idempotencyKey) {
     long minimumPosition =
         allowsStaleReads ? highestPositionsByClient.getOrDefault(clientId, 0L) : highestPosition;
     return new Operation(
@@ -76,14 +80,46 @@ final class HistoryOracle {
     operation.isReportedNotApplied = true;
   }
 
-  void reportDuplicate(Operation operation, long position) {
+  void reportDuplicate(Operation operation, long position, byte[] storedResult) {
     reportNotApplied(operation);
+    Operation first = operationsByPosition.get(position);
     EXACTLY_ONCE.check(
-        Objects.equals(positionsByIdempotencyKey.get(operation.idempotencyKey), position),
-        "%s is a duplicate of position=%s, which has no commit with its idempotency key",
+        first != null
+            && isSameRequest(first, operation)
+            && ByteBuffer.wrap(storedResult).getLong() == first.id,
+        "%s is a duplicate of position=%s, which has no commit of its request with storedResult=%s",
         operation,
-        new Position(position));
+        new Position(position),
+        storedResult);
+    Key key = IdempotencyRecord.createKey(requireNonNull(operation.idempotencyKey).name());
+    getOrderProperty(operation)
+        .check(
+            model.hasStateSince(
+                operation.minimumPosition, at -> model.getValue(key, at).version() == position),
+            "%s is a duplicate of position=%s, whose key was deleted before it began",
+            operation,
+            new Position(position));
     recordResult(operation, position);
+  }
+
+  void reportReusedKey(Operation operation) {
+    reportNotApplied(operation);
+    String name = requireNonNull(operation.idempotencyKey).name();
+    EXACTLY_ONCE.check(
+        operationsByPosition.values().stream()
+            .anyMatch(first ->
+                first.idempotencyKey != null
+                    && first.idempotencyKey.name().equals(name)
+                    && !isSameRequest(first, operation)),
+        "%s was refused although no other request has its idempotency key",
+        operation);
+  }
+
+  private static boolean isSameRequest(Operation first, Operation repeat) {
+    return first.idempotencyKey != null
+        && repeat.idempotencyKey != null
+        && first.idempotencyKey.name().equals(repeat.idempotencyKey.name())
+        && first.idempotencyKey.fingerprint().equals(repeat.idempotencyKey.fingerprint());
   }
 
   void reportReadOnly(Operation operation, long snapshot) {
@@ -128,8 +164,8 @@ final class HistoryOracle {
         record.mutations().stream()
             .filter(mutation -> mutation.key().getTable().equals(KeySpace.TABLE))
             .toList();
-    if (mutations.isEmpty()) {
-      return; // The transaction is a scenario's own.
+    if (mutations.isEmpty() || mutations.getFirst().kind() == Mutation.Kind.EXPIRE) {
+      return; // The transaction is a scenario's or a reader's own.
     }
     Mutation put = mutations.stream().filter(write -> !write.isDelete()).findFirst().orElseThrow();
     Attempt attempt = attempts.get(ByteBuffer.wrap(put.value()).getInt());
@@ -142,6 +178,10 @@ final class HistoryOracle {
         new Position(position),
         new Position(operation.minimumPosition));
     checkObservations(SERIALIZABILITY, attempt, position);
+    if (attempt.deletedRange != null) {
+      Observation.listKeys(attempt.deletedRange, model, position)
+          .forEach(key -> attempt.mutations.putIfAbsent(key, Mutation.ofDelete(key)));
+    }
     SERIALIZABILITY.check(
         mutations.size() == attempt.mutations.size()
             && mutations.stream().allMatch(mutation -> isIntended(attempt, mutation))
@@ -150,6 +190,7 @@ final class HistoryOracle {
         record,
         operation);
     operation.commitPosition = position;
+    operationsByPosition.put(position, operation);
   }
 
   private void checkSingleCommit(Operation operation, long position) {
@@ -161,7 +202,10 @@ final class HistoryOracle {
     EXACTLY_ONCE.check(
         operation.commitPosition == 0
             && (operation.idempotencyKey == null
-                || positionsByIdempotencyKey.put(operation.idempotencyKey, position) == null),
+                || !model
+                    .getValue(
+                        IdempotencyRecord.createKey(operation.idempotencyKey.name()), position)
+                    .isPresent()),
         "%s or its idempotency key is committed again at position=%s",
         operation,
         new Position(position));
@@ -180,7 +224,8 @@ final class HistoryOracle {
   private static boolean isIntended(Attempt attempt, Mutation actual) {
     Mutation intended = attempt.mutations.get(actual.key());
     return intended != null
-        && intended.isDelete() == actual.isDelete()
+        && intended.kind() == actual.kind()
+        && intended.millis() == actual.millis()
         && Arrays.equals(intended.value(), actual.value());
   }
 }

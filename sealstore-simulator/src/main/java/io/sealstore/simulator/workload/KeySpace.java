@@ -45,7 +45,8 @@ final class KeySpace {
   }
 
   Key drawCounter() {
-    return Key.of(TABLE, "counter" + random.nextInt(COUNTER_COUNT));
+    int index = random.nextInt(COUNTER_COUNT);
+    return Key.of(TABLE, "counter" + index % 2, getSortKey(index / 2));
   }
 
   ScanQuery drawQuery() {

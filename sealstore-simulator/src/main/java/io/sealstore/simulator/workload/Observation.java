@@ -1,6 +1,7 @@
 package io.sealstore.simulator.workload;
 
 import io.sealstore.Key;
+import io.sealstore.client.CounterValue;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.VersionedRecord;
 import io.sealstore.protocol.transaction.Condition;
@@ -38,16 +39,26 @@ sealed interface Observation {
   record OfScan(ScanQuery query, List<VersionedRecord> records) implements Observation {
     @Override
     public boolean holdsAt(StateModel model, long position) {
-      var range = new SortKeyRange(query.getFrom(), query.getTo());
-      List<Key> keys =
-          model.listKeys(
-              key ->
-                  key.getPartitionHash() == query.getPartition().getPartitionHash()
-                      && range.contains(key.getSortKeyBytes(), 0, key.getSortKeySize()),
-              position);
-      List<Key> orderedKeys = query.isReverse() ? keys.reversed() : keys;
-      return areStored(
-          records, orderedKeys.stream().limit(query.getLimit()).toList(), model, position);
+      return areStored(records, listKeys(query, model, position), model, position);
+    }
+  }
+
+  /** The number of records that a range delete found. */
+  record OfRangeSize(ScanQuery query, int recordCount) implements Observation {
+    @Override
+    public boolean holdsAt(StateModel model, long position) {
+      return listKeys(query, model, position).size() == recordCount;
+    }
+  }
+
+  /** The result of listing the counters in the partition of {@code name}. */
+  record OfCounters(Key name, List<CounterValue> counters) implements Observation {
+    @Override
+    public boolean holdsAt(StateModel model, long position) {
+      return listKeys(ScanQuery.ofPartition(name.toCounterKey()), model, position).stream()
+          .map(key -> new CounterValue(key.toCounterName(), model.getCounter(key, position)))
+          .toList()
+          .equals(counters);
     }
   }
 
@@ -71,6 +82,18 @@ sealed interface Observation {
           .anyMatch(
               expected -> model.getValue(expected.key(), position).version() != expected.version());
     }
+  }
+
+  /** Returns the keys of the records that {@code query} selects at {@code position}. */
+  static List<Key> listKeys(ScanQuery query, StateModel model, long position) {
+    var range = new SortKeyRange(query.getFrom(), query.getTo());
+    List<Key> keys =
+        model.listKeys(
+            key ->
+                key.getPartitionHash() == query.getPartition().getPartitionHash()
+                    && range.contains(key.getSortKeyBytes(), 0, key.getSortKeySize()),
+            position);
+    return (query.isReverse() ? keys.reversed() : keys).stream().limit(query.getLimit()).toList();
   }
 
   private static boolean areStored(

@@ -1,5 +1,6 @@
 package io.sealstore.simulator.workload;
 
+import io.sealstore.client.IdempotencyKey;
 import org.jspecify.annotations.Nullable;
 
 /** One call of the client API, with all of its attempts. */
@@ -11,7 +12,7 @@ final class Operation {
   /** The highest position that a result had before the call: any client's, or if stale its own. */
   final long minimumPosition;
 
-  final @Nullable String idempotencyKey;
+  final @Nullable IdempotencyKey idempotencyKey;
 
   @Nullable Attempt lastAttempt;
 
@@ -25,7 +26,7 @@ final class Operation {
       String clientId,
       boolean allowsStaleReads,
       long minimumPosition,
-      @Nullable String idempotencyKey) {
+      @Nullable IdempotencyKey idempotencyKey) {
     this.id = id;
     this.clientId = clientId;
     this.allowsStaleReads = allowsStaleReads;

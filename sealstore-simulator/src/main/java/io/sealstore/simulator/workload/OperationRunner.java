@@ -104,6 +104,7 @@ final class OperationRunner {
     Attempt attempt = history.beginAttempt(operation);
     return bodies
         .readState(transaction, attempt)
+        .thenCompose(_ -> bodies.deleteRange(transaction, attempt))
         .thenCompose(_ -> drawThinkTime())
         .thenApply(_ -> {
           bodies.writeState(transaction, attempt);

@@ -1,24 +1,31 @@
 package io.sealstore.simulator.workload;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.sealstore.Key;
 import io.sealstore.client.AsyncReadTransaction;
+import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.simulator.runtime.Simulation;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
 /** Performs random reads and writes, and records them in an {@link Attempt}. */
 final class TransactionBodies {
+  static final long MAX_SHORT_TIME_TO_LIVE_MILLIS = 1000;
+
   private final Simulation simulation;
   private final RandomGenerator random;
   private final KeySpace keys;
   private final double scanRate;
   private final double counterRate;
+  private final double expiryRate;
   private final long maxValueBytes;
 
   TransactionBodies(Simulation simulation, KeySpace keys) {
@@ -27,6 +34,7 @@ final class TransactionBodies {
     this.keys = keys;
     this.scanRate = simulation.drawElement(List.of(0.0, 0.1, 0.4));
     this.counterRate = simulation.drawElement(List.of(0.0, 0.1, 0.4));
+    this.expiryRate = simulation.drawElement(List.of(0.0, 0.2, 0.7));
     this.maxValueBytes = simulation.drawElement(List.of(16, 100, 100, 1500));
   }
 
@@ -45,8 +53,9 @@ final class TransactionBodies {
     if (simulation.drawBoolean(counterRate)) {
       Key counter = keys.drawCounter();
       long delta = random.nextInt(-3, 4);
-      writes.addToCounter(counter, delta, 0);
-      attempt.counterUpdates.add(new CounterUpdate(counter.toCounterKey(), delta, 0));
+      long maximum = random.nextBoolean() ? Long.MAX_VALUE : random.nextInt(2, 8);
+      writes.addToCounter(counter, delta, 0, maximum);
+      attempt.counterUpdates.add(new CounterUpdate(counter.toCounterKey(), delta, 0, maximum));
     }
     for (Key key : keys.drawKeys(random.nextInt(3))) {
       if (random.nextBoolean()) {
@@ -56,6 +65,9 @@ final class TransactionBodies {
         putValue(writes, attempt, key);
       }
     }
+    if (attempt.operation.idempotencyKey != null) {
+      writes.setStoredResult(ByteBuffer.allocate(Long.BYTES).putLong(attempt.operation.id).array());
+    }
     putValue(writes, attempt, keys.drawKey());
   }
 
@@ -63,8 +75,35 @@ final class TransactionBodies {
     byte[] value = new byte[(int) simulation.drawLogUniform(Integer.BYTES, maxValueBytes)];
     random.nextBytes(value);
     ByteBuffer.wrap(value).putInt(attempt.id);
-    writes.put(key, value);
-    attempt.mutations.put(key, Mutation.ofPut(key, value));
+    if (simulation.drawBoolean(expiryRate)) {
+      Duration timeToLive = drawTimeToLive(simulation);
+      writes.put(key, value, timeToLive);
+      attempt.mutations.put(key, Mutation.ofPut(key, value, timeToLive));
+    } else {
+      writes.put(key, value);
+      attempt.mutations.put(key, Mutation.ofPut(key, value));
+    }
+  }
+
+  /** Returns a time that passes within a run, or one that only a wrong clock sees pass. */
+  static Duration drawTimeToLive(Simulation simulation) {
+    return simulation.drawBoolean(0.3)
+        ? Duration.ofHours(1)
+        : Duration.ofMillis(simulation.drawLogUniform(1, MAX_SHORT_TIME_TO_LIVE_MILLIS));
+  }
+
+  /** Sometimes deletes a range. It must precede the attempt's other writes. */
+  CompletableFuture<?> deleteRange(AsyncTransaction transaction, Attempt attempt) {
+    if (!simulation.drawBoolean(scanRate / 2)) {
+      return completedFuture(true);
+    }
+    ScanQuery query = keys.drawQuery();
+    return transaction
+        .deleteRange(query)
+        .thenAccept(deletion -> {
+          attempt.deletedRange = query;
+          attempt.observations.add(new Observation.OfRangeSize(query, deletion.deletedCount()));
+        });
   }
 
   private CompletableFuture<?> readOnce(AsyncReadTransaction transaction, Attempt attempt) {
@@ -77,6 +116,13 @@ final class TransactionBodies {
     }
     if (simulation.drawBoolean(counterRate / 2)) {
       Key counter = keys.drawCounter();
+      if (random.nextBoolean()) {
+        ScanQuery query = ScanQuery.ofPartition(counter);
+        return transaction
+            .scanCounters(query)
+            .thenAccept(
+                page -> observations.add(new Observation.OfCounters(counter, page.counters())));
+      }
       return transaction
           .getCounter(counter)
           .thenAccept(value -> observations.add(new Observation.OfCounter(counter, value)));

@@ -2,6 +2,7 @@ package io.sealstore.simulator.workload;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.sealstore.client.IdempotencyKey;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.client.ReadMode;
@@ -113,6 +114,11 @@ public final class Workload {
           Property.NO_SILENT_LOSS.createViolation(
               openOperations + " have no outcome after the faults ended"));
     }
+    long expiryMillis =
+        simulation.getWallClockMillis() + TransactionBodies.MAX_SHORT_TIME_TO_LIVE_MILLIS;
+    cluster.pollUntil(
+        "the records with a short time to live expire",
+        () -> !cluster.getVerdictOracle().getExpiryOracle().hasRecordExpiringBy(expiryMillis));
     runUntilSuccess("a table scan succeeds", OperationKind.TABLE_SCAN, clients.getFirst());
     feed.finishFeed();
   }
@@ -157,7 +163,11 @@ public final class Workload {
     }
     if (kind == OperationKind.IDEMPOTENT) {
       idempotencyKeyCount += random.nextInt(2);
-      options = options.withIdempotencyKey("key-" + idempotencyKeyCount);
+      options =
+          options.withIdempotencyKey(
+              IdempotencyKey.of("key-" + idempotencyKeyCount)
+                  .withFingerprint(random.nextInt(5) == 0 ? "other request" : "request")
+                  .withLifetime(TransactionBodies.drawTimeToLive(simulation)));
     }
     return options;
   }
@@ -199,6 +209,11 @@ public final class Workload {
         endOperation(operation, "declined");
       }
       case NotAppliedException notApplied
+          when notApplied.getReason() == NotAppliedException.Reason.IDEMPOTENCY_KEY_REUSED -> {
+        history.reportReusedKey(operation);
+        endOperation(operation, "reused_key");
+      }
+      case NotAppliedException notApplied
           when notApplied.getReason() != NotAppliedException.Reason.INVALID_REQUEST -> {
         history.reportNotApplied(operation);
         endOperation(operation, "not_applied_" + notApplied.getReason());
@@ -216,7 +231,8 @@ public final class Workload {
         commitCount++;
       }
       case READ_ONLY -> history.reportReadOnly(operation, position);
-      case DUPLICATE -> history.reportDuplicate(operation, position);
+      case DUPLICATE ->
+          history.reportDuplicate(operation, position, result.storedResult().orElseThrow());
     }
     endOperation(operation, result.kind().name());
   }

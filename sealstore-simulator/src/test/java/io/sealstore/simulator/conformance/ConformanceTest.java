@@ -16,6 +16,7 @@ import io.sealstore.protocol.message.ReaderMessage.Verdicts;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Verdict;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -107,7 +108,9 @@ class ConformanceTest {
         checkTrace(
             "replay", Scenario.recordTrace(4, 1, 0, scenario -> scenario.submitBatches(100)));
 
-    for (Verdict verdict : Verdict.values()) {
+    // The trace has neither a restore nor a full reader.
+    for (Verdict verdict :
+        EnumSet.complementOf(EnumSet.of(Verdict.RESTORING, Verdict.MEMORY_FULL))) {
       assertThat(steps).contains("resultVerdict == " + verdict);
     }
   }

@@ -194,7 +194,8 @@ final class Scenario {
             defaults.maxQueuedBytes(),
             defaults.snapshotRetentionNanos(),
             defaults.digestHistorySize(),
-            /* memoryLimitBytes= */ Long.MAX_VALUE);
+            /* memoryLimitBytes= */ Long.MAX_VALUE,
+            Long.MAX_VALUE);
     return spec.withSettings(
         new NodeSettings(settings.layout(), settings.storage(), reader, settings.gateway()));
   }

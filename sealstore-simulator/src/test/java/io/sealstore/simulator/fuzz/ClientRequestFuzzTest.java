@@ -31,7 +31,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Sends requests that are well formed but make no sense to a cluster with all of its oracles. */
 class ClientRequestFuzzTest {
-  private static final int REQUEST_COUNT = 3000;
+  private static final int REQUEST_COUNT = 6000;
   private static final int REQUEST_ID_OFFSET = 1;
   private static final int CLIENT_ID_OFFSET = 11;
 

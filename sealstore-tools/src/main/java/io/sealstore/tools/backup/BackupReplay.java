@@ -137,10 +137,24 @@ public final class BackupReplay {
       int index, long lastPosition, long firstOffset, Replayer replayer, RecordStore store)
       throws IOException {
     MutationSink sink =
-        (position, bytes, prefixOffset, sortKeyOffset, sortKeySize, valueOffset, valueSize) -> {
+        (position,
+            bytes,
+            prefixOffset,
+            sortKeyOffset,
+            sortKeySize,
+            valueOffset,
+            valueSize,
+            expiryMillis) -> {
           if (position <= lastPosition) {
             store.applyMutation(
-                position, bytes, prefixOffset, sortKeyOffset, sortKeySize, valueOffset, valueSize);
+                position,
+                bytes,
+                prefixOffset,
+                sortKeyOffset,
+                sortKeySize,
+                valueOffset,
+                valueSize,
+                expiryMillis);
           }
         };
     LogSegment segment = manifest.segments().get(index);

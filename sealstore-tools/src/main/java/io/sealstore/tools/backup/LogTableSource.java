@@ -62,8 +62,9 @@ public final class LogTableSource implements TableExport.Source {
   private void readRecords(
       RecordCursor cursor, List<Key> tableKeys, Consumer<List<VersionedRecord>> pageHandler) {
     RecordVisitor visitor =
-        (_, bytes, keySize, valueSize, version) -> {
+        (_, bytes, keySize, valueSize, version, _) -> {
           if (tableKeys.stream().anyMatch(tableKey -> tableKey.hasSameTable(bytes))) {
+
             Key key = Key.wrapEncoded(Arrays.copyOf(bytes, keySize));
             byte[] value = Arrays.copyOfRange(bytes, keySize, keySize + valueSize);
             page.add(new VersionedRecord(key, value, version));

@@ -138,14 +138,16 @@ public final class Restore {
 
   private void writeRecords(RecordCursor cursor, BulkWriter writer) {
     RecordVisitor visitor =
-        (_, bytes, keySize, valueSize, _) -> {
+        (_, bytes, keySize, valueSize, _, expiryMillis) -> {
           Key key = Key.wrapEncoded(Arrays.copyOf(bytes, keySize));
           // The position can lie before the end of an earlier restore, in the same entry.
           if (!key.equals(RestoreFence.COUNTER_KEY)) {
             writer.addRecord(
-                new BulkRecord(key, Arrays.copyOfRange(bytes, keySize, keySize + valueSize)));
+                new BulkRecord(
+                    key, Arrays.copyOfRange(bytes, keySize, keySize + valueSize), expiryMillis));
             recordCount++;
           }
+
           return true;
         };
     while (cursor.visitRecords(MAX_VISIT_COUNT, visitor)) {
@@ -184,6 +186,6 @@ public final class Restore {
   }
 
   private static long computeDigest(BulkRecord record, long version) {
-    return RecordStore.computeDigest(record.key(), version, record.value());
+    return RecordStore.computeDigest(record.key(), version, record.value(), record.expiryMillis());
   }
 }

@@ -2,13 +2,19 @@ package io.sealstore.tools.bulk;
 
 import io.sealstore.Key;
 import io.sealstore.Limits;
+import io.sealstore.protocol.transaction.Mutation;
 import java.nio.ByteBuffer;
 
 /** A record as readers store it: a counter has a counter key and a big-endian value. */
 @SuppressWarnings("ArrayRecordComponent")
-public record BulkRecord(Key key, byte[] value) {
+public record BulkRecord(Key key, byte[] value, long expiryMillis) {
   public BulkRecord {
     Limits.checkLimit("valueBytes", value.length, Limits.MAX_VALUE_BYTES);
+  }
+
+  /** Creates a record that does not expire. */
+  public BulkRecord(Key key, byte[] value) {
+    this(key, value, Mutation.NO_EXPIRY);
   }
 
   public static BulkRecord ofCounter(Key name, long value) {

@@ -10,8 +10,10 @@ import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.WriteOperations;
+import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.transaction.replay.RestoreFence;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -151,7 +153,9 @@ public final class BulkWriter implements AutoCloseable {
 
   private static void putRecords(WriteOperations writes, List<BulkRecord> records) {
     for (BulkRecord record : records) {
-      if (!record.key().isCounter()) {
+      if (record.expiryMillis() != Mutation.NO_EXPIRY) {
+        writes.put(record.key(), record.value(), Instant.ofEpochMilli(record.expiryMillis()));
+      } else if (!record.key().isCounter()) {
         writes.put(record.key(), record.value());
       }
     }

@@ -4,6 +4,7 @@ import io.sealstore.Key;
 import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.log.FragmentCursor;
 import io.sealstore.transaction.format.Bytes;
+import io.sealstore.transaction.format.StoredValues;
 import io.sealstore.transaction.store.RecordStore;
 import io.sealstore.transaction.store.VerifyingCursor;
 import java.nio.ByteBuffer;
@@ -14,11 +15,12 @@ import java.util.Arrays;
  * reader with different shard boundaries fetches only its own records.
  *
  * <pre>
- * fragment = (i64 version, i32 valueSize, u16 prefixSize, u16 sortKeySize, prefix, sortKey,
- *             value)*
+ * fragment = (i64 version, i32 sizeField, u16 prefixSize, u16 sortKeySize, prefix, sortKey,
+ *             body)*
  * </pre>
  *
- * A {@code prefixSize} of 0 stands for the prefix of the previous record of the fragment.
+ * A {@code prefixSize} of 0 stands for the prefix of the previous record of the fragment. The size
+ * field and the body are those of {@link StoredValues}.
  */
 final class RecordChunks {
   private static final int VALUE_SIZE_OFFSET = 8;
@@ -47,7 +49,9 @@ final class RecordChunks {
   }
 
   static long estimateBytes(RecordStore store) {
-    return store.getDataBytes() + KEY_OFFSET * store.getRecordCount();
+    return store.getDataBytes()
+        + KEY_OFFSET * store.getRecordCount()
+        + Long.BYTES * store.getExpiringRecordCount();
   }
 
   static void restoreRecords(byte[] chunk, RecordStore store) {
@@ -55,7 +59,7 @@ final class RecordChunks {
       int offset = fragment.getOffset();
       int prefixOffset = NO_PREFIX;
       while (offset < fragment.getOffset() + fragment.getSize()) {
-        int valueSize = Bytes.getInt(chunk, offset + VALUE_SIZE_OFFSET);
+        int sizeField = Bytes.getInt(chunk, offset + VALUE_SIZE_OFFSET);
         int prefixSize = Bytes.getUnsignedShort(chunk, offset + PREFIX_SIZE_OFFSET);
         int sortKeySize = Bytes.getUnsignedShort(chunk, offset + SORT_KEY_SIZE_OFFSET);
         prefixOffset = prefixSize > 0 ? offset + KEY_OFFSET : prefixOffset;
@@ -63,8 +67,15 @@ final class RecordChunks {
         int valueOffset = sortKeyOffset + sortKeySize;
         long version = Bytes.getLong(chunk, offset);
         store.restoreRecord(
-            chunk, prefixOffset, sortKeyOffset, sortKeySize, valueOffset, valueSize, version);
-        offset = valueOffset + valueSize;
+            chunk,
+            prefixOffset,
+            sortKeyOffset,
+            sortKeySize,
+            valueOffset,
+            StoredValues.getValueSize(sizeField),
+            version,
+            StoredValues.readExpiryMillis(chunk, valueOffset, sizeField));
+        offset = valueOffset + StoredValues.getBodySize(sizeField);
       }
     }
     store.flushWrites();
@@ -96,8 +107,10 @@ final class RecordChunks {
   }
 
   private boolean addRecord(
-      int bucket, byte[] keyAndValue, int keySize, int valueSize, long version) {
-    int requiredBytes = Entries.FRAGMENT_PREFIX_BYTES + KEY_OFFSET + keySize + valueSize;
+      int bucket, byte[] keyAndValue, int keySize, int valueSize, long version, long expiryMillis) {
+    int sizeField = StoredValues.encodeSizeField(valueSize, expiryMillis);
+    int requiredBytes =
+        Entries.FRAGMENT_PREFIX_BYTES + KEY_OFFSET + keySize + StoredValues.getBodySize(sizeField);
     if (fragments.remaining() < requiredBytes) {
       fragments = Entries.wrap(new byte[chunkBytes + requiredBytes]).put(fragments.flip());
     }
@@ -123,11 +136,12 @@ final class RecordChunks {
     }
     fragments
         .putLong(version)
-        .putInt(valueSize)
+        .putInt(sizeField)
         .putShort((short) (prefixSize - sharedSize))
         .putShort((short) (keySize - prefixSize))
-        .put(keyAndValue, sharedSize, keySize + valueSize - sharedSize)
-        .putInt(fragmentOffset - Integer.BYTES, fragments.position() - fragmentOffset);
+        .put(keyAndValue, sharedSize, keySize + valueSize - sharedSize);
+    StoredValues.writeExpiry(fragments, expiryMillis);
+    fragments.putInt(fragmentOffset - Integer.BYTES, fragments.position() - fragmentOffset);
     return fragments.position() < chunkBytes;
   }
 }

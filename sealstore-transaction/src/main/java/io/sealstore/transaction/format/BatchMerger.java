@@ -2,6 +2,7 @@ package io.sealstore.transaction.format;
 
 import io.sealstore.Position;
 import io.sealstore.log.storage.EntryMerger;
+import io.sealstore.log.storage.EntryMerger.Part;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.log.Entries;
@@ -31,8 +32,10 @@ public final class BatchMerger implements EntryMerger {
     ByteBuffer fragments = Entries.wrap(new byte[totalBytes - headerBytes]);
     List<BatchOrigin> origins = new ArrayList<>(parts.size());
     int recordCount = 0;
+    long timeMillis = 0;
     for (Part part : parts) {
       int passedCount = copyPassedRecords(part, section, fragments);
+      timeMillis = Math.max(timeMillis, batch.getTimeMillis());
       BatchOrigin origin = batch.getOrigins().getFirst();
       origins.add(
           new BatchOrigin(origin.gatewayIncarnation(), origin.batchId(), recordCount, passedCount));
@@ -42,7 +45,7 @@ public final class BatchMerger implements EntryMerger {
       throw new MalformedDataException("recordCount=" + recordCount + " is too high for an entry");
     }
     section.putShort(0, (short) recordCount);
-    return BatchEntry.writeHeader(origins, section.flip(), fragments.position())
+    return BatchEntry.writeHeader(timeMillis, origins, section.flip(), fragments.position())
         .put(fragments.flip())
         .array();
   }

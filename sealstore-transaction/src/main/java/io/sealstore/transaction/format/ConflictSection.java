@@ -1,9 +1,11 @@
 package io.sealstore.transaction.format;
 
+import static io.sealstore.transaction.format.ConflictSectionWriter.ALL_FLAGS;
 import static io.sealstore.transaction.format.ConflictSectionWriter.FIXED_RECORD_BYTES;
 import static io.sealstore.transaction.format.ConflictSectionWriter.FLAGS_OFFSET;
 import static io.sealstore.transaction.format.ConflictSectionWriter.HASH_COUNT_OFFSET;
 import static io.sealstore.transaction.format.ConflictSectionWriter.HAS_COUNTERS;
+import static io.sealstore.transaction.format.ConflictSectionWriter.HAS_MAXIMUMS;
 import static io.sealstore.transaction.format.ConflictSectionWriter.HAS_ORIGIN_POSITION;
 import static io.sealstore.transaction.format.ConflictSectionWriter.HAS_RANGES;
 import static io.sealstore.transaction.format.ConflictSectionWriter.READ_END_OFFSET;
@@ -171,14 +173,15 @@ public final class ConflictSection {
   }
 
   private void decodeOptionalFields(RecordView record, int flags) {
-    Limits.checkLimit("flags", flags & 0xFF, HAS_ORIGIN_POSITION | HAS_RANGES | HAS_COUNTERS);
+    Limits.checkLimit("flags", flags & 0xFF, ALL_FLAGS);
     // The lists of a reused view are empty while its flags are 0, even after an exception.
     record.flags |= flags;
     if ((flags & HAS_ORIGIN_POSITION) != 0) {
       record.originPosition = readLong();
     }
     record.ranges = (flags & HAS_RANGES) != 0 ? decodeRanges() : List.of();
-    record.counterUpdates = (flags & HAS_COUNTERS) != 0 ? decodeCounterUpdates() : List.of();
+    record.counterUpdates =
+        (flags & HAS_COUNTERS) != 0 ? decodeCounterUpdates((flags & HAS_MAXIMUMS) != 0) : List.of();
     record.flags = flags;
   }
 
@@ -190,12 +193,13 @@ public final class ConflictSection {
     return ranges;
   }
 
-  private List<CounterUpdate> decodeCounterUpdates() {
+  private List<CounterUpdate> decodeCounterUpdates(boolean hasMaximums) {
     List<CounterUpdate> updates = new ArrayList<>();
     for (int count = readUnsignedShort(); count > 0; count--) {
       long delta = readLong();
       long minimum = readLong();
-      updates.add(new CounterUpdate(Key.wrapEncoded(readBytes()), delta, minimum));
+      long maximum = hasMaximums ? readLong() : Long.MAX_VALUE;
+      updates.add(new CounterUpdate(Key.wrapEncoded(readBytes()), delta, minimum, maximum));
     }
     return updates;
   }

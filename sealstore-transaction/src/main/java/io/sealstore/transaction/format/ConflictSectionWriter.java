@@ -23,7 +23,7 @@ import java.util.List;
  *           [i64 originPosition], [u16 rangeCount, range*], [u16 counterCount, counter*]
  * run     = u16 bucket, sortKeyList
  * range   = i64 partitionHash, bytes from, bytes to
- * counter = i64 delta, i64 minimum, bytes key
+ * counter = i64 delta, i64 minimum, [i64 maximum], bytes key
  * bytes   = u16 size, u8*
  * </pre>
  *
@@ -35,6 +35,9 @@ final class ConflictSectionWriter {
   static final int HAS_ORIGIN_POSITION = 1;
   static final int HAS_RANGES = 2;
   static final int HAS_COUNTERS = 4;
+  static final int HAS_MAXIMUMS = 8;
+  static final int IS_MEMORY_FULL = 16;
+  static final int ALL_FLAGS = 31;
   static final int HASH_COUNT_OFFSET = 28;
   static final int READ_END_OFFSET = 30;
   static final int WRITE_START_OFFSET = 32;
@@ -48,7 +51,7 @@ final class ConflictSectionWriter {
   private ConflictSectionWriter() {}
 
   /** Returns a buffer whose remaining bytes are the section of {@code records}. */
-  static ByteBuffer encodeSection(List<TransactionRecord> records) {
+  static ByteBuffer encodeSection(List<TransactionRecord> records, boolean isMemoryFull) {
     Limits.checkLimit("recordCount", records.size(), Position.MAX_RECORDS_PER_ENTRY);
     int maxBytes = Short.BYTES;
     for (TransactionRecord record : records) {
@@ -56,7 +59,7 @@ final class ConflictSectionWriter {
     }
     ByteBuffer output = Entries.wrap(new byte[maxBytes]).putShort((short) records.size());
     for (TransactionRecord record : records) {
-      writeRecord(output, record);
+      writeRecord(output, record, isMemoryFull);
     }
     return output.flip();
   }
@@ -113,14 +116,18 @@ final class ConflictSectionWriter {
     if ((flags & HAS_COUNTERS) != 0) {
       sizeBytes += Short.BYTES;
       for (CounterUpdate update : record.counterUpdates()) {
-        sizeBytes += 2 * Long.BYTES + Short.BYTES + update.key().getEncoded().length;
+        sizeBytes += 3 * Long.BYTES + Short.BYTES + update.key().getEncoded().length;
       }
     }
     return sizeBytes;
   }
 
-  private static void writeRecord(ByteBuffer output, TransactionRecord record) {
+  private static void writeRecord(
+      ByteBuffer output, TransactionRecord record, boolean isMemoryFull) {
     int flags = getFlags(record);
+    if (isMemoryFull && (flags & HAS_COUNTERS) != 0) {
+      flags |= IS_MEMORY_FULL;
+    }
     int recordOffset = output.position();
     output
         .putLong(record.id().clientId())
@@ -152,8 +159,11 @@ final class ConflictSectionWriter {
     if ((flags & HAS_COUNTERS) != 0) {
       output.putShort((short) record.counterUpdates().size());
       for (CounterUpdate update : record.counterUpdates()) {
-        writeBytes(
-            output.putLong(update.delta()).putLong(update.minimum()), update.key().getEncoded());
+        output.putLong(update.delta()).putLong(update.minimum());
+        if ((flags & HAS_MAXIMUMS) != 0) {
+          output.putLong(update.maximum());
+        }
+        writeBytes(output, update.key().getEncoded());
       }
     }
   }
@@ -218,6 +228,15 @@ final class ConflictSectionWriter {
   private static int getFlags(TransactionRecord record) {
     return (record.originPosition() == record.snapshot() ? 0 : HAS_ORIGIN_POSITION)
         | (record.reads().ranges().isEmpty() ? 0 : HAS_RANGES)
-        | (record.counterUpdates().isEmpty() ? 0 : HAS_COUNTERS);
+        | (record.counterUpdates().isEmpty() ? 0 : getCounterFlags(record.counterUpdates()));
+  }
+
+  private static int getCounterFlags(List<CounterUpdate> updates) {
+    for (CounterUpdate update : updates) {
+      if (update.maximum() != Long.MAX_VALUE) {
+        return HAS_COUNTERS | HAS_MAXIMUMS;
+      }
+    }
+    return HAS_COUNTERS;
   }
 }

@@ -18,7 +18,7 @@ public enum EntryKind {
   /** The size of the version and kind fields. */
   public static final int PREFIX_BYTES = 2;
 
-  static final byte FORMAT_VERSION = 1;
+  static final byte FORMAT_VERSION = 2;
   private static final EntryKind[] KINDS = values();
 
   /**
@@ -56,10 +56,15 @@ public enum EntryKind {
     return Entries.getHeader(entry).position(Entries.HEADER_OFFSET + PREFIX_BYTES);
   }
 
+  /** Returns the format version of {@code entry}, whose kind is valid. */
+  static int getVersion(byte[] entry) {
+    return entry[Entries.HEADER_OFFSET];
+  }
+
   static void checkVersion(byte version) {
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new MalformedDataException(
-          "formatVersion=" + version + " is not the supported version " + FORMAT_VERSION);
+          "formatVersion=" + version + " is not a supported version, 1 to " + FORMAT_VERSION);
     }
   }
 }

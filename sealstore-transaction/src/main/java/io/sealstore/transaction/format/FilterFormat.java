@@ -46,7 +46,7 @@ public final class FilterFormat {
     for (Submission submission : submissions) {
       records.add(submission.transaction());
     }
-    ByteBuffer section = ConflictSectionWriter.encodeSection(records);
+    ByteBuffer section = ConflictSectionWriter.encodeSection(records, /* isMemoryFull= */ false);
     ByteBuffer output =
         Entries.wrap(new byte[1 + section.remaining() + submissions.size() * SUBMISSION_BYTES]);
     output.put(EntryKind.FORMAT_VERSION).put(section);

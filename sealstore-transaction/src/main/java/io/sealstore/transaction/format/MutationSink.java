@@ -1,6 +1,7 @@
 package io.sealstore.transaction.format;
 
 import io.sealstore.Key;
+import io.sealstore.protocol.transaction.Mutation;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -10,9 +11,14 @@ public interface MutationSink {
   /** The {@code valueSize} of a delete. */
   int DELETE = -1;
 
+  /** The {@code valueSize} of a delete that expiry caused. No other size is negative. */
+  int EXPIRE = -2;
+
   /**
    * The encoded key's {@linkplain Key#readPrefixSize prefix}, its sort key and the value are parts
    * of {@code bytes}, which must not be changed.
+   *
+   * @param expiryMillis the expiry time of a put, or {@link Mutation#NO_EXPIRY}
    */
   void applyMutation(
       long position,
@@ -21,7 +27,8 @@ public interface MutationSink {
       int sortKeyOffset,
       int sortKeySize,
       int valueOffset,
-      int valueSize);
+      int valueSize,
+      long expiryMillis);
 
   /** Applies a mutation that is not part of an entry. A null {@code value} deletes. */
   default void applyMutation(long position, Key key, byte @Nullable [] value) {
@@ -32,7 +39,14 @@ public interface MutationSink {
     }
     int valueSize = value == null ? DELETE : value.length;
     applyMutation(
-        position, bytes, 0, key.getSortKeyOffset(), key.getSortKeySize(), keySize, valueSize);
+        position,
+        bytes,
+        0,
+        key.getSortKeyOffset(),
+        key.getSortKeySize(),
+        keySize,
+        valueSize,
+        Mutation.NO_EXPIRY);
   }
 
   /** Returns a copy of the key of a mutation. */

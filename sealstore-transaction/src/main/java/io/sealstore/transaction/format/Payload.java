@@ -19,8 +19,10 @@ import java.util.List;
  * bucket. The sort keys are only in the section. An instance is a reusable decoder for one shard.
  *
  * <pre>
- * fragment = keyPrefix, (i32 valueSize or -1 for a delete, value)+
+ * fragment = keyPrefix, (i32 sizeField, body)+
  * </pre>
+ *
+ * The size field is that of {@link StoredValues}, -1 for a delete or -2 for an expiry.
  */
 final class Payload {
   // The fields of a write.
@@ -63,12 +65,13 @@ final class Payload {
     return sizeBytes;
   }
 
-  static void writeFragments(ByteBuffer output, List<TransactionRecord> records) {
+  static void writeFragments(
+      ByteBuffer output, List<TransactionRecord> records, long expiryBaseMillis) {
     for (TransactionRecord record : records) {
       List<Mutation> mutations = record.mutations();
       for (int start = 0, end; start < mutations.size(); start = end) {
         end = findRunEnd(mutations, start);
-        writeFragment(output, mutations, start, end);
+        writeFragment(output, mutations, start, end, expiryBaseMillis);
       }
     }
   }
@@ -105,6 +108,7 @@ final class Payload {
         write += WRITE_WIDTH) {
       int sortKeyOffset = writes[write + SORT_KEY_OFFSET];
       int valueOffset = writes[write + VALUE_OFFSET];
+      int sizeField = Bytes.getInt(entry, valueOffset - Integer.BYTES);
       sink.applyMutation(
           position,
           entry,
@@ -112,7 +116,8 @@ final class Payload {
           sortKeyOffset,
           Bytes.getUnsignedShort(entry, sortKeyOffset - Short.BYTES),
           valueOffset,
-          Bytes.getInt(entry, valueOffset - Integer.BYTES));
+          StoredValues.getValueSize(sizeField),
+          StoredValues.readExpiryMillis(entry, valueOffset, sizeField));
     }
   }
 
@@ -145,16 +150,17 @@ final class Payload {
     int valueCursor = fragmentOffset + prefixSize;
     do {
       int sortKeySize = Bytes.getUnsignedShort(entry, keyCursor);
-      int valueSize = Bytes.getInt(entry, valueCursor);
+      int sizeField = Bytes.getInt(entry, valueCursor);
+      int valueSize = StoredValues.getValueSize(sizeField);
       if (sortKeySize > Limits.MAX_SORT_KEY_BYTES
-          || valueSize < MutationSink.DELETE
+          || valueSize < MutationSink.EXPIRE
           || valueSize > Limits.MAX_VALUE_BYTES) {
         throw new MalformedDataException(
             "sortKeySize=" + sortKeySize + " or valueSize=" + valueSize + " is invalid");
       }
       addWrite(fragmentOffset, keyCursor + Short.BYTES, valueCursor + Integer.BYTES);
       keyCursor += Short.BYTES + sortKeySize;
-      valueCursor += Integer.BYTES + Math.max(0, valueSize);
+      valueCursor += Integer.BYTES + StoredValues.getBodySize(sizeField);
     } while (keyCursor < listEnd);
     if (keyCursor != listEnd || valueCursor != fragmentOffset + size) {
       throw new MalformedDataException(
@@ -176,22 +182,28 @@ final class Payload {
   private static int computeFragmentSize(List<Mutation> mutations, int start, int end) {
     int size = mutations.get(start).key().getSortKeyOffset();
     for (int index = start; index < end; index++) {
-      size += Integer.BYTES + mutations.get(index).value().length;
+      Mutation mutation = mutations.get(index);
+      size += Integer.BYTES + mutation.value().length + (mutation.hasExpiry() ? Long.BYTES : 0);
     }
     return size;
   }
 
   private static void writeFragment(
-      ByteBuffer output, List<Mutation> mutations, int start, int end) {
+      ByteBuffer output, List<Mutation> mutations, int start, int end, long expiryBaseMillis) {
     Key key = mutations.get(start).key();
     int bucket = BucketRange.getBucket(key.getPartitionHash());
     Entries.beginFragment(output, bucket, computeFragmentSize(mutations, start, end));
     output.put(key.getEncoded(), 0, key.getSortKeyOffset());
     for (int index = start; index < end; index++) {
       Mutation mutation = mutations.get(index);
-      output
-          .putInt(mutation.isDelete() ? MutationSink.DELETE : mutation.value().length)
-          .put(mutation.value());
+      if (mutation.isDelete()) {
+        output.putInt(
+            mutation.kind() == Mutation.Kind.EXPIRE ? MutationSink.EXPIRE : MutationSink.DELETE);
+      } else {
+        long expiryMillis = mutation.computeExpiryMillis(expiryBaseMillis);
+        output.putInt(StoredValues.encodeSizeField(mutation.value().length, expiryMillis));
+        StoredValues.writeExpiry(output.put(mutation.value()), expiryMillis);
+      }
     }
   }
 }

@@ -120,4 +120,9 @@ public final class RecordView {
   public boolean isCancellation() {
     return writeStart == writeEnd && !hasCounterUpdates();
   }
+
+  /** Returns whether the gateway knew of a reader without memory for another counter. */
+  public boolean isMemoryFull() {
+    return (flags & ConflictSectionWriter.IS_MEMORY_FULL) != 0;
+  }
 }

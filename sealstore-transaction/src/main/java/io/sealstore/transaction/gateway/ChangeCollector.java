@@ -9,6 +9,7 @@ import io.sealstore.protocol.transaction.ChangeRow;
 import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.EntryVerdicts;
 import io.sealstore.protocol.transaction.EntryVerdicts.SkippedRecord;
+import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.transaction.format.BatchEntry;
 import io.sealstore.transaction.format.MutationSink;
 import io.sealstore.transaction.format.RecordView;
@@ -73,7 +74,8 @@ final class ChangeCollector {
   private void addCounter(long position, Key key, long value) {
     if (isSelected(position, key.getEncoded(), 0)) {
       byte[] bytes = ByteBuffer.allocate(Long.BYTES).putLong(value).array();
-      addRow(new ChangeRow(position, key, false, bytes));
+      addRow(
+          new ChangeRow(position, key, false, bytes, Mutation.NO_EXPIRY, /* isExpired= */ false));
     }
   }
 
@@ -84,11 +86,14 @@ final class ChangeCollector {
       int sortKeyOffset,
       int sortKeySize,
       int valueOffset,
-      int valueSize) {
+      int valueSize,
+      long expiryMillis) {
     if (isSelected(position, bytes, prefixOffset)) {
       Key key = MutationSink.copyKey(bytes, prefixOffset, sortKeyOffset, sortKeySize);
       byte[] value = Arrays.copyOfRange(bytes, valueOffset, valueOffset + Math.max(0, valueSize));
-      addRow(new ChangeRow(position, key, valueSize == MutationSink.DELETE, value));
+      addRow(
+          new ChangeRow(
+              position, key, valueSize < 0, value, expiryMillis, valueSize == MutationSink.EXPIRE));
     }
   }
 

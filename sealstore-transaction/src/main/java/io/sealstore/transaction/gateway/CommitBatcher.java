@@ -7,17 +7,21 @@ import io.sealstore.log.client.DiskPressureTracker;
 import io.sealstore.log.client.LogAppender;
 import io.sealstore.log.client.StagedAppend;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.LogMessage.Grant;
 import io.sealstore.protocol.message.ReaderMessage.Verdicts;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.format.BatchEntry;
+import io.sealstore.transaction.format.BatchStamp;
 import io.sealstore.transaction.format.FilterFormat;
 import io.sealstore.transaction.format.Submission;
+import io.sealstore.transaction.time.ClusterClock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -42,6 +46,7 @@ final class CommitBatcher {
   private final DiskPressureTracker diskPressure;
   private final LogAppender appender;
   private final Pacer pacer;
+  private final ClusterClock clock;
   private final Deque<Commit> queue = new ArrayDeque<>();
   private final Long2ObjectHashMap<Batch> batches = new Long2ObjectHashMap<>();
   private final Counter batchCount;
@@ -62,6 +67,7 @@ final class CommitBatcher {
     this.refresher = refresher;
     this.diskPressure = diskPressure;
     this.appender = new LogAppender(context);
+    this.clock = new ClusterClock(context);
     this.pacer = new Pacer(context, settings.batchIntervalNanos());
     this.batchCount = environment.getMetrics().getCounter("gateway_batches", "Batches appended");
     this.filteredCount =
@@ -75,6 +81,12 @@ final class CommitBatcher {
 
   /** Appends {@code transaction} on behalf of {@code request}. */
   void addCommit(ClientCall call, CommitRequest request, TransactionRecord transaction) {
+    if (!clock.isSynchronized() && transaction.mutations().stream().anyMatch(Mutation::hasExpiry)) {
+      call.sendReply(
+          new Refusal(
+              0, Refusal.Reason.UNAVAILABLE, "the gateway has not yet read the cluster's time"));
+      return;
+    }
     addSubmission(
         call,
         new Submission(
@@ -82,6 +94,7 @@ final class CommitBatcher {
   }
 
   private void addSubmission(ClientCall call, Submission submission) {
+
     if (unansweredCount++ == 0) {
       lastProgressNanos = environment.getNanoTime();
     }
@@ -189,7 +202,11 @@ final class CommitBatcher {
       for (Commit commit : commits) {
         transactions.add(commit.submission().transaction());
       }
-      return BatchEntry.encodeEntry(environment.getSelf().incarnation(), batchId, transactions);
+      var stamp =
+          new BatchStamp(
+              clock.getEarliestMillis(), clock.getLatestMillis(), readers.hasFullReader());
+      return BatchEntry.encodeEntry(
+          environment.getSelf().incarnation(), batchId, stamp, transactions);
     }
 
     @Override

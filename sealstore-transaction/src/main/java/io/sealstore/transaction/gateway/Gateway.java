@@ -216,9 +216,9 @@ public final class Gateway {
     if (fullReader != null) {
       memoryFullRefusalCount.increment();
       String detail =
-          "the records of reader node="
+          "the records or counters of reader node="
               + fullReader.nodeId
-              + " exceed its memory limit; delete records, or add memory or shards";
+              + " exceed its memory limit; see the cluster's status for remedies";
       return new Refusal(request.requestId(), Refusal.Reason.MEMORY_FULL, detail);
     }
     return null;

@@ -131,6 +131,10 @@ final class ReaderPool {
     return null;
   }
 
+  boolean hasFullReader() {
+    return !fullReaders.isEmpty();
+  }
+
   boolean hasReaderForEveryShard() {
     for (RemoteReader reader : chosenReaders) {
       if (reader == null || !reader.isResponsive()) {

@@ -218,7 +218,12 @@ final class ReadExecutor {
 
     @Override
     public boolean visitRecord(
-        int bucket, byte[] keyAndValue, int keySize, int valueSize, long version) {
+        int bucket,
+        byte[] keyAndValue,
+        int keySize,
+        int valueSize,
+        long version,
+        long expiryMillis) {
       Key key = Key.wrapEncoded(Arrays.copyOf(keyAndValue, keySize));
       rows.add(
           new TableRow(

@@ -42,6 +42,7 @@ public final class Reader {
   private final ReleaseTracker releases;
   private final LogTailer tailer;
   private final Checkpoints checkpoints;
+  private final ExpirySweeper sweeper;
   private ShardState state;
   private boolean isServing;
 
@@ -59,6 +60,7 @@ public final class Reader {
     this.reads = new ReadService(environment, settings, shard, executor);
     this.inspections = new InspectionService(environment, () -> state);
     this.verdicts = new VerdictPublisher(environment);
+    this.sweeper = new ExpirySweeper(context, shard);
     var auditor = new DigestAuditor(context, () -> state, () -> reloadState(Layout.FIRST_OFFSET));
     // Added before the tailer's flush handler so that it runs after it, on the newest snapshot.
     environment.addFlushHandler(this::answerRequests);
@@ -101,7 +103,8 @@ public final class Reader {
 
   /** Replay ignores the limit, because a verdict must depend on the log alone (rule 8). */
   private boolean isMemoryFull() {
-    return state.getStore().getUsedBytes() > settings.memoryLimitBytes();
+    return state.getStore().getUsedBytes() > settings.memoryLimitBytes()
+        || state.getReplayer().getCounterMemoryBytes() > settings.counterLimitBytes();
   }
 
   private ShardState createEmptyState() {
@@ -137,6 +140,9 @@ public final class Reader {
     }
     inspections.answerRequests();
     verdictService.answerRequests();
+    if (isServing && !state.getReplayer().isFenced()) {
+      sweeper.continueSweep(state);
+    }
   }
 
   private void discardOldSnapshots() {
@@ -175,6 +181,14 @@ public final class Reader {
         "reader_memory_limit_bytes",
         "Value of reader_used_bytes above which puts are refused",
         settings::memoryLimitBytes);
+    metrics.setGauge(
+        "reader_counter_limit_bytes",
+        "Value of replay_counter_bytes above which puts and new counters are refused",
+        settings::counterLimitBytes);
+    metrics.setGauge(
+        "reader_expiring_records",
+        "Live records with an expiry time",
+        () -> state.getStore().getExpiringRecordCount());
   }
 
   private final class LogListener implements LogTailer.Listener, Checkpoints.Listener {

@@ -14,7 +14,9 @@ import io.sealstore.transaction.store.StoreSettings;
  * @param maxQueuedBytes the bound on the waiting requests, and on the unsent replies to one peer
  * @param snapshotRetentionNanos how long an unused snapshot stays readable while memory allows
  * @param digestHistorySize the number of recent offsets whose digests can be compared
- * @param memoryLimitBytes the size of the records and indexes above which gateways refuse puts
+ * @param memoryLimitBytes the size of the records and indexes above which gateways refuse puts and
+ *     new counters
+ * @param counterLimitBytes the same limit for the heap that the counters of all shards occupy
  */
 public record ReaderSettings(
     ReplayFormat replayFormat,
@@ -24,7 +26,8 @@ public record ReaderSettings(
     long maxQueuedBytes,
     long snapshotRetentionNanos,
     int digestHistorySize,
-    long memoryLimitBytes) {
+    long memoryLimitBytes,
+    long counterLimitBytes) {
   public static final ReaderSettings DEFAULT =
       new ReaderSettings(
           ReplayFormat.DEFAULT,
@@ -34,6 +37,7 @@ public record ReaderSettings(
           32 << 20,
           SECONDS.toNanos(60),
           1 << 18,
+          Long.MAX_VALUE,
           Long.MAX_VALUE);
 
   public ReaderSettings withMemoryLimit(long limitBytes) {
@@ -49,7 +53,8 @@ public record ReaderSettings(
         maxQueuedBytes,
         snapshotRetentionNanos,
         digestHistorySize,
-        memoryLimitBytes);
+        memoryLimitBytes,
+        counterLimitBytes);
   }
 
   public ReaderSettings withMemory(StoreSettings newStore, long limitBytes) {
@@ -61,6 +66,20 @@ public record ReaderSettings(
         maxQueuedBytes,
         snapshotRetentionNanos,
         digestHistorySize,
+        limitBytes,
+        counterLimitBytes);
+  }
+
+  public ReaderSettings withCounterLimit(long limitBytes) {
+    return new ReaderSettings(
+        replayFormat,
+        store,
+        checkpoints,
+        maxReplyBytes,
+        maxQueuedBytes,
+        snapshotRetentionNanos,
+        digestHistorySize,
+        memoryLimitBytes,
         limitBytes);
   }
 }

@@ -2,50 +2,57 @@ package io.sealstore.transaction.replay;
 
 import io.sealstore.Key;
 import io.sealstore.protocol.transaction.CounterUpdate;
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Collections;
-import java.util.LinkedHashMap;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The counters of all shards, by full key. A counter whose value is 0 is absent. The table is split
- * into segments that are copied on the first write after a snapshot, so a snapshot is cheap.
+ * into segments, so that growing or exporting one causes only a short pause.
  */
 final class CounterTable {
-  private static final int SEGMENT_COUNT = 1024;
+  private static final int SEGMENT_COUNT = 4096;
 
-  private final int maxCounterCount;
-  private final List<Map<Key, Long>> segments =
-      new ArrayList<>(Collections.nCopies(SEGMENT_COUNT, Collections.emptyMap()));
-  private final BitSet writableSegments = new BitSet(SEGMENT_COUNT);
-  private int counterCount;
+  private final @Nullable CounterSegment[] segments = new CounterSegment[SEGMENT_COUNT];
+  private long counterCount;
+  private long memoryBytes;
+  private long exportBytes;
 
-  CounterTable(int maxCounterCount) {
-    this.maxCounterCount = maxCounterCount;
+  long getCounterCount() {
+    return counterCount;
   }
 
-  int getCounterCount() {
-    return counterCount;
+  long getMemoryBytes() {
+    return memoryBytes;
+  }
+
+  /** Returns the size of the counters in a checkpoint. */
+  long getExportBytes() {
+    return exportBytes;
   }
 
   /**
    * Evaluates {@code updates} in order, without changing the table, and puts each counter's final
    * value into {@code newValues}.
    *
-   * @return a counter that would pass its minimum, overflow or exceed {@link
-   *     ReplayFormat#maxCounterCount}, or null if there is none
+   * @return a counter that would pass a bound, overflow or exceed {@code maxCounterCount}, or null
+   *     if there is none
    */
-  @Nullable Key evaluateUpdates(List<CounterUpdate> updates, Map<Key, Long> newValues) {
-    int newCounterCount = counterCount - (RestoreFence.isExclusive(this) ? 1 : 0);
+  @Nullable Key evaluateUpdates(
+      List<CounterUpdate> updates, long maxCounterCount, Map<Key, Long> newValues) {
+    long newCounterCount = counterCount;
+
     for (CounterUpdate update : updates) {
       long value = newValues.getOrDefault(update.key(), getValue(update.key()));
       long sum = value + update.delta();
       boolean isOverflow = ((value ^ sum) & (update.delta() ^ sum)) < 0;
       newCounterCount += (sum != 0 ? 1 : 0) - (value != 0 ? 1 : 0);
-      if (isOverflow || sum < update.minimum() || newCounterCount > maxCounterCount) {
+      if (isOverflow
+          || sum < update.minimum()
+          || sum > update.maximum()
+          || newCounterCount > maxCounterCount) {
         return update.key();
       }
       newValues.put(update.key(), sum);
@@ -53,28 +60,48 @@ final class CounterTable {
     return null;
   }
 
-  void setValue(Key key, long value) {
-    int index = getSegmentIndex(key);
-    if (!writableSegments.get(index)) {
-      segments.set(index, new LinkedHashMap<>(segments.get(index)));
-      writableSegments.set(index);
+  /** Returns a counter that {@code newValues} would create, or null if there is none. */
+  @Nullable Key findNewCounter(Map<Key, Long> newValues) {
+    for (Map.Entry<Key, Long> entry : newValues.entrySet()) {
+      if (entry.getValue() != 0 && getValue(entry.getKey()) == 0) {
+        return entry.getKey();
+      }
     }
-    Map<Key, Long> segment = segments.get(index);
-    Long previous = value == 0 ? segment.remove(key) : segment.put(key, value);
-    counterCount += (value != 0 ? 1 : 0) - (previous != null ? 1 : 0);
-  }
-
-  /** Returns maps that together hold the current counters and never change. */
-  List<Map<Key, Long>> takeSnapshot() {
-    writableSegments.clear();
-    return List.copyOf(segments);
+    return null;
   }
 
   long getValue(Key key) {
-    return segments.get(getSegmentIndex(key)).getOrDefault(key, 0L);
+    CounterSegment segment = segments[getSegmentIndex(key)];
+    return segment == null ? 0 : segment.getValue(key);
   }
 
-  /** Uses the high bits of the hash, because the segment's map uses the low bits. */
+  void setValue(Key key, long value) {
+    int index = getSegmentIndex(key);
+    CounterSegment segment = segments[index];
+    if (segment == null) {
+      segment = new CounterSegment();
+      segments[index] = segment;
+    } else {
+      memoryBytes -= segment.getMemoryBytes();
+    }
+    long previous = segment.setValue(key, value);
+    memoryBytes += segment.getMemoryBytes();
+    int addedCount = (value != 0 ? 1 : 0) - (previous != 0 ? 1 : 0);
+    counterCount += addedCount;
+    exportBytes += (long) addedCount * (Long.BYTES + Short.BYTES + key.getEncoded().length);
+  }
+
+  Queue<CounterSegment.Snapshot> takeSnapshot() {
+    Queue<CounterSegment.Snapshot> snapshots = new ArrayDeque<>();
+    for (CounterSegment segment : segments) {
+      if (segment != null) {
+        snapshots.add(segment.takeSnapshot());
+      }
+    }
+    return snapshots;
+  }
+
+  /** Uses the high bits of the hash, because a segment uses the low bits. */
   private static int getSegmentIndex(Key key) {
     return (int) Math.unsignedMultiplyHigh(key.getHash(), SEGMENT_COUNT);
   }

@@ -11,7 +11,7 @@ import io.sealstore.Limits;
  * @param sortKeyBytesPerGeneration the size at which a generation of sort keys is full
  * @param clientsPerGeneration the distinct slots in a generation of the client table
  * @param maxRangeSteps the recent sort keys that the range reads of one record may visit
- * @param maxCounterCount the counters whose value is not 0
+ * @param maxCounterCount the counters whose value is not 0, for entries of version 1 only
  */
 public record ReplayFormat(
     int generationCount,
@@ -22,7 +22,7 @@ public record ReplayFormat(
     int maxCounterCount) {
   /** The current indexes fit a 1 MiB cache, and the conflict table holds five million writes. */
   public static final ReplayFormat DEFAULT =
-      new ReplayFormat(80, 1 << 16, 1_200_000, 1 << 15, 1 << 16, Limits.MAX_COUNTER_COUNT);
+      new ReplayFormat(80, 1 << 16, 1_200_000, 1 << 15, 1 << 16, 1 << 18);
 
   public ReplayFormat {
     checkMinimum("generationCount", generationCount, 2);

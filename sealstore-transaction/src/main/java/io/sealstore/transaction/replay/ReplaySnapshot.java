@@ -38,7 +38,7 @@ public final class ReplaySnapshot {
   /** An exported generation leaves the queue, so this snapshot no longer retains it. */
   private final Queue<PendingGeneration> generations = new ArrayDeque<>();
 
-  private final Iterator<Map<Key, Long>> counterSegments;
+  private final Queue<CounterSegment.Snapshot> counterSegments;
   private Iterator<Map.Entry<Key, Long>> counters = List.<Map.Entry<Key, Long>>of().iterator();
   private @Nullable Summary summary;
   private int rowCursor;
@@ -58,7 +58,7 @@ public final class ReplaySnapshot {
       }
     }
     this.summary = new Summary(format, batchOffset, logBytes, digest, evictedPositions);
-    this.counterSegments = counterTable.takeSnapshot().iterator();
+    this.counterSegments = counterTable.takeSnapshot();
   }
 
   public boolean hasNextPart() {
@@ -116,8 +116,8 @@ public final class ReplaySnapshot {
   }
 
   private boolean hasNextCounter() {
-    while (!counters.hasNext() && counterSegments.hasNext()) {
-      counters = counterSegments.next().entrySet().iterator();
+    while (!counters.hasNext() && !counterSegments.isEmpty()) {
+      counters = counterSegments.remove().collectCounters().entrySet().iterator();
     }
     return counters.hasNext();
   }

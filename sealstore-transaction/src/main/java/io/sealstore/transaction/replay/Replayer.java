@@ -60,7 +60,7 @@ public final class Replayer {
     this.section = batch.getSection();
     this.conflicts = new ConflictTable(format, format.generationCount(), format.maxRangeSteps());
     this.clients = new ClientTable(format);
-    this.counters = new CounterTable(format.maxCounterCount());
+    this.counters = new CounterTable();
     this.fence = new RestoreFence(counters, conflicts, listTables());
     for (Verdict verdict : Verdict.values()) {
       String name =
@@ -73,6 +73,8 @@ public final class Replayer {
     this.duplicateCounter =
         metrics.getCounter("replay_duplicates", "Records answered with an earlier copy's outcome");
     metrics.setGauge("replay_counters", "Counters whose value is not 0", counters::getCounterCount);
+    metrics.setGauge(
+        "replay_counter_bytes", "Heap that the counters occupy", counters::getMemoryBytes);
   }
 
   /**
@@ -184,9 +186,15 @@ public final class Replayer {
     return logBytes;
   }
 
-  /** Returns the size of the conflict and client tables in a snapshot. */
+  /** Returns the size of the conflict, client and counter tables in a snapshot. */
   public long getRowBytes() {
-    return listTables().stream().mapToLong(Generations::getExportBytes).sum();
+    return listTables().stream().mapToLong(Generations::getExportBytes).sum()
+        + counters.getExportBytes();
+  }
+
+  /** Returns the heap that the counters of all shards occupy. */
+  public long getCounterMemoryBytes() {
+    return counters.getMemoryBytes();
   }
 
   /** Returns the current state, which later batches do not change (rule 11). */
@@ -263,9 +271,16 @@ public final class Replayer {
   private @Nullable Outcome applyCounterUpdates(
       RecordView record, long position, MutationSink sink) {
     Map<Key, Long> newValues = new LinkedHashMap<>();
-    Key failedKey = counters.evaluateUpdates(record.getCounterUpdates(), newValues);
+    long maxCounterCount =
+        batch.getFormatVersion() == 1 ? format.maxCounterCount() : Long.MAX_VALUE;
+    Key failedKey =
+        counters.evaluateUpdates(record.getCounterUpdates(), maxCounterCount, newValues);
     if (failedKey != null) {
       return new Outcome(Verdict.OUT_OF_BOUNDS, position, failedKey.getHash());
+    }
+    Key refusedKey = record.isMemoryFull() ? counters.findNewCounter(newValues) : null;
+    if (refusedKey != null) {
+      return new Outcome(Verdict.MEMORY_FULL, position, refusedKey.getHash());
     }
     newValues.forEach((key, value) -> writeCounter(key, value, position, sink));
     return null;

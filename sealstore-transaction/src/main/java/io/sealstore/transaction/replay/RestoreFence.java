@@ -40,18 +40,13 @@ public final class RestoreFence {
     this.tables = tables;
   }
 
-  /** Returns whether a restore holds the counter, which then does not count toward the limit. */
-  static boolean isExclusive(CounterTable counters) {
-    return counters.getValue(COUNTER_KEY) < VERSION_1_VALUE;
-  }
-
   boolean isSet() {
     return counters.getValue(COUNTER_KEY) != 0;
   }
 
   /** Must precede each batch, because a checkpoint may have set the counter. */
   void loadCounter() {
-    isExclusive = isExclusive(counters);
+    isExclusive = counters.getValue(COUNTER_KEY) < VERSION_1_VALUE;
   }
 
   /** Returns null if the fence lets {@code record} pass. */

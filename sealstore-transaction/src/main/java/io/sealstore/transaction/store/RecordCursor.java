@@ -200,7 +200,13 @@ public final class RecordCursor {
       Records.copyEncodedKey(record, buffer);
       NativeMemory.copyToArray(Records.getValueAddress(version), buffer, keySize, valueSize);
       shouldContinue &=
-          visitor.visitRecord(bucket, buffer, keySize, valueSize, Records.getVersion(version));
+          visitor.visitRecord(
+              bucket,
+              buffer,
+              keySize,
+              valueSize,
+              Records.getVersion(version),
+              Records.getExpiryMillis(version));
     }
     if (!shouldContinue) {
       lastKey = new KeySlice().wrapRecord(record);

@@ -224,6 +224,20 @@ final class RecordIndex {
     }
   }
 
+  /**
+   * Adds the live records that {@code locator} may stand for and that have {@code expiryMillis}.
+   */
+  void collectExpiringRecords(long locator, long expiryMillis, LongList records) {
+    for (long slot = selectIndex(locator).findFirstSlot(locator);
+        slot != NULL;
+        slot = findNextSlot(slot)) {
+      long record = getBlock(slot);
+      if (!Records.isTombstone(record) && Records.getExpiryMillis(record) == expiryMillis) {
+        records.add(record);
+      }
+    }
+  }
+
   private static boolean hasSortKey(long locator) {
     return (locator & 1) != 0;
   }

@@ -10,6 +10,7 @@ import io.sealstore.protocol.transaction.VersionedValue;
 import io.sealstore.transaction.format.MutationSink;
 import io.sealstore.transaction.store.RecordWriter.Operation;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
   private final RecordIndex index;
   private final UndoLog undoLog;
   private final RecordTotals totals = new RecordTotals();
+  private final ExpiryQueue expiries;
   private final RecordWriter writer;
   private final ReadCost readCost = new ReadCost();
   private final KeySlice readKey = new KeySlice();
@@ -47,12 +49,14 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     undoAllocator = new SlabAllocator(settings);
     index = new RecordIndex(allocator, settings);
     undoLog = new UndoLog(undoAllocator, index, readCost, settings.maxUndoBytes());
-    writer = new RecordWriter(allocator, index, undoLog, totals);
+    expiries = new ExpiryQueue(allocator, index);
+    writer = new RecordWriter(allocator, index, undoLog, totals, expiries);
   }
 
   /** Returns what one record adds to {@link #getDigest}. */
-  public static long computeDigest(Key key, long version, byte[] value) {
-    return RecordTotals.hashRecord(new KeySlice().wrapKey(key), version, value, 0, value.length);
+  public static long computeDigest(Key key, long version, byte[] value, long expiryMillis) {
+    return RecordTotals.hashRecord(
+        new KeySlice().wrapKey(key), version, value, 0, value.length, expiryMillis);
   }
 
   @Override
@@ -63,14 +67,15 @@ public final class RecordStore implements MutationSink, AutoCloseable {
       int sortKeyOffset,
       int sortKeySize,
       int valueOffset,
-      int valueSize) {
+      int valueSize,
+      long expiryMillis) {
     if (position < lastPosition) {
       throw new IllegalArgumentException(
           "position=" + position + " is below lastPosition=" + lastPosition);
     }
     lastPosition = position;
     checkOpen();
-    boolean isDelete = valueSize == DELETE;
+    boolean isDelete = valueSize < 0;
     writer.addWrite(
         isDelete ? Operation.DELETE : Operation.PUT,
         bytes,
@@ -79,6 +84,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
         sortKeySize,
         valueOffset,
         isDelete ? 0 : valueSize,
+        expiryMillis,
         position);
   }
 
@@ -93,7 +99,8 @@ public final class RecordStore implements MutationSink, AutoCloseable {
       int sortKeySize,
       int valueOffset,
       int valueSize,
-      long version) {
+      long version,
+      long expiryMillis) {
     if (version <= 0) {
       throw new IllegalArgumentException("version=" + version + " is not positive");
     }
@@ -106,6 +113,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
         sortKeySize,
         valueOffset,
         valueSize,
+        expiryMillis,
         version);
   }
 
@@ -216,6 +224,38 @@ public final class RecordStore implements MutationSink, AutoCloseable {
   /** Returns the counter of the work of all reads. */
   public ReadCost getReadCost() {
     return readCost;
+  }
+
+  /** Returns whether {@link #takeExpiredRecords} has anything to examine. */
+  public boolean hasDueExpiry(long nowMillis) {
+    flushWrites();
+    return expiries.hasDueElement(nowMillis);
+  }
+
+  /**
+   * Returns about {@code maxCount} or fewer live records that expire by {@code nowMillis}, with
+   * their expiry times. They stay readable. No later call returns them before {@link
+   * #requeueExpiry}.
+   */
+  public Map<Key, Long> takeExpiredRecords(long nowMillis, int maxCount) {
+    flushWrites();
+    return expiries.takeDueRecords(nowMillis, maxCount);
+  }
+
+  /** Undoes {@link #takeExpiredRecords} for {@code key}, if it still has {@code expiryMillis}. */
+  public void requeueExpiry(Key key, long expiryMillis) {
+    flushWrites();
+    long record = index.findRecord(readKey.wrapKey(key));
+    if (record != NULL
+        && !Records.isTombstone(record)
+        && Records.getExpiryMillis(record) == expiryMillis) {
+      expiries.addElement(expiryMillis, RecordIndex.getLocator(readKey));
+    }
+  }
+
+  /** Returns the number of live records with an expiry time, without the buffered writes. */
+  public long getExpiringRecordCount() {
+    return expiries.getRecordCount();
   }
 
   /** Returns a digest of the keys, versions and values of the live records. */

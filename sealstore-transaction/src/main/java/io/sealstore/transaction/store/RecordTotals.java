@@ -9,7 +9,7 @@ import java.util.List;
 
 /**
  * The count, size and digest of the live records. A digest is the sum of the hashes of each
- * record's key, version and value, so it does not depend on the order of the writes.
+ * record's key, version, value and expiry time, so it does not depend on the order of the writes.
  */
 final class RecordTotals {
   private static final Hasher64 HASHER = Hashing.xxh3_64();
@@ -33,13 +33,18 @@ final class RecordTotals {
   }
 
   static long hashRecord(
-      KeySlice key, long version, byte[] source, int valueOffset, int valueSize) {
+      KeySlice key,
+      long version,
+      byte[] source,
+      int valueOffset,
+      int valueSize,
+      long expiryMillis) {
     long valueHash = HASHER.hashBytesToLong(source, valueOffset, valueSize);
-    return HASHER.hashLongLongLongToLong(key.indexHash, version, valueHash);
+    return HASHER.hashLongLongLongToLong(key.indexHash, version, valueHash + expiryMillis);
   }
 
-  void addRecord(KeySlice key, long version, int valueOffset, int valueSize) {
-    updateTotals(1, key, version, key.bytes, valueOffset, valueSize);
+  void addRecord(KeySlice key, long version, int valueOffset, int valueSize, long expiryMillis) {
+    updateTotals(1, key, version, key.bytes, valueOffset, valueSize, expiryMillis);
   }
 
   /** Hashes the stored value, so a value that was corrupted in memory changes the digest. */
@@ -49,7 +54,14 @@ final class RecordTotals {
       valueBuffer = new byte[SlabAllocator.roundUpSize(valueSize)];
     }
     NativeMemory.copyToArray(Records.getValueAddress(record), valueBuffer, 0, valueSize);
-    updateTotals(-1, key, Records.getVersion(record), valueBuffer, 0, valueSize);
+    updateTotals(
+        -1,
+        key,
+        Records.getVersion(record),
+        valueBuffer,
+        0,
+        valueSize,
+        Records.getExpiryMillis(record));
   }
 
   /** Passes each later change of the digest to {@code cursor}, instead of one that it overlaps. */
@@ -75,8 +87,15 @@ final class RecordTotals {
   }
 
   private void updateTotals(
-      long sign, KeySlice key, long version, byte[] source, int valueOffset, int valueSize) {
-    long digestDelta = sign * hashRecord(key, version, source, valueOffset, valueSize);
+      long sign,
+      KeySlice key,
+      long version,
+      byte[] source,
+      int valueOffset,
+      int valueSize,
+      long expiryMillis) {
+    long digestDelta =
+        sign * hashRecord(key, version, source, valueOffset, valueSize, expiryMillis);
     digest += digestDelta;
     int bucket = BucketRange.getBucket(key.partitionHash);
     for (int index = 0; index < cursors.size(); index++) {

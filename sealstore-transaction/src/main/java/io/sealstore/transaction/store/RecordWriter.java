@@ -1,5 +1,6 @@
 package io.sealstore.transaction.store;
 
+import static io.sealstore.protocol.transaction.Mutation.NO_EXPIRY;
 import static io.sealstore.transaction.store.NativeMemory.NULL;
 
 import io.sealstore.Key;
@@ -24,6 +25,7 @@ final class RecordWriter {
     Operation operation = Operation.PUT;
     int valueOffset;
     int valueSize;
+    long expiryMillis;
     long position;
   }
 
@@ -33,12 +35,19 @@ final class RecordWriter {
   private final RecordIndex index;
   private final UndoLog undoLog;
   private final RecordTotals totals;
+  private final ExpiryQueue expiries;
   private final Write[] writes = new Write[BATCH_SIZE];
 
   /** One per buffered write. */
   private final LongList locators = new LongList();
 
-  RecordWriter(SlabAllocator allocator, RecordIndex index, UndoLog undoLog, RecordTotals totals) {
+  RecordWriter(
+      SlabAllocator allocator,
+      RecordIndex index,
+      UndoLog undoLog,
+      RecordTotals totals,
+      ExpiryQueue expiries) {
+    this.expiries = expiries;
     this.allocator = allocator;
     this.index = index;
     this.undoLog = undoLog;
@@ -55,6 +64,7 @@ final class RecordWriter {
       int sortKeySize,
       int valueOffset,
       int valueSize,
+      long expiryMillis,
       long position) {
     checkSlice("sortKeySize", source, sortKeyOffset, sortKeySize, Limits.MAX_SORT_KEY_BYTES);
     checkSlice("valueSize", source, valueOffset, valueSize, Limits.MAX_VALUE_BYTES);
@@ -72,6 +82,7 @@ final class RecordWriter {
     write.operation = operation;
     write.valueOffset = valueOffset;
     write.valueSize = valueSize;
+    write.expiryMillis = expiryMillis;
     write.position = position;
     locators.add(RecordIndex.getLocator(write.key));
     if (locators.size == BATCH_SIZE) {
@@ -108,6 +119,7 @@ final class RecordWriter {
       return;
     }
     totals.removeRecord(write.key, record);
+    long expiryMillis = Records.getExpiryMillis(record);
     int undoReference = undoLog.saveVersion(record, write.position);
     undoLog.addTombstone(RecordIndex.getLocator(write.key));
     Records.updateHeader(
@@ -116,17 +128,27 @@ final class RecordWriter {
         undoReference,
         /* isTombstone= */ true,
         Records.getValueSize(record));
+    if (expiryMillis != NO_EXPIRY) {
+      Records.setExpiryMillis(record, expiryMillis);
+      expiries.updateExpiry(write.key, expiryMillis, NO_EXPIRY);
+    }
   }
 
   private void applyPut(Write write, long oldRecord) {
     KeySlice key = write.key;
     int keySize = Records.computeKeySize(key);
-    int sizeBytes = Records.HEADER_BYTES + keySize + write.valueSize;
+    int sizeBytes =
+        Records.HEADER_BYTES
+            + keySize
+            + write.valueSize
+            + (write.expiryMillis != NO_EXPIRY ? Long.BYTES : 0);
+    long oldExpiryMillis = NO_EXPIRY;
     int undoReference = Records.NO_UNDO;
     boolean isInPlace = false;
     if (oldRecord != NULL) {
       if (!Records.isTombstone(oldRecord)) {
         totals.removeRecord(key, oldRecord);
+        oldExpiryMillis = Records.getExpiryMillis(oldRecord);
       } else if (key.hasSortKey()) {
         long root = RecordIndex.getRoot(Records.getPartitionHeader(oldRecord));
         OrderedIndex.clearDeletePositions(root, key);
@@ -158,6 +180,10 @@ final class RecordWriter {
     }
     NativeMemory.copyFromArray(
         key.bytes, write.valueOffset, Records.getKeyAddress(record) + keySize, write.valueSize);
-    totals.addRecord(key, write.position, write.valueOffset, write.valueSize);
+    if (write.expiryMillis != NO_EXPIRY) {
+      Records.setExpiryMillis(record, write.expiryMillis);
+    }
+    totals.addRecord(key, write.position, write.valueOffset, write.valueSize, write.expiryMillis);
+    expiries.updateExpiry(key, oldExpiryMillis, write.expiryMillis);
   }
 }

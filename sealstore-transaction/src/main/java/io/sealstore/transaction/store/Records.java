@@ -3,18 +3,22 @@ package io.sealstore.transaction.store;
 import static io.sealstore.transaction.store.NativeMemory.getLong;
 import static io.sealstore.transaction.store.NativeMemory.setLong;
 
+import io.sealstore.protocol.transaction.Mutation;
+
 /**
  * The memory layout of a record. An overwritten version in the {@link UndoLog} has the same layout
  * with an empty key, or with a jump in its place.
  *
  * <pre>
- * record = i64 version,
- *          u64 (undoReference:30, isTombstone:1, hasSortKey:1, keySize:11, valueSize:21), key, value
+ * record = i64 (version:63, hasExpiry:1),
+ *          u64 (undoReference:30, isTombstone:1, hasSortKey:1, keySize:11, valueSize:21), key, value,
+ *          [i64 expiryMillis]
  * key    = prefix | u48 partitionHeader, sortKey
  * </pre>
  *
  * The records with a sort key share the prefix in their partition's header, which outlives them. A
- * tombstone keeps its {@code valueSize}, which determines the size of its block.
+ * tombstone keeps its {@code valueSize} and {@code hasExpiry}, which determine the size of its
+ * block.
  */
 final class Records {
   static final int HEADER_BYTES = 16;
@@ -43,7 +47,7 @@ final class Records {
       boolean isTombstone,
       int keySize,
       int valueSize) {
-    setLong(record, version);
+    setLong(record, version << 1);
     setLong(
         record + FIELDS,
         packFields(undoReference, isTombstone, valueSize) | (long) keySize << KEY_SIZE_SHIFT);
@@ -52,7 +56,7 @@ final class Records {
   /** Changes the header, except for what describes the key. */
   static void updateHeader(
       long record, long version, int undoReference, boolean isTombstone, int valueSize) {
-    setLong(record, version);
+    setLong(record, version << 1);
     setLong(
         record + FIELDS,
         packFields(undoReference, isTombstone, valueSize)
@@ -78,7 +82,23 @@ final class Records {
   }
 
   static long getVersion(long record) {
-    return getLong(record);
+    return getLong(record) >> 1;
+  }
+
+  static boolean hasExpiry(long record) {
+    return (getLong(record) & 1) != 0;
+  }
+
+  static long getExpiryMillis(long record) {
+    return hasExpiry(record)
+        ? getLong(getValueAddress(record) + getValueSize(record))
+        : Mutation.NO_EXPIRY;
+  }
+
+  /** Follows a write of the header, which clears the expiry time. The block must have room. */
+  static void setExpiryMillis(long record, long expiryMillis) {
+    setLong(record, getLong(record) | 1);
+    setLong(getValueAddress(record) + getValueSize(record), expiryMillis);
   }
 
   static int getUndoReference(long record) {
@@ -98,7 +118,10 @@ final class Records {
   }
 
   static int getSizeBytes(long record) {
-    return HEADER_BYTES + getKeySize(record) + getValueSize(record);
+    return HEADER_BYTES
+        + getKeySize(record)
+        + getValueSize(record)
+        + (hasExpiry(record) ? Long.BYTES : 0);
   }
 
   static long getKeyAddress(long record) {

@@ -28,11 +28,12 @@ public final class VerifyingCursor {
     hasMoreRecords =
         cursor.visitRecords(
             maxVisitCount,
-            (bucket, bytes, keySize, valueSize, version) -> {
+            (bucket, bytes, keySize, valueSize, version, expiryMillis) -> {
               visitedKey.wrapEncoded(bytes, keySize);
               unvisitedDigest -=
-                  RecordTotals.hashRecord(visitedKey, version, bytes, keySize, valueSize);
-              return visitor.visitRecord(bucket, bytes, keySize, valueSize, version);
+                  RecordTotals.hashRecord(
+                      visitedKey, version, bytes, keySize, valueSize, expiryMillis);
+              return visitor.visitRecord(bucket, bytes, keySize, valueSize, version, expiryMillis);
             });
     return hasMoreRecords;
   }

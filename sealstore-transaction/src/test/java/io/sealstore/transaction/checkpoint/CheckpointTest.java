@@ -46,7 +46,8 @@ class CheckpointTest {
           1 << 20,
           MILLISECONDS.toNanos(500),
           1024,
-          /* memoryLimitBytes= */ Long.MAX_VALUE);
+          /* memoryLimitBytes= */ Long.MAX_VALUE,
+          Long.MAX_VALUE);
 
   private final ReaderCluster cluster = new ReaderCluster(SETTINGS);
   private final RandomRecords generator = new RandomRecords(1);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
 import io.sealstore.Position;
+import io.sealstore.log.storage.EntryMerger;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.transaction.CounterUpdate;
@@ -18,6 +19,8 @@ import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkHeader;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkList;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ManifestHeader;
 import io.sealstore.transaction.format.BatchEntry;
+import io.sealstore.transaction.format.BatchMerger;
+import io.sealstore.transaction.format.BatchStamp;
 import io.sealstore.transaction.replay.ReplayFormat;
 import io.sealstore.transaction.replay.ReplaySnapshot;
 import io.sealstore.transaction.replay.Replayer;
@@ -25,14 +28,17 @@ import io.sealstore.transaction.store.RecordStore;
 import io.sealstore.transaction.store.StoreSettings;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /**
- * Compares one entry of each kind with the bytes of format version 1, which existing logs and
- * backups hold. A difference needs a new version. Through the checkpoint, the comparison also
+ * Compares one entry of each kind with the stored bytes of each format version, which existing logs
+ * and backups hold. A difference needs a new version. Through the checkpoint, the comparison also
  * covers the key hashes, the verdicts and the sizes of {@link ReplayFormat#DEFAULT}.
  */
 class LogFormatTest {
@@ -44,10 +50,61 @@ class LogFormatTest {
 
   private final List<String> lines = new ArrayList<>();
 
+  /**
+   * Replay must derive the stored checkpoint. Only the version in each entry's header has changed.
+   */
   @Test
-  void encodesVersionOne() throws IOException {
-    byte[] batch =
-        BatchEntry.encodeEntry(/* gatewayIncarnation= */ 7, /* batchId= */ 8, createRecords());
+  void replaysVersionOne() throws IOException {
+    List<String> stored = readLines(1);
+    addDerivedLines(HexFormat.of().parseHex(stored.getFirst().substring("batch ".length())));
+
+    assertThat(lines)
+        .map(line -> line.replaceFirst("(?<=(Chunk|manifest|request) .{8})02", "01"))
+        .isEqualTo(stored);
+  }
+
+  @Test
+  void encodesVersionTwo() throws IOException {
+    List<TransactionRecord> records = new ArrayList<>(createRecords());
+    List<Mutation> writes =
+        List.of(
+            Mutation.ofPut(SEAT, new byte[] {4}, Duration.ofSeconds(1)), Mutation.ofExpiry(EVENT));
+    records.add(
+        new TransactionRecord(
+            createId(6), 0, 0, ReadSet.EMPTY, writes, List.of(new CounterUpdate(STOCK, 1, 0, 11))));
+    records.add(
+        new TransactionRecord(
+            createId(7),
+            0,
+            0,
+            ReadSet.EMPTY,
+            List.of(),
+            List.of(new CounterUpdate(EVENT.toCounterKey(), 1, 0))));
+    byte[] first =
+        BatchEntry.encodeEntry(
+            7, 8, new BatchStamp(1000, 1001, /* isMemoryFull= */ false), records.subList(0, 5));
+    byte[] second =
+        BatchEntry.encodeEntry(
+            9, 10, new BatchStamp(999, 1002, /* isMemoryFull= */ true), records.subList(5, 7));
+    addDerivedLines(
+        new BatchMerger()
+            .mergeParts(
+                List.of(
+                    new EntryMerger.Part(first, new byte[0]),
+                    new EntryMerger.Part(second, new byte[0]))));
+    Files.write(Path.of("target/log-format-2.txt"), lines);
+
+    assertThat(lines).isEqualTo(readLines(2));
+  }
+
+  private static List<String> readLines(int version) throws IOException {
+    try (InputStream input =
+        LogFormatTest.class.getResourceAsStream("/log-format-" + version + ".txt")) {
+      return new String(input.readAllBytes(), UTF_8).lines().toList();
+    }
+  }
+
+  private void addDerivedLines(byte[] batch) {
     addLine("batch", batch);
     addChunks(batch);
     byte[] manifest =
@@ -59,10 +116,6 @@ class LogFormatTest {
     var catalog = new CheckpointCatalog();
     catalog.addManifest(/* epoch= */ 2, /* offset= */ 8, manifest);
     addLine("anchor", catalog.encodeAnchor());
-
-    try (InputStream expected = LogFormatTest.class.getResourceAsStream("/log-format-1.txt")) {
-      assertThat(lines).isEqualTo(new String(expected.readAllBytes(), UTF_8).lines().toList());
-    }
   }
 
   private void addChunks(byte[] batch) {

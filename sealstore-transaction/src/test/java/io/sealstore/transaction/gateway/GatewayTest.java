@@ -279,7 +279,7 @@ class GatewayTest {
 
   private void sendVerdicts() {
     Write write = writes.getLast();
-    replayer.applyBatch(write.offset(), write.entry(), (_, _, _, _, _, _, _) -> {});
+    replayer.applyBatch(write.offset(), write.entry(), (_, _, _, _, _, _, _, _) -> {});
     sendFromLog(
         new Verdicts(
             replayer.getOrigins().getFirst().batchId(),

@@ -54,7 +54,7 @@ class DigestAuditTest extends ReaderFixture {
     cluster
         .getState(0)
         .getReplayer()
-        .applyBatch(2, encodeCancellation(2), (_, _, _, _, _, _, _) -> {});
+        .applyBatch(2, encodeCancellation(2), (_, _, _, _, _, _, _, _) -> {});
     cluster.appendNoOp();
     writeValue(1, KEY);
     cluster.advanceMillis(5000);

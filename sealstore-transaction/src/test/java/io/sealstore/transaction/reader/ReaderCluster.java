@@ -45,7 +45,8 @@ final class ReaderCluster implements Scheduler, AutoCloseable {
           /* maxQueuedBytes= */ 10_000,
           /* snapshotRetentionNanos= */ SECONDS.toNanos(5),
           /* digestHistorySize= */ 16,
-          /* memoryLimitBytes= */ Long.MAX_VALUE);
+          /* memoryLimitBytes= */ Long.MAX_VALUE,
+          Long.MAX_VALUE);
 
   private static final String LOG_NODE_ID = "log";
 
@@ -110,6 +111,11 @@ final class ReaderCluster implements Scheduler, AutoCloseable {
   @Override
   public long getNanoTime() {
     return nowNanos;
+  }
+
+  @Override
+  public long getWallClockMillis() {
+    return 0;
   }
 
   @Override

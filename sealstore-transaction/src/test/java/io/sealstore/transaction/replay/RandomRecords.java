@@ -9,6 +9,7 @@ import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.SortKeyRange;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -76,13 +77,22 @@ public final class RandomRecords {
   private Mutation createMutation() {
     byte[] value = new byte[random.nextInt(20)];
     random.nextBytes(value);
-    return random.nextInt(4) == 0 ? Mutation.ofDelete(pickKey()) : Mutation.ofPut(pickKey(), value);
+    return switch (random.nextInt(8)) {
+      case 0 -> Mutation.ofDelete(pickKey());
+      case 1 -> Mutation.ofExpiry(pickKey());
+      case 2, 3 -> Mutation.ofPut(pickKey(), value, Duration.ofDays(1 + random.nextInt(3)));
+      default -> Mutation.ofPut(pickKey(), value);
+    };
   }
 
   private CounterUpdate createCounterUpdate() {
     long delta = random.nextInt(30) == 0 ? Long.MAX_VALUE : random.nextInt(5) - 2;
     delta = random.nextInt(30) == 0 ? -Long.MAX_VALUE : delta;
-    return new CounterUpdate(pickCounterKey(), delta, -random.nextInt(3));
+    return new CounterUpdate(
+        pickCounterKey(),
+        delta,
+        -random.nextInt(3),
+        random.nextBoolean() ? Long.MAX_VALUE : random.nextInt(4));
   }
 
   private RangeRead createRangeRead() {

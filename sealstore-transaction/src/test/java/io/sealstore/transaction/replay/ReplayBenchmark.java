@@ -83,7 +83,8 @@ final class ReplayBenchmark {
       int sortKeyOffset,
       int sortKeySize,
       int valueOffset,
-      int valueSize) {
+      int valueSize,
+      long expiryMillis) {
     if (store != null) {
       store.applyMutation(
           passPosition + position,
@@ -92,7 +93,8 @@ final class ReplayBenchmark {
           sortKeyOffset,
           sortKeySize,
           valueOffset,
-          valueSize);
+          valueSize,
+          expiryMillis);
     }
   }
 

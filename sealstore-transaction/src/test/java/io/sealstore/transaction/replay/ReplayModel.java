@@ -24,15 +24,12 @@ import java.util.function.Predicate;
 final class ReplayModel {
   private record ClientRow(long sequence, Outcome outcome) {}
 
-  private final int maxCounterCount;
   private final Map<Key, Long> writePositions = new HashMap<>();
   private final Map<TransactionId, ClientRow> clientRows = new HashMap<>();
   private final Map<Key, String> records = new TreeMap<>();
   private final Map<Key, Long> counters = new HashMap<>();
 
-  ReplayModel(int maxCounterCount) {
-    this.maxCounterCount = maxCounterCount;
-  }
+  boolean isMemoryFull;
 
   static String describeVersion(long position, byte[] value) {
     return position + "=" + HexFormat.of().formatHex(value);
@@ -75,10 +72,17 @@ final class ReplayModel {
           Comparator.comparingLong(Outcome::position)
               .thenComparing(write -> write.causeHash() == preferredCauseHash));
     }
-    Key failedKey = updateCounters(record, new HashMap<>(counters));
-    return failedKey == null
-        ? new Outcome(Verdict.COMMITTED, position, 0)
-        : new Outcome(Verdict.OUT_OF_BOUNDS, position, failedKey.getHash());
+    Map<Key, Long> newValues = new HashMap<>(counters);
+    Key failedKey = updateCounters(record, newValues);
+    if (failedKey != null) {
+      return new Outcome(Verdict.OUT_OF_BOUNDS, position, failedKey.getHash());
+    }
+    return record.counterUpdates().stream()
+        .map(CounterUpdate::key)
+        .filter(key -> isMemoryFull && newValues.containsKey(key) && !counters.containsKey(key))
+        .findFirst()
+        .map(key -> new Outcome(Verdict.MEMORY_FULL, position, key.getHash()))
+        .orElse(new Outcome(Verdict.COMMITTED, position, 0));
   }
 
   void applyFirstCopy(TransactionRecord record, Outcome outcome) {
@@ -110,7 +114,7 @@ final class ReplayModel {
       values.compute(update.key(), (_, _) -> sum.signum() == 0 ? null : sum.longValue());
       if (sum.bitLength() >= Long.SIZE
           || sum.longValue() < update.minimum()
-          || values.size() > maxCounterCount) {
+          || sum.longValue() > update.maximum()) {
         return update.key();
       }
     }

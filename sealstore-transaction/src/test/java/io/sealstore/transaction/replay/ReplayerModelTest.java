@@ -8,6 +8,7 @@ import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
+import io.sealstore.transaction.format.BatchStamp;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -42,7 +43,8 @@ class ReplayerModelTest {
     for (ReplayFormat format : List.of(NO_EVICTION, LARGE_GENERATIONS)) {
       Set<Verdict> verdicts = replayAgainstModel(seed, format, Set.of());
 
-      assertThat(verdicts).isEqualTo(EnumSet.complementOf(EnumSet.of(Verdict.SNAPSHOT_TOO_OLD)));
+      assertThat(verdicts)
+          .isEqualTo(EnumSet.complementOf(EnumSet.of(Verdict.SNAPSHOT_TOO_OLD, Verdict.RESTORING)));
     }
   }
 
@@ -53,7 +55,7 @@ class ReplayerModelTest {
         replayAgainstModel(
             seed, FREQUENT_EVICTION, Set.of(Verdict.SNAPSHOT_TOO_OLD, Verdict.UNKNOWN));
 
-    assertThat(verdicts).isEqualTo(EnumSet.allOf(Verdict.class));
+    assertThat(verdicts).isEqualTo(EnumSet.complementOf(EnumSet.of(Verdict.RESTORING)));
   }
 
   @ParameterizedTest
@@ -90,14 +92,16 @@ class ReplayerModelTest {
   private static Set<Verdict> replayAgainstModel(
       long seed, ReplayFormat format, Set<Verdict> inexactVerdicts) {
     var generator = new RandomRecords(seed);
-    var model = new ReplayModel(MAX_COUNTER_COUNT);
+    var model = new ReplayModel();
     var first = new TestShard(format, BucketRange.ofShard(0, 2));
     var second = new TestShard(format, BucketRange.ofShard(1, 2));
     Set<Verdict> verdicts = EnumSet.noneOf(Verdict.class);
     for (long offset = 1; offset <= ENTRY_COUNT; offset++) {
       List<TransactionRecord> batch = generator.createBatch(offset);
-      List<Outcome> outcomes = first.applyBatch(offset, batch);
-      assertThat(second.applyBatch(offset, batch)).isEqualTo(outcomes);
+      var stamp = new BatchStamp(0, 0, /* isMemoryFull= */ offset % 100 < 30);
+      model.isMemoryFull = stamp.isMemoryFull();
+      List<Outcome> outcomes = first.applyBatch(offset, stamp, batch);
+      assertThat(second.applyBatch(offset, stamp, batch)).isEqualTo(outcomes);
       for (int index = 0; index < batch.size(); index++) {
         TransactionRecord record = batch.get(index);
         Outcome outcome = outcomes.get(index);

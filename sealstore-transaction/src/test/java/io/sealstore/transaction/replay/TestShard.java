@@ -8,6 +8,7 @@ import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.transaction.format.BatchEntry;
+import io.sealstore.transaction.format.BatchStamp;
 import io.sealstore.transaction.format.MutationSink;
 import java.util.Arrays;
 import java.util.List;
@@ -26,7 +27,11 @@ final class TestShard implements MutationSink {
   }
 
   List<Outcome> applyBatch(long offset, List<TransactionRecord> batch) {
-    byte[] entry = BatchEntry.encodeEntry(1, offset, batch);
+    return applyBatch(offset, BatchStamp.NONE, batch);
+  }
+
+  List<Outcome> applyBatch(long offset, BatchStamp stamp, List<TransactionRecord> batch) {
+    byte[] entry = BatchEntry.encodeEntry(1, offset, stamp, batch);
     var tags = new TagRange(buckets.from(), buckets.to());
     replayer.applyBatch(offset, Entries.selectFragments(entry, tags), this);
     return replayer.collectOutcomes();
@@ -40,9 +45,10 @@ final class TestShard implements MutationSink {
       int sortKeyOffset,
       int sortKeySize,
       int valueOffset,
-      int valueSize) {
+      int valueSize,
+      long expiryMillis) {
     Key key = MutationSink.copyKey(bytes, prefixOffset, sortKeyOffset, sortKeySize);
-    if (valueSize == DELETE) {
+    if (valueSize < 0) {
       records.remove(key);
     } else {
       byte[] value = Arrays.copyOfRange(bytes, valueOffset, valueOffset + valueSize);

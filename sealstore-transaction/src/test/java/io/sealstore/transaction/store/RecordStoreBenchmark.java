@@ -3,6 +3,7 @@ package io.sealstore.transaction.store;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.SortKeyRange;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -118,7 +119,7 @@ final class RecordStoreBenchmark {
     long[] versions = new long[ROUND_SIZE];
     int[] rowCount = {0};
     RecordVisitor collector =
-        (_, bytes, keySize, valueSize, version) -> {
+        (_, bytes, keySize, valueSize, version, _) -> {
           int row = rowCount[0]++;
           System.arraycopy(bytes, 0, chunk, row * 192, keySize + valueSize);
           keySizes[row] = keySize;
@@ -141,7 +142,8 @@ final class RecordStoreBenchmark {
               keySizes[row] - prefixSize,
               row * 192 + keySizes[row],
               valueSizes[row],
-              versions[row]);
+              versions[row],
+              Mutation.NO_EXPIRY);
         }
         copy.flushWrites();
         traversalNanos += middleNanos - startNanos;
@@ -193,7 +195,8 @@ final class RecordStoreBenchmark {
         prefixSize,
         input.keySize() - prefixSize,
         input.keySize(),
-        valueSize);
+        valueSize,
+        Mutation.NO_EXPIRY);
   }
 
   private void getAll(List<Input> inputs) {

@@ -85,11 +85,18 @@ class RecordStoreModelTest {
     try (var copy = new RecordStore(StoreSettings.ofTinySizes(1024))) {
       List<Integer> buckets = new ArrayList<>();
       RecordVisitor copier =
-          (bucket, bytes, keySize, valueSize, version) -> {
+          (bucket, bytes, keySize, valueSize, version, expiryMillis) -> {
             buckets.add(bucket);
             int prefixSize = Key.readPrefixSize(bytes, 0);
             copy.restoreRecord(
-                bytes.clone(), 0, prefixSize, keySize - prefixSize, keySize, valueSize, version);
+                bytes.clone(),
+                0,
+                prefixSize,
+                keySize - prefixSize,
+                keySize,
+                valueSize,
+                version,
+                expiryMillis);
             return random.nextInt(10) > 0;
           };
       for (int shard = 0; shard < 3; shard++) {
@@ -119,7 +126,8 @@ class RecordStoreModelTest {
     VerifyingCursor cursor = store.openVerifyingCursor(BucketRange.ALL);
     assertThat(cursor.matchesDigest()).isFalse();
 
-    while (cursor.visitRecords(1 + random.nextInt(20), (_, _, _, _, _) -> random.nextInt(10) > 0)) {
+    while (cursor.visitRecords(
+        1 + random.nextInt(20), (_, _, _, _, _, _) -> random.nextInt(10) > 0)) {
       writeRandomly(random.nextInt(30));
     }
     writeRandomly(30);
@@ -153,7 +161,7 @@ class RecordStoreModelTest {
   }
 
   private static RecordVisitor collectInto(Map<Key, String> records) {
-    return (bucket, bytes, keySize, valueSize, version) -> {
+    return (bucket, bytes, keySize, valueSize, version, _) -> {
       Key key = Key.wrapEncoded(Arrays.copyOf(bytes, keySize));
       byte[] value = Arrays.copyOfRange(bytes, keySize, keySize + valueSize);
       assertThat(bucket).isEqualTo(BucketRange.getBucket(key.getPartitionHash()));

@@ -62,7 +62,7 @@ class RecordStoreTest {
             .openTableCursor(BucketRange.ALL, KEY, 1, new byte[0])
             .visitRecords(
                 200,
-                (_, bytes, keySize, _, _) ->
+                (_, bytes, keySize, _, _, _) ->
                     keys.add(Key.wrapEncoded(Arrays.copyOf(bytes, keySize))));
 
     assertThat(hasMore).isFalse();
@@ -136,7 +136,7 @@ class RecordStoreTest {
     List<Long> versions = new ArrayList<>();
     RecordCursor cursor = store.openCursor(BucketRange.ALL);
     for (boolean hasMore = true; hasMore; ) {
-      hasMore = cursor.visitRecords(7, (_, _, _, _, version) -> versions.add(version));
+      hasMore = cursor.visitRecords(7, (_, _, _, _, version, _) -> versions.add(version));
     }
 
     long[] expected =

@@ -1,6 +1,7 @@
 package io.sealstore.transaction.store;
 
 import io.sealstore.Key;
+import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Row;
 import io.sealstore.protocol.transaction.SortKeyRange;
 import io.sealstore.protocol.transaction.VersionedValue;
@@ -32,7 +33,8 @@ final class StoreModel {
         1 + key.getSortKeyOffset(),
         key.getSortKeySize(),
         1 + keySize,
-        value.length);
+        value.length,
+        Mutation.NO_EXPIRY);
   }
 
   static String formatValue(long version, byte[] value) {

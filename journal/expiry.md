@@ -1,0 +1,59 @@
+# Time and expiry
+
+## Problem
+
+Idempotency records held the client's wall-clock time, and the first f+1 gateways deleted the old ones every hour by
+their own clocks. One gateway a day ahead deleted every key, so a retried payment committed twice; a client a day behind
+lost its own keys. Records could not expire at all, and the log had no time for the feed or a restore.
+
+## Where the time comes from
+
+| Option | Why not |
+|---|---|
+| The sequencer stamps each entry | One clock, and staged entries do not pass through it. |
+| Nodes append clock entries, and replay takes the median of the last three sources | An idle log grows forever, and dead sources need a membership rule. After a shutdown the first commits see a stale time, so their keys expire at once. |
+| Replay keeps the maximum of the gateways' stamps | One wrong stamp stops the time until the real time catches up. It also adds state to checkpoints and to the feed. |
+| The median of whichever nodes answered | After a restart the first answers come from the node's own host, which shares its wrong clock. |
+| **A majority of the layout servers, as an interval** | Chosen. They are in distinct failure domains, and replay reads nothing but the entry. |
+
+`ClusterClock` has a lower and an upper bound, as TrueTime does. With one source down and one wrong, the two differ, and
+each user takes the side that makes expiry late: the gateway adds a time to live to the upper bound, and the reader
+compares with the lower one. Requiring fresh readings would have made every idempotent commit depend on the layout servers,
+which commits otherwise do not need. So readings are continued with the monotonic clock. `libfaketime` and the simulator
+move that clock too, so the lower bound counts at most 1.25 poll intervals per poll, and a pause is made up by the next
+reading.
+
+The log time is a field of each batch and no state of replay. It is therefore not monotonic across gateways, by about a
+round trip. A consumer that needs an order has the position.
+
+## How a record expires
+
+| Option | Why not |
+|---|---|
+| Reads hide records by time | Replay sees only hashes, so each read would have to carry its record's expiry time, and the feed would still need an event. |
+| Each shard deletes during replay | The other shards do not know these writes, so their verdicts would differ. |
+| Expiry times in ordinary system records | Needs no change of the store, but doubles the memory of an expiring record, and each renewal leaves a copy of the key. |
+| **The shard's reader commits deletes that read their keys** | Chosen. Conflicts, the feed, backups and checkpoints need no new rule, and replay no new step. |
+
+The price is that a record stays readable until its delete commits, and that each expiry is one more write in the log.
+The reader submits through a gateway like any client, so admission control and full disks apply unchanged.
+
+The expiry time follows the value, flagged by the lowest bit of the version word, so other records pay nothing. A heap of
+(time, locator) finds the due ones. Removing an overwritten element at once would need a back pointer that every sift
+updates. Instead, insertions examine four elements while stale ones are the majority, which bounds the heap at about twice
+the live records.
+
+## Idempotency keys
+
+They are expiring records now, and the hourly sweeper is gone. Records of version 1 have no expiry time, and giving them
+one would change the digests in existing backups, so readers find them with a slow scan.
+
+The fingerprint of a conditional commit covers its writes and not its conditions, because a retry may have read the
+versions of the first commit. Once keys could be deleted, a duplicate found at a stale snapshot became a wrong answer; it
+is now validated like any read-only result.
+
+## Range deletes
+
+A range tombstone in the log would be constant in size, but replay knows point reads only by hash and could not tell
+whether they lie in the range. It would have to abort every reader of the partition, and the feed would lose the keys. So
+the client scans and deletes by key. That costs the transfer of the values, and one transaction deletes at most 20,000 records.

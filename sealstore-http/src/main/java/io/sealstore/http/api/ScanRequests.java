@@ -1,0 +1,57 @@
+package io.sealstore.http.api;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.sealstore.Key;
+import io.sealstore.client.ScanQuery;
+import io.sealstore.http.api.Bodies.ScanRequest;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Converts between a range of a partition in a request and the client's query. */
+final class ScanRequests {
+  private static final byte[] NO_BOUND = {};
+
+  private ScanRequests() {}
+
+  static ScanQuery createQuery(ScanRequest request, int maxLimit, int defaultLimit) {
+    int limit = requireNonNullElse(request.limit(), defaultLimit);
+    checkCount("limit", limit, maxLimit);
+    ScanQuery query =
+        ScanQuery.ofPartition(Key.of(request.table(), request.partitionKey(), NO_BOUND))
+            .withLimit(limit);
+    if (requireNonNullElse(request.reverse(), false)) {
+      query = query.withReverseOrder();
+    }
+    if (request.prefix() == null) {
+      return query.withRange(
+          requireNonNullElse(request.from(), NO_BOUND), requireNonNullElse(request.to(), NO_BOUND));
+    }
+    if (request.from() != null || request.to() != null) {
+      throw new IllegalArgumentException("prefix cannot be combined with from or to");
+    }
+    return query.withPrefix(request.prefix());
+  }
+
+  static @Nullable ScanRequest createNextRequest(
+      ScanRequest previous, Optional<ScanQuery> nextQuery) {
+    return nextQuery
+        .map(query ->
+            new ScanRequest(
+                previous.table(),
+                previous.partitionKey(),
+                null,
+                query.getFrom(),
+                query.getTo(),
+                previous.limit(),
+                previous.reverse(),
+                previous.options()))
+        .orElse(null);
+  }
+
+  static void checkCount(String name, int count, int maxCount) {
+    if (count < 1 || count > maxCount) {
+      throw new IllegalArgumentException(name + "=" + count + " is not in 1.." + maxCount);
+    }
+  }
+}

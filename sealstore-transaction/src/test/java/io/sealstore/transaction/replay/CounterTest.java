@@ -1,0 +1,105 @@
+package io.sealstore.transaction.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.Key;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.log.Entries;
+import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.transaction.CounterUpdate;
+import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.protocol.transaction.Verdict;
+import io.sealstore.transaction.format.BatchEntry;
+import io.sealstore.transaction.format.BatchStamp;
+import io.sealstore.transaction.format.EntryKind;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CounterTest {
+  private static final int VERSION_1_LIMIT = 4;
+  private static final ReplayFormat FORMAT =
+      new ReplayFormat(4, 100, 1000, 100, 100, VERSION_1_LIMIT);
+
+  private final Replayer replayer = new Replayer(FORMAT, BucketRange.ALL, new Metrics());
+  private long offset;
+
+  @Test
+  void limitsCounterCountOnlyInEntriesOfVersionOne() {
+    for (int index = 0; index < VERSION_1_LIMIT; index++) {
+      assertThat(applyEntry(convertToVersionOne(encodeAddition(index, 1, false))))
+          .isEqualTo(Verdict.COMMITTED);
+    }
+
+    assertThat(applyEntry(convertToVersionOne(encodeAddition(VERSION_1_LIMIT, 1, false))))
+        .isEqualTo(Verdict.OUT_OF_BOUNDS);
+    assertThat(applyEntry(encodeAddition(VERSION_1_LIMIT, 1, false))).isEqualTo(Verdict.COMMITTED);
+  }
+
+  @Test
+  void refusesOnlyNewCountersWhileMemoryIsFull() {
+    applyEntry(encodeAddition(0, 1, false));
+
+    assertThat(applyEntry(encodeAddition(1, 1, true))).isEqualTo(Verdict.MEMORY_FULL);
+    assertThat(applyEntry(encodeAddition(1, -1, true))).isEqualTo(Verdict.OUT_OF_BOUNDS);
+    assertThat(applyEntry(encodeAddition(0, 1, true))).isEqualTo(Verdict.COMMITTED);
+    assertThat(applyEntry(encodeAddition(0, -2, true))).isEqualTo(Verdict.COMMITTED);
+    assertThat(replayer.getCounterValue(createKey(1))).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10, 1000})
+  void matchesMapAndKeepsSnapshotsWhileWritesContinue(int keyCount) {
+    var random = new Random(keyCount);
+    var segment = new CounterSegment();
+    Map<Key, Long> expected = new HashMap<>();
+    var snapshots = new IdentityHashMap<CounterSegment.Snapshot, Map<Key, Long>>();
+    for (int step = 0; step < 50_000; step++) {
+      Key key = createKey(random.nextInt(keyCount));
+      long value = random.nextInt(10) < step / 5000 % 3 * 5 ? 0 : random.nextInt(1, 4);
+      assertThat(segment.getValue(key)).isEqualTo(expected.getOrDefault(key, 0L));
+      segment.setValue(key, value);
+      expected.compute(key, (_, _) -> value == 0 ? null : value);
+      if (random.nextInt(500) == 0) {
+        snapshots.put(segment.takeSnapshot(), Map.copyOf(expected));
+      }
+    }
+    expected.keySet().forEach(key -> segment.setValue(key, 0));
+
+    snapshots.forEach(
+        (snapshot, counters) -> assertThat(snapshot.collectCounters()).isEqualTo(counters));
+    assertThat(segment.getMemoryBytes()).isLessThan(200);
+  }
+
+  private byte[] encodeAddition(int index, long delta, boolean isMemoryFull) {
+    TransactionRecord record =
+        TestRecords.createCounterRecord(offset, new CounterUpdate(createKey(index), delta, 0));
+    return BatchEntry.encodeEntry(1, offset, new BatchStamp(0, 0, isMemoryFull), List.of(record));
+  }
+
+  /** Removes the time, which follows the header size, version, kind and payload size. */
+  private static byte[] convertToVersionOne(byte[] entry) {
+    int timeOffset = Integer.BYTES + EntryKind.PREFIX_BYTES + Integer.BYTES;
+    int timeEnd = timeOffset + Long.BYTES;
+    return Entries.wrap(new byte[entry.length - Long.BYTES])
+        .put(entry, 0, timeOffset)
+        .put(entry, timeEnd, entry.length - timeEnd)
+        .putInt(0, Entries.wrap(entry).getInt(0) - Long.BYTES)
+        .put(Integer.BYTES, (byte) 1)
+        .array();
+  }
+
+  private Verdict applyEntry(byte[] entry) {
+    replayer.applyBatch(++offset, entry, (_, _, _, _, _, _, _, _) -> {});
+    return replayer.collectOutcomes().getFirst().verdict();
+  }
+
+  private static Key createKey(int index) {
+    return Key.of("limit", "customer-" + index).toCounterKey();
+  }
+}

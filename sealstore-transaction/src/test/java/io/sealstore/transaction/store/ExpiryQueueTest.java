@@ -1,0 +1,86 @@
+package io.sealstore.transaction.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.Key;
+import io.sealstore.protocol.transaction.Mutation;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class ExpiryQueueTest {
+  private final RecordStore store =
+      new RecordStore(StoreSettings.ofTinySizes(/* maxUndoBytes= */ 4096));
+  private final Random random = new Random(1);
+  private final Map<Key, Long> expiryTimes = new HashMap<>();
+  private long position = 1;
+
+  @AfterEach
+  void closeStore() {
+    store.close();
+  }
+
+  @Test
+  void returnsExactlyTheLiveRecordsThatAreDue() {
+    for (long nowMillis = 1; nowMillis < 2000; nowMillis++) {
+      for (int count = 0; count < 10; count++) {
+        Key key = Key.of("hold", "p" + random.nextInt(30), "s".repeat(random.nextInt(30)));
+        if (random.nextInt(4) == 0) {
+          deleteRecord(key);
+        } else {
+          putRecord(
+              key, random.nextInt(4) == 0 ? Mutation.NO_EXPIRY : nowMillis + random.nextInt(200));
+        }
+      }
+      long limitMillis = nowMillis;
+      Map<Key, Long> expected = new HashMap<>(expiryTimes);
+      expected.values().removeIf(expiryMillis -> expiryMillis > limitMillis);
+      Map<Key, Long> due = store.takeExpiredRecords(nowMillis, Integer.MAX_VALUE);
+
+      assertThat(due).isEqualTo(expected);
+      assertThat(store.getExpiringRecordCount()).isEqualTo(expiryTimes.size());
+      due.keySet().stream().filter(_ -> random.nextBoolean()).forEach(this::deleteRecord);
+      due.forEach(store::requeueExpiry);
+    }
+  }
+
+  @Test
+  void needsNoMoreMemoryWhenRecordsAreRenewedBeforeTheyExpire() {
+    long[] usedBytes = new long[2];
+    for (int pass = 0; pass < 200; pass++) {
+      for (int index = 0; index < 1000; index++) {
+        putRecord(Key.of("session", "s" + index), 1_000_000 + position);
+      }
+      store.flushWrites();
+      usedBytes[Math.min(pass, 1)] = store.getUsedBytes();
+    }
+
+    assertThat(usedBytes[1] - usedBytes[0])
+        .as("growth beyond one element per record")
+        .isLessThan(1000 * 32);
+  }
+
+  private void putRecord(Key key, long expiryMillis) {
+    int keySize = key.getEncoded().length;
+    int valueSize = key.getSortKeySize() == 0 ? 8 : random.nextInt(24);
+    byte[] bytes = Arrays.copyOf(key.getEncoded(), keySize + valueSize);
+    store.applyMutation(
+        ++position,
+        bytes,
+        0,
+        key.getSortKeyOffset(),
+        key.getSortKeySize(),
+        keySize,
+        valueSize,
+        expiryMillis);
+    expiryTimes.compute(key, (_, _) -> expiryMillis == Mutation.NO_EXPIRY ? null : expiryMillis);
+  }
+
+  private void deleteRecord(Key key) {
+    store.applyMutation(++position, key, null);
+    expiryTimes.remove(key);
+  }
+}
