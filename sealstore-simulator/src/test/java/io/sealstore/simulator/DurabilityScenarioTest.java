@@ -62,7 +62,8 @@ class DurabilityScenarioTest {
       var client = new ScenarioClient(cluster);
       SimulatedNode replica = cluster.getReplicas(0).getFirst();
       for (int round = 0; round < 20; round++) {
-        cluster.waitForResult(startCommit(client, "acknowledged-" + round));
+        // The sizes make the acknowledged record end anywhere in a sector.
+        cluster.waitForResult(startCommit(client, "acknowledged".repeat(round)));
         // The power fails between the next group's write and its fsync.
         replica.getDirectory().crashBeforeOperation(2, replica::losePower);
         CompletableFuture<?> commit = startCommit(client, "torn-" + round);

@@ -9,7 +9,7 @@ import java.util.random.RandomGenerator;
 
 /** The contents of one file in the page cache and on the medium. Bytes past a size are zero. */
 final class SimulatedFile {
-  private static final double GARBAGE_RATE = 0.1;
+  private static final double GARBAGE_RATE = 0.3;
 
   private final BitSet dirtySectors = new BitSet();
   private byte[] cachedBytes = {};
