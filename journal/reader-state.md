@@ -20,7 +20,7 @@ cache lines (45 ns) if the misses of a batch overlap. So the design minimizes de
 ## The design
 
 - Records live in size-class slabs, with a 16-byte header, and are overwritten in place. An empty page can change its
-  class, so a change of value sizes does not strand memory. Pages are not returned to the operating system.
+  class, so a change of value sizes does not strand memory. See also [compaction](#compaction).
 - A record with a sort key holds a 6-byte reference to its partition's header instead of the table and partition key.
 - The old version moves to an undo log of 384 MiB. A reference into it needs no validity check: a snapshot at or
   above the horizon follows only references that are still valid. An insertion writes no undo entry.
@@ -226,6 +226,21 @@ page, so deleting would not end the refusal. One full replica is enough to refus
 its report expires after 5 s of silence, so a dead reader blocks nothing. The default, 70% of memory minus 2 GiB, is
 reasoned from the heap, the undo log and the socket buffers, and was not tested against the kernel's limit.
 
+## Compaction
+
+Values that changed size left 1,555 MiB held for 22 MiB of records: one surviving record keeps a whole page in its class,
+and neither the limit nor `status` counted it.
+
+- Records now have pages of their own, so every block of a page can be identified and moved: a record is referred to only
+  by one hash slot and one path of a tree. A sweep over the indexes could move tree nodes too, but costs a pass over all records for
+  each round. Partition headers cannot move at all, because every record of the partition refers to them. Neither changes with value sizes.
+- The compactor empties the sparsest page of the class with the most free blocks, while those exceed an eighth of the
+  records. Only the excess counts towards the limit. Counting all free blocks would keep a reader full after deletes that free
+  less than the compactor tolerates.
+- Records, indexes and the undo log share one pool of pages, and excess pages go back to the operating system.
+
+Up to one page per size class, about 130 MiB in all, stays partly empty and uncounted.
+
 ## A bug that the model test missed
 
 Random operations against sorted maps passed at once. A test that inserts 30,000 keys in descending order did not: a
@@ -234,6 +249,8 @@ few insertions until it overflowed its 8 bits. Only the tiny test nodes were aff
 split now balances the nodes including the new entry.
 
 ## Snapshots and table scans
+
+The byte bound of this section has since [become larger](old-snapshots.md).
 
 A snapshot is readable for 60 s, or until the undo log is full. At an estimated 310 bytes per commit that is 1.3 million
 commits, or 5 s at 250,000 commits/s on one shard. The time limit exists because scans step over tombstones, which

@@ -41,7 +41,10 @@ final class BenchIsolationCommand implements Callable<Integer> {
     String gatewayId = clientConfig.cluster().toTopology().getNodeIds(Role.GATEWAY).getFirst();
     IsolationBenchmark.Report report =
         IsolationBenchmark.runBenchmark(
-            clientConfig.withPreferredGateway(gatewayId), disturbance, scale, Duration.ofSeconds(durationSeconds));
+            clientConfig.withPreferredGateway(gatewayId),
+            disturbance,
+            scale,
+            Duration.ofSeconds(durationSeconds));
     output.printResult(report, report.formatText());
     return ExitCode.OK;
   }

@@ -51,7 +51,7 @@ public final class SealstoreCommand implements IVersionProvider {
           BulkCommands.Export.class,
           BenchCommand.class,
           BenchApiCommand.class,
- BenchIsolationCommand.class,
+          BenchIsolationCommand.class,
           CheckCommand.class,
           ChaosCommand.class,
           LogCommand.class,

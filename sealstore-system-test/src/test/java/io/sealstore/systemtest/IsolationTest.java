@@ -20,7 +20,8 @@ class IsolationTest {
     try (var cluster = ProcessCluster.startCluster(directory, 0)) {
       var config = ClientConfig.load(cluster.getClusterFile());
       for (Disturbance disturbance : Disturbance.values()) {
-        var report = IsolationBenchmark.runBenchmark(config, disturbance, SCALE, Duration.ofMillis(200));
+        var report =
+            IsolationBenchmark.runBenchmark(config, disturbance, SCALE, Duration.ofMillis(200));
 
         assertThat(report.disturbed().failureCount()).as(report.formatText()).isZero();
         assertThat(report.cause().failureCount()).as(report.formatText()).isZero();
@@ -36,9 +37,12 @@ class IsolationTest {
     long stepCount = 0;
     for (var node : cluster.fetchStatus().get("nodes")) {
       stepCount +=
-          HttpEndpoint.ofNode(cluster, node.get("id").asString()).getPath("/metrics").body().lines()
+          HttpEndpoint.ofNode(cluster, node.get("id").asString())
+              .getPath("/metrics")
+              .body()
+              .lines()
               .filter(line -> line.startsWith("sealstore_reader_read_steps "))
-              .mapToLong(line -> Long.parseLong(line.split(" ")[1]))
+              .mapToLong(line -> (long) Double.parseDouble(line.split(" ", 2)[1]))
               .sum();
     }
     return stepCount;

@@ -53,7 +53,8 @@ public enum Disturbance {
       case OLD_VERSIONS -> prepareOldVersions(data);
       case QUEUE_HEAD -> prepareQueueHead(data);
       case LARGE_VALUES -> _ -> commitRecords(data, 7, data.scaleCount(1_000_000));
-      case LARGE_COMMITS -> _ -> commitRecords(data, data.scaleCount(Limits.MAX_TRANSACTION_KEYS), 300);
+      case LARGE_COMMITS ->
+          _ -> commitRecords(data, data.scaleCount(Limits.MAX_TRANSACTION_KEYS), 300);
       case LARGE_SCANS -> prepareLargeScans(data);
       case LARGE_CONDITIONS -> prepareLargeConditions(data);
       case OLD_SCANS -> index -> commitOldScans(data, index);
@@ -73,7 +74,8 @@ public enum Disturbance {
         Stream.generate(() -> data.client.beginTransaction(LONG_TIMEOUT)).limit(1000).toList();
     transactions.forEach(transaction -> transaction.get(data.createKey(1)));
     for (int round = data.scaleCount(500); round > 0; round--) {
-      Stream.generate(() -> client.runTransaction(LONG_TIMEOUT, transaction -> addOne(transaction, counter)))
+      Stream.generate(() ->
+              client.runTransaction(LONG_TIMEOUT, transaction -> addOne(transaction, counter)))
           .limit(2000)
           .toList()
           .forEach(CompletableFuture::join);
@@ -94,14 +96,16 @@ public enum Disturbance {
   private static IntConsumer prepareQueueHead(DisturbanceData data) {
     int deleteCount = data.scaleCount(300_000);
     data.putRecords(deleteCount + 1, 20);
-    data.writeRecords(deleteCount, (transaction, number) -> transaction.delete(data.createKey(number)));
+    data.writeRecords(
+        deleteCount, (transaction, number) -> transaction.delete(data.createKey(number)));
     return _ -> scanRecords(data, data.createScan(0, Integer.MAX_VALUE).withLimit(1), 1);
   }
 
   private static IntConsumer prepareLargeScans(DisturbanceData data) {
     int recordCount = data.scaleCount(100_000);
     data.putRecords(recordCount, 40);
-    return _ -> scanRecords(data, data.createScan(0, recordCount).withLimit(recordCount), recordCount);
+    return _ ->
+        scanRecords(data, data.createScan(0, recordCount).withLimit(recordCount), recordCount);
   }
 
   private static IntConsumer prepareLargeConditions(DisturbanceData data) {
@@ -112,7 +116,9 @@ public enum Disturbance {
       transaction.put(key, new byte[Limits.MAX_VALUE_BYTES]);
       versions.put(key, transaction.commit().value());
     }
-    return _ -> data.client.commitConditionally(versions, writes -> writes.put(data.createKey(0), new byte[1]));
+    return _ ->
+        data.client.commitConditionally(
+            versions, writes -> writes.put(data.createKey(0), new byte[1]));
   }
 
   private static void commitOldScans(DisturbanceData data, int index) {
@@ -142,7 +148,8 @@ public enum Disturbance {
 
   private static void commitRecords(DisturbanceData data, int recordCount, int valueBytes) {
     data.client.runTransaction(transaction -> {
-      IntStream.range(0, recordCount).forEach(number -> transaction.put(data.createKey(number), new byte[valueBytes]));
+      IntStream.range(0, recordCount)
+          .forEach(number -> transaction.put(data.createKey(number), new byte[valueBytes]));
       return true;
     });
   }

@@ -49,7 +49,8 @@ final class DisturbanceData {
   }
 
   void putRecords(int count, int valueBytes) {
-    writeRecords(count, (transaction, number) -> transaction.put(createKey(number), new byte[valueBytes]));
+    writeRecords(
+        count, (transaction, number) -> transaction.put(createKey(number), new byte[valueBytes]));
   }
 
   static void checkResult(String name, long actual, long expected) {

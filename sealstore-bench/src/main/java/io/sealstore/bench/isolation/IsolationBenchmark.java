@@ -17,8 +17,11 @@ public final class IsolationBenchmark {
   private static final int BACKGROUND_RECORD_COUNT = 100_000;
   private static final int BACKGROUND_VALUE_BYTES = 100;
 
-  /** The unrelated transactions without and with the disturbance, and the disturbance's own calls. */
-  public record Report(Disturbance disturbance, Latencies alone, Latencies disturbed, Latencies cause) {
+  /**
+   * The unrelated transactions without and with the disturbance, and the disturbance's own calls.
+   */
+  public record Report(
+      Disturbance disturbance, Latencies alone, Latencies disturbed, Latencies cause) {
     public String formatText() {
       return "%s%n  unrelated, alone     %s%n  unrelated, disturbed %s%n  cause                %s"
           .formatted(disturbance, alone.formatText(), disturbed.formatText(), cause.formatText());
@@ -37,7 +40,8 @@ public final class IsolationBenchmark {
       runBackground(background, duration.dividedBy(2)); // Warms up this process.
       Latencies alone = runBackground(background, duration);
       var cause =
-          new FutureTask<>(() -> OpenLoop.runCalls(disturbance.callsPerSecond, duration, disturbingCall));
+          new FutureTask<>(
+              () -> OpenLoop.runCalls(disturbance.callsPerSecond, duration, disturbingCall));
       Thread.ofPlatform().daemon().start(cause);
       Latencies disturbed = runBackground(background, duration);
       return new Report(disturbance, alone, disturbed, cause.get());

@@ -9,6 +9,10 @@ public record Latencies(
     return String.format(
         Locale.ROOT,
         "%6d calls %5d failed  p50 %7.1f  p99 %7.1f  max %7.1f ms",
-        callCount, failureCount, p50Millis, p99Millis, maxMillis);
+        callCount,
+        failureCount,
+        p50Millis,
+        p99Millis,
+        maxMillis);
   }
 }

@@ -20,7 +20,9 @@ import org.HdrHistogram.Histogram;
 final class OpenLoop {
   private OpenLoop() {}
 
-  /** Passes the index of each call to {@code call}. A failure of the store counts, any other throws. */
+  /**
+   * Passes the index of each call to {@code call}. A failure of the store counts, any other throws.
+   */
   static Latencies runCalls(double callsPerSecond, Duration duration, IntConsumer call)
       throws InterruptedException, ExecutionException {
     Histogram histogram = new ConcurrentHistogram(3);

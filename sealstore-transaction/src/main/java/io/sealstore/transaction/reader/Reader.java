@@ -1,7 +1,5 @@
 package io.sealstore.transaction.reader;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.client.EntryFetcher;
 import io.sealstore.log.client.LogTailer;
@@ -27,13 +25,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class Reader {
   private static final Logger LOG = LoggerFactory.getLogger(Reader.class);
-  private static final long RETENTION_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
   private final NodeContext context;
   private final Environment environment;
   private final ReaderSettings settings;
   private final Shard shard;
-  private final SnapshotRetention retention;
+
   private final LagMonitor lagMonitor;
   private final ReadService reads;
   private final InspectionService inspections;
@@ -53,7 +50,7 @@ public final class Reader {
     this.shard = Shard.of(context);
     context.health().readerBuckets = shard.buckets();
     this.state = createEmptyState();
-    this.retention = new SnapshotRetention(settings.snapshotRetentionNanos());
+    var retention = new SnapshotRetention(settings.snapshotRetentionNanos());
     this.lagMonitor = new LagMonitor(environment);
     var executor =
         new ReadExecutor(environment.getMetrics(), shard, settings.maxReplyBytes(), retention);
@@ -82,7 +79,7 @@ public final class Reader {
             auditor,
             listener);
     environment.addMessageHandler(PollReader.class, (gateway, _) -> gateway.send(createProgress()));
-    environment.scheduleRepeatedly(RETENTION_INTERVAL_NANOS, this::discardOldSnapshots);
+    new MemoryReclaimer(environment, settings, retention, () -> state, () -> isServing);
     environment.addShutdownHandler(() -> state.close());
     registerGauges(environment.getMetrics());
     checkpoints.startRestore(Layout.FIRST_OFFSET, state.getReplayer(), state.getStore());
@@ -145,12 +142,6 @@ public final class Reader {
     }
   }
 
-  private void discardOldSnapshots() {
-    long snapshot =
-        retention.updateLowestSnapshot(environment.getNanoTime(), state.getAppliedSnapshot());
-    state.getStore().discardSnapshotsBelow(snapshot);
-  }
-
   private void registerGauges(Metrics metrics) {
     metrics.setGauge(
         "reader_applied_offset", "Last applied offset", () -> state.getAppliedOffset());
@@ -175,7 +166,7 @@ public final class Reader {
         () -> state.getStore().getMemoryBytes());
     metrics.setGauge(
         "reader_used_bytes",
-        "Size of the records, tombstones and indexes",
+        "Size of the records, tombstones and indexes, and of free blocks that await compaction",
         () -> state.getStore().getUsedBytes());
     metrics.setGauge(
         "reader_memory_limit_bytes",

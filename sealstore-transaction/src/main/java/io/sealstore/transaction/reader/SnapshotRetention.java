@@ -25,8 +25,8 @@ final class SnapshotRetention {
     lowestRenewedSnapshot = Math.min(lowestRenewedSnapshot, snapshot);
   }
 
-  /** Records the current snapshot and returns the lowest one to retain, which is not above it. */
-  long updateLowestSnapshot(long nowNanos, long currentSnapshot) {
+  /** Records the current snapshot. */
+  void addSample(long nowNanos, long currentSnapshot) {
     long snapshot = Math.min(currentSnapshot, lowestRenewedSnapshot);
     lowestRenewedSnapshot = Long.MAX_VALUE;
     while (!samples.isEmpty() && samples.getLast().snapshot() >= snapshot) {
@@ -36,6 +36,15 @@ final class SnapshotRetention {
     while (nowNanos - samples.getFirst().timeNanos() > retentionNanos) {
       samples.removeFirst();
     }
-    return samples.getFirst().snapshot();
+  }
+
+  /** Returns the lowest snapshot of the {@code ageNanos} up to the last sample. */
+  long findLowestSnapshot(long ageNanos) {
+    long startNanos = samples.getLast().timeNanos() - ageNanos;
+    return samples.stream()
+        .filter(sample -> sample.timeNanos() - startNanos >= 0)
+        .findFirst()
+        .orElseThrow()
+        .snapshot();
   }
 }

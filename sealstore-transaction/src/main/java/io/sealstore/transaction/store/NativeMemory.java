@@ -25,6 +25,8 @@ final class NativeMemory {
   static final int ADDRESS_BITS = 48;
   static final int HUGE_PAGE_BYTES = 2 << 20;
 
+  private static final int MAX_KERNEL_PAGE_BYTES = 64 << 10;
+  private static final int MADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;
   private static final int MADV_POPULATE_WRITE = 23;
   private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
@@ -65,7 +67,16 @@ final class NativeMemory {
   static void populatePages(long address, long sizeBytes) {
     // Each call blocks the process's other changes to its mappings.
     for (long offset = 0; offset < sizeBytes; offset += HUGE_PAGE_BYTES) {
-      adviseKernel(address + offset, HUGE_PAGE_BYTES, MADV_POPULATE_WRITE);
+      adviseKernel(
+          address + offset, Math.min(HUGE_PAGE_BYTES, sizeBytes - offset), MADV_POPULATE_WRITE);
+    }
+  }
+
+  /** Lets the kernel reclaim a range that is aligned to its size. Its content becomes undefined. */
+  static void releasePages(long address, long sizeBytes) {
+    // The kernel would round a smaller size up, and discard the bytes that follow.
+    if (sizeBytes >= MAX_KERNEL_PAGE_BYTES) {
+      adviseKernel(address, sizeBytes, MADV_DONTNEED);
     }
   }
 
@@ -146,7 +157,7 @@ final class NativeMemory {
     }
   }
 
-  /** Advice affects only speed, so the result is ignored. */
+  /** Advice affects only speed and memory use, so the result is ignored. */
   private static void adviseKernel(long address, long sizeBytes, int advice) {
     try {
       if (IS_LINUX) {

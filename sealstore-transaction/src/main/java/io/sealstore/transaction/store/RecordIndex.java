@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class RecordIndex {
   private static final long HEADER_VERSION = -1;
 
+  private final SlabAllocator recordAllocator;
   private final SlabAllocator allocator;
   private final HashIndex partitionIndex;
   private final HashIndex keyIndex;
@@ -38,7 +39,9 @@ final class RecordIndex {
    */
   private final LongList prefetchedBlocks = new LongList();
 
-  RecordIndex(SlabAllocator allocator, StoreSettings settings) {
+  /** {@code allocator} is for all blocks but the records, which alone can be moved. */
+  RecordIndex(SlabAllocator recordAllocator, SlabAllocator allocator, StoreSettings settings) {
+    this.recordAllocator = recordAllocator;
     this.allocator = allocator;
     this.partitionIndex = new HashIndex(allocator, settings.hashTableBits());
     this.keyIndex = new HashIndex(allocator, settings.hashTableBits());
@@ -302,6 +305,7 @@ final class RecordIndex {
 
   private void freeBlock(long block) {
     prefetchedBlocks.size = 0;
-    allocator.freeBlock(block, Records.getSizeBytes(block));
+    (isPartitionHeader(block) ? allocator : recordAllocator)
+        .freeBlock(block, Records.getSizeBytes(block));
   }
 }

@@ -26,13 +26,12 @@ public final class RecordStore implements MutationSink, AutoCloseable {
   /** What a row counts towards a reply's size beyond its key and value. */
   public static final int ROW_OVERHEAD_BYTES = 32;
 
-  /** Bounds the pause of one {@link #discardSnapshotsBelow}. */
-  private static final int MAX_DISCARDED_SEGMENT_COUNT = 16;
-
   private static final long LATEST_SNAPSHOT = Long.MAX_VALUE;
 
-  private final SlabAllocator allocator;
-  private final SlabAllocator undoAllocator;
+  private final PagePool pool;
+  private final SlabAllocator recordAllocator;
+  private final SlabAllocator indexAllocator;
+  private final Compactor compactor;
   private final RecordIndex index;
   private final UndoLog undoLog;
   private final RecordTotals totals = new RecordTotals();
@@ -45,12 +44,14 @@ public final class RecordStore implements MutationSink, AutoCloseable {
   private boolean isClosed;
 
   public RecordStore(StoreSettings settings) {
-    allocator = new SlabAllocator(settings);
-    undoAllocator = new SlabAllocator(settings);
-    index = new RecordIndex(allocator, settings);
-    undoLog = new UndoLog(undoAllocator, index, readCost, settings.maxUndoBytes());
-    expiries = new ExpiryQueue(allocator, index);
-    writer = new RecordWriter(allocator, index, undoLog, totals, expiries);
+    pool = new PagePool(settings);
+    recordAllocator = new SlabAllocator(pool);
+    indexAllocator = new SlabAllocator(pool);
+    index = new RecordIndex(recordAllocator, indexAllocator, settings);
+    compactor = new Compactor(recordAllocator, index);
+    undoLog = new UndoLog(new SlabAllocator(pool), index, readCost, settings.maxUndoBytes());
+    expiries = new ExpiryQueue(indexAllocator, index);
+    writer = new RecordWriter(recordAllocator, index, undoLog, totals, expiries);
   }
 
   /** Returns what one record adds to {@link #getDigest}. */
@@ -129,10 +130,26 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     return undoLog.getHorizon();
   }
 
-  /** Raises the horizon. Each call frees a bounded part of the versions that are below it. */
+  /** Raises the horizon. {@link #reclaimMemory} frees the versions that are below it. */
   public void discardSnapshotsBelow(long snapshot) {
     flushWrites();
-    undoLog.raiseHorizon(snapshot, MAX_DISCARDED_SEGMENT_COUNT);
+    undoLog.raiseHorizon(snapshot);
+  }
+
+  /** Bounds the overwritten versions further than {@link StoreSettings#maxUndoBytes} does. */
+  public void setUndoLimit(long limitBytes) {
+    undoLog.setSizeLimit(limitBytes);
+  }
+
+  /**
+   * Does a bounded part of each of: freeing versions and tombstones below the horizon, compacting
+   * records, and giving free pages back. Returns whether work remains.
+   */
+  public boolean reclaimMemory() {
+    flushWrites();
+    boolean hasSegments = undoLog.discardSegments();
+    boolean hasSparsePages = compactor.compactPages();
+    return pool.releasePage() || hasSegments || hasSparsePages;
   }
 
   /** Loads the records of {@code keys} into the CPU cache. Best with 16 to 256 keys. */
@@ -289,22 +306,23 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     return undoLog.getSizeBytes();
   }
 
-  /** Returns the size of the records, tombstones and indexes. Purging tombstones lowers it. */
+  /** Returns the size of the records, tombstones and indexes, and of what awaits compaction. */
   public long getUsedBytes() {
-    return allocator.getAllocatedBytes();
+    return recordAllocator.getAllocatedBytes()
+        + indexAllocator.getAllocatedBytes()
+        + compactor.getExcessBytes();
   }
 
   /** Returns the native memory in use, including indexes, undo log and free blocks. */
   public long getMemoryBytes() {
-    return allocator.getMemoryBytes() + undoAllocator.getMemoryBytes();
+    return pool.getMemoryBytes();
   }
 
   /** Frees the native memory. Later reads and writes throw. */
   @Override
   public void close() {
     isClosed = true;
-    allocator.close();
-    undoAllocator.close();
+    pool.close();
   }
 
   RecordIndex getIndex() {

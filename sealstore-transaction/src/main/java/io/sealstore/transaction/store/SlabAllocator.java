@@ -6,24 +6,29 @@ import static io.sealstore.transaction.store.NativeMemory.getLong;
 import static io.sealstore.transaction.store.NativeMemory.setInt;
 import static io.sealstore.transaction.store.NativeMemory.setLong;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.function.Consumer;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 
 /**
  * Allocates 8-byte aligned blocks without a per-block header. A page holds blocks of one size class
- * and returns to a common pool when it is empty, so memory moves between classes as value sizes
- * change. Blocks above an eighth of a page come from the C library.
+ * and returns to the {@link PagePool} when it is empty, so memory moves between classes as value
+ * sizes change. Blocks above an eighth of a page come from the C library.
+ *
+ * <p>To empty a sparse page, the owner of the blocks moves those that {@link #findBlockToMove}
+ * returns. The second word of such a block must not be 0, which marks a free one.
  */
-final class SlabAllocator implements AutoCloseable {
+final class SlabAllocator {
   /** This many bytes after any block are mapped, so a prefetch may read them. */
   static final int READABLE_BYTES = 128;
 
   /** Classes are 8 bytes apart up to this size, and 8 per power of two above it. */
   private static final int LINEAR_BYTES = 512;
 
-  private static final int MAX_CHUNK_BYTES = 32 << 20;
-  private static final int LARGE_BLOCK_ALIGNMENT = 16;
+  private static final int MIN_BLOCK_BYTES = 16;
+
+  /** The pages among which the sparsest is evacuated. */
+  private static final int CANDIDATE_PAGE_COUNT = 256;
 
   // The fields of a page header.
   private static final int NEXT_PAGE = 0;
@@ -33,51 +38,59 @@ final class SlabAllocator implements AutoCloseable {
   private static final int UNUSED_OFFSET = 28;
   private static final int PAGE_HEADER_BYTES = 64;
 
+  private static final class SizeClass {
+    int blockBytes;
+    int blocksPerPage;
+
+    /** The head of the doubly linked list of pages that have a free block. */
+    long openPage;
+
+    /** The blocks that this class's pages could still hold. */
+    long freeCount;
+
+    /** Returns the size of the free blocks that would make up whole pages. */
+    long getReclaimableBytes() {
+      return freeCount == 0 ? 0 : (freeCount - freeCount % blocksPerPage) * blockBytes;
+    }
+  }
+
+  private final PagePool pool;
   private final int pageBytes;
-  private final Consumer<Runnable> populator;
   private final int maxSlabBlockBytes;
-  private final Set<Long> nativeAllocations = new HashSet<>();
-
-  /** Per size class, the head of the doubly linked list of pages that have a free block. */
-  private final long[] openPages;
-
-  private long freePage;
-  private long chunkCursor;
-  private long chunkEnd;
-  private long populatedChunk;
-  private long totalPageBytes;
-  private long largeBlockBytes;
+  private final SizeClass[] sizeClasses;
   private long allocatedBytes;
 
-  /**
-   * Huge pages make random access faster, but the first access to one can pause for milliseconds in
-   * a virtual machine, so a large store has its next chunk populated (journal/reader-state.md).
-   */
-  SlabAllocator(StoreSettings settings) {
-    this.pageBytes = settings.pageBytes();
-    this.populator = settings.populator();
+  /** The page that is being emptied, or {@code NULL}. It is in no list, so it gets no new block. */
+  private long evacuatedPage;
+
+  private int evacuatedBlockBytes;
+  private int evacuatedOffset;
+
+  SlabAllocator(PagePool pool) {
+    this.pool = pool;
+    this.pageBytes = pool.pageBytes;
     this.maxSlabBlockBytes = pageBytes / 8;
-    this.openPages = new long[getSizeClass(maxSlabBlockBytes) + 1];
+    this.sizeClasses = new SizeClass[getClassIndex(maxSlabBlockBytes) + 1];
+    Arrays.setAll(sizeClasses, _ -> new SizeClass());
   }
 
   /** Returns the size of the block that a request for {@code sizeBytes} gets. */
   static int roundUpSize(int sizeBytes) {
     int step = sizeBytes <= LINEAR_BYTES ? Long.BYTES : Integer.highestOneBit(sizeBytes - 1) / 8;
-    return (sizeBytes + step - 1) & -step;
+    return Math.max(MIN_BLOCK_BYTES, (sizeBytes + step - 1) & -step);
   }
 
   long allocateBlock(int sizeBytes) {
     int blockBytes = roundUpSize(sizeBytes);
     allocatedBytes += blockBytes;
     if (blockBytes > maxSlabBlockBytes) {
-      largeBlockBytes += blockBytes;
-      return allocateNative((long) blockBytes + READABLE_BYTES, LARGE_BLOCK_ALIGNMENT);
+      return pool.allocateLargeBlock((long) blockBytes + READABLE_BYTES);
     }
-    int sizeClass = getSizeClass(blockBytes);
-    if (openPages[sizeClass] == NULL) {
-      linkPage(takeEmptyPage(), sizeClass);
+    SizeClass sizeClass = sizeClasses[getClassIndex(blockBytes)];
+    if (sizeClass.openPage == NULL) {
+      addPage(sizeClass, blockBytes);
     }
-    long page = openPages[sizeClass];
+    long page = sizeClass.openPage;
     long block = getLong(page + FREE_BLOCK);
     if (block == NULL) {
       int offset = getInt(page + UNUSED_OFFSET);
@@ -86,8 +99,10 @@ final class SlabAllocator implements AutoCloseable {
     } else {
       setLong(page + FREE_BLOCK, getLong(block));
     }
-    setInt(page + LIVE_COUNT, getInt(page + LIVE_COUNT) + 1);
-    if (isFull(page, blockBytes)) {
+    sizeClass.freeCount--;
+    int liveCount = getInt(page + LIVE_COUNT) + 1;
+    setInt(page + LIVE_COUNT, liveCount);
+    if (liveCount == sizeClass.blocksPerPage) {
       unlinkPage(page, sizeClass);
     }
     return block;
@@ -98,25 +113,28 @@ final class SlabAllocator implements AutoCloseable {
     int blockBytes = roundUpSize(sizeBytes);
     allocatedBytes -= blockBytes;
     if (blockBytes > maxSlabBlockBytes) {
-      if (!nativeAllocations.remove(block)) {
-        throw new IllegalStateException("block=" + block + " is not allocated");
-      }
-      largeBlockBytes -= blockBytes;
-      NativeMemory.freeMemory(block);
+      pool.freeLargeBlock(block, (long) blockBytes + READABLE_BYTES);
       return;
     }
+    SizeClass sizeClass = sizeClasses[getClassIndex(blockBytes)];
     long page = block & -pageBytes;
-    if (isFull(page, blockBytes)) {
-      linkPage(page, getSizeClass(blockBytes));
+    int liveCount = getInt(page + LIVE_COUNT);
+    if (liveCount == sizeClass.blocksPerPage) {
+      linkPage(page, sizeClass);
     }
     setLong(block, getLong(page + FREE_BLOCK));
+    setLong(block + Long.BYTES, 0);
     setLong(page + FREE_BLOCK, block);
-    int liveCount = getInt(page + LIVE_COUNT) - 1;
-    setInt(page + LIVE_COUNT, liveCount);
-    if (liveCount == 0) {
-      unlinkPage(page, getSizeClass(blockBytes));
-      setLong(page + NEXT_PAGE, freePage);
-      freePage = page;
+    setInt(page + LIVE_COUNT, liveCount - 1);
+    sizeClass.freeCount++;
+    if (liveCount == 1) {
+      if (page == evacuatedPage) {
+        evacuatedPage = NULL;
+      } else {
+        unlinkPage(page, sizeClass);
+      }
+      sizeClass.freeCount -= sizeClass.blocksPerPage;
+      pool.returnPage(page);
     }
   }
 
@@ -130,18 +148,51 @@ final class SlabAllocator implements AutoCloseable {
     return allocatedBytes;
   }
 
-  /** Returns the size of the large blocks and of all pages that have ever been used. */
-  long getMemoryBytes() {
-    return totalPageBytes + largeBlockBytes;
+  /** Returns what moving blocks could give back to the pool. */
+  long computeReclaimableBytes() {
+    long sizeBytes = 0;
+    for (SizeClass sizeClass : sizeClasses) {
+      sizeBytes += sizeClass.getReclaimableBytes();
+    }
+    return sizeBytes;
   }
 
-  @Override
-  public void close() {
-    nativeAllocations.forEach(NativeMemory::freeMemory);
-    nativeAllocations.clear();
+  /**
+   * Selects a sparse page whose blocks fit into the other pages of its class. Some bytes must be
+   * reclaimable, and the last evacuation must have ended.
+   */
+  void startEvacuation() {
+    SizeClass sizeClass =
+        Collections.max(
+            Arrays.asList(sizeClasses), Comparator.comparingLong(SizeClass::getReclaimableBytes));
+    if (evacuatedPage != NULL || sizeClass.getReclaimableBytes() == 0) {
+      throw new IllegalStateException("no page can be evacuated; evacuatedPage=" + evacuatedPage);
+    }
+    evacuatedPage = sizeClass.openPage;
+    long page = evacuatedPage;
+    for (int count = 0; count < CANDIDATE_PAGE_COUNT && page != NULL; count++) {
+      if (getInt(page + LIVE_COUNT) < getInt(evacuatedPage + LIVE_COUNT)) {
+        evacuatedPage = page;
+      }
+      page = getLong(page + NEXT_PAGE);
+    }
+    unlinkPage(evacuatedPage, sizeClass);
+    evacuatedBlockBytes = sizeClass.blockBytes;
+    evacuatedOffset = PAGE_HEADER_BYTES;
   }
 
-  private static int getSizeClass(int blockBytes) {
+  /** Returns the first block that remains in the evacuated page, or {@code NULL} if none does. */
+  long findBlockToMove() {
+    if (evacuatedPage == NULL) {
+      return NULL;
+    }
+    while (getLong(evacuatedPage + evacuatedOffset + Long.BYTES) == 0) {
+      evacuatedOffset += evacuatedBlockBytes;
+    }
+    return evacuatedPage + evacuatedOffset;
+  }
+
+  private static int getClassIndex(int blockBytes) {
     if (blockBytes <= LINEAR_BYTES) {
       return blockBytes / Long.BYTES;
     }
@@ -152,66 +203,35 @@ final class SlabAllocator implements AutoCloseable {
         + (blockBytes - powerOfTwo) * 8 / powerOfTwo;
   }
 
-  private boolean isFull(long page, int blockBytes) {
-    return getLong(page + FREE_BLOCK) == NULL
-        && getInt(page + UNUSED_OFFSET) + blockBytes > pageBytes - READABLE_BYTES;
-  }
-
-  private long takeEmptyPage() {
-    long page = freePage;
-    if (page == NULL) {
-      page = takePageFromChunk();
-    } else {
-      freePage = getLong(page + NEXT_PAGE);
-    }
+  private void addPage(SizeClass sizeClass, int blockBytes) {
+    long page = pool.takePage();
     setLong(page + FREE_BLOCK, NULL);
     setInt(page + LIVE_COUNT, 0);
     setInt(page + UNUSED_OFFSET, PAGE_HEADER_BYTES);
-    return page;
+    sizeClass.blockBytes = blockBytes;
+    sizeClass.blocksPerPage = (pageBytes - PAGE_HEADER_BYTES - READABLE_BYTES) / blockBytes;
+    sizeClass.freeCount += sizeClass.blocksPerPage;
+    linkPage(page, sizeClass);
   }
 
-  /** Chunks double in size, so a small store stays small. */
-  private long takePageFromChunk() {
-    if (chunkCursor == chunkEnd) {
-      long chunkBytes = Math.clamp(totalPageBytes, pageBytes, MAX_CHUNK_BYTES);
-      long alignment = Math.min(chunkBytes, NativeMemory.HUGE_PAGE_BYTES);
-      chunkCursor = populatedChunk != NULL ? populatedChunk : allocateNative(chunkBytes, alignment);
-      chunkEnd = chunkCursor + chunkBytes;
-      if (chunkBytes == MAX_CHUNK_BYTES) {
-        long nextChunk = allocateNative(chunkBytes, alignment);
-        populator.accept(() -> NativeMemory.populatePages(nextChunk, chunkBytes));
-        populatedChunk = nextChunk;
-      }
-    }
-    totalPageBytes += pageBytes;
-    chunkCursor += pageBytes;
-    return chunkCursor - pageBytes;
-  }
-
-  private long allocateNative(long sizeBytes, long alignment) {
-    long address = NativeMemory.allocateMemory(sizeBytes, alignment);
-    nativeAllocations.add(address);
-    return address;
-  }
-
-  private void linkPage(long page, int sizeClass) {
-    long next = openPages[sizeClass];
+  private static void linkPage(long page, SizeClass sizeClass) {
+    long next = sizeClass.openPage;
     setLong(page + NEXT_PAGE, next);
     setLong(page + PREVIOUS_PAGE, NULL);
     if (next != NULL) {
       setLong(next + PREVIOUS_PAGE, page);
     }
-    openPages[sizeClass] = page;
+    sizeClass.openPage = page;
   }
 
-  private void unlinkPage(long page, int sizeClass) {
+  private static void unlinkPage(long page, SizeClass sizeClass) {
     long next = getLong(page + NEXT_PAGE);
     long previous = getLong(page + PREVIOUS_PAGE);
     if (next != NULL) {
       setLong(next + PREVIOUS_PAGE, previous);
     }
     if (previous == NULL) {
-      openPages[sizeClass] = next;
+      sizeClass.openPage = next;
     } else {
       setLong(previous + NEXT_PAGE, next);
     }

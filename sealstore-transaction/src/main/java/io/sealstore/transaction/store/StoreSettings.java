@@ -8,7 +8,7 @@ import java.util.function.Consumer;
  * @param pageBytes the size of an allocator page: a power of two from 4 KiB to 2 MiB
  * @param hashTableBits the base-2 logarithm of the number of tables in a hash index, at least 1
  * @param treeNodeBytes the size of a node of an ordered index: a power of two, at least 64
- * @param maxUndoBytes the bound on the memory of overwritten versions, and so on a snapshot's age
+ * @param maxUndoBytes the bound on the memory of overwritten versions, below 8 GiB
  * @param populator may run tasks on another thread, or drop them. They only map memory in advance
  */
 public record StoreSettings(
@@ -17,7 +17,7 @@ public record StoreSettings(
     int treeNodeBytes,
     long maxUndoBytes,
     Consumer<Runnable> populator) {
-  public static final StoreSettings DEFAULT = new StoreSettings(1 << 20, 12, 512, 384L << 20);
+  public static final StoreSettings DEFAULT = new StoreSettings(1 << 20, 12, 512, 4L << 30);
 
   public StoreSettings(int pageBytes, int hashTableBits, int treeNodeBytes, long maxUndoBytes) {
     this(pageBytes, hashTableBits, treeNodeBytes, maxUndoBytes, _ -> {});

@@ -36,6 +36,8 @@ final class UndoLog {
 
   private static final int ALIGNMENT_BITS = 3;
   private static final int BITS_PER_HEIGHT = 4;
+  private static final int SEGMENT_STEP_COUNT = 64;
+  private static final int PURGE_STEP_COUNT = 16;
 
   // The offsets of the fields of a jump in a version.
   private static final int JUMP_POSITION = Records.HEADER_BYTES;
@@ -46,7 +48,7 @@ final class UndoLog {
   private final SlabAllocator allocator;
   private final RecordIndex index;
   private final ReadCost cost;
-  private final long maxBytes;
+  private final long capacityBytes;
   private final int segmentBytes;
   private final int offsetBits;
   private final Segment[] segments;
@@ -58,6 +60,11 @@ final class UndoLog {
   private int oldestIndex;
   private int newestIndex;
   private int segmentCount;
+  private long limitBytes;
+
+  /** The limit, or the size while that is higher. */
+  private long maxBytes;
+
   private long sizeBytes;
   private long horizon;
 
@@ -65,6 +72,8 @@ final class UndoLog {
     this.cost = cost;
     this.allocator = allocator;
     this.index = index;
+    this.capacityBytes = maxBytes;
+    this.limitBytes = maxBytes;
     this.maxBytes = maxBytes;
     // Fifteen of these fill a page; its header would displace one of eight larger ones.
     this.segmentBytes = allocator.getMaxSlabBlockBytes() / 2;
@@ -81,6 +90,12 @@ final class UndoLog {
   /** Returns the lowest readable snapshot. */
   long getHorizon() {
     return horizon;
+  }
+
+  /** A size above {@code limitBytes} no longer grows, and {@link #discardSegments} lowers it. */
+  void setSizeLimit(long limitBytes) {
+    this.limitBytes = Math.min(limitBytes, capacityBytes);
+    maxBytes = Math.max(this.limitBytes, sizeBytes);
   }
 
   long getSizeBytes() {
@@ -157,16 +172,26 @@ final class UndoLog {
     }
   }
 
-  /** Raises the horizon, and discards up to {@code maxSegmentCount} segments at or below it. */
-  void raiseHorizon(long snapshot, int maxSegmentCount) {
+  void raiseHorizon(long snapshot) {
     horizon = Math.max(horizon, snapshot);
-    for (int count = 0;
-        count < maxSegmentCount
-            && segmentCount > 0
-            && segments[oldestIndex].lastPosition <= horizon;
-        count++) {
+  }
+
+  /**
+   * Discards segments below the horizon or above the limit, for about as long as a page of a read
+   * takes. Returns whether more remain.
+   */
+  boolean discardSegments() {
+    int stepCount = 0;
+    while (segmentCount > 0
+        && (segments[oldestIndex].lastPosition <= horizon || sizeBytes > limitBytes)) {
+      if (stepCount >= ReadCost.PAGE_STEP_COUNT) {
+        return true;
+      }
       discardOldestSegment();
+      maxBytes = Math.max(limitBytes, sizeBytes);
+      stepCount += SEGMENT_STEP_COUNT + purgedLocators.size * PURGE_STEP_COUNT;
     }
+    return false;
   }
 
   private long getAddress(int reference) {

@@ -62,6 +62,9 @@ class RecordStoreModelTest {
       if (random.nextInt(50) == 0) {
         store.discardSnapshotsBelow(random.nextLong(position + 1));
       }
+      if (random.nextInt(5) == 0) {
+        store.reclaimMemory();
+      }
       long snapshot = random.nextLong(store.getHorizon(), position + 1);
       for (int count = 0; count < 10; count++) {
         Key key = createKey();

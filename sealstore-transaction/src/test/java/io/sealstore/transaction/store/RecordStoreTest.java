@@ -110,13 +110,58 @@ class RecordStoreTest {
       for (int number : numbers) {
         applyWrite(store, createKey(partition, number), null, 2L * round + 1);
       }
-      do {
-        store.discardSnapshotsBelow(2L * round + 1);
-      } while (store.getUndoBytes() > 0);
+      store.discardSnapshotsBelow(2L * round + 1);
+      reclaimAllMemory();
       firstRoundBytes = round == 1 ? store.getMemoryBytes() : firstRoundBytes;
     }
     assertThat(store.getMemoryBytes()).isLessThan(firstRoundBytes * 11 / 10);
     assertThat(store.getDigest()).isZero();
+  }
+
+  @Test
+  void countsAndCompactsThePagesThatChangingSizesLeaveSparse() {
+    int recordCount = 4000;
+    int roundCount = 40;
+    for (int round = 1; round <= roundCount; round++) {
+      for (int number = 0; number < recordCount; number++) {
+        applyWrite(store, createKey(KEY, number), new byte[8 * round], round);
+        if (number % 8 == round % 8 && number / 8 % 5 == 0) {
+          applyWrite(store, Key.of("t", round + "-" + number), new byte[8 * round], round);
+        }
+      }
+    }
+    long digest = store.getDigest();
+    long usedBytes = store.getUsedBytes();
+    store.discardSnapshotsBelow(roundCount);
+
+    store.reclaimMemory();
+    assertThat(store.getUsedBytes()).isGreaterThan(3 * usedBytes);
+    reclaimAllMemory();
+
+    assertThat(store.getUsedBytes()).isEqualTo(usedBytes);
+    assertThat(store.getMemoryBytes()).isLessThan(usedBytes * 3 / 2);
+    VerifyingCursor cursor = store.openVerifyingCursor(BucketRange.ALL);
+    assertThat(cursor.visitRecords(Integer.MAX_VALUE, (_, _, _, _, _, _) -> true)).isFalse();
+    assertThat(cursor.matchesDigest()).isTrue();
+    assertThat(store.getDigest()).isEqualTo(digest);
+  }
+
+  @Test
+  void lowersTheUndoLogToANewLimitInStepsAndNotWithinAWrite() {
+    for (int position = 1; position <= 10_000; position++) {
+      applyWrite(store, KEY, new byte[200], position);
+    }
+    store.flushWrites();
+    long undoBytes = store.getUndoBytes();
+
+    store.setUndoLimit(10_000);
+    applyWrite(store, KEY, new byte[200], 10_001);
+    store.flushWrites();
+    assertThat(store.getUndoBytes()).isEqualTo(undoBytes);
+    reclaimAllMemory();
+
+    assertThat(store.getUndoBytes()).isBetween(9000L, 10_000L);
+    assertThat(store.getValue(KEY, 9990).version()).isEqualTo(9990);
   }
 
   /** 20,000 keys in 20 hash bits give about 190 pairs that only a key comparison separates. */
@@ -130,9 +175,8 @@ class RecordStoreTest {
     for (int index = 0; index < keys.size(); index += 2) {
       applyWrite(store, keys.get(index), null, 30_000);
     }
-    do {
-      store.discardSnapshotsBelow(30_000);
-    } while (store.getUndoBytes() > 0);
+    store.discardSnapshotsBelow(30_000);
+    reclaimAllMemory();
     List<Long> versions = new ArrayList<>();
     RecordCursor cursor = store.openCursor(BucketRange.ALL);
     for (boolean hasMore = true; hasMore; ) {
@@ -185,6 +229,12 @@ class RecordStoreTest {
     assertThat(store.getValue(KEY, 6).version()).isEqualTo(5);
     store.close();
     assertThatThrownBy(() -> store.getValue(KEY, 6)).hasMessageContaining("closed");
+  }
+
+  private void reclaimAllMemory() {
+    for (int stepCount = 0; store.reclaimMemory(); stepCount++) {
+      assertThat(stepCount).isLessThan(100_000);
+    }
   }
 
   private static long computeDigest(Key key, int value, long version) {

@@ -1,0 +1,69 @@
+package io.sealstore.transaction.reader;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.sealstore.log.OnDemandTimer;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.transaction.store.RecordStore;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Decides which snapshots a reader keeps, and frees the rest in short steps. Old versions always
+ * have a base size, within which a snapshot lasts for the whole retention time. For a little over
+ * half of that time they may also take whatever the records leave of the memory limit.
+ */
+final class MemoryReclaimer {
+  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(50);
+
+  /** Between two steps of about a millisecond. */
+  private static final long STEP_DELAY_NANOS = MILLISECONDS.toNanos(1);
+
+  private static final long MAX_BASE_UNDO_BYTES = 384 << 20;
+  private static final double MIN_RETENTION_SHARE = 0.55;
+
+  private final Environment environment;
+  private final ReaderSettings settings;
+  private final SnapshotRetention retention;
+  private final Supplier<ShardState> currentState;
+  private final BooleanSupplier isServing;
+  private final OnDemandTimer stepTimer;
+
+  MemoryReclaimer(
+      Environment environment,
+      ReaderSettings settings,
+      SnapshotRetention retention,
+      Supplier<ShardState> currentState,
+      BooleanSupplier isServing) {
+    this.environment = environment;
+    this.settings = settings;
+    this.retention = retention;
+    this.currentState = currentState;
+    this.isServing = isServing;
+    this.stepTimer = new OnDemandTimer(environment, this::runStep);
+    environment.scheduleRepeatedly(INTERVAL_NANOS, this::discardOldSnapshots);
+  }
+
+  private void discardOldSnapshots() {
+    ShardState state = currentState.get();
+    RecordStore store = state.getStore();
+    long baseBytes = Math.min(MAX_BASE_UNDO_BYTES, settings.memoryLimitBytes() / 2);
+    // A reader that catches up passes minutes of the log in seconds, so it must not grow further.
+    long spareBytes =
+        isServing.getAsBoolean()
+            ? settings.memoryLimitBytes() - store.getUsedBytes()
+            : store.getUndoBytes();
+    store.setUndoLimit(Math.max(baseBytes, spareBytes));
+    double share = store.getUndoBytes() > baseBytes ? MIN_RETENTION_SHARE : 1;
+    retention.addSample(environment.getNanoTime(), state.getAppliedSnapshot());
+    store.discardSnapshotsBelow(
+        retention.findLowestSnapshot((long) (share * settings.snapshotRetentionNanos())));
+    runStep();
+  }
+
+  private void runStep() {
+    if (currentState.get().getStore().reclaimMemory()) {
+      stepTimer.arm(STEP_DELAY_NANOS);
+    }
+  }
+}
