@@ -4,14 +4,24 @@ import io.sealstore.Position;
 import io.sealstore.tools.backup.Backup;
 import io.sealstore.tools.backup.BackupDirectory;
 import io.sealstore.tools.backup.BackupManifest;
+import io.sealstore.tools.backup.BackupRange;
 import io.sealstore.tools.backup.BackupReplay;
+import io.sealstore.tools.backup.BackupSeries;
+import io.sealstore.tools.backup.BackupSeries.Generation;
+import io.sealstore.tools.backup.ContinuousBackup;
 import io.sealstore.tools.backup.Restore;
+import io.sealstore.tools.backup.RestorePoint;
 import io.sealstore.tools.bulk.Progress;
 import io.sealstore.transport.security.Access;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.OffsetDateTime;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -21,9 +31,14 @@ import picocli.CommandLine.Option;
 final class BackupCommands {
   private BackupCommands() {}
 
-  /** The JSON form of a backup. */
+  /** The JSON form of a backup. It has several {@code ranges} if a part of the log is missing. */
   record BackupReport(
-      String clusterId, long firstPosition, long lastPosition, long sizeBytes, boolean verified) {}
+      String clusterId,
+      long firstPosition,
+      long lastPosition,
+      List<BackupRange> ranges,
+      long sizeBytes,
+      boolean verified) {}
 
   /** The options of the commands that replay a backup. */
   abstract static class ReplayCommand implements Callable<Integer> {
@@ -32,22 +47,67 @@ final class BackupCommands {
 
     @Mixin PassesOption passes;
 
-    final void printBackup(BackupManifest manifest, boolean isVerified) {
+    final void printBackup(List<Generation> generations, boolean isVerified) {
+      List<BackupRange> ranges = BackupSeries.mergeRanges(generations);
       var report =
           new BackupReport(
-              manifest.clusterId(),
-              manifest.getFirstPosition(),
-              manifest.getLastPosition(),
-              manifest.getSizeBytes(),
+              generations.getLast().manifest().clusterId(),
+              ranges.getFirst().firstPosition(),
+              ranges.getLast().lastPosition(),
+              ranges,
+              generations.stream()
+                  .mapToLong(generation -> generation.manifest().getSizeBytes())
+                  .sum(),
               isVerified);
       output.printResult(
           report,
-          "The backup covers positions %d to %d in %,d bytes, and is %s."
+          "The backup has %,d bytes, and is %s. It covers:%s"
               .formatted(
-                  report.firstPosition(),
-                  report.lastPosition(),
                   report.sizeBytes(),
-                  isVerified ? "verified" : "not verified"));
+                  isVerified ? "verified" : "not verified",
+                  ranges.stream().map(range -> "\n  " + range).collect(Collectors.joining())));
+    }
+  }
+
+  /** The options of a continuous backup. */
+  static final class ContinuousOptions {
+    @Option(
+        names = "--continuous",
+        required = true,
+        description = "Keep following the log until the process is stopped.")
+    boolean isContinuous;
+
+    @Option(
+        names = "--retention",
+        paramLabel = "HOURS",
+        defaultValue = "168",
+        description =
+            "How far back a continuous backup can be restored (default: ${DEFAULT-VALUE}).")
+    int retentionHours;
+  }
+
+  /** The last commit that a restore includes. */
+  static final class PointOptions {
+    @Option(
+        names = "--position",
+        paramLabel = "P",
+        converter = PositionConverter.class,
+        description = "Last commit to include, as a number or OFFSET:INDEX (default: the latest).")
+    @Nullable Position position;
+
+    @Option(
+        names = "--time",
+        paramLabel = "TIME",
+        description = "Include the commits until this time, such as 2027-03-01T12:00:00+01:00.")
+    @Nullable OffsetDateTime time;
+
+    RestorePoint findPoint(List<Generation> generations) throws IOException {
+      if (position != null) {
+        return RestorePoint.findPosition(generations, position.value());
+      }
+      return time == null
+          ? RestorePoint.findLatest(generations)
+          : RestorePoint.findTime(generations, time.toInstant());
     }
   }
 
@@ -61,12 +121,26 @@ final class BackupCommands {
     @Option(names = "--no-verify", description = "Do not replay the backup to compare its digests.")
     boolean isUnverified;
 
+    @ArgGroup(exclusive = false)
+    @Nullable ContinuousOptions continuous;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
-      var backup =
-          new Backup(
-              config.loadClientConfig(Access.ADMIN), new BackupDirectory(directory), progress);
-      printBackup(backup.runBackup(isUnverified ? null : passes.getSettings()), !isUnverified);
+      if (continuous != null) {
+        var settings =
+            ContinuousBackup.Settings.ofRetention(Duration.ofHours(continuous.retentionHours));
+        new ContinuousBackup(
+                () -> config.loadClientConfig(Access.ADMIN),
+                new BackupSeries(directory),
+                settings,
+                progress)
+            .runBackup();
+      } else {
+        var target = new BackupDirectory(directory);
+        var backup = new Backup(config.loadClientConfig(Access.ADMIN), target, progress);
+        BackupManifest manifest = backup.runBackup(isUnverified ? null : passes.getSettings());
+        printBackup(List.of(new Generation(target, manifest)), !isUnverified);
+      }
       return ExitCode.OK;
     }
   }
@@ -82,10 +156,13 @@ final class BackupCommands {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      var backup = new BackupDirectory(directory);
-      BackupManifest manifest = backup.readManifest();
-      new BackupReplay(backup, manifest, passes.getSettings(), progress).verifyBackup();
-      printBackup(manifest, true);
+      List<Generation> generations = new BackupSeries(directory).readGenerations();
+      for (Generation generation : generations) {
+        new BackupReplay(
+                generation.directory(), generation.manifest(), passes.getSettings(), progress)
+            .verifyBackup();
+      }
+      printBackup(generations, true);
       return ExitCode.OK;
     }
   }
@@ -101,18 +178,14 @@ final class BackupCommands {
         description = "Backup directory.")
     Path directory;
 
-    @Option(
-        names = "--position",
-        paramLabel = "P",
-        converter = PositionConverter.class,
-        description = "Last commit to include, as a number or OFFSET:INDEX (default: the latest).")
-    @Nullable Position position;
+    @ArgGroup PointOptions pointOptions = new PointOptions();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+      RestorePoint point = pointOptions.findPoint(new BackupSeries(directory).readGenerations());
       Restore.Result result =
           new Restore(config.loadClientConfig(Access.ADMIN), progress)
-              .runRestore(new BackupDirectory(directory), position, passes.getSettings());
+              .runRestore(point, passes.getSettings());
       output.printResult(
           result,
           "Restored and verified %,d records as of position %d."

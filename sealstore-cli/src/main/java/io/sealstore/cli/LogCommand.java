@@ -61,11 +61,12 @@ final class LogCommand {
       List<String> lines = new ArrayList<>();
       for (LogEntry entry : entries) {
         lines.add(
-            "offset=%d epoch=%d %s entry=%.16s verdicts=%s records[%d]=%s"
+            "offset=%d epoch=%d %s time=%s entry=%.16s verdicts=%s records[%d]=%s"
                 .formatted(
                     entry.offset(),
                     entry.epoch(),
                     entry.kind(),
+                    requireNonNullElse(entry.time(), ABSENT),
                     requireNonNullElse(entry.entryDigest(), ABSENT),
                     requireNonNullElse(entry.verdictDigest(), ABSENT),
                     entry.shard(),

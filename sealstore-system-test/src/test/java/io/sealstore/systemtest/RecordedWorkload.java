@@ -107,7 +107,7 @@ final class RecordedWorkload implements AutoCloseable {
                   ? new Change(Change.Kind.DELETE, writes.hold(), new byte[0], 0)
                   : new Change(Change.Kind.PUT, writes.hold(), value, 0),
               new Change(Change.Kind.COUNTER, writes.counter(), new byte[0], sum));
-      transactions.add(new CommittedTransaction(position, changes));
+      transactions.add(new CommittedTransaction(position, changes, Optional.empty()));
     });
     return transactions;
   }

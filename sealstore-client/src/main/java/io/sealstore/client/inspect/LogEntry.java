@@ -1,6 +1,7 @@
 package io.sealstore.client.inspect;
 
 import io.sealstore.protocol.transaction.Verdict;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * One offset of the log. Digests are hexadecimal, and a value that its node lacks is null.
  *
  * @param kind {@link #NO_OP}, {@code BATCH}, or a kind of checkpoint entry
+ * @param time the commit time of the records of a batch
  * @param entryDigest the SHA-256 of the stored entry
  * @param verdictDigest covers all verdicts through this offset, and is equal on all readers
  * @param recordDigest covers the records of {@code shard} after this offset
@@ -16,6 +18,7 @@ public record LogEntry(
     long offset,
     long epoch,
     String kind,
+    @Nullable Instant time,
     @Nullable String entryDigest,
     @Nullable String verdictDigest,
     int shard,

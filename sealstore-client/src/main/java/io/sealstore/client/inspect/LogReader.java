@@ -17,6 +17,7 @@ import io.sealstore.protocol.transaction.StateDigests;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -101,7 +102,7 @@ final class LogReader {
       throws IOException {
     EntryHeaderReply header =
         replayed.isNoOp()
-            ? new EntryHeaderReply(0, LogEntry.NO_OP, List.of())
+            ? new EntryHeaderReply(0, LogEntry.NO_OP, 0, List.of())
             : queries.sendRequest(
                 readerId,
                 id -> new EntryHeaderRequest(id, replayed.offset()),
@@ -111,6 +112,7 @@ final class LogReader {
         replayed.offset(),
         replayed.epoch(),
         header.kind(),
+        header.timeMillis() == 0 ? null : Instant.ofEpochMilli(header.timeMillis()),
         entryDigest,
         digests == null ? null : HexFormat.of().toHexDigits(digests.verdictDigest()),
         queries.topology.getNode(readerId).shard(),

@@ -51,8 +51,12 @@ final class ChangeRead extends SingleRequest<ChangePage> {
       changes.add(toChange(row));
       if (index + 1 == reply.rows().size()
           || reply.rows().get(index + 1).position() != row.position()) {
+        long timeMillis = reply.commitTimesMillis()[transactions.size()];
+        Optional<Instant> commitTime =
+            timeMillis == 0 ? Optional.empty() : Optional.of(Instant.ofEpochMilli(timeMillis));
         transactions.add(
-            new CommittedTransaction(new Position(row.position()), List.copyOf(changes)));
+            new CommittedTransaction(
+                new Position(row.position()), List.copyOf(changes), commitTime));
         changes.clear();
       }
     }

@@ -23,6 +23,7 @@ public final class ApiRoutes {
     AsyncSealstoreClient client = clientFactory.get();
     var reads = new ReadHandler(client);
     var commits = new CommitHandler(client);
+    var pages = new ChangePages();
     return List.of(
         Route.ofPost("/v1/read", Access.READ_ONLY, ReadRequest.class, reads::readKeys),
         Route.ofPost("/v1/scan", Access.READ_ONLY, ScanRequest.class, reads::scanPartition),
@@ -41,7 +42,8 @@ public final class ApiRoutes {
         // A client remembers the positions that it reads, and a subscriber chooses its own.
         Route.ofGet(
                 "/v1/changes",
-                request -> new ChangeStream(clientFactory.get(), eventLoop, request).startStream())
+                request ->
+                    new ChangeStream(clientFactory.get(), pages, eventLoop, request).startStream())
             .withKind(Route.Kind.STREAM),
         Route.ofResource("/openapi.json", ApiRoutes.class, "openapi.json", Response.JSON));
   }

@@ -79,6 +79,7 @@ interface Bodies {
 
   record ChangeEvent(
       long position,
+      @Nullable Long commitTimeMillis,
       List<Put> puts,
       List<Key> deletes,
       List<Key> expired,

@@ -168,9 +168,9 @@ public sealed interface AdminMessage extends Message {
   @WireId(212)
   record EntryHeaderRequest(long requestId, long offset) implements AdminMessage {}
 
-  /** The kind of an entry and, for a batch, the ids of its records. */
+  /** The kind of an entry and, for a batch, its log time or 0 and the ids of its records. */
   @WireId(213)
-  record EntryHeaderReply(long requestId, String kind, List<RecordId> recordIds)
+  record EntryHeaderReply(long requestId, String kind, long timeMillis, List<RecordId> recordIds)
       implements AdminMessage {
     /** What an outcome lookup needs to know of a record. */
     public record RecordId(TransactionId id, long originPosition) {}

@@ -243,9 +243,16 @@ public sealed interface ClientMessage extends Message {
   /**
    * Holds every selected write through {@code position}, in log order, and may be empty. The log
    * reaches at least {@code latestPosition}.
+   *
+   * @param commitTimesMillis for each distinct position in {@code rows}, its log time or 0
    */
   @WireId(15)
-  record ChangeReply(long requestId, long position, long latestPosition, List<ChangeRow> rows)
+  record ChangeReply(
+      long requestId,
+      long position,
+      long latestPosition,
+      List<ChangeRow> rows,
+      long[] commitTimesMillis)
       implements ClientMessage {}
 
   /**

@@ -19,7 +19,9 @@ import io.sealstore.simulator.SimulatedCluster;
 import io.sealstore.simulator.runtime.Property;
 import io.sealstore.simulator.runtime.Simulation;
 import io.sealstore.transaction.checkpoint.CheckpointEntries;
+import io.sealstore.transaction.format.BatchEntry;
 import io.sealstore.transaction.format.EntryKind;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -147,6 +149,7 @@ final class FeedSubscriber {
       List<String> changes =
           transaction.changes().stream().map(FeedSubscriber::formatChange).toList();
       actual.add(Map.entry(transaction.position().value(), changes));
+      checkCommitTime(transaction);
     }
     var expected =
         List.copyOf(changesByPosition.subMap(position, false, endPosition, true).entrySet());
@@ -154,6 +157,16 @@ final class FeedSubscriber {
         actual.equals(expected), "page=%s differs from %s", actual.toString(), expected.toString());
     simulation.countPath("workload_feed_transactions", actual.size());
     position = endPosition;
+  }
+
+  private void checkCommitTime(CommittedTransaction transaction) {
+    byte[] entry = cluster.getLogOracle().getDecision(transaction.position().getOffset()).entry();
+    long timeMillis = transaction.commitTime().map(Instant::toEpochMilli).orElse(0L);
+    CHANGE_FEED.check(
+        entry != null && timeMillis == BatchEntry.readTimeMillis(entry),
+        "commitTimeMillis=%s is not that of the entry of position=%s",
+        timeMillis,
+        transaction.position());
   }
 
   private void skipTrimmedRange() {

@@ -4,7 +4,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.log.disk.Envelope;
-import io.sealstore.server.disk.FileDirectory;
+import io.sealstore.tools.backup.BackupManifest.Version1;
 import io.sealstore.tools.files.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -16,7 +16,8 @@ import java.util.stream.Stream;
 
 /** The names of a backup's files, and its manifest. */
 public final class BackupDirectory {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+
   private static final String MANIFEST_NAME = "manifest";
   private static final Envelope<BackupManifest> ENVELOPE =
       new Envelope<>(BackupManifest.class, FORMAT_VERSION, new DiskOwner("", "backup"));
@@ -42,7 +43,7 @@ public final class BackupDirectory {
               : "directory=" + path + " holds no backup");
     }
     return ENVELOPE
-        .decode(file.toString(), Files.readAllBytes(file))
+        .decode(file.toString(), Files.readAllBytes(file), Version1.class, Version1::toManifest)
         .orElseThrow(() -> new IOException("file=" + file + " fails its checksum"));
   }
 
@@ -76,28 +77,61 @@ public final class BackupDirectory {
 
   /** Creates the directory if needed, and excludes other backups until the result is closed. */
   Closeable lockDirectory() throws IOException {
+    // A copy of a backup may lack the lock file.
+    return hasManifest()
+        ? lockFile(path.resolve(LOCK_NAME))
+        : lockDirectory(path, LOCK_NAME, "a backup");
+  }
+
+  /** Refuses a directory that has files, but none named {@code lockName}. */
+  static Closeable lockDirectory(Path path, String lockName, String description)
+      throws IOException {
     DurableFiles.createDirectories(path);
-    Path lockFile = path.resolve(LOCK_NAME);
-    if (!Files.exists(lockFile) && !hasManifest()) {
-      List<String> names = new FileDirectory(path).listFiles();
-      if (!names.isEmpty()) {
-        throw new IOException(
-            "directory=" + path + " is neither empty nor a backup: it holds " + names.getFirst());
-      }
+    List<Path> files = listFiles(path);
+    if (!files.isEmpty() && !files.contains(path.resolve(lockName))) {
+      throw new IOException(
+          "directory=%s is neither empty nor %s: it holds %s"
+              .formatted(path, description, files.getFirst().getFileName()));
     }
-    FileChannel channel =
-        Files.exists(lockFile)
-            ? FileChannel.open(lockFile, WRITE)
-            : DurableFiles.createFile(lockFile);
-    if (channel.tryLock() == null) {
-      channel.close();
-      throw new IOException("directory=" + path + " is locked by another backup");
+    return lockFile(path.resolve(lockName));
+  }
+
+  /** Removes the entries that were copied after the end of {@code manifest}. */
+  void truncateLastSegment(BackupManifest manifest) throws IOException {
+    try (var channel = FileChannel.open(getLogFile(manifest.segments().size() - 1), WRITE)) {
+      channel.truncate(manifest.segments().getLast().sizeBytes());
     }
-    return channel;
+  }
+
+  /** Deletes the manifest first, so that an interruption leaves an incomplete backup. */
+  void deleteDirectory() throws IOException {
+    if (hasManifest()) {
+      DurableFiles.deleteFile(path.resolve(MANIFEST_NAME));
+    }
+    for (Path file : listFiles(path)) {
+      Files.delete(file);
+    }
+    Files.delete(path);
   }
 
   /** Durably replaces the manifest. The files that it describes must be synced. */
   void writeManifest(BackupManifest manifest) throws IOException {
     DurableFiles.replaceFile(path.resolve(MANIFEST_NAME), ENVELOPE.encode(manifest));
+  }
+
+  private static Closeable lockFile(Path file) throws IOException {
+    FileChannel channel =
+        Files.exists(file) ? FileChannel.open(file, WRITE) : DurableFiles.createFile(file);
+    if (channel.tryLock() == null) {
+      channel.close();
+      throw new IOException("directory=" + file.getParent() + " is locked by another backup");
+    }
+    return channel;
+  }
+
+  private static List<Path> listFiles(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.sorted().toList();
+    }
   }
 }

@@ -2,8 +2,8 @@ package io.sealstore.tools.backup;
 
 import io.sealstore.Position;
 import io.sealstore.transaction.checkpoint.CheckpointSet;
+import java.time.Instant;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Describes a complete backup. It is written last, so files without it are an interrupted one.
@@ -13,6 +13,8 @@ import java.util.stream.Stream;
  * @param checkpoints an encoded {@link CheckpointSet}
  * @param checkpointBytes the size of the checkpoint file
  * @param segments the log files in order, one for each run of the backup
+ * @param firstTimeMillis no commit through the first position is later, or {@link #UNKNOWN_TIME}
+ * @param lastTimeMillis every commit that was acknowledged until then is included
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record BackupManifest(
@@ -21,14 +23,34 @@ public record BackupManifest(
     int shardCount,
     byte[] checkpoints,
     long checkpointBytes,
-    List<LogSegment> segments) {
+    List<LogSegment> segments,
+    long firstTimeMillis,
+    long lastTimeMillis) {
+  /** The first time of a backup whose log has no commit times. */
+  static final long UNKNOWN_TIME = Long.MAX_VALUE;
 
   /**
    * The batches from the end of the previous segment through {@code end.offset()}.
    *
+   * @param sizeBytes the rest of the file is not part of the backup
    * @param endFingerprint identifies what the log holds at the last offset
    */
   public record LogSegment(long sizeBytes, long endFingerprint, ClusterDigests end) {}
+
+  /** The manifest of format version 1. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Version1(
+      long backupId,
+      String clusterId,
+      int shardCount,
+      byte[] checkpoints,
+      long checkpointBytes,
+      List<LogSegment> segments) {
+    BackupManifest toManifest() {
+      return new BackupManifest(
+          backupId, clusterId, shardCount, checkpoints, checkpointBytes, segments, UNKNOWN_TIME, 0);
+    }
+  }
 
   /** Returns the lowest position that can be restored. */
   public long getFirstPosition() {
@@ -45,9 +67,12 @@ public record BackupManifest(
     return checkpointBytes + segments.stream().mapToLong(LogSegment::sizeBytes).sum();
   }
 
-  BackupManifest withSegment(LogSegment segment) {
-    List<LogSegment> extended = Stream.concat(segments.stream(), Stream.of(segment)).toList();
-    return new BackupManifest(
-        backupId, clusterId, shardCount, checkpoints, checkpointBytes, extended);
+  BackupRange getRange() {
+    boolean hasTimes = firstTimeMillis != UNKNOWN_TIME;
+    return new BackupRange(
+        getFirstPosition(),
+        getLastPosition(),
+        hasTimes ? Instant.ofEpochMilli(firstTimeMillis) : null,
+        hasTimes ? Instant.ofEpochMilli(lastTimeMillis) : null);
   }
 }

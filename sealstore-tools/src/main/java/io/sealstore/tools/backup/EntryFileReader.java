@@ -27,14 +27,16 @@ final class EntryFileReader implements Closeable {
   private final FileChannel channel;
   private long nextFileOffset;
 
+  /** Reads the first {@code expectedBytes}. A running backup appends to the file. */
   EntryFileReader(Path file, long backupId, long expectedBytes) throws IOException {
     this.file = file;
     this.backupId = backupId;
-    this.sizeBytes = Files.size(file);
-    if (sizeBytes != expectedBytes) {
+    this.sizeBytes = expectedBytes;
+    long fileBytes = Files.size(file);
+    if (fileBytes < expectedBytes) {
       throw new IOException(
           "file=%s has sizeBytes=%d instead of expectedBytes=%d"
-              .formatted(file, sizeBytes, expectedBytes));
+              .formatted(file, fileBytes, expectedBytes));
     }
     this.channel = FileChannel.open(file);
   }
@@ -46,7 +48,9 @@ final class EntryFileReader implements Closeable {
     }
     ByteBuffer prefix = Entries.wrap(readBytes(nextFileOffset, PREFIX_BYTES));
     var frame = new Frame(nextFileOffset, prefix.getLong(), prefix.getInt(), prefix.getInt());
-    if (frame.entrySize() <= 0 || frame.entrySize() > Limits.MAX_FRAME_BYTES) {
+    if (frame.entrySize() <= 0
+        || frame.entrySize() > Limits.MAX_FRAME_BYTES
+        || frame.getEndOffset() > sizeBytes) {
       throw createDamageException(nextFileOffset);
     }
     nextFileOffset = frame.getEndOffset();

@@ -32,7 +32,7 @@ final class EntryFileWriter implements Closeable {
   private final long backupId;
   private final FileChannel channel;
   private final OutputStream output;
-  private CompletableFuture<Long> lastSync = CompletableFuture.completedFuture(0L);
+  private CompletableFuture<?> lastSync = CompletableFuture.completedFuture(true);
   private long nextSyncBytes = SYNC_INTERVAL_BYTES;
   private long sizeBytes;
 
@@ -51,22 +51,30 @@ final class EntryFileWriter implements Closeable {
     return (int) checksum.getValue();
   }
 
-  void writeEntry(long offset, byte[] entry) throws IOException {
+  synchronized void writeEntry(long offset, byte[] entry) throws IOException {
     ByteBuffer prefix = Entries.wrap(new byte[PREFIX_BYTES]);
     prefix.putLong(offset).putInt(entry.length).putInt(computeChecksum(backupId, offset, entry));
     output.write(prefix.array());
     output.write(entry);
     sizeBytes += PREFIX_BYTES + entry.length;
     if (sizeBytes >= nextSyncBytes) {
-      startSync();
+      lastSync.join();
+      var _ = startSync();
     }
   }
 
-  /** Makes the file durable and returns its size. */
-  long finishFile() throws IOException {
-    output.flush();
-    startSync();
-    return lastSync.join();
+  synchronized long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Makes the entries so far durable, while another thread may write more. */
+  void syncFile() throws IOException {
+    CompletableFuture<?> sync;
+    synchronized (this) {
+      output.flush();
+      sync = startSync();
+    }
+    sync.join();
   }
 
   @Override
@@ -74,21 +82,19 @@ final class EntryFileWriter implements Closeable {
     channel.close();
   }
 
-  /** Waits for the previous sync, and so reports its failure. */
-  private void startSync() {
-    lastSync.join();
-    long writtenBytes = sizeBytes;
+  /** Each sync follows the previous one, and so fails if any earlier one has. */
+  private CompletableFuture<?> startSync() {
     nextSyncBytes = sizeBytes + SYNC_INTERVAL_BYTES;
     lastSync =
-        CompletableFuture.supplyAsync(
+        lastSync.thenRunAsync(
             () -> {
               try {
                 channel.force(/* metaData= */ false);
-                return writtenBytes;
               } catch (IOException e) {
                 throw new UncheckedIOException(e);
               }
             },
             Thread::startVirtualThread);
+    return lastSync;
   }
 }

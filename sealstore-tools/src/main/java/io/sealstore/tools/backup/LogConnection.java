@@ -48,12 +48,28 @@ final class LogConnection implements AutoCloseable {
     }
   }
 
+  /** The cluster does not answer now, but may later. */
+  static final class UnavailableException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    UnavailableException(String message, Exception cause) {
+      super(message, cause);
+    }
+  }
+
+  private record Waiter(long offset, CompletableFuture<Boolean> result) {}
+
   private record LogClients(NodeContext context, ReleaseTracker releases, EntryFetcher fetcher) {}
 
   private final EventLoopGroup eventLoops = EventLoops.createGroup("sealstore-backup", 1);
   private final NetworkHost host;
   private final CompletableFuture<LogClients> clients;
   private volatile long progressNanos;
+  private volatile @Nullable IOException copyFailure;
+
+  // Only the connection's thread uses these.
+  private long copiedOffset;
+  private @Nullable Waiter waiter;
 
   LogConnection(ClientConfig config) {
     host = new NetworkHost(eventLoops.next(), "(backup)", config.toClusterAddresses());
@@ -69,16 +85,35 @@ final class LogConnection implements AutoCloseable {
     return waitForResult(result);
   }
 
-  /** Passes the released offsets from {@code firstOffset} through {@code lastOffset} in order. */
-  void copyEntries(long firstOffset, long lastOffset, TagRange tags, EntryHandler handler)
-      throws IOException, InterruptedException {
-    if (firstOffset <= lastOffset) {
-      var result = new CompletableFuture<Boolean>();
-      LogClients log = clients.join();
-      host.execute(
-          () -> new Copy(log, tags, lastOffset, handler, result).tailer.start(firstOffset));
-      waitForResult(result);
+  /** Passes the released offsets from {@code firstOffset} on in order, until the close. */
+  void startCopy(long firstOffset, TagRange tags, EntryHandler handler) {
+    LogClients log = clients.join();
+    host.execute(() -> {
+      copiedOffset = firstOffset - 1;
+      new Copy(log, tags, handler).tailer.start(firstOffset);
+    });
+  }
+
+  /** Returns when the handler has received {@code offset}. */
+  void waitForOffset(long offset) throws IOException, InterruptedException {
+    var result = new CompletableFuture<Boolean>();
+    host.execute(() -> {
+      waiter = new Waiter(offset, result);
+      notifyWaiter();
+    });
+    waitForResult(result);
+  }
+
+  /** Throws the failure of the copy, if it has one. */
+  void checkCopy() throws IOException {
+    IOException failure = copyFailure;
+    if (failure != null) {
+      throw failure;
     }
+  }
+
+  long getTrimOffset() {
+    return CompletableFuture.supplyAsync(clients.join().releases()::getTrimOffset, host).join();
   }
 
   @Override
@@ -104,7 +139,7 @@ final class LogConnection implements AutoCloseable {
     environment.scheduleRepeatedly(LAYOUT_INTERVAL_NANOS, poll);
     poll.run();
     return new LogClients(
-        context, new ReleaseTracker(context, /* isContinuous= */ false), new EntryFetcher(context));
+        context, new ReleaseTracker(context, /* isContinuous= */ true), new EntryFetcher(context));
   }
 
   private <T> T waitForResult(CompletableFuture<T> result)
@@ -120,7 +155,7 @@ final class LogConnection implements AutoCloseable {
         throw e.getCause() instanceof IOException cause ? cause : new IOException(e.getCause());
       } catch (TimeoutException e) {
         if (remainingNanos <= 0) {
-          throw new IOException(
+          throw new UnavailableException(
               "the log was unreadable for timeoutSeconds="
                   + NANOSECONDS.toSeconds(STALL_TIMEOUT_NANOS),
               e);
@@ -129,21 +164,21 @@ final class LogConnection implements AutoCloseable {
     }
   }
 
+  private void notifyWaiter() {
+    if (waiter != null && waiter.offset() <= copiedOffset) {
+      waiter.result().complete(true);
+      waiter = null;
+    } else if (waiter != null && copyFailure != null) {
+      waiter.result().completeExceptionally(copyFailure);
+    }
+  }
+
   private final class Copy implements LogTailer.Listener {
     private final LogTailer tailer;
-    private final long lastOffset;
     private final EntryHandler handler;
-    private final CompletableFuture<Boolean> result;
 
-    Copy(
-        LogClients log,
-        TagRange tags,
-        long lastOffset,
-        EntryHandler handler,
-        CompletableFuture<Boolean> result) {
-      this.lastOffset = lastOffset;
+    Copy(LogClients log, TagRange tags, EntryHandler handler) {
       this.handler = handler;
-      this.result = result;
       this.tailer = new LogTailer(log.context(), log.releases(), log.fetcher(), tags, this);
     }
 
@@ -159,21 +194,20 @@ final class LogConnection implements AutoCloseable {
 
     @Override
     public void handleTrimmed(long trimOffset) {
-      result.completeExceptionally(new TrimmedException(tailer.getNextOffset(), trimOffset));
+      copyFailure = new TrimmedException(tailer.getNextOffset(), trimOffset);
+      notifyWaiter();
     }
 
     private void deliverEntry(long offset, byte @Nullable [] entry) {
       try {
         handler.handleEntry(offset, entry);
+        copiedOffset = offset;
         progressNanos = System.nanoTime();
-        if (offset >= lastOffset) {
-          tailer.stop();
-          result.complete(true);
-        }
       } catch (IOException e) {
         tailer.stop();
-        result.completeExceptionally(e);
+        copyFailure = e;
       }
+      notifyWaiter();
     }
   }
 }

@@ -22,7 +22,6 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the state of a backup into an empty cluster with ordinary transactions, at positions above
@@ -55,31 +54,21 @@ public final class Restore {
     this.progress = progress;
   }
 
-  /** Restores the commits through {@code requestedPosition}, or all of them if it is null. */
-  public Result runRestore(
-      BackupDirectory directory,
-      @Nullable Position requestedPosition,
-      BackupReplay.Settings settings)
+  public Result runRestore(RestorePoint point, BackupReplay.Settings settings)
       throws IOException, InterruptedException {
-    BackupManifest manifest = directory.readManifest();
-    long position =
-        requestedPosition == null ? manifest.getLastPosition() : requestedPosition.value();
-    if (position < manifest.getFirstPosition() || position > manifest.getLastPosition()) {
-      throw new IllegalArgumentException(
-          "position=%d is outside the backup, which has firstPosition=%d, lastPosition=%d"
-              .formatted(position, manifest.getFirstPosition(), manifest.getLastPosition()));
-    }
+    long position = point.position();
     try (var client = SealstoreClient.connect(config);
         var admin = new ClusterAdmin(config);
         var writer = new BulkWriter(config, /* isRestore= */ true, this::recordCommit)) {
       Transaction fence = beginInEmptyCluster(client, admin);
-      new BackupReplay(directory, manifest, settings, progress)
+      new BackupReplay(
+              point.generation().directory(), point.generation().manifest(), settings, progress)
           .replayThrough(
               position,
               (store, buckets) -> {
                 // After the first pass, so that most damaged backups leave the cluster unchanged.
                 if (basePosition == 0) {
-                  advanceOffsets(admin, Position.getOffset(manifest.getLastPosition()));
+                  advanceOffsets(admin, Position.getOffset(point.highestPosition()));
                   setFence(fence);
                 }
                 writeRecords(store.openCursor(buckets), writer);

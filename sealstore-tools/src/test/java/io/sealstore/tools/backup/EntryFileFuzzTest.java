@@ -25,7 +25,7 @@ class EntryFileFuzzTest {
       for (int index = 0; index < ENTRIES.size(); index++) {
         writer.writeEntry(index, ENTRIES.get(index));
       }
-      writer.finishFile();
+      writer.syncFile();
     }
     byte[] original = Files.readAllBytes(file);
     List<byte[]> intactEntries = new ArrayList<>();

@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.agrona.collections.LongArrayList;
 
 /** Joins batches with their verdicts into the committed writes that one request selects. */
 final class ChangeCollector {
@@ -28,6 +29,7 @@ final class ChangeCollector {
   private final List<byte[]> tables;
   private final MutationSink sink = this::addMutation;
   private final List<ChangeRow> rows = new ArrayList<>();
+  private final LongArrayList commitTimesMillis = new LongArrayList();
   private long sizeBytes;
 
   /** {@code batch} is a decoder for all buckets. */
@@ -39,6 +41,10 @@ final class ChangeCollector {
 
   List<ChangeRow> getRows() {
     return rows;
+  }
+
+  long[] getCommitTimesMillis() {
+    return commitTimesMillis.toLongArray();
   }
 
   long getSizeBytes() {
@@ -98,6 +104,9 @@ final class ChangeCollector {
   }
 
   private void addRow(ChangeRow row) {
+    if (rows.isEmpty() || rows.getLast().position() != row.position()) {
+      commitTimesMillis.addLong(batch.getTimeMillis());
+    }
     rows.add(row);
     sizeBytes += ROW_OVERHEAD_BYTES + row.key().getEncoded().length + row.value().length;
   }

@@ -121,7 +121,8 @@ final class ChangeFeedService {
                 request, candidates, Math.min(firstOffset, reply.firstOffset()), onReply);
           } else if (reply.range().isEmpty()) {
             onReply.accept(
-                new ChangeReply(0, request.afterPosition(), request.afterPosition(), List.of()));
+                new ChangeReply(
+                    0, request.afterPosition(), request.afterPosition(), List.of(), new long[0]));
           } else {
             enqueueRead(new ChangePageRead(request, reply, batch, onReply), onReply);
           }

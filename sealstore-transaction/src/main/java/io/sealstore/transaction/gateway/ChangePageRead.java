@@ -130,7 +130,11 @@ final class ChangePageRead implements EntryFetcher.Listener {
       }
     }
     return new ChangeReply(
-        0, Position.getSnapshotAt(offset - 1), latestPosition, changes.getRows());
+        0,
+        Position.getSnapshotAt(offset - 1),
+        latestPosition,
+        changes.getRows(),
+        changes.getCommitTimesMillis());
   }
 
   private void finishRead(ClientMessage reply) {

@@ -49,7 +49,12 @@ record ClientCall(
               new TableScanReply(
                   requestId, page.snapshot(), page.shardCount(), page.rows(), page.resumeToken());
           case ChangeReply page ->
-              new ChangeReply(requestId, page.position(), page.latestPosition(), page.rows());
+              new ChangeReply(
+                  requestId,
+                  page.position(),
+                  page.latestPosition(),
+                  page.rows(),
+                  page.commitTimesMillis());
           case Refusal refusal -> new Refusal(requestId, refusal.reason(), refusal.detail());
           default -> throw new IllegalArgumentException("reply=" + reply + " is not from a reader");
         });

@@ -131,15 +131,19 @@ final class LogInspectionService {
     public void handleEntries(String sourceNodeId, List<FetchedEntry> entries) {
       byte[] entry = entries.getFirst().entry();
       List<RecordId> recordIds = new ArrayList<>();
+      long timeMillis = 0;
       if (EntryKind.of(entry) == EntryKind.BATCH) {
         var batch = new BatchEntry(BucketRange.NONE);
         batch.decodeEntry(entry);
+        timeMillis = batch.getTimeMillis();
         for (int index = 0; index < batch.getSection().getRecordCount(); index++) {
           RecordView record = batch.getSection().getRecord(index);
           recordIds.add(new RecordId(record.getId(), record.getOriginPosition()));
         }
       }
-      sendReply(new EntryHeaderReply(request.requestId(), EntryKind.of(entry).name(), recordIds));
+      sendReply(
+          new EntryHeaderReply(
+              request.requestId(), EntryKind.of(entry).name(), timeMillis, recordIds));
     }
 
     @Override

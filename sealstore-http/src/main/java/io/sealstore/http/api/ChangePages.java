@@ -1,0 +1,57 @@
+package io.sealstore.http.api;
+
+import io.sealstore.Position;
+import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.ChangePage;
+import io.sealstore.client.TransactionOptions;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pages that the subscribers of one event loop are waiting for. Those at the head of the log
+ * ask for the same page, so it is read and encoded once, and they stay together afterwards.
+ */
+final class ChangePages {
+  /** A page and, after its first use, its events. */
+  static final class SharedPage {
+    final ChangePage page;
+    private byte @Nullable [] events;
+
+    SharedPage(ChangePage page) {
+      this.page = page;
+    }
+
+    byte[] getEvents() {
+      if (events == null) {
+        events = ChangeEvents.encodePage(page);
+      }
+      return events;
+    }
+  }
+
+  private record Query(Position after, Set<String> tables) {}
+
+  private final Map<Query, CompletionStage<SharedPage>> pendingPages = new HashMap<>();
+
+  /** {@code client} must run on the event loop, like the caller. */
+  CompletionStage<SharedPage> readPage(
+      AsyncSealstoreClient client, Position after, Set<String> tables) {
+    var query = new Query(after, tables);
+    CompletionStage<SharedPage> pending = pendingPages.get(query);
+    if (pending != null) {
+      return pending;
+    }
+    CompletableFuture<ChangePage> read =
+        client.readChanges(TransactionOptions.DEFAULT, after, tables);
+    // Removed before any subscriber continues, because an empty page is followed by the same query.
+    pending = read.whenComplete((_, _) -> pendingPages.remove(query)).thenApply(SharedPage::new);
+    if (!read.isDone()) {
+      pendingPages.put(query, pending);
+    }
+    return pending;
+  }
+}

@@ -1,0 +1,245 @@
+package io.sealstore.tools.backup;
+
+import io.sealstore.client.ClientConfig;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.log.Entries;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.TagRange;
+import io.sealstore.tools.backup.BackupManifest.LogSegment;
+import io.sealstore.tools.bulk.Progress;
+import io.sealstore.transaction.checkpoint.CheckpointSet;
+import io.sealstore.transaction.format.BatchEntry;
+import io.sealstore.transaction.format.EntryKind;
+import java.io.Closeable;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the log into one new segment of a backup, until it is closed. A checkpoint is part of the
+ * log, so one pass in offset order reads everything before a trim can reach it.
+ */
+final class BackupWriter implements Closeable {
+  private static final TagRange BATCH_TAGS = new TagRange(0, BucketRange.BUCKET_COUNT);
+
+  /** The log file's size, and the fingerprint of the entry, after one offset. */
+  private record Boundary(long sizeBytes, long fingerprint) {}
+
+  private final BackupDirectory directory;
+  private final Progress progress;
+  private final LogConnection log;
+  private final Topology topology;
+
+  /** The manifest of the earlier segments, or null if this writer also copies the checkpoints. */
+  private final @Nullable BackupManifest previous;
+
+  private final long backupId;
+  private final CheckpointSet checkpoints;
+  private final long replayOffset;
+  private final long manifestOffset;
+  private final EntryFileWriter logFile;
+  private final @Nullable EntryFileWriter checkpointFile;
+
+  // The connection's thread writes these under the lock of this writer.
+  private final NavigableMap<Long, Boundary> boundariesByOffset = new TreeMap<>();
+  private long lowestEndOffset;
+  private long copiedOffset;
+  private long firstTimeMillis;
+  private long highestTimeMillis;
+
+  private BackupWriter(
+      ClientConfig config,
+      BackupDirectory directory,
+      Progress progress,
+      LogConnection log,
+      @Nullable BackupManifest previous)
+      throws IOException, InterruptedException {
+    this.directory = directory;
+    this.progress = progress;
+    this.log = log;
+    this.topology = config.cluster().toTopology();
+    this.previous = previous;
+    this.backupId = previous == null ? new SecureRandom().nextLong() : previous.backupId();
+    this.checkpoints =
+        previous == null ? log.locateCheckpoints() : new CheckpointSet(previous.checkpoints());
+    this.replayOffset = checkpoints.getReplayOffset(BucketRange.ALL);
+    this.manifestOffset = checkpoints.getManifestOffset();
+    int segmentIndex = previous == null ? 0 : previous.segments().size();
+    this.logFile = new EntryFileWriter(directory.getLogFile(segmentIndex), backupId);
+    this.checkpointFile =
+        previous == null ? new EntryFileWriter(directory.getCheckpointFile(), backupId) : null;
+  }
+
+  /** Starts a backup from the latest checkpoints, or continues the one in {@code directory}. */
+  static BackupWriter startWriter(
+      ClientConfig config, BackupDirectory directory, Progress progress, LogEnd currentEnd)
+      throws IOException, InterruptedException {
+    BackupManifest previous = directory.hasManifest() ? directory.readManifest() : null;
+    if (previous != null
+        && (!previous.clusterId().equals(config.cluster().clusterId())
+            || previous.getLastPosition() > currentEnd.getPosition())) {
+      throw createForeignLogException(directory, previous);
+    }
+    var log = new LogConnection(config);
+    try {
+      var writer = new BackupWriter(config, directory, progress, log, previous);
+      writer.startCopy(currentEnd.digests().offset());
+      return writer;
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      log.close();
+      throw e;
+    }
+  }
+
+  BackupDirectory getDirectory() {
+    return directory;
+  }
+
+  /** Returns whether a new backup would hold less of the log than this one. */
+  boolean hasNewerCheckpoints() {
+    return log.getTrimOffset() > replayOffset;
+  }
+
+  /** Throws the failure of the copy, if it has one. */
+  boolean hasCopied(LogEnd end) throws IOException {
+    log.checkCopy();
+    synchronized (this) {
+      return copiedOffset >= end.digests().offset();
+    }
+  }
+
+  /**
+   * Waits until the files durably hold the log through {@code end}, and returns their manifest.
+   * Each {@code end} must have been fetched after the start and after the previous one.
+   */
+  BackupManifest syncThrough(LogEnd end) throws IOException, InterruptedException {
+    long endOffset = end.digests().offset();
+    log.waitForOffset(endOffset);
+    BackupManifest manifest = createManifest(end);
+    logFile.syncFile();
+    if (checkpointFile != null) {
+      checkpointFile.syncFile();
+    }
+    return manifest;
+  }
+
+  @Override
+  public void close() throws IOException {
+    log.close();
+    try (logFile) {
+      if (checkpointFile != null) {
+        checkpointFile.close();
+      }
+    }
+  }
+
+  private synchronized void startCopy(long currentOffset) {
+    lowestEndOffset = currentOffset;
+    long firstOffset;
+    if (previous == null) {
+      firstOffset = replayOffset;
+      firstTimeMillis = manifestOffset == 0 ? 0 : BackupManifest.UNKNOWN_TIME;
+    } else {
+      firstOffset = Math.max(Layout.FIRST_OFFSET, getPreviousOffset());
+      firstTimeMillis = previous.firstTimeMillis();
+      highestTimeMillis = previous.lastTimeMillis();
+    }
+    copiedOffset = firstOffset - 1;
+    boundariesByOffset.put(copiedOffset, new Boundary(0, computeFingerprint(null)));
+    log.startCopy(firstOffset, previous == null ? TagRange.ALL : BATCH_TAGS, this::handleEntry);
+  }
+
+  private synchronized void handleEntry(long offset, byte @Nullable [] entry) throws IOException {
+    long fingerprint = computeFingerprint(entry);
+    if (previous != null && copiedOffset < getPreviousOffset()) {
+      // The previous last offset is read again, because a cluster id can be reused for a new log.
+      if (offset != getPreviousOffset()
+          || fingerprint != previous.segments().getLast().endFingerprint()) {
+        throw createForeignLogException(directory, previous);
+      }
+    } else if (entry != null && EntryKind.of(entry) == EntryKind.BATCH) {
+      logFile.writeEntry(offset, entry);
+      recordTime(offset, BatchEntry.readTimeMillis(entry));
+    } else if (entry != null
+        && checkpointFile != null
+        && offset <= manifestOffset
+        && checkpoints.containsEntry(offset, entry)) {
+      checkpointFile.writeEntry(offset, entry);
+    }
+    copiedOffset = offset;
+    if (offset >= lowestEndOffset) {
+      boundariesByOffset.put(offset, new Boundary(logFile.getSizeBytes(), fingerprint));
+    } else if (progress.isDue()) {
+      progress.printLine(
+          "Copying the log: %,d MB, and %,d entries to go"
+              .formatted(
+                  (logFile.getSizeBytes() + getCheckpointBytes()) / 1_000_000,
+                  lowestEndOffset - offset));
+    }
+  }
+
+  /**
+   * A commit without a time, in a checkpoint or of version 1, precedes the next one with a time.
+   */
+  private void recordTime(long offset, long timeMillis) {
+    if (timeMillis == 0) {
+      firstTimeMillis = highestTimeMillis == 0 ? BackupManifest.UNKNOWN_TIME : firstTimeMillis;
+      return;
+    }
+    highestTimeMillis = Math.max(highestTimeMillis, timeMillis);
+    if (firstTimeMillis == BackupManifest.UNKNOWN_TIME || offset <= manifestOffset) {
+      firstTimeMillis = highestTimeMillis;
+    }
+  }
+
+  private synchronized BackupManifest createManifest(LogEnd end) {
+    lowestEndOffset = end.digests().offset();
+    boundariesByOffset.headMap(lowestEndOffset).clear();
+    Boundary boundary = Objects.requireNonNull(boundariesByOffset.get(lowestEndOffset));
+    List<LogSegment> segments = new ArrayList<>(previous == null ? List.of() : previous.segments());
+    segments.add(new LogSegment(boundary.sizeBytes(), boundary.fingerprint(), end.digests()));
+    if (firstTimeMillis == BackupManifest.UNKNOWN_TIME) {
+      firstTimeMillis = end.timeMillis();
+    }
+    return new BackupManifest(
+        backupId,
+        topology.clusterId(),
+        previous == null ? topology.shardCount() : previous.shardCount(),
+        previous == null ? checkpoints.encode() : previous.checkpoints(),
+        previous == null ? getCheckpointBytes() : previous.checkpointBytes(),
+        segments,
+        firstTimeMillis,
+        end.timeMillis());
+  }
+
+  private long getCheckpointBytes() {
+    return checkpointFile == null ? 0 : checkpointFile.getSizeBytes();
+  }
+
+  private long getPreviousOffset() {
+    return Objects.requireNonNull(previous).segments().getLast().end().offset();
+  }
+
+  private static IOException createForeignLogException(
+      BackupDirectory directory, BackupManifest previous) {
+    return new IOException(
+        "directory=%s holds a backup of another log, with clusterId=%s; use a new directory"
+            .formatted(directory, previous.clusterId()));
+  }
+
+  /** The header of a batch includes the random incarnation of its gateway. */
+  private static long computeFingerprint(byte @Nullable [] entry) {
+    var checksum = new CRC32C();
+    if (entry != null) {
+      checksum.update(Entries.getHeader(entry));
+    }
+    return checksum.getValue();
+  }
+}

@@ -1,0 +1,67 @@
+package io.sealstore.tools.backup;
+
+import io.sealstore.Position;
+import io.sealstore.tools.backup.BackupManifest.LogSegment;
+import io.sealstore.tools.backup.BackupSeries.Generation;
+import io.sealstore.tools.backup.EntryFileReader.Frame;
+import io.sealstore.transaction.format.BatchEntry;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * A position, and the newest generation that can restore it.
+ *
+ * @param highestPosition the last position of all generations
+ */
+public record RestorePoint(Generation generation, long position, long highestPosition) {
+  public static RestorePoint findLatest(List<Generation> generations) {
+    return findPosition(generations, generations.getLast().manifest().getLastPosition());
+  }
+
+  public static RestorePoint findPosition(List<Generation> generations, long position) {
+    Generation generation =
+        findGeneration(
+            generations, range -> range.containsPosition(position), "position=" + position);
+    return new RestorePoint(
+        generation, position, generations.getLast().manifest().getLastPosition());
+  }
+
+  /** Returns the point before the first commit whose time is after {@code time}. */
+  public static RestorePoint findTime(List<Generation> generations, Instant time)
+      throws IOException {
+    Generation generation =
+        findGeneration(generations, range -> range.containsTime(time), "time=" + time);
+    return findPosition(generations, findLastPosition(generation, time.toEpochMilli()));
+  }
+
+  private static Generation findGeneration(
+      List<Generation> generations, Predicate<BackupRange> condition, String target) {
+    return generations.reversed().stream()
+        .filter(generation -> condition.test(generation.manifest().getRange()))
+        .findFirst()
+        .orElseThrow(() ->
+            new IllegalArgumentException(
+                target
+                    + " is outside the backup, which has "
+                    + BackupSeries.mergeRanges(generations)));
+  }
+
+  private static long findLastPosition(Generation generation, long timeMillis) throws IOException {
+    BackupManifest manifest = generation.manifest();
+    for (int index = 0; index < manifest.segments().size(); index++) {
+      LogSegment segment = manifest.segments().get(index);
+      try (var file =
+          new EntryFileReader(
+              generation.directory().getLogFile(index), manifest.backupId(), segment.sizeBytes())) {
+        for (Frame frame = file.readNextFrame(); frame != null; frame = file.readNextFrame()) {
+          if (BatchEntry.readTimeMillis(file.readEntry(frame)) > timeMillis) {
+            return Position.getSnapshotAt(frame.offset() - 1);
+          }
+        }
+      }
+    }
+    return manifest.getLastPosition();
+  }
+}
