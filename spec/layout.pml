@@ -42,6 +42,8 @@ proctype inject_restarts() provided (restart_count < RESTART_LIMIT) {
         if
 #ifdef WITH_POWER_LOSS
         STEP(restart_server(0); restart_server(1); restart_server(2))
+#elif defined(WITH_CLEAN_STOPS)
+        STEP(restart_server_cleanly(0); restart_server_cleanly(1))
 #else
         ANY(SERVER_COUNT, restart_server)
 #endif
@@ -56,6 +58,12 @@ proctype inject_disk_faults() provided (disk_fault_count < DISK_FAULT_LIMIT) {
     :: atomic {
         if
         ANY(SERVER_COUNT, restart_with_empty_disk)
+#ifdef WITH_LOST_MEMBERS
+        ANY(SERVER_COUNT, declare_lost)
+#endif
+#ifdef WITH_STOPPED_DISKS
+        ANY(SERVER_COUNT, restart_with_stopped_disk)
+#endif
 #ifdef WITH_OLD_DISKS
         ANY_PAIR(SERVER_COUNT, INSTANCE_COUNT, restart_with_old_layout)
         ANY_PAIR(SERVER_COUNT, ATTEMPT_COUNT, restart_with_old_vote)

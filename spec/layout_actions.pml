@@ -31,9 +31,10 @@ typedef Disk {
 
 typedef LayoutServer {
     byte incarnation;
+    byte predecessors;                     /* the set of incarnations from which only clean stops lead here */
     bool has_finished_query;               /* for the instance of disk.layout_epoch */
     byte reported;                         /* sets of nodes */
-    byte reported_as_named;
+    byte reported_as_current;
     byte without_start_record;
     Disk disk
 }
@@ -44,7 +45,8 @@ typedef Attempt {
     mtype phase = IDLE;
     byte instance;
     byte replied;                          /* sets of nodes, for the current phase */
-    byte replied_as_named;
+    byte replied_as_current;
+    byte without_start_record;
     byte highest_accepted_ballot;
     byte proposed_origin
 }
@@ -54,13 +56,19 @@ Attempt attempts[ATTEMPT_COUNT];
 Layout proposals[ATTEMPT_COUNT];           /* by origin */
 Layout layouts[INSTANCE_COUNT + 1];        /* decided */
 byte current_epoch;
+byte lost_servers[INSTANCE_COUNT + 1];     /* the set that an operator has declared lost in each epoch */
 bool has_unrepaired_disk_fault;
+byte named_voters;                         /* history: the nodes whose first incarnation has voted */
 
-hidden byte each_node, is_repaired;
+hidden byte each_node, is_repaired, kept_predecessors;
 
 #define DISK(node) layout_servers[node].disk
 #define INSTANCE_OF(attempt) attempts[attempt].instance
 #define IS_NAMED(node, epoch) (layouts[epoch].named_incarnation[node] == layout_servers[node].incarnation)
+#define LACKS_START_RECORD(node, epoch) (CONTAINS(layouts[epoch].servers, node) && \
+    !CONTAINS(DISK(node).start_records, layouts[epoch].named_incarnation[node]))
+#define IS_SUCCESSOR(node, epoch) (CONTAINS(layouts[epoch].servers, node) && \
+    CONTAINS(layout_servers[node].predecessors, layouts[epoch].named_incarnation[node]))
 #define HAS_LATER_LAYOUT(node, epoch) (DISK(node).layout_epoch != NONE && DISK(node).layout_epoch > epoch)
 
 /* A controller that restarts on an old disk repeats its round number, and only the incarnation differs. */
@@ -79,8 +87,11 @@ hidden byte each_node, is_repaired;
 #define VOTES(node, attempt) (DISK(node).layout_epoch == INSTANCE_OF(attempt) && \
     CONTAINS(layouts[INSTANCE_OF(attempt)].servers, node) && MAY_VOTE(node, INSTANCE_OF(attempt)) && \
     BALLOT_OF(attempt) >= DISK(node).promised_ballot)
-#define HAS_QUORUM(attempt) IS_RECOVERY_QUORUM(layouts[INSTANCE_OF(attempt)].servers, \
-    attempts[attempt].replied, attempts[attempt].replied_as_named)
+#define SERVERS_OF(attempt) layouts[INSTANCE_OF(attempt)].servers
+#define HAS_QUORUM(attempt) (IS_RECOVERY_QUORUM(SERVERS_OF(attempt), \
+    attempts[attempt].replied | lost_servers[INSTANCE_OF(attempt)], attempts[attempt].replied_as_current) && \
+    !IS_REFUSED(SERVERS_OF(attempt), attempts[attempt].without_start_record | \
+    LOST_DISKS(lost_servers[INSTANCE_OF(attempt)], attempts[attempt].replied)))
 
 inline bootstrap_cluster() {
     for (each_node : 0 .. 2) {
@@ -95,7 +106,7 @@ inline bootstrap_cluster() {
 inline reset_query(node) {
     layout_servers[node].has_finished_query = false;
     layout_servers[node].reported = 0;
-    layout_servers[node].reported_as_named = 0;
+    layout_servers[node].reported_as_current = 0;
     layout_servers[node].without_start_record = 0
 }
 
@@ -113,13 +124,22 @@ inline handle_NewLayout(node, epoch) {
     store_layout(node, epoch)
 }
 
+inline record_vote(node) {
+#ifdef WITH_STOPPED_DISKS
+    ADD_IF(layout_servers[node].incarnation == 0, named_voters, node);
+#endif
+    skip
+}
+
 inline handle_Prepare(node, attempt) {
     attempts[attempt].phase != IDLE && VOTES(node, attempt) ->
+    record_vote(node);
     DISK(node).promised_ballot = BALLOT_OF(attempt)
 }
 
 inline handle_Accept(node, attempt) {
     (attempts[attempt].phase == ACCEPTING || attempts[attempt].phase == FINISHED) && VOTES(node, attempt) ->
+    record_vote(node);
     DISK(node).promised_ballot = BALLOT_OF(attempt);
     DISK(node).accepted_ballot = BALLOT_OF(attempt);
     DISK(node).accepted_origin = attempts[attempt].proposed_origin
@@ -129,8 +149,10 @@ inline handle_Accept(node, attempt) {
 #define QUERIED_SERVERS(node) layouts[QUERIED_EPOCH(node)].servers
 #define IS_QUERYING(node) (QUERIED_EPOCH(node) < INSTANCE_COUNT && CONTAINS(QUERIED_SERVERS(node), node) && \
     !IS_NAMED(node, QUERIED_EPOCH(node)) && !layout_servers[node].has_finished_query)
-#define HAS_QUERY_QUORUM(node) \
-    IS_RECOVERY_QUORUM(QUERIED_SERVERS(node), layout_servers[node].reported, layout_servers[node].reported_as_named)
+#define HAS_QUERY_QUORUM(node) IS_RECOVERY_QUORUM(QUERIED_SERVERS(node), \
+    layout_servers[node].reported | lost_servers[QUERIED_EPOCH(node)], layout_servers[node].reported_as_current)
+#define IS_QUERY_REFUSED(node) IS_REFUSED(QUERIED_SERVERS(node), layout_servers[node].without_start_record | \
+    LOST_DISKS(lost_servers[QUERIED_EPOCH(node)], layout_servers[node].reported))
 
 /* `peer`, which may be `node`, answers LayoutQuery with no later layout. A later one is a handle_NewLayout step. */
 inline handle_LayoutReport(node, peer) {
@@ -138,13 +160,12 @@ inline handle_LayoutReport(node, peer) {
     !CONTAINS(layout_servers[node].reported, peer) && !HAS_LATER_LAYOUT(peer, QUERIED_EPOCH(node)) ->
     ADD(layout_servers[node].reported, peer);
     if
-    :: IS_NAMED(peer, QUERIED_EPOCH(node)) -> ADD(layout_servers[node].reported_as_named, peer)
-    :: !CONTAINS(DISK(peer).start_records, layouts[QUERIED_EPOCH(node)].named_incarnation[peer]) ->
-        ADD(layout_servers[node].without_start_record, peer)
+    :: IS_CURRENT(peer, QUERIED_EPOCH(node)) -> ADD(layout_servers[node].reported_as_current, peer)
+    :: LACKS_START_RECORD(peer, QUERIED_EPOCH(node)) -> ADD(layout_servers[node].without_start_record, peer)
     :: else
     fi;
     if
-    :: HAS_QUERY_QUORUM(node) && !IS_REFUSED(QUERIED_SERVERS(node), layout_servers[node].without_start_record) ->
+    :: HAS_QUERY_QUORUM(node) && !IS_QUERY_REFUSED(node) ->
         reset_query(node);
         layout_servers[node].has_finished_query = true
     :: else
@@ -161,13 +182,15 @@ inline send_Prepare(attempt, epoch) {
 
 inline count_reply(attempt, node) {
     ADD(attempts[attempt].replied, node);
-    ADD_IF(IS_NAMED(node, INSTANCE_OF(attempt)), attempts[attempt].replied_as_named, node)
+    ADD_IF(LACKS_START_RECORD(node, INSTANCE_OF(attempt)), attempts[attempt].without_start_record, node);
+    ADD_IF(IS_CURRENT(node, INSTANCE_OF(attempt)), attempts[attempt].replied_as_current, node)
 }
 
 inline enter_phase(attempt, next_phase) {
     attempts[attempt].phase = next_phase;
     attempts[attempt].replied = 0;
-    attempts[attempt].replied_as_named = 0;
+    attempts[attempt].replied_as_current = 0;
+    attempts[attempt].without_start_record = 0;
     attempts[attempt].highest_accepted_ballot = 0
 }
 
@@ -228,8 +251,16 @@ inline send_NewLayout(attempt) {
 
 inline restart_server(node) {
     layout_servers[node].incarnation++;
+    layout_servers[node].predecessors = 0;
     ADD(DISK(node).start_records, layout_servers[node].incarnation);
     reset_query(node)
+}
+
+/* The next incarnation finds the stop record, with the files unchanged, and deletes it before it votes. */
+inline restart_server_cleanly(node) {
+    kept_predecessors = layout_servers[node].predecessors | SET_OF(layout_servers[node].incarnation);
+    restart_server(node);
+    layout_servers[node].predecessors = kept_predecessors
 }
 
 #ifdef WITH_EXCESS_DISK_FAULTS
@@ -243,7 +274,32 @@ inline restart_with_empty_disk(node) {
     has_unrepaired_disk_fault = true;
     store_layout(node, NONE);
     DISK(node).start_records = 0;
+#ifdef WITH_DAMAGE_AFTER_CLEAN_STOP
+    restart_server_cleanly(node)
+#else
     restart_server(node)
+#endif
+}
+
+/*
+ * The disk returns to its state at a clean stop of the named incarnation that had not voted. The stop record of a
+ * copy is invalid, but nothing reveals a snapshot of the whole volume.
+ */
+inline restart_with_stopped_disk(node) {
+    TOLERATES_DISK_FAULT && CONTAINS(layout_servers[node].predecessors, 0) && !CONTAINS(named_voters, node) ->
+    has_unrepaired_disk_fault = true;
+    store_layout(node, 0);
+    restart_server(node);
+#ifdef WITH_VOLUME_SNAPSHOTS
+    layout_servers[node].predecessors = SET_OF(0)
+#endif
+}
+
+/* The server may go on running, as if it were only partitioned. */
+inline declare_lost(node) {
+    TOLERATES_DISK_FAULT && lost_servers[current_epoch] == 0 ->
+    has_unrepaired_disk_fault = true;
+    ADD(lost_servers[current_epoch], node)
 }
 
 /* The worst old disk keeps its start records, so that nothing reveals its age. */
@@ -270,7 +326,7 @@ inline restart_with_old_vote(node, attempt) {
 #endif
 
 inline complete_repair() {
-    has_unrepaired_disk_fault ->
+    has_unrepaired_disk_fault && lost_servers[current_epoch] == 0 ->
     is_repaired = true;
     for (each_node : 0 .. SERVER_COUNT - 1) {
         is_repaired = is_repaired && (!CONTAINS(layouts[current_epoch].servers, each_node) || HAS_REJOINED(each_node))

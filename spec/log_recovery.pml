@@ -6,7 +6,7 @@ typedef Controller {
     mtype phase = IDLE;
     byte sealing_epoch;
     byte replied;                          /* sets of nodes */
-    byte replied_as_named;
+    byte replied_as_current;
     byte without_start_record;
     byte replied_incarnation[SERVER_COUNT];
     byte reported_trim_offset;
@@ -37,9 +37,10 @@ inline start_reconfiguration(controller) {
 #define HAS_START_RECORD(node, epoch) \
     CONTAINS(nodes[node].disk.start_records[epoch], layouts[epoch].named_incarnation[node])
 #endif
+#define LACKS_START_RECORD(node, epoch) (!HAS_START_RECORD(node, epoch))
 
 inline merge_report(controller, node, epoch) {
-    ADD_IF(IS_NAMED(node, epoch), controllers[controller].replied_as_named, node);
+    ADD_IF(IS_CURRENT(node, epoch), controllers[controller].replied_as_current, node);
     ADD_IF(!HAS_START_RECORD(node, epoch), controllers[controller].without_start_record, node);
 #ifndef MUTANT_RULE_5_IGNORE_TRIM_OFFSET
     controllers[controller].reported_trim_offset =
@@ -78,9 +79,11 @@ inline handle_Sealed(controller, node) {
 }
 
 #define IS_STRIPE_SEALED(controller, stripe) \
-    (IS_RECOVERY_QUORUM(GROUP(SEALING_EPOCH(controller), stripe), controllers[controller].replied, \
-        controllers[controller].replied_as_named) && \
-    !IS_REFUSED(GROUP(SEALING_EPOCH(controller), stripe), controllers[controller].without_start_record))
+    (IS_RECOVERY_QUORUM(GROUP(SEALING_EPOCH(controller), stripe), \
+        controllers[controller].replied | LOST_IN(SEALING_EPOCH(controller)), \
+        controllers[controller].replied_as_current) && \
+    !IS_REFUSED(GROUP(SEALING_EPOCH(controller), stripe), controllers[controller].without_start_record | \
+        LOST_DISKS(LOST_IN(SEALING_EPOCH(controller)), controllers[controller].replied)))
 #ifdef MUTANT_RULE_5_SEAL_ONE_STRIPE
 #define IS_EPOCH_SEALED(controller) IS_STRIPE_SEALED(controller, 0)
 #else
@@ -89,6 +92,8 @@ inline handle_Sealed(controller, node) {
 
 #define IS_KEPT(controller, offset) \
     (offset >= controllers[controller].reported_trim_offset && controllers[controller].holders[offset] != 0)
+#define IS_ON_ALL_REMAINING_MEMBERS(controller, offset) IS_SUBSET(GROUP(SEALING_EPOCH(controller), STRIPE_OF(offset)), \
+    controllers[controller].holders[offset] | LOST_IN(SEALING_EPOCH(controller)))
 
 /* An offset without a record is refused if damage may hide a quorum that acknowledged it (OFFSET_COUNT <= 2). */
 #ifdef WITH_CHECKSUM_FAILURES
@@ -109,13 +114,14 @@ inline finish_sealing(controller) {
         controllers[controller].damaged_nodes[each_offset] = 0;
 #endif
         if
-        :: IS_KEPT(controller, each_offset) && !HAS_MORE_THAN_F(controllers[controller].holders[each_offset]) ->
+        :: IS_KEPT(controller, each_offset) && !HAS_MORE_THAN_F(controllers[controller].holders[each_offset]) &&
+            !IS_ON_ALL_REMAINING_MEMBERS(controller, each_offset) ->
             ADD(controllers[controller].pending_copies, each_offset)
         :: else
         fi
     }
     controllers[controller].phase = COPYING;
-    controllers[controller].replied_as_named = 0;
+    controllers[controller].replied_as_current = 0;
     controllers[controller].without_start_record = 0
 }
 
@@ -133,7 +139,7 @@ inline reset_controller(controller) {
     controllers[controller].phase = IDLE;
     SEALING_EPOCH(controller) = 0;
     controllers[controller].replied = 0;
-    controllers[controller].replied_as_named = 0;
+    controllers[controller].replied_as_current = 0;
     controllers[controller].without_start_record = 0;
     controllers[controller].reported_trim_offset = 0;
     controllers[controller].pending_copies = 0;

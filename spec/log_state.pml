@@ -67,6 +67,7 @@ typedef Disk {
 
 typedef StorageNode {
     byte incarnation;                      /* NONE after a permanent crash */
+    byte predecessors;                     /* the set of incarnations from which only clean stops lead here */
     bool is_buffered[POSITION_COUNT];      /* accepted, but not yet durable */
     bool needs_fsync;
 #ifdef MUTANT_RULE_3_TRUST_PAGE_CACHE
@@ -94,6 +95,7 @@ Layout layouts[EPOCH_COUNT];
 byte current_epoch;
 bool is_sealed_no_op[OFFSET_COUNT];        /* the no-ops of all sealed segments */
 byte sealed_trim_offset;
+byte lost_nodes, lost_epoch;               /* the set that an operator has declared lost, and in which epoch */
 
 /* History: the log that clients can observe. For a sealed offset, decided_epoch is also in the layout. */
 byte decided_entry[OFFSET_COUNT] = NONE;
@@ -113,6 +115,9 @@ hidden byte each_node, each_epoch, each_offset, checked_node, checked_offset, co
 #define IS_NAMED(node, epoch) \
     (IS_RUNNING(node) && layouts[epoch].named_incarnation[node] == nodes[node].incarnation)
 #endif
+#define IS_SUCCESSOR(node, epoch) (CONTAINS(layouts[epoch].members, node) && \
+    CONTAINS(nodes[node].predecessors, layouts[epoch].named_incarnation[node]))
+#define LOST_IN(epoch) ((epoch) == lost_epoch -> lost_nodes : 0)
 #define IS_SERVING(node, epoch) (IS_NAMED(node, epoch) && !IS_SEALED(node, epoch))
 #define IS_DECIDED_ENTRY(offset) (decided_entry[offset] < NO_OP)
 #define HOLDS_DECIDED_ENTRY(node, offset) nodes[node].disk.has_entry[AT(decided_epoch[offset], offset)]
@@ -122,7 +127,8 @@ inline check_durability() {
     for (checked_offset : checkpoint_offset .. OFFSET_COUNT - 1) {
         copy_count = 0;
         for (checked_node : 0 .. SERVER_COUNT - 1) {
-            copy_count = copy_count + (IS_RUNNING(checked_node) && HOLDS_DECIDED_ENTRY(checked_node, checked_offset))
+            copy_count = copy_count + (IS_RUNNING(checked_node) && !CONTAINS(lost_nodes, checked_node) &&
+                HOLDS_DECIDED_ENTRY(checked_node, checked_offset))
         }
         CHECK(promise1_durability, !IS_DECIDED_ENTRY(checked_offset) || copy_count > 0)
     }

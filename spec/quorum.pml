@@ -9,12 +9,30 @@
 #define IS_SUBSET(subset, set) (((subset) & ~(set)) == 0)
 #define HAS_MORE_THAN_F(set) (((set) & ((set) - 1)) != 0)
 
-/* `replied` are the nodes that replied, and `named` those that did so as the named incarnation. */
+/*
+ * `replied` are the nodes that replied or are declared lost, and `current` those that replied as the named
+ * incarnation or as its successor after clean stops.
+ */
 #ifdef MUTANT_RULE_4_PLAIN_MAJORITY
-#define IS_RECOVERY_QUORUM(group, replied, named) HAS_MORE_THAN_F((replied) & (group))
+#define IS_RECOVERY_QUORUM(group, replied, current) HAS_MORE_THAN_F((replied) & (group))
 #else
-#define IS_RECOVERY_QUORUM(group, replied, named) \
-    (HAS_MORE_THAN_F((named) & (group)) || IS_SUBSET(group, replied))
+#define IS_RECOVERY_QUORUM(group, replied, current) \
+    (HAS_MORE_THAN_F((current) & (group)) || IS_SUBSET(group, replied))
+#endif
+
+/* Damage below the file system leaves the stop record valid, so a successor also needs the start record. */
+#ifdef MUTANT_RULE_4_SUCCESSOR_WITHOUT_START_RECORD
+#define IS_CURRENT(node, epoch) (IS_NAMED(node, epoch) || IS_SUCCESSOR(node, epoch))
+#else
+#define IS_CURRENT(node, epoch) \
+    (IS_NAMED(node, epoch) || (IS_SUCCESSOR(node, epoch) && !LACKS_START_RECORD(node, epoch)))
+#endif
+
+/* A member that is declared lost and has not replied counts as an empty disk. */
+#ifdef MUTANT_RULE_4_LOST_MEMBER_IS_NO_FAULT
+#define LOST_DISKS(lost, replied) 0
+#else
+#define LOST_DISKS(lost, replied) ((lost) & ~(replied))
 #endif
 
 #ifdef MUTANT_RULE_4_NO_REFUSAL

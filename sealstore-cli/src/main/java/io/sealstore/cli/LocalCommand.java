@@ -70,7 +70,7 @@ final class LocalCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      int nodeCount = new LocalCluster(location.directory).stopNodes();
+      int nodeCount = new LocalCluster(location.directory).terminateNodes();
       output.printResult(Map.of("stoppedNodes", nodeCount), "Stopped " + nodeCount + " nodes.");
       return ExitCode.OK;
     }

@@ -2,8 +2,10 @@ package io.sealstore.cli;
 
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.config.NodeConfig;
+import io.sealstore.protocol.message.AdminMessage.DeclareLostRequest;
 import io.sealstore.tools.admin.ClusterAdmin;
 import io.sealstore.tools.admin.Drain;
+import io.sealstore.tools.admin.LossDeclaration;
 import io.sealstore.tools.admin.Reload;
 import io.sealstore.tools.admin.RollingRestart;
 import io.sealstore.tools.local.LocalCluster;
@@ -114,6 +116,30 @@ final class OperationCommands {
       }
       output.printResult(
           Map.of("restartedNodes", selectedIds), "Restarted " + selectedIds.size() + " nodes.");
+      return ExitCode.OK;
+    }
+  }
+
+  @Command(
+      name = "declare-lost",
+      description = {"Recover without nodes that do not return.", DeclareLostRequest.ASSUMPTION})
+  static final class DeclareLostCommand implements Callable<Integer> {
+    @Mixin ConfigOption config;
+    @Mixin TimeoutOption timeout;
+    @Mixin OutputOption output;
+
+    @Parameters(arity = "1..*", paramLabel = "NODE", description = "Ids of the nodes.")
+    List<String> nodeIds = List.of();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      System.err.println("Declaring nodes=" + nodeIds + " lost. " + DeclareLostRequest.ASSUMPTION);
+      try (var admin = new ClusterAdmin(config.loadClientConfig(Access.ADMIN))) {
+        long epoch = new LossDeclaration(admin).declareLost(nodeIds, timeout.getTimeout());
+        output.printResult(
+            Map.of("lostNodes", nodeIds, "epoch", epoch),
+            "Epoch " + epoch + " runs without them. Replace them to restore the full redundancy.");
+      }
       return ExitCode.OK;
     }
   }

@@ -39,6 +39,7 @@ public final class SealstoreCommand implements IVersionProvider {
           OperationCommands.ReloadCommand.class,
           OperationCommands.DrainCommand.class,
           OperationCommands.RestartCommand.class,
+          OperationCommands.DeclareLostCommand.class,
           RecordCommands.Get.class,
           RecordCommands.Put.class,
           RecordCommands.Delete.class,

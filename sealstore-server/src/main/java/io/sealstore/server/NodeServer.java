@@ -11,6 +11,7 @@ import io.sealstore.client.config.NodeConfig;
 import io.sealstore.http.HttpService;
 import io.sealstore.http.server.HttpLimits;
 import io.sealstore.log.NodeContext;
+import io.sealstore.log.StopRecorder;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.IncompatibleDiskException;
 import io.sealstore.protocol.codec.MessageCodec;
@@ -183,14 +184,18 @@ public final class NodeServer {
         .add(restartCount);
     var context = NodeContext.create(environment, reloader.getCluster().toTopology());
     reloader.attachTo(host, context);
-    roleStarter.accept(context, disk);
+    var recorder = new StopRecorder(context, disk);
+    roleStarter.accept(context, recorder);
     environment.addMessageHandler(
         RestartRequest.class,
         (sender, request) -> {
           sender.send(new AdminSuccess(request.requestId()));
           requestStop();
         });
-    gracefulStopTask = () -> host.execute(() -> GracefulStop.startStop(context, host::close));
+    gracefulStopTask =
+        () ->
+            host.execute(
+                () -> GracefulStop.startStop(context, () -> recorder.recordStop(host::close)));
     if (stopRequest.getCount() == 0) {
       gracefulStopTask.run();
     }

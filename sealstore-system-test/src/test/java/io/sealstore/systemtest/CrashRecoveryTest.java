@@ -66,7 +66,7 @@ class CrashRecoveryTest {
   void keepsAcknowledgedCommitsAcrossFullRestart() throws Throwable {
     incrementDuring("restart", () -> {});
 
-    cluster.stopNodes().assertSuccess();
+    cluster.killNodes();
 
     JsonNode status = cluster.fetchStatus();
     assertThat(status.get("available").asBoolean()).isFalse();

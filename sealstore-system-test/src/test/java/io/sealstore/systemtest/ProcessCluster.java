@@ -100,6 +100,11 @@ final class ProcessCluster implements AutoCloseable {
     return runCommand("local", "stop", "--dir", directory);
   }
 
+  /** Sends SIGKILL to all nodes and waits until they have exited. */
+  void killNodes() throws Exception {
+    localCluster.stopNodes();
+  }
+
   /** Runs a subcommand with this cluster's {@code --config}. */
   CommandResult runSubcommand(String subcommand, Object... arguments) throws Exception {
     Stream<Object> prefix = Stream.of(subcommand, "--config", getClusterFile());

@@ -27,7 +27,7 @@ class VerificationTest {
     try (var cluster = ProcessCluster.startCluster(directory, /* tolerance= */ 1)) {
       writeValues(cluster);
       // A start indexes the newest file, and later starts rely on that index.
-      cluster.stopNodes().assertSuccess();
+      cluster.killNodes();
       startAndWait(cluster);
 
       for (String nodeId : List.of("storage-1", "storage-2", "storage-3")) {
@@ -39,7 +39,7 @@ class VerificationTest {
         }
       }
 
-      cluster.stopNodes().assertSuccess();
+      cluster.killNodes();
       cluster.startNodes();
       assertThat(cluster.runSubcommand("get", "seat", "17").assertSuccess()).startsWith(BOOKING);
     }

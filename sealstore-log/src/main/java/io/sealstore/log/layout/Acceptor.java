@@ -51,6 +51,7 @@ final class Acceptor {
             request.epoch(),
             request.ballot(),
             self,
+            state.hasStartRecord(self.nodeId()),
             state.acceptedBallot(),
             state.acceptedLayout()));
   }
@@ -63,7 +64,9 @@ final class Acceptor {
     if (!request.ballot().equals(state.acceptedBallot())) {
       store.setState(state.withAcceptedLayout(request.ballot(), request.layout()));
     }
-    store.sendAfterSync(sender, new Accepted(request.epoch(), request.ballot(), self));
+    store.sendAfterSync(
+        sender,
+        new Accepted(request.epoch(), request.ballot(), self, state.hasStartRecord(self.nodeId())));
   }
 
   /** Returns whether to vote. The proposer repeats a request that comes too early. */

@@ -39,6 +39,12 @@ public record AcceptorState(
         acceptedLayout);
   }
 
+  /** Returns whether the incarnation that {@code layout} names has run on this disk. */
+  boolean hasStartRecord(String nodeId) {
+    return LongStream.of(startRecords)
+        .anyMatch(incarnation -> layout.layoutServers().isNamed(new Member(nodeId, incarnation)));
+  }
+
   AcceptorState withLayout(Layout decided) {
     return new AcceptorState(startRecords, decided, Ballot.NONE, Ballot.NONE, Layout.NONE);
   }

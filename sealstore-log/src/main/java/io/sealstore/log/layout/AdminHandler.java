@@ -10,17 +10,21 @@ import io.sealstore.protocol.message.AdminMessage.AdminSuccess;
 import io.sealstore.protocol.message.AdminMessage.AdvanceRequest;
 import io.sealstore.protocol.message.AdminMessage.BootstrapReply;
 import io.sealstore.protocol.message.AdminMessage.BootstrapRequest;
+import io.sealstore.protocol.message.AdminMessage.DeclareLostReply;
+import io.sealstore.protocol.message.AdminMessage.DeclareLostRequest;
 import io.sealstore.protocol.message.AdminMessage.DrainReply;
 import io.sealstore.protocol.message.AdminMessage.DrainRequest;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/**
- * Answers an operator's bootstrap, drain and advance requests. All are repeated until they are
- * done.
- */
+/** Answers an operator's requests, which are repeated until they are done. */
 final class AdminHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(AdminHandler.class);
+
   private final ClusterView cluster;
   private final NodeMonitor monitor;
   private final CandidateSelector selector;
@@ -96,6 +100,40 @@ final class AdminHandler {
   AdminMessage handleAdvance(AdvanceRequest request) {
     planner.advanceStartOffset(request.minStartOffset());
     return new AdminSuccess(request.requestId());
+  }
+
+  DeclareLostReply handleDeclareLost(DeclareLostRequest request) {
+    Layout layout = cluster.getLayout();
+    if (!layout.isBootstrapped() || request.epoch() != layout.epoch()) {
+      return new DeclareLostReply(request.requestId(), "");
+    }
+    Optional<String> refusal = findLossRefusal(layout, request.nodeIds());
+    if (refusal.isEmpty() && !request.nodeIds().stream().allMatch(cluster::isDeclaredLost)) {
+      LOG.warn("An operator declares nodes={} lost in epoch={}", request.nodeIds(), layout.epoch());
+      cluster.getRecoveryQuorum().declareLost(layout, request.nodeIds());
+    }
+    return new DeclareLostReply(request.requestId(), refusal.orElse(""));
+  }
+
+  private Optional<String> findLossRefusal(Layout layout, List<String> nodeIds) {
+    for (String nodeId : nodeIds) {
+      if (cluster.findNode(nodeId) == null) {
+        return Optional.of("node=" + nodeId + " is not configured");
+      }
+      if (monitor.isUp(nodeId)) {
+        return Optional.of("node=" + nodeId + " is running, so it is not lost");
+      }
+    }
+    return Stream.concat(Stream.of(layout.layoutServers()), layout.stripes().stream())
+        .map(group ->
+            group.getNodeIds().stream()
+                .filter(nodeId -> nodeIds.contains(nodeId) || cluster.isDeclaredLost(nodeId))
+                .toList())
+        .filter(lostIds -> lostIds.size() > layout.tolerance())
+        .findFirst()
+        .map(lostIds ->
+            "the loss of nodes=%s of one group exceeds tolerance=%s. %s"
+                .formatted(lostIds, layout.tolerance(), RecoveryQuorum.LOST_DISKS_REMEDY));
   }
 
   private boolean canReplaceNode(DrainRequest request) {

@@ -27,6 +27,7 @@ final class ClusterView {
 
   private final TopologyTracker topologies;
   private final LayoutTracker layouts;
+  private final RecoveryQuorum recoveryQuorum = new RecoveryQuorum();
   private final Map<String, Topology.Node> nodesById = new HashMap<>();
   private List<Topology.Node> layoutNodes = List.of();
   private Layout initialLayout = Layout.NONE;
@@ -68,6 +69,14 @@ final class ClusterView {
     selectedNodes.addAll(remainingNodes);
     layoutNodes =
         selectedNodes.stream().limit(MAX_LAYOUT_NODES_PER_MEMBER * (long) groupSize).toList();
+  }
+
+  RecoveryQuorum getRecoveryQuorum() {
+    return recoveryQuorum;
+  }
+
+  boolean isDeclaredLost(String nodeId) {
+    return recoveryQuorum.isDeclaredLost(getLayout(), nodeId);
   }
 
   Topology getTopology() {

@@ -45,6 +45,7 @@ final class EntryCopier {
   private final Layout layout;
   private final BiConsumer<String, Message> sender;
   private final Predicate<String> isSealed;
+  private final Predicate<String> isDeclaredLost;
   private final long copyRequestId;
   private final Map<Long, Transfer> unreadTransfers = new TreeMap<>();
   private final Map<Long, Transfer> unwrittenTransfers = new TreeMap<>();
@@ -62,14 +63,19 @@ final class EntryCopier {
       Layout layout,
       List<SealMerge.Copy> copies,
       BiConsumer<String, Message> sender,
-      Predicate<String> isSealed) {
+      Predicate<String> isSealed,
+      Predicate<String> isDeclaredLost) {
     this.environment = environment;
     this.layout = layout;
     this.sender = sender;
     this.isSealed = isSealed;
+    this.isDeclaredLost = isDeclaredLost;
     copyRequestId = environment.createRequestId();
-    copies.forEach(copy -> unreadTransfers.put(copy.offset(), new Transfer(copy)));
-    remainingCountAtLastRetry = copies.size();
+    copies.stream()
+        .map(Transfer::new)
+        .filter(transfer -> !isComplete(transfer))
+        .forEach(transfer -> unreadTransfers.put(transfer.offset, transfer));
+    remainingCountAtLastRetry = unreadTransfers.size();
   }
 
   int getRemainingCount() {
@@ -116,7 +122,7 @@ final class EntryCopier {
       return;
     }
     transfer.holderIds.add(reply.replica().nodeId());
-    if (transfer.holderIds.size() >= layout.getQuorumSize()) {
+    if (isComplete(transfer)) {
       unwrittenTransfers.remove(transfer.offset);
       boolean wasFull = bufferedBytes >= MAX_BUFFERED_BYTES;
       bufferedBytes -= Objects.requireNonNull(transfer.entry).length;
@@ -124,6 +130,13 @@ final class EntryCopier {
         sendReads();
       }
     }
+  }
+
+  /** A stripe of f+1 members may have fewer left after a loss, which counts as a disk fault. */
+  private boolean isComplete(Transfer transfer) {
+    return transfer.holderIds.size() >= layout.getQuorumSize()
+        || layout.getStripe(transfer.offset).getNodeIds().stream()
+            .allMatch(nodeId -> transfer.holderIds.contains(nodeId) || isDeclaredLost.test(nodeId));
   }
 
   private void startWrite(Transfer transfer, byte[] entry) {

@@ -102,9 +102,11 @@ final class FailureDetector {
     }
   }
 
+  /** Fewer than f+1 servers may be left to suspect a node that is declared lost. */
   boolean hasFailed(String nodeId) {
     return countReports(report -> report.nodeIds().contains(nodeId))
-        >= cluster.getLayout().getQuorumSize();
+            >= cluster.getLayout().getQuorumSize()
+        || (cluster.isDeclaredLost(nodeId) && !monitor.isUp(nodeId));
   }
 
   boolean isSuspectedByAny(String nodeId) {

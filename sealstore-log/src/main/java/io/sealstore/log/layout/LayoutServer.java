@@ -4,9 +4,11 @@ import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.protocol.message.AdminMessage.AdvanceRequest;
 import io.sealstore.protocol.message.AdminMessage.BootstrapRequest;
+import io.sealstore.protocol.message.AdminMessage.DeclareLostRequest;
 import io.sealstore.protocol.message.AdminMessage.DrainRequest;
 import io.sealstore.protocol.message.AdminMessage.StatusReply;
 import io.sealstore.protocol.message.AdminMessage.StatusRequest;
+import io.sealstore.protocol.message.LayoutMessage.CleanStart;
 import io.sealstore.protocol.runtime.Environment;
 
 /** The layout role: a Paxos acceptor, a failure detector and a controller, wired together. */
@@ -67,6 +69,11 @@ public final class LayoutServer {
         BootstrapRequest.class, (sender, request) -> sender.send(admin.handleBootstrap(request)));
     environment.addMessageHandler(
         AdvanceRequest.class, (sender, request) -> sender.send(admin.handleAdvance(request)));
+    environment.addMessageHandler(
+        CleanStart.class, (_, start) -> cluster.getRecoveryQuorum().handleCleanStart(start));
+    environment.addMessageHandler(
+        DeclareLostRequest.class,
+        (sender, request) -> sender.send(admin.handleDeclareLost(request)));
     environment.addMessageHandler(
         DrainRequest.class, (sender, request) -> sender.send(admin.handleDrain(request)));
     environment.addMessageHandler(

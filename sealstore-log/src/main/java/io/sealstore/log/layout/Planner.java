@@ -105,17 +105,19 @@ final class Planner {
 
   boolean hasLayoutQuorum() {
     Layout layout = cluster.getLayout();
-    return RecoveryQuorum.isReached(
-        layout.layoutServers(),
-        layout.tolerance(),
-        nodeId -> selector.findReadyMember(nodeId, Role.LAYOUT));
+    return cluster
+        .getRecoveryQuorum()
+        .isReached(
+            layout,
+            layout.layoutServers(),
+            nodeId -> selector.findReadyMember(nodeId, Role.LAYOUT));
   }
 
   boolean hasStripeQuorum(Group stripe) {
-    return RecoveryQuorum.isReached(
-        stripe,
-        cluster.getLayout().tolerance(),
-        nodeId -> selector.findReadyMember(nodeId, Role.STORAGE));
+    return cluster
+        .getRecoveryQuorum()
+        .isReached(
+            cluster.getLayout(), stripe, nodeId -> selector.findReadyMember(nodeId, Role.STORAGE));
   }
 
   List<String> getUnreadyStorageNodeIds() {

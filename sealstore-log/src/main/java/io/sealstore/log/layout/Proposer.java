@@ -1,6 +1,7 @@
 package io.sealstore.log.layout;
 
 import io.sealstore.protocol.log.Ballot;
+import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.LayoutMessage.Accept;
@@ -11,22 +12,29 @@ import io.sealstore.protocol.message.LayoutMessage.Promise;
 import io.sealstore.protocol.message.Message;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Both Paxos phases of one ballot, in the instance that decides the successor of a layout. */
 final class Proposer {
   private final Layout layout;
+  private final RecoveryQuorum quorum;
   private final Ballot ballot;
   private final BiConsumer<String, Message> sender;
   private final Map<String, Member> promisers = new HashMap<>();
   private final Map<String, Member> accepters = new HashMap<>();
+  private final Set<String> idsWithoutStartRecord = new HashSet<>();
   private Ballot highestAcceptedBallot = Ballot.NONE;
   private @Nullable Layout highestAcceptedLayout;
 
-  Proposer(Layout layout, Ballot ballot, BiConsumer<String, Message> sender) {
+  Proposer(
+      Layout layout, RecoveryQuorum quorum, Ballot ballot, BiConsumer<String, Message> sender) {
     this.layout = layout;
+    this.quorum = quorum;
     this.ballot = ballot;
     this.sender = sender;
   }
@@ -40,11 +48,11 @@ final class Proposer {
     if (promise.epoch() != layout.epoch() || !promise.ballot().equals(ballot)) {
       return;
     }
-    if (!hasPromiseQuorum() && promise.acceptedBallot().compareTo(highestAcceptedBallot) > 0) {
+    if (promise.acceptedBallot().compareTo(highestAcceptedBallot) > 0) {
       highestAcceptedBallot = promise.acceptedBallot();
       highestAcceptedLayout = promise.acceptedLayout();
     }
-    promisers.putIfAbsent(promise.acceptor().nodeId(), promise.acceptor());
+    recordVote(promisers, promise.acceptor(), promise.hasStartRecord());
   }
 
   boolean hasPromised(Member server) {
@@ -52,7 +60,7 @@ final class Proposer {
   }
 
   boolean hasPromiseQuorum() {
-    return RecoveryQuorum.isReached(layout.layoutServers(), layout.tolerance(), promisers::get);
+    return hasQuorum(promisers);
   }
 
   /** Returns the layout that phase 1 obliges this ballot to propose, or null if any is allowed. */
@@ -70,16 +78,42 @@ final class Proposer {
 
   void handleAccepted(Accepted accepted) {
     if (accepted.epoch() == layout.epoch() && accepted.ballot().equals(ballot)) {
-      accepters.putIfAbsent(accepted.acceptor().nodeId(), accepted.acceptor());
+      recordVote(accepters, accepted.acceptor(), accepted.hasStartRecord());
     }
   }
 
   boolean isDecided() {
-    return RecoveryQuorum.isReached(layout.layoutServers(), layout.tolerance(), accepters::get);
+    return hasQuorum(accepters);
+  }
+
+  /** Returns why the votes cannot form a quorum with a member that is declared lost (rule 4). */
+  Optional<Problem> findRefusal() {
+    return findRefusal(promisers);
   }
 
   boolean isPreemptedBy(Preempted reply) {
     return reply.epoch() == layout.epoch() && reply.promisedBallot().compareTo(ballot) > 0;
+  }
+
+  private void recordVote(Map<String, Member> voters, Member voter, boolean hasStartRecord) {
+    voters.putIfAbsent(voter.nodeId(), voter);
+    if (!hasStartRecord && layout.isBootstrapped()) {
+      idsWithoutStartRecord.add(voter.nodeId());
+    }
+  }
+
+  private boolean hasQuorum(Map<String, Member> voters) {
+    return quorum.isReached(layout, layout.layoutServers(), voters::get, this::lacksStartRecord)
+        && findRefusal(voters).isEmpty();
+  }
+
+  private Optional<Problem> findRefusal(Map<String, Member> voters) {
+    return quorum.findRefusal(
+        "the layout servers", layout, layout.layoutServers(), voters::get, this::lacksStartRecord);
+  }
+
+  private boolean lacksStartRecord(Member member) {
+    return idsWithoutStartRecord.contains(member.nodeId());
   }
 
   private void sendToRemaining(

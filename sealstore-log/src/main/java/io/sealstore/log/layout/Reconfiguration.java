@@ -74,8 +74,13 @@ final class Reconfiguration {
     this.plan = plan;
     layout = cluster.getLayout();
     metrics = ControllerMetrics.registerCounters(environment.getMetrics());
-    proposer = new Proposer(layout, ballot, monitor::sendMessage);
-    sealRound = new SealRound(layout, environment.createRequestId(), monitor::sendMessage);
+    proposer = new Proposer(layout, cluster.getRecoveryQuorum(), ballot, monitor::sendMessage);
+    sealRound =
+        new SealRound(
+            layout,
+            cluster.getRecoveryQuorum(),
+            environment.createRequestId(),
+            monitor::sendMessage);
     plannedMembers =
         new PlannedMembers(
             layout, plan.membership(), monitor, proposer, sealRound, environment.createRequestId());
@@ -152,6 +157,11 @@ final class Reconfiguration {
   }
 
   private void finishPreparing() {
+    refusal = proposer.findRefusal().orElse(null);
+    if (refusal != null) {
+      enterPhase(Phase.ABORTED);
+      return;
+    }
     if (!proposer.hasPromiseQuorum()) {
       return;
     }
@@ -202,7 +212,12 @@ final class Reconfiguration {
     metrics.sealedNoOps().add(result.getNoOpCount());
     copier =
         new EntryCopier(
-            environment, layout, result.getCopies(), monitor::sendMessage, sealRound::hasReplied);
+            environment,
+            layout,
+            result.getCopies(),
+            monitor::sendMessage,
+            sealRound::hasReplied,
+            cluster::isDeclaredLost);
     // When the quorums were slow, the other nodes are probably slow for the same reason.
     long nowNanos = environment.getNanoTime();
     graceEndNanos =

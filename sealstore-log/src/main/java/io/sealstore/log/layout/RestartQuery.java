@@ -59,8 +59,14 @@ final class RestartQuery {
   Optional<Problem> findRefusal() {
     Layout layout = cluster.getLayout();
     return layout.isBootstrapped()
-        ? RecoveryQuorum.findRefusal(
-            "the layout servers", layout.layoutServers(), layout, this::lacksStartRecord)
+        ? cluster
+            .getRecoveryQuorum()
+            .findRefusal(
+                "the layout servers",
+                layout,
+                layout.layoutServers(),
+                this::findReplier,
+                this::lacksStartRecord)
         : Optional.empty();
   }
 
@@ -98,7 +104,9 @@ final class RestartQuery {
     }
     reports.put(report.server().nodeId(), report);
     Layout layout = cluster.getLayout();
-    if (RecoveryQuorum.isReached(layout.layoutServers(), layout.tolerance(), this::findReplier)
+    if (cluster
+            .getRecoveryQuorum()
+            .isReached(layout, layout.layoutServers(), this::findReplier, this::lacksStartRecord)
         && findRefusal().isEmpty()) {
       finishedEpoch = layout.epoch();
       finishedCounter.increment();

@@ -18,12 +18,15 @@ import org.jspecify.annotations.Nullable;
 /** Sends {@link Seal} and collects the replies, of members and of spares. */
 final class SealRound {
   private final Layout layout;
+  private final RecoveryQuorum quorum;
   private final long requestId;
   private final BiConsumer<String, Message> sender;
   private final Map<String, Sealed> replies = new TreeMap<>();
 
-  SealRound(Layout layout, long requestId, BiConsumer<String, Message> sender) {
+  SealRound(
+      Layout layout, RecoveryQuorum quorum, long requestId, BiConsumer<String, Message> sender) {
     this.layout = layout;
+    this.quorum = quorum;
     this.requestId = requestId;
     this.sender = sender;
   }
@@ -56,7 +59,7 @@ final class SealRound {
   boolean hasRecoveryQuorums() {
     return layout.stripes().stream()
         .allMatch(
-            stripe -> RecoveryQuorum.isReached(stripe, layout.tolerance(), this::findReplier));
+            stripe -> quorum.isReached(layout, stripe, this::findReplier, this::lacksStartRecord));
   }
 
   /** Returns why the replies must not become the next layout. */
@@ -73,8 +76,12 @@ final class SealRound {
     }
     return IntStream.range(0, layout.stripes().size())
         .mapToObj(index ->
-            RecoveryQuorum.findRefusal(
-                "stripe " + index, layout.stripes().get(index), layout, this::lacksStartRecord))
+            quorum.findRefusal(
+                "stripe " + index,
+                layout,
+                layout.stripes().get(index),
+                this::findReplier,
+                this::lacksStartRecord))
         .flatMap(Optional::stream)
         .findFirst();
   }

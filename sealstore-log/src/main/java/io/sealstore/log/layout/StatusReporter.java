@@ -1,5 +1,7 @@
 package io.sealstore.log.layout;
 
+import static java.util.stream.Collectors.joining;
+
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
@@ -10,6 +12,7 @@ import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Health;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.message.AdminMessage.DeclareLostRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +21,7 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** Builds the {@link ClusterStatus}, with the cause and the remedy of each problem. */
 final class StatusReporter {
@@ -282,12 +286,29 @@ final class StatusReporter {
     List<String> downIds = selectNodeIds(group, member -> !monitor.isUp(member.nodeId()));
     List<String> restartedIds = selectNodeIds(group, monitor::hasRestarted);
     return new Problem(
-        "%s has no recovery quorum: downNodes=%s, restartedNodes=%s. It needs %s members that have not restarted, or all members."
+        "%s has no recovery quorum: downNodes=%s, restartedNodes=%s. It needs %s members that have not restarted or that stopped cleanly, or all members."
             .formatted(groupName, downIds, restartedIds, cluster.getLayout().getQuorumSize()),
         downIds.isEmpty()
             ? "Wait until the restarted nodes have read their disks."
-            : "Start nodes=%s. Up to %s of the group's disks may be empty."
-                .formatted(downIds, cluster.getLayout().tolerance()));
+            : "Start nodes=" + downIds + "." + describeLossDeclaration());
+  }
+
+  /** Names the members that all groups wait for, unless their loss would exceed the tolerance. */
+  private String describeLossDeclaration() {
+    Layout layout = cluster.getLayout();
+    List<List<String>> downIdsByGroup =
+        Stream.concat(
+                Stream.of(layout.layoutServers()).filter(_ -> !planner.hasLayoutQuorum()),
+                layout.stripes().stream().filter(stripe -> !planner.hasStripeQuorum(stripe)))
+            .map(group -> selectNodeIds(group, member -> !monitor.isUp(member.nodeId())))
+            .toList();
+    if (downIdsByGroup.stream().anyMatch(nodeIds -> nodeIds.size() > layout.tolerance())) {
+      return "";
+    }
+    return " If they will not return, run 'sealstore declare-lost --config FILE %s'. %s"
+        .formatted(
+            downIdsByGroup.stream().flatMap(List::stream).distinct().collect(joining(" ")),
+            DeclareLostRequest.ASSUMPTION);
   }
 
   private static List<String> selectNodeIds(Group group, Predicate<Member> isSelected) {

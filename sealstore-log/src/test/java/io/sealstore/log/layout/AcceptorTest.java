@@ -95,7 +95,8 @@ class AcceptorTest {
     exchangeMessage(new LayoutReport(requestId, Fixtures.createMember("c"), new long[] {1}));
 
     assertThat(exchangeMessage(new Prepare(1, HIGH)))
-        .containsExactly(new Promise(1, HIGH, restarted, LOW, proposal));
+        .containsExactly(
+            new Promise(1, HIGH, restarted, /* hasStartRecord= */ true, LOW, proposal));
   }
 
   @Test

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.log.Fixtures;
 import io.sealstore.protocol.log.Group;
+import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.message.LayoutMessage.CleanStart;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,7 +16,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Rule 4. */
 class RecoveryQuorumTest {
-  /** Per member: N is a reply of the named incarnation, R of a restarted one, and - is no reply. */
+  /**
+   * Per member: N is a reply of the named incarnation, R of a restarted one, S of one that follows
+   * a clean stop, D of such a one without its start record, and T of one that crashed after it. L
+   * is a member that is declared lost, O one that was in an earlier epoch, and - is no reply.
+   */
   @ParameterizedTest
   @CsvSource({
     "1, NN-, true",
@@ -29,22 +36,55 @@ class RecoveryQuorumTest {
     "2, NNRR-, false",
     "2, RRRRR, true",
     "2, NN-, false",
-    "2, NRRR, true"
+    "2, NRRR, true",
+    "1, SS-, true",
+    "1, NS-, true",
+    "1, SR-, false",
+    "1, SD-, false",
+    "1, ST-, false",
+    "1, RRL, true",
+    "1, RL, true",
+    "1, R-L, false",
+    "1, RRO, false",
+    "2, SSRR-, false",
+    "2, RRRLL, true",
+    "2, RRRL-, false"
   })
-  void requiresNamedMajorityOrAllMembers(int tolerance, String replies, boolean isExpected) {
+  void requiresCurrentMajorityOrAllRemainingMembers(
+      int tolerance, String replies, boolean isExpected) {
     Group group =
         Fixtures.createGroup(
             IntStream.range(0, replies.length())
                 .mapToObj(Integer::toString)
                 .toArray(String[]::new));
+    var quorum = new RecoveryQuorum();
+    Layout layout = createLayout(2, tolerance, group);
     Map<String, Member> repliers = new HashMap<>();
     for (int index = 0; index < replies.length(); index++) {
-      if (replies.charAt(index) != '-') {
-        String nodeId = Integer.toString(index);
-        repliers.put(nodeId, new Member(nodeId, replies.charAt(index) == 'N' ? 1 : 2));
+      String nodeId = Integer.toString(index);
+      switch (replies.charAt(index)) {
+        case 'N' -> repliers.put(nodeId, new Member(nodeId, 1));
+        case 'R', 'S', 'D' -> repliers.put(nodeId, new Member(nodeId, 2));
+        case 'T' -> repliers.put(nodeId, new Member(nodeId, 3));
+        case 'L' -> quorum.declareLost(layout, List.of(nodeId));
+        case 'O' -> quorum.declareLost(createLayout(1, tolerance, group), List.of(nodeId));
+        default -> {}
+      }
+      if ("SDT".indexOf(replies.charAt(index)) >= 0) {
+        quorum.handleCleanStart(new CleanStart(new Member(nodeId, 2), new long[] {1}));
       }
     }
 
-    assertThat(RecoveryQuorum.isReached(group, tolerance, repliers::get)).isEqualTo(isExpected);
+    assertThat(
+            quorum.isReached(
+                layout,
+                group,
+                repliers::get,
+                member -> replies.charAt(group.getIndex(member)) == 'D'))
+        .isEqualTo(isExpected);
+  }
+
+  private static Layout createLayout(long epoch, int tolerance, Group group) {
+    return new Layout(epoch, tolerance, 1, 1, Layout.NONE.sequencer(), group, List.of(), List.of());
   }
 }

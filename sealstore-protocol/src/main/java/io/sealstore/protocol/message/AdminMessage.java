@@ -78,6 +78,22 @@ public sealed interface AdminMessage extends Message {
   @WireId(175)
   record DrainReply(long requestId, boolean isDrained, long epoch) implements AdminMessage {}
 
+  /**
+   * Asks a layout server to count {@code nodeIds} as members with empty disks until {@code epoch}
+   * ends (rule 4). Send it to every node with the layout role. One in another epoch ignores it.
+   */
+  @WireId(142)
+  record DeclareLostRequest(long requestId, long epoch, List<String> nodeIds)
+      implements AdminMessage {
+    /** What the operator asserts. The protocol cannot check it. */
+    public static final String ASSUMPTION =
+        "This assumes that no other disk of their groups was rolled back to an earlier copy or has ignored an fsync. Otherwise acknowledged commits can be lost silently.";
+  }
+
+  /** {@code refusal} is empty unless repeating the {@link DeclareLostRequest} cannot help. */
+  @WireId(143)
+  record DeclareLostReply(long requestId, String refusal) implements AdminMessage {}
+
   /** The request has been carried out, or has been found valid if it was a dry run. */
   @WireId(176)
   record AdminSuccess(long requestId) implements AdminMessage {}

@@ -110,10 +110,20 @@ public sealed interface LayoutMessage extends Message {
   @WireId(135)
   record Prepare(long epoch, Ballot ballot) implements LayoutMessage {}
 
-  /** {@code acceptedBallot} is {@link Ballot#NONE} if {@code acceptor} has accepted no layout. */
+  /**
+   * The vote of phase 1.
+   *
+   * @param hasStartRecord whether the disk has that of the incarnation that {@code epoch} names
+   * @param acceptedBallot {@link Ballot#NONE} if {@code acceptor} has accepted no layout
+   */
   @WireId(136)
   record Promise(
-      long epoch, Ballot ballot, Member acceptor, Ballot acceptedBallot, Layout acceptedLayout)
+      long epoch,
+      Ballot ballot,
+      Member acceptor,
+      boolean hasStartRecord,
+      Ballot acceptedBallot,
+      Layout acceptedLayout)
       implements LayoutMessage {}
 
   /** Paxos phase 2, which proposes {@code layout} as the successor of {@code epoch}. */
@@ -122,7 +132,8 @@ public sealed interface LayoutMessage extends Message {
 
   /** The layout of the {@link Accept} is durable on {@code acceptor}. */
   @WireId(138)
-  record Accepted(long epoch, Ballot ballot, Member acceptor) implements LayoutMessage {}
+  record Accepted(long epoch, Ballot ballot, Member acceptor, boolean hasStartRecord)
+      implements LayoutMessage {}
 
   /** Answers a {@link Prepare} or {@link Accept} whose ballot is below {@code promisedBallot}. */
   @WireId(139)
@@ -135,6 +146,10 @@ public sealed interface LayoutMessage extends Message {
    */
   @WireId(140)
   record DiskPressure(List<String> fullNodeIds) implements LayoutMessage {}
+
+  /** The disk of {@code node} is exactly as the clean stops of {@code predecessors} left it. */
+  @WireId(141)
+  record CleanStart(Member node, long[] predecessors) implements LayoutMessage {}
 
   /**
    * Answers some heartbeats of storage nodes.

@@ -104,12 +104,15 @@ public final class ClusterAdmin implements AutoCloseable {
     return Objects.requireNonNull(result.get());
   }
 
-  Optional<ClusterStatus> fetchNewestStatus() {
+  /** Returns the replies of the nodes with the layout role that answer. */
+  <R extends Message> List<R> collectLayoutReplies(
+      LongFunction<Message> requestFactory, Class<R> replyType) {
     List<String> nodeIds = config.toTopology().getNodeIds(Role.LAYOUT);
-    return client
-        .collectReplies(nodeIds, StatusRequest::new, StatusReply.class, REQUEST_TIMEOUT)
-        .join()
-        .stream()
+    return client.collectReplies(nodeIds, requestFactory, replyType, REQUEST_TIMEOUT).join();
+  }
+
+  Optional<ClusterStatus> fetchNewestStatus() {
+    return collectLayoutReplies(StatusRequest::new, StatusReply.class).stream()
         .map(StatusReply::status)
         .max(ClusterStatus.BY_RECENCY);
   }

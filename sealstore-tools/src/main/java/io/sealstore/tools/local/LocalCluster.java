@@ -36,6 +36,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public final class LocalCluster {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration GRACEFUL_STOP_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
 
   private final Path directory;
@@ -185,7 +186,22 @@ public final class LocalCluster {
     return new ClusterAdmin(ClientConfig.load(clusterFile).withIdentity(Access.ADMIN.toString()));
   }
 
-  /** Stops the nodes, keeps their data, and returns how many were running. */
+  /** Stops the nodes gracefully, kills any that remain, and returns how many were running. */
+  public int terminateNodes() throws IOException, InterruptedException {
+    List<ProcessHandle> processes = findProcesses();
+    processes.forEach(ProcessHandle::destroy);
+    long deadlineNanos = System.nanoTime() + GRACEFUL_STOP_TIMEOUT.toNanos();
+    Polling.waitUntil(
+        STOP_TIMEOUT,
+        () ->
+            findProcesses().isEmpty() || System.nanoTime() - deadlineNanos > 0
+                ? Optional.empty()
+                : Optional.of("nodes still run"));
+    stopNodes();
+    return processes.size();
+  }
+
+  /** Kills the nodes, keeps their data, and returns how many were running. */
   public int stopNodes() throws IOException, InterruptedException {
     List<ProcessHandle> processes = findProcesses();
     // Nodes need no orderly shutdown, and SIGKILL also ends one that is paused.

@@ -29,6 +29,7 @@ public final class AccessPolicy {
           entry(AdminMessage.AdvanceRequest.class, ADMIN),
           entry(AdminMessage.BootstrapRequest.class, ADMIN),
           entry(AdminMessage.CheckpointRequest.class, ADMIN),
+          entry(AdminMessage.DeclareLostRequest.class, ADMIN),
           entry(AdminMessage.DrainRequest.class, ADMIN),
           entry(AdminMessage.ReloadRequest.class, ADMIN),
           entry(AdminMessage.RestartRequest.class, ADMIN),
