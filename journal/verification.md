@@ -37,8 +37,8 @@ Three details keep the verification off the recovery's path:
 - A fixed rate is either too slow for NVMe or most of a small cloud volume. The scrubber sleeps three times as long as each
   read took, so it occupies at most a quarter of the device's time, and less when commits queue there.
 
-A layout server's file had the same weakness in a purer form: only a start read it, so two files could decay over months
-and stop the cluster at the next power loss. Memory holds the truth, so the server rewrites the file every minute. Reading
+The state files had the same weakness in a purer form: only a start read them, so two files could decay over months
+and stop the cluster at the next power loss. Memory holds the truth, so each node rewrites its file every minute. Reading
 it first would add code and change nothing about the outcome.
 
 ## What remains

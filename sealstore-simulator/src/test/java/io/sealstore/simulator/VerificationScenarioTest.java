@@ -3,7 +3,6 @@ package io.sealstore.simulator;
 import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sealstore.protocol.Role;
 import io.sealstore.simulator.disk.SimulatedDirectory;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -63,8 +62,9 @@ class VerificationScenarioTest {
 
   @Test
   void restoresStateFilesOfRunningNodes() {
-    for (SimulatedNode server : cluster.getNodes(Role.LAYOUT)) {
-      server.getDirectory().flipBit("layout"::equals);
+    for (int index = 0; index < 2; index++) {
+      cluster.getNode("layout-" + index).getDirectory().flipBit("layout"::equals);
+      cluster.getNode("storage-" + index).getDirectory().flipBit("storage.state"::equals);
       cluster.runFor(Duration.ofSeconds(61));
     }
     cluster.getNodes().forEach(SimulatedNode::losePower);

@@ -1,5 +1,7 @@
 package io.sealstore.log.disk;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -12,6 +14,9 @@ import org.slf4j.LoggerFactory;
  * methods block, so they run in the tasks of one {@link Disk.Queue}.
  */
 public final class StateFile<T extends Record> {
+  /** Only a start reads the file, so its owner rewrites it this often to remove any damage. */
+  public static final long REWRITE_INTERVAL_NANOS = SECONDS.toNanos(60);
+
   private static final Logger LOG = LoggerFactory.getLogger(StateFile.class);
 
   private final String name;

@@ -1,7 +1,6 @@
 package io.sealstore.log.layout;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Directory;
@@ -34,9 +33,6 @@ final class AcceptorStore {
   private static final int BLOCK_BYTES = 4 << 10;
 
   private static final long RETRY_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
-
-  /** Only a start reads the file, so damage to it would otherwise last until the next epoch. */
-  private static final long REWRITE_INTERVAL_NANOS = SECONDS.toNanos(60);
 
   private final NodeContext context;
   private final Disk disk;
@@ -100,7 +96,9 @@ final class AcceptorStore {
     context.health().storedEpoch = stored.layout().epoch();
     context.layouts().adoptLayout(stored.layout());
     storeNewestLayout();
-    context.environment().scheduleRepeatedly(REWRITE_INTERVAL_NANOS, () -> setState(state));
+    context
+        .environment()
+        .scheduleRepeatedly(StateFile.REWRITE_INTERVAL_NANOS, () -> setState(state));
   }
 
   private void storeNewestLayout() {

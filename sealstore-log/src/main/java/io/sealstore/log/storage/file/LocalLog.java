@@ -3,6 +3,7 @@ package io.sealstore.log.storage.file;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.DiskOwner;
+import io.sealstore.log.disk.StateFile;
 import io.sealstore.log.storage.file.StorageState.SealRecord;
 import io.sealstore.protocol.runtime.Metrics;
 import java.util.List;
@@ -48,6 +49,7 @@ public final class LocalLog {
     metrics.setGauge("storage_backlog_bytes", "Bytes that await an fsync", writer::getBacklogBytes);
     metrics.setGauge("storage_trim_offset", "Lower offsets are trimmed", index::getTrimOffset);
     metrics.setGauge("storage_disk_full", "1 if out of space", () -> space.isDiskFull() ? 1 : 0);
+    context.environment().scheduleRepeatedly(StateFile.REWRITE_INTERVAL_NANOS, this::rewriteState);
     catalog.retireTrimmedFiles();
     publishHealth();
   }
@@ -190,6 +192,12 @@ public final class LocalLog {
   /** Passes the offset of each damaged entry that was dropped to {@code listener}. */
   public void addDamageListener(LongConsumer listener) {
     damageHandler.addListener(listener);
+  }
+
+  private void rewriteState() {
+    if (!space.isDiskFull()) {
+      state.updateState(old -> old.withFiles(old.files()), () -> {});
+    }
   }
 
   private void applyTrim() {
