@@ -63,9 +63,7 @@ final class ReplicaTranslator {
    */
   void storeUnacknowledgedRecords(int index, Event event, long epoch) {
     int node = nodes.getNumber(event.getNodeId());
-    if (!endedServices.add(List.of((long) node, epoch))) {
-      return;
-    }
+    boolean wasServing = endedServices.add(List.of((long) node, epoch));
     Set<Long> requestIds =
         trace.findSends(Seal.class, seal -> seal.epoch() == epoch).stream()
             .map(sent -> sent.message().requestId())
@@ -78,7 +76,8 @@ final class ReplicaTranslator {
         .ifPresent(reply ->
             listRecords(node, epoch, reply).stream()
                 .filter(record -> !storedRecords.contains(record))
-                .forEach(this::storeUnacknowledgedRecord));
+                .forEach(
+                    wasServing ? this::storeUnacknowledgedRecord : this::storeRepairAfterSeal));
   }
 
   /** Stores the reported copies that no {@code Copied} has confirmed, repairs included. */
@@ -150,6 +149,18 @@ final class ReplicaTranslator {
     if (record.isMarker() || deliveredWrites.contains(record)) {
       storeRecord(record);
     } else if (!deliveredCopies.contains(record)) {
+      repairEntry(record);
+    }
+  }
+
+  /** A sealed member goes on repairing, and only a later incarnation may report the result. */
+  private void storeRepairAfterSeal(StoredRecord record) {
+    if (!record.isMarker()
+        && trace
+            .findSends(
+                CopyEntry.class,
+                copy -> copy.epoch() == record.epoch() && copy.offset() == record.offset())
+            .isEmpty()) {
       repairEntry(record);
     }
   }
