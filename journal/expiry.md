@@ -38,6 +38,9 @@ round trip. A consumer that needs an order has the position.
 The price is that a record stays readable until its delete commits, and that each expiry is one more write in the log.
 The reader submits through a gateway like any client, so admission control and full disks apply unchanged.
 
+Reads return the expiry time, because an update or an export would otherwise make the record permanent unnoticed. On the
+wire it is a varint, one byte for other records.
+
 The expiry time follows the value, flagged by the lowest bit of the version word, so other records pay nothing. A heap of
 (time, locator) finds the due ones. Removing an overwritten element at once would need a back pointer that every sift
 updates. Instead, insertions examine four elements while stale ones are the majority, which bounds the heap at about twice

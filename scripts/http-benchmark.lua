@@ -24,6 +24,13 @@ local request_factories = {
   read = function() return "read", ('{"keys":[%s]}'):format(draw_seat()) end,
   scan = function() return "scan", ('{%s,"limit":100}'):format(draw_section()) end,
   commit = function() return "commit", ('{"puts":[%s]}'):format(format_put(draw_key(1e5))) end,
+  hold = function()
+    return "commit", ('{"puts":[{"key":%s,"value":"%s","timeToLiveMillis":1000}]}'):format(draw_key(2 ^ 52), value)
+  end,
+  -- A purchase limit for one of ten million customers.
+  limit = function()
+    return "commit", ('{"additions":[{"key":%s,"delta":1,"maximum":100}]}'):format(draw_key(1e7))
+  end,
   -- A condition, two puts and an idempotency key.
   booking = function()
     local hold = draw_key(2 ^ 52)

@@ -17,6 +17,7 @@ import io.sealstore.client.Transaction;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.WriteOperations;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
@@ -46,11 +48,13 @@ import tools.jackson.databind.json.JsonMapper;
 class DataLifecycleTest {
   private static final byte[] VALUE = {1};
 
+  private final ProcessCluster cluster;
   private final SealstoreClient client;
   private final HttpEndpoint gateway;
   private final String table = "lifecycle-" + UUID.randomUUID();
 
   DataLifecycleTest(ProcessCluster cluster) throws Exception {
+    this.cluster = cluster;
     this.client = cluster.connectClient();
     this.gateway = HttpEndpoint.ofNode(cluster, "gateway-1");
   }
@@ -103,6 +107,31 @@ class DataLifecycleTest {
       assertThat(events.get(1).at("/expired/0/sortKey").asString()).isEqualTo("hold");
       assertThat(events.get(1).get("deletes")).isEqualTo(events.get(1).get("expired"));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--records", "--from-log"})
+  void keepsExpiryTimeInReadsAndThroughExportAndImport(String option, @TempDir Path directory)
+      throws Exception {
+    Instant expiryTime = Instant.parse("2200-01-01T00:00:00Z");
+    commitWrites(DEFAULT, writes -> writes.put(createKey("a"), VALUE, expiryTime));
+    Path file = directory.resolve("export.jsonl");
+    cluster.runSubcommand("export", table, "--to", file, option).assertSuccess();
+    commitWrites(DEFAULT, writes -> writes.put(createKey("a"), VALUE));
+    cluster.runSubcommand("import", "--from", file).assertSuccess();
+
+    assertThat(
+            client
+                .runReadOnly(tx -> tx.getRecord(createKey("a")))
+                .value()
+                .orElseThrow()
+                .expiryTime())
+        .contains(expiryTime);
+    assertThat(
+            postJson("scan", Map.of("table", table, "partitionKey", "p"))
+                .at("/records/0/expiryTimeMillis")
+                .asLong())
+        .isEqualTo(expiryTime.toEpochMilli());
   }
 
   @Test

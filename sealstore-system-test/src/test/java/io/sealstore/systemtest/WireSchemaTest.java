@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.protocol.codec.MessageCodec;
+import io.sealstore.protocol.codec.Varint;
 import io.sealstore.protocol.message.WireId;
 import java.io.IOException;
 import java.lang.reflect.ParameterizedType;
@@ -48,7 +49,11 @@ class WireSchemaTest {
       String prefix = wireId == null ? "record " : "message %03d ".formatted(wireId.value());
       declarations.add(
           Stream.of(declared.getRecordComponents())
-              .map(component -> declareType(component.getGenericType()) + " " + component.getName())
+              .map(component ->
+                  (component.isAnnotationPresent(Varint.class) ? "varint " : "")
+                      + declareType(component.getGenericType())
+                      + " "
+                      + component.getName())
               .collect(joining(", ", prefix + name + "(", ")")));
     }
     return name;

@@ -4,6 +4,7 @@ import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.Position;
 import io.sealstore.client.ChangeFeed;
+import io.sealstore.client.IdempotencyKey;
 import io.sealstore.client.ReadMode;
 import io.sealstore.client.ReadTransaction;
 import io.sealstore.client.ScanQuery;
@@ -78,6 +79,7 @@ public final class ApiBenchmark {
     DataSet data = loadSmallTable(DEFAULT_VALUE_BYTES);
     timeReadVariants(data);
     timeWriteVariants(data);
+    timeLifecycleCalls(data);
     return timer.getTimings();
   }
 
@@ -180,6 +182,55 @@ public final class ApiBenchmark {
     timeConditionalCommits(data, key);
     timeChangeFeed(data, key);
     timer.timeCalls("delete", 1, () -> runWrite(writes -> writes.delete(key)));
+  }
+
+  private void timeLifecycleCalls(DataSet data) {
+    Key key = data.createKey(0);
+    Duration lifetime = Duration.ofSeconds(1);
+    timer.timeCalls(
+        "put with a time to live",
+        1,
+        () -> runWrite(writes -> writes.put(key, data.createValue(key), lifetime)));
+    timer.timeCalls(
+        "commitConditionally with an idempotency key and a stored result",
+        1,
+        () ->
+            client.commitConditionally(
+                TransactionOptions.DEFAULT.withIdempotencyKey(
+                    IdempotencyKey.of(UUID.randomUUID().toString()).withLifetime(lifetime)),
+                Map.of(),
+                writes -> {
+                  writes.put(key, data.createValue(key));
+                  writes.setStoredResult(data.createValue(key));
+                }));
+    List<Key> keys = data.createKeys(0, PAGE_SIZE);
+    ScanQuery query = ScanQuery.ofPartition(key).withLimit(PAGE_SIZE);
+    runWrite(writes -> keys.forEach(name -> writes.addToCounter(name, 1, 0)));
+    timer.timeCalls(
+        "addToCounter with a maximum",
+        1,
+        () -> runWrite(writes -> writes.addToCounter(key, 1, 0, Integer.MAX_VALUE)));
+    timer.timeCalls(
+        "scanCounters 100",
+        PAGE_SIZE,
+        () ->
+            checkCount(
+                data,
+                client.runReadOnly(reads -> reads.scanCounters(query)).value().counters().size(),
+                PAGE_SIZE));
+    timer.timeCalls(
+        "put 100, then deleteRange",
+        PAGE_SIZE,
+        () -> {
+          data.putRecords(client, keys);
+          checkCount(
+              data,
+              client
+                  .runTransaction(transaction -> transaction.deleteRange(query))
+                  .value()
+                  .deletedCount(),
+              PAGE_SIZE);
+        });
   }
 
   private void timeConditionalCommits(DataSet data, Key key) {

@@ -76,9 +76,7 @@ final class ChangeRead extends SingleRequest<ChangePage> {
         row.key(),
         row.value(),
         0,
-        row.expiryMillis() == Mutation.NO_EXPIRY
-            ? Optional.empty()
-            : Optional.of(Instant.ofEpochMilli(row.expiryMillis())),
+        Mutation.toExpiryTime(row.expiryMillis()),
         row.isExpired());
   }
 }

@@ -47,7 +47,8 @@ final class KeyRead<T> extends AttemptRead<T> {
         values[index] =
             write.isDelete()
                 ? VersionedValue.ABSENT
-                : new VersionedValue(UNCOMMITTED_VERSION, write.value().clone());
+                : new VersionedValue(
+                    UNCOMMITTED_VERSION, write.value().clone(), write.getFixedExpiryMillis());
         missingCount--;
       }
     }

@@ -76,7 +76,9 @@ final class RangeScan extends AttemptRead<ScanPage> {
       Key key = query.getPartition().withSortKey(row.sortKey());
       boolean isOverwritten = mergeOwnWritesThrough(key);
       if (!isOverwritten && !isFull()) {
-        records.add(new VersionedRecord(key, row.value(), row.version()));
+        records.add(
+            new VersionedRecord(
+                key, row.value(), row.version(), Mutation.toExpiryTime(row.expiryMillis())));
         receivedBytes += row.sortKey().length + row.value().length;
       }
     }
@@ -100,7 +102,12 @@ final class RangeScan extends AttemptRead<ScanPage> {
       }
       ownWriteIndex++;
       if (!write.isDelete()) {
-        records.add(new VersionedRecord(write.key(), write.value().clone(), UNCOMMITTED_VERSION));
+        records.add(
+            new VersionedRecord(
+                write.key(),
+                write.value().clone(),
+                UNCOMMITTED_VERSION,
+                Mutation.toExpiryTime(write.getFixedExpiryMillis())));
       }
       if (comparison == 0) {
         return true;

@@ -6,6 +6,7 @@ import io.sealstore.client.CounterPage;
 import io.sealstore.client.ScanPage;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.VersionedRecord;
+import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -81,9 +82,12 @@ class ReadView implements AsyncReadTransaction {
     List<Optional<VersionedRecord>> result = new ArrayList<>(keys.size());
     for (int index = 0; index < values.length; index++) {
       Key key = keys.get(index);
-      long version = values[index].version();
+      VersionedValue stored = values[index];
       result.add(
-          convertValue(values[index]).map(value -> new VersionedRecord(key, value, version)));
+          convertValue(stored)
+              .map(value ->
+                  new VersionedRecord(
+                      key, value, stored.version(), Mutation.toExpiryTime(stored.expiryMillis()))));
     }
     return result;
   }

@@ -11,6 +11,7 @@ import io.sealstore.client.VersionedRecord;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.TableScanReply;
 import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
+import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -97,7 +98,12 @@ final class TableScan {
     }
     List<VersionedRecord> page =
         reply.rows().stream()
-            .map(row -> new VersionedRecord(row.key(), row.value(), row.version()))
+            .map(row ->
+                new VersionedRecord(
+                    row.key(),
+                    row.value(),
+                    row.version(),
+                    Mutation.toExpiryTime(row.expiryMillis())))
             .toList();
     enqueueDelivery(() ->
         pageHandler

@@ -21,7 +21,8 @@ interface Bodies {
       @Nullable List<Key> keys, @Nullable List<Key> counters, @Nullable Options options) {}
 
   /** An absent record has version 0 and no value. */
-  record StoredRecord(Key key, byte @Nullable [] value, long version) {}
+  record StoredRecord(
+      Key key, byte @Nullable [] value, long version, @Nullable Long expiryTimeMillis) {}
 
   record CounterValue(Key key, long value) {}
 

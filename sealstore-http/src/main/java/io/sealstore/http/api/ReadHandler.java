@@ -16,6 +16,7 @@ import io.sealstore.http.api.Bodies.ReadResponse;
 import io.sealstore.http.api.Bodies.ScanRequest;
 import io.sealstore.http.api.Bodies.ScanResponse;
 import io.sealstore.http.api.Bodies.StoredRecord;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -103,12 +104,16 @@ final class ReadHandler {
       result.add(
           record.isPresent()
               ? toRecord(record.get())
-              : new StoredRecord(keys.get(index), null, VersionedRecord.ABSENT_VERSION));
+              : new StoredRecord(keys.get(index), null, VersionedRecord.ABSENT_VERSION, null));
     }
     return result;
   }
 
   private static StoredRecord toRecord(VersionedRecord record) {
-    return new StoredRecord(record.key(), record.value(), record.version());
+    return new StoredRecord(
+        record.key(),
+        record.value(),
+        record.version(),
+        record.expiryTime().map(Instant::toEpochMilli).orElse(null));
   }
 }

@@ -42,6 +42,27 @@ final class FieldCodecs {
     output.writeLongLE(value);
   }
 
+  static long readVarint(ByteBuf input) {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      byte group = input.readByte();
+      value |= (long) (group & 0x7F) << shift;
+      if (group >= 0) {
+        return value;
+      }
+    }
+    throw new MalformedDataException("a varint exceeds 64 bits");
+  }
+
+  static void writeVarint(ByteBuf output, long value) {
+    long remainder = value;
+    while (remainder >>> 7 != 0) {
+      output.writeByte((int) remainder | 0x80);
+      remainder >>>= 7;
+    }
+    output.writeByte((int) remainder);
+  }
+
   static byte[] readBytes(ByteBuf input) {
     byte[] bytes = new byte[readSize(input, Byte.BYTES)];
     input.readBytes(bytes);
@@ -49,7 +70,7 @@ final class FieldCodecs {
   }
 
   static void writeBytes(ByteBuf output, byte[] bytes) {
-    writeSize(output, bytes.length);
+    writeVarint(output, bytes.length);
     output.writeBytes(bytes);
   }
 
@@ -62,7 +83,7 @@ final class FieldCodecs {
   }
 
   static void writeLongs(ByteBuf output, long[] values) {
-    writeSize(output, values.length);
+    writeVarint(output, values.length);
     for (long value : values) {
       output.writeLongLE(value);
     }
@@ -108,7 +129,7 @@ final class FieldCodecs {
   static void writeList(MethodHandle elementWriter, ByteBuf output, List<Object> elements)
       throws Throwable {
     int size = elements.size();
-    writeSize(output, size);
+    writeVarint(output, size);
     // This method sees many list classes, so an iterator would be allocated for every list.
     for (int index = 0; index < size; index++) {
       elementWriter.invokeExact(output, elements.get(index));
@@ -116,27 +137,11 @@ final class FieldCodecs {
   }
 
   private static int readSize(ByteBuf input, int minimumElementBytes) {
-    long size = 0;
-    int shift = 0;
-    byte group;
-    do {
-      group = input.readByte();
-      size |= (long) (group & 0x7F) << shift;
-      shift += 7;
-    } while (group < 0 && shift < Integer.SIZE);
-    if (group < 0 || size * minimumElementBytes > input.readableBytes()) {
+    long size = readVarint(input);
+    if (size >>> Integer.SIZE != 0 || size * minimumElementBytes > input.readableBytes()) {
       throw new MalformedDataException(
           "size=" + size + " exceeds remainingBytes=" + input.readableBytes());
     }
     return (int) size;
-  }
-
-  private static void writeSize(ByteBuf output, int size) {
-    int remainder = size;
-    while (remainder >= 0x80) {
-      output.writeByte(remainder | 0x80);
-      remainder >>>= 7;
-    }
-    output.writeByte(remainder);
   }
 }

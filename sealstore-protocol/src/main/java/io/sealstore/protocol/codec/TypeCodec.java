@@ -47,9 +47,7 @@ record TypeCodec(MethodHandle reader, MethodHandle writer) {
       }
       String name = LEAF_NAMES.get(rawType);
       if (name != null) {
-        return new TypeCodec(
-            findMethod("read" + name, rawType, ByteBuf.class),
-            findMethod("write" + name, void.class, ByteBuf.class, rawType));
+        return findLeaf(name, rawType);
       }
     }
     throw new IllegalArgumentException("type=" + type + " has no encoding");
@@ -59,6 +57,13 @@ record TypeCodec(MethodHandle reader, MethodHandle writer) {
     return new TypeCodec(
         reader.asType(methodType(type, ByteBuf.class)),
         writer.asType(methodType(void.class, ByteBuf.class, type)));
+  }
+
+  private static TypeCodec findLeaf(String name, Class<?> type)
+      throws ReflectiveOperationException {
+    return new TypeCodec(
+        findMethod("read" + name, type, ByteBuf.class),
+        findMethod("write" + name, void.class, ByteBuf.class, type));
   }
 
   private static TypeCodec composeList(TypeCodec element) throws ReflectiveOperationException {
@@ -83,7 +88,10 @@ record TypeCodec(MethodHandle reader, MethodHandle writer) {
     MethodHandle writer = MethodHandles.empty(methodType(void.class, ByteBuf.class, type));
     // foldArguments runs its second argument first, so the writer is built from the last field.
     for (int index = components.length - 1; index >= 0; index--) {
-      TypeCodec field = composeCodec(components[index].getGenericType());
+      TypeCodec field =
+          components[index].isAnnotationPresent(Varint.class)
+              ? findLeaf("Varint", long.class)
+              : composeCodec(components[index].getGenericType());
       MethodHandle accessor = LOOKUP.unreflect(components[index].getAccessor());
       fieldReaders[index] = field.reader;
       writer =

@@ -1,6 +1,7 @@
 package io.sealstore.protocol.transaction;
 
 import io.sealstore.Key;
+import io.sealstore.protocol.codec.Varint;
 
 /**
  * One write of the transaction that committed at {@code position}. The value of a {@linkplain
@@ -10,4 +11,9 @@ import io.sealstore.Key;
  * @param isExpired whether expiry caused the delete
  */
 public record ChangeRow(
-    long position, Key key, boolean isDelete, byte[] value, long expiryMillis, boolean isExpired) {}
+    long position,
+    Key key,
+    boolean isDelete,
+    byte[] value,
+    @Varint long expiryMillis,
+    boolean isExpired) {}

@@ -2,15 +2,17 @@ package io.sealstore.protocol.transaction;
 
 import io.sealstore.Key;
 import io.sealstore.Limits;
+import io.sealstore.protocol.codec.Varint;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Optional;
 
 /**
  * A write of one record. The {@code value} of a delete is empty.
  *
  * @param millis the time to live or the expiry time if {@code kind} has one, and otherwise 0
  */
-public record Mutation(Key key, Kind kind, byte[] value, long millis) {
+public record Mutation(Key key, Kind kind, byte[] value, @Varint long millis) {
   /** The expiry time of a record that does not expire. */
   public static final long NO_EXPIRY = 0;
 
@@ -71,6 +73,13 @@ public record Mutation(Key key, Kind kind, byte[] value, long millis) {
     return new Mutation(key, Kind.EXPIRE, NO_VALUE, 0);
   }
 
+  /** Returns {@code expiryMillis} as a time, which is absent for {@link #NO_EXPIRY}. */
+  public static Optional<Instant> toExpiryTime(long expiryMillis) {
+    return expiryMillis == NO_EXPIRY
+        ? Optional.empty()
+        : Optional.of(Instant.ofEpochMilli(expiryMillis));
+  }
+
   /** Rejects a {@code duration} that no record can have as its time to live. */
   public static void checkTimeToLive(String name, Duration duration) {
     if (duration.isNegative()
@@ -95,6 +104,11 @@ public record Mutation(Key key, Kind kind, byte[] value, long millis) {
 
   private static boolean hasExpiry(Kind kind) {
     return kind == Kind.PUT_WITH_TIME_TO_LIVE || kind == Kind.PUT_WITH_EXPIRY_TIME;
+  }
+
+  /** Returns the expiry time if it does not depend on the commit, or else {@link #NO_EXPIRY}. */
+  public long getFixedExpiryMillis() {
+    return kind == Kind.PUT_WITH_EXPIRY_TIME ? millis : NO_EXPIRY;
   }
 
   /** Returns the expiry time if the time is {@code nowMillis}, or {@link #NO_EXPIRY}. */

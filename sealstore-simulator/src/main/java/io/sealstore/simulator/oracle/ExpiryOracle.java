@@ -12,11 +12,9 @@ import io.sealstore.simulator.runtime.Simulation;
 import io.sealstore.transaction.format.MutationSink;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 
 /** Checks the log times, expiry times and expiries in the log against the true time (rule 13). */
@@ -42,10 +40,9 @@ public final class ExpiryOracle {
     return expiryTimes.values().stream().anyMatch(expiryMillis -> expiryMillis <= timeMillis);
   }
 
-  /** Returns the expiry time that the commit at {@code position} gave {@code key}. */
-  public Optional<Instant> findExpiryTime(long position, Key key) {
-    return Optional.ofNullable(expiryTimesByWrite.get(new Write(position, key)))
-        .map(Instant::ofEpochMilli);
+  /** Returns the expiry time that the commit at {@code position} gave {@code key}, or 0. */
+  public long getExpiryMillis(long position, Key key) {
+    return expiryTimesByWrite.getOrDefault(new Write(position, key), Mutation.NO_EXPIRY);
   }
 
   void observeTransaction(TransactionId id) {

@@ -1,6 +1,7 @@
 package io.sealstore.simulator.oracle;
 
 import io.sealstore.Key;
+import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.RangeRead;
 import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.VersionedValue;
@@ -54,18 +55,22 @@ public final class StateModel {
   }
 
   /** Records a put of {@code value}, or a delete if it is null. */
-  void writeValue(Key key, byte @Nullable [] value, long position) {
+  void writeValue(Key key, byte @Nullable [] value, long expiryMillis, long position) {
     keys.add(key);
     versionsByKey
         .computeIfAbsent(key, _ -> new TreeMap<>())
-        .put(position, value == null ? VersionedValue.ABSENT : new VersionedValue(position, value));
+        .put(
+            position,
+            value == null
+                ? VersionedValue.ABSENT
+                : new VersionedValue(position, value, expiryMillis));
     lastWritesByKeyHash.put(key.getHash(), position);
     commitPositions.add(position);
   }
 
   void writeCounter(Key counterKey, long value, long position) {
     byte[] bytes = value == 0 ? null : ByteBuffer.allocate(Long.BYTES).putLong(value).array();
-    writeValue(counterKey, bytes, position);
+    writeValue(counterKey, bytes, Mutation.NO_EXPIRY, position);
   }
 
   /** Returns whether every record of {@code reads} has the same version at both positions. */

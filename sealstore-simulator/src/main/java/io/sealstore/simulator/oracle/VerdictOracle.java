@@ -263,7 +263,11 @@ public final class VerdictOracle {
     TransactionRecord transaction = request.transaction();
     commitListeners.forEach(listener -> listener.accept(transaction, position));
     for (Mutation mutation : transaction.mutations()) {
-      model.writeValue(mutation.key(), mutation.isDelete() ? null : mutation.value(), position);
+      model.writeValue(
+          mutation.key(),
+          mutation.isDelete() ? null : mutation.value(),
+          expiries.getExpiryMillis(position, mutation.key()),
+          position);
     }
     for (CounterUpdate update : transaction.counterUpdates()) {
       long value = model.getCounter(update.key(), position) + update.delta();

@@ -75,10 +75,11 @@ final class FeedSubscriber {
                     mutation.key(),
                     mutation.value(),
                     0,
-                    cluster
-                        .getVerdictOracle()
-                        .getExpiryOracle()
-                        .findExpiryTime(commitPosition, mutation.key()),
+                    Mutation.toExpiryTime(
+                        cluster
+                            .getVerdictOracle()
+                            .getExpiryOracle()
+                            .getExpiryMillis(commitPosition, mutation.key())),
                     mutation.kind() == Mutation.Kind.EXPIRE)));
       }
     }

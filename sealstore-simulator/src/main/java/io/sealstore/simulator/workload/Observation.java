@@ -5,6 +5,7 @@ import io.sealstore.client.CounterValue;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.VersionedRecord;
 import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.SortKeyRange;
 import io.sealstore.protocol.transaction.VersionedValue;
 import io.sealstore.simulator.oracle.StateModel;
@@ -106,6 +107,7 @@ sealed interface Observation {
     VersionedValue expected = model.getValue(record.key(), position);
     return expected.isPresent()
         && expected.version() == record.version()
+        && Mutation.toExpiryTime(expected.expiryMillis()).equals(record.expiryTime())
         && Arrays.equals(expected.value(), record.value());
   }
 }

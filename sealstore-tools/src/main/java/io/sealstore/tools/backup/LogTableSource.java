@@ -4,6 +4,7 @@ import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.VersionedRecord;
+import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.tools.bulk.Progress;
 import io.sealstore.tools.bulk.TableExport;
 import io.sealstore.transaction.store.RecordCursor;
@@ -62,12 +63,12 @@ public final class LogTableSource implements TableExport.Source {
   private void readRecords(
       RecordCursor cursor, List<Key> tableKeys, Consumer<List<VersionedRecord>> pageHandler) {
     RecordVisitor visitor =
-        (_, bytes, keySize, valueSize, version, _) -> {
+        (_, bytes, keySize, valueSize, version, expiryMillis) -> {
           if (tableKeys.stream().anyMatch(tableKey -> tableKey.hasSameTable(bytes))) {
 
             Key key = Key.wrapEncoded(Arrays.copyOf(bytes, keySize));
             byte[] value = Arrays.copyOfRange(bytes, keySize, keySize + valueSize);
-            page.add(new VersionedRecord(key, value, version));
+            page.add(new VersionedRecord(key, value, version, Mutation.toExpiryTime(expiryMillis)));
             pageBytes += keySize + valueSize;
           }
           return pageBytes < PAGE_BYTES;

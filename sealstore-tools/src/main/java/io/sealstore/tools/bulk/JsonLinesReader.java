@@ -1,9 +1,11 @@
 package io.sealstore.tools.bulk;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import io.sealstore.Key;
 import io.sealstore.Limits;
+import io.sealstore.protocol.transaction.Mutation;
 import java.io.InputStream;
 import java.util.Base64;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +68,7 @@ final class JsonLinesReader implements AutoCloseable {
     byte[] sortKey = null;
     byte[] value = null;
     Long counter = null;
+    Long expiryMillis = null;
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
       parser.nextToken();
       switch (name) {
@@ -75,6 +78,7 @@ final class JsonLinesReader implements AutoCloseable {
         case "sortKey", "sortKeyBase64" -> sortKey = checkFirst(name, sortKey, readBytes(name));
         case "value", "valueBase64" -> value = checkFirst(name, value, readBytes(name));
         case "counter" -> counter = checkFirst(name, counter, readLong(name));
+        case "expiryTimeMillis" -> expiryMillis = checkFirst(name, expiryMillis, readLong(name));
         case "version" -> parser.skipChildren();
         default -> throw new IllegalArgumentException("field=\"" + name + "\" is unknown");
       }
@@ -87,9 +91,16 @@ final class JsonLinesReader implements AutoCloseable {
     if (counter != null && value != null) {
       throw new IllegalArgumentException("field=counter and field=value exclude each other");
     }
+    if (expiryMillis != null && (counter != null || expiryMillis <= 0)) {
+      throw new IllegalArgumentException(
+          "expiryTimeMillis=" + expiryMillis + " is not positive or belongs to a counter");
+    }
     return counter != null
         ? BulkRecord.ofCounter(key, counter)
-        : new BulkRecord(key, checkPresent("value", value));
+        : new BulkRecord(
+            key,
+            checkPresent("value", value),
+            requireNonNullElse(expiryMillis, Mutation.NO_EXPIRY));
   }
 
   private byte[] readBytes(String name) {

@@ -44,6 +44,10 @@ final class JsonLinesWriter {
     } else {
       writeBytes(json, "value", record.value());
     }
+    record
+        .expiryTime()
+        .ifPresent(time ->
+            json.writeStringProperty("expiryTimeMillis", Long.toString(time.toEpochMilli())));
     json.writeStringProperty("version", Long.toString(record.version())).writeEndObject();
   }
 

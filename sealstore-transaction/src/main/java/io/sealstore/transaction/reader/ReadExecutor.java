@@ -227,7 +227,10 @@ final class ReadExecutor {
       Key key = Key.wrapEncoded(Arrays.copyOf(keyAndValue, keySize));
       rows.add(
           new TableRow(
-              key, version, Arrays.copyOfRange(keyAndValue, keySize, keySize + valueSize)));
+              key,
+              version,
+              Arrays.copyOfRange(keyAndValue, keySize, keySize + valueSize),
+              expiryMillis));
       sizeBytes += ROW_OVERHEAD_BYTES + keySize + valueSize;
       return sizeBytes < maxReplyBytes;
     }

@@ -77,7 +77,8 @@ final class PartitionScan {
     }
     byte[] sortKey = Records.copySortKey(record);
     byte[] value = Records.copyValue(version);
-    rows.add(new Row(sortKey, Records.getVersion(version), value));
+    rows.add(
+        new Row(sortKey, Records.getVersion(version), value, Records.getExpiryMillis(version)));
     lastSortKey = sortKey;
     remainingRowCount--;
     cost.addSteps(ReadCost.ROW_STEP_COUNT);

@@ -183,7 +183,10 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     }
     return Records.getValueSize(version) > maxBytes
         ? VersionedValue.OMITTED
-        : new VersionedValue(Records.getVersion(version), Records.copyValue(version));
+        : new VersionedValue(
+            Records.getVersion(version),
+            Records.copyValue(version),
+            Records.getExpiryMillis(version));
   }
 
   /** Returns the version of {@code key} at {@code snapshot}, with an empty value. */

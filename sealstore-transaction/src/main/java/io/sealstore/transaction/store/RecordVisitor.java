@@ -7,7 +7,7 @@ public interface RecordVisitor {
    * Consumes one record and returns whether to continue with the next.
    *
    * @param keyAndValue the encoded key followed by the value, valid during this call only
-   * @param expiryMillis the expiry time, which is 0 if there is none or the version is overwritten
+   * @param expiryMillis the expiry time, or 0
    */
   boolean visitRecord(
       int bucket, byte[] keyAndValue, int keySize, int valueSize, long version, long expiryMillis);

@@ -129,8 +129,9 @@ final class UndoLog {
     int valueSize = isTombstone ? 0 : Records.getValueSize(record);
     int height = hasPredecessor(record) ? drawHeight() : 0;
     int jumpBytes = height > 0 ? JUMP_BYTES : 0;
+    int expiryBytes = !isTombstone && Records.hasExpiry(record) ? Long.BYTES : 0;
     int versionBytes =
-        (Records.HEADER_BYTES + jumpBytes + valueSize + Long.BYTES - 1) & -Long.BYTES;
+        (Records.HEADER_BYTES + jumpBytes + valueSize + expiryBytes + Long.BYTES - 1) & -Long.BYTES;
     Segment segment = segments[newestIndex];
     if (segmentCount == 0
         || segment.locatorsStart - segment.versionsEnd < versionBytes + Long.BYTES) {
@@ -147,6 +148,9 @@ final class UndoLog {
         valueSize);
     NativeMemory.copyBytes(
         Records.getValueAddress(record), copy + Records.HEADER_BYTES + jumpBytes, valueSize);
+    if (expiryBytes > 0) {
+      Records.setExpiryMillis(copy, Records.getExpiryMillis(record));
+    }
     if (height > 0) {
       writeJump(copy, height);
     }
