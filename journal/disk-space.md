@@ -1,5 +1,7 @@
 # Bounded disks, and checkpoints that do not disturb commits
 
+[rolling-checkpoints.md](rolling-checkpoints.md) replaces the schedule, the reserve and the reuse of chunks that this page derives.
+
 The real-process figures come from a machine of 32 cores that other work kept at a load average of 30 to 50. Each is one
 run.
 
@@ -187,7 +189,7 @@ in flight had arrived after 0.63 s without a batch, so 0.5 s does not always cov
 A run on 2,100 MiB without a fault stayed full once a complete checkpoint had grown to 258 MB. By arithmetic the data no
 longer fitted: 412 MB were free, and leaving the full state takes 101 MB plus 1.2 times an estimate that exceeds the checkpoint.
 
-## A power loss on full disks (open)
+## A power loss on full disks
 
 The [third audit](independent-audit.md#third-findings) needed an operator after a power loss of all servers during a
 checkpoint on full disks. One batch after the chunks prevents their reuse, and it can reach the log in two ways.

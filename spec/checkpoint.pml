@@ -1,9 +1,9 @@
 /*
- * Rule 11: writing a fuzzy checkpoint of one shard, Trim, and restore. Chunks and manifests are log
- * entries without transactions, so they take no position here: a manifest records the one before it.
- * Entries at or below trimPosition are gone. Key k belongs to shard k % SHARD_COUNT.
+ * Rule 11: writing checkpoints, Trim, and restore. A checkpoint holds the replay tables, a fuzzy
+ * slice of the records, or (format version 1) both. Chunks and manifests are log entries without
+ * transactions, so they take no position here: a manifest records the one before it. Entries at or
+ * below trimPosition are gone.
  */
-#define SHARD_OF(key) ((key) % SHARD_COUNT)
 #define ALL_KEYS (BIT(KEY_COUNT) - 1)
 #define NO_CHECKPOINT 255
 
@@ -12,23 +12,30 @@ mtype = { WRITING, MANIFEST_GRANTED, COMPLETE };
 typedef Checkpoint {
   mtype status; /* 0: not started */
   byte startPosition;
+  bool hasTables;
   Tables startTables;
+  byte sliceKeys;
   byte copiedKeys;
   byte chunkValues[KEY_COUNT];
   byte manifestPosition
 }
 
-Checkpoint checkpoints[CHECKPOINT_COUNT]; /* checkpoint c is of shard c % SHARD_COUNT */
+Checkpoint checkpoints[CHECKPOINT_COUNT];
 byte trimPosition;
 
-hidden byte shardIndex, checkpointIndex, bestIndex, safePosition, baseIndex;
+hidden byte sliceKey, checkpointIndex, bestIndex, safePosition, baseIndex;
 
 /* ---- Writer ---- */
 
-inline start_checkpoint(checkpoint, writer) {
+inline start_checkpoint(checkpoint, writer, withTables, keys) {
   checkpoint.status = WRITING;
   checkpoint.startPosition = writer.appliedPosition;
-  copy_tables(checkpoint.startTables, writer.tables);
+  checkpoint.hasTables = withTables;
+  checkpoint.sliceKeys = keys;
+  if
+  :: withTables -> copy_tables(checkpoint.startTables, writer.tables)
+  :: else
+  fi;
 #ifdef MUTANT_RULE_11_NO_CONFLICT_TABLE
   copy_conflict_table(checkpoint.startTables.conflicts, emptyTables.conflicts);
 #endif
@@ -68,26 +75,41 @@ inline release_manifest(checkpoint) {
 #define TRIM_LIMIT(checkpoint) checkpoint.startPosition
 #endif
 
-hidden byte shardLimit;
+hidden byte keyLimit, sliceLimit;
 
-/* Sets safePosition: the lowest, over all shards, of the highest start of a complete checkpoint. */
-inline find_safe_trim_position() {
-  safePosition = releasedPosition;
-  for (shardIndex : 0 .. SHARD_COUNT - 1) {
-    shardLimit = 0;
-    for (checkpointIndex : 0 .. CHECKPOINT_COUNT - 1) {
-      if
-      :: SHARD_OF(checkpointIndex) == shardIndex && ALLOWS_TRIM(checkpoints[checkpointIndex]) ->
-        shardLimit = MAX(shardLimit, TRIM_LIMIT(checkpoints[checkpointIndex]))
-      :: else
-      fi
-    }
-#ifdef MUTANT_RULE_11_TRIM_AFTER_ONE_SHARD
-    safePosition = shardLimit
-#else
-    safePosition = (shardLimit < safePosition -> shardLimit : safePosition)
-#endif
+/* Sets sliceLimit: the lowest, over all keys, of the highest start of a slice that IS_USABLE. */
+#define FIND_SLICE_LIMIT(IS_USABLE, LIMIT, COMBINE) \
+  sliceLimit = releasedPosition; \
+  for (sliceKey : 0 .. KEY_COUNT - 1) { \
+    keyLimit = 0; \
+    for (checkpointIndex : 0 .. CHECKPOINT_COUNT - 1) { \
+      keyLimit = (CONTAINS(checkpoints[checkpointIndex].sliceKeys, sliceKey) && IS_USABLE(checkpoints[checkpointIndex]) -> \
+                  MAX(keyLimit, LIMIT(checkpoints[checkpointIndex])) : keyLimit) \
+    } \
+    sliceLimit = COMBINE(keyLimit, sliceLimit) \
   }
+#define LOWER(first, second) (first < second -> first : second)
+#ifdef MUTANT_RULE_11_TRIM_AFTER_ONE_SHARD
+#define COMBINE_LIMITS(first, second) first
+#else
+#define COMBINE_LIMITS(first, second) LOWER(first, second)
+#endif
+
+/* Sets safePosition: the highest start of complete tables that is not above the slice of any key. */
+inline find_safe_trim_position() {
+  FIND_SLICE_LIMIT(ALLOWS_TRIM, TRIM_LIMIT, COMBINE_LIMITS);
+  safePosition = 0;
+  for (checkpointIndex : 0 .. CHECKPOINT_COUNT - 1) {
+    if
+    :: checkpoints[checkpointIndex].hasTables && ALLOWS_TRIM(checkpoints[checkpointIndex]) &&
+       TRIM_LIMIT(checkpoints[checkpointIndex]) <= sliceLimit ->
+      safePosition = MAX(safePosition, TRIM_LIMIT(checkpoints[checkpointIndex]))
+    :: else
+    fi
+  }
+#ifdef MUTANT_RULE_11_TRIM_TO_SLICES
+  safePosition = sliceLimit;
+#endif
   skip
 }
 
@@ -97,8 +119,8 @@ inline handle_Trim(position) {
 
 /* ---- Restore of a reader that serves every shard, as after resharding ---- */
 
-byte sourceIndexes[SHARD_COUNT]; /* the checkpoint from which each shard is being restored */
-byte missingKeys;                /* not 0 during a restore */
+byte sourceIndexes[KEY_COUNT]; /* the checkpoint from which each key is being restored */
+byte missingKeys;              /* not 0 during a restore */
 
 #ifdef MUTANT_RULE_11_RESTORE_LATEST_MANIFEST
 #define RANK(index) checkpoints[index].manifestPosition
@@ -107,11 +129,11 @@ byte missingKeys;                /* not 0 during a restore */
 #endif
 
 /* A slow writer can complete a checkpoint whose start is already trimmed, so the highest start wins. */
-inline select_checkpoint(shard) {
+inline select_slice(key) {
   bestIndex = NO_CHECKPOINT;
   for (checkpointIndex : 0 .. CHECKPOINT_COUNT - 1) {
     if
-    :: SHARD_OF(checkpointIndex) == shard && checkpoints[checkpointIndex].status == COMPLETE &&
+    :: CONTAINS(checkpoints[checkpointIndex].sliceKeys, key) && checkpoints[checkpointIndex].status == COMPLETE &&
        (bestIndex == NO_CHECKPOINT || RANK(checkpointIndex) > RANK(bestIndex)) -> bestIndex = checkpointIndex
     :: else
     fi
@@ -119,23 +141,27 @@ inline select_checkpoint(shard) {
   skip
 }
 
-/* Replay resumes at the lowest start, with that checkpoint's tables; reads resume at the highest manifest. */
+/* Replay resumes at the newest tables that no slice precedes; reads resume at the highest manifest. */
 inline start_restore(reader) {
-  baseIndex = NO_CHECKPOINT;
   reader.oldestSnapshot = 0;
-  for (shardIndex : 0 .. SHARD_COUNT - 1) {
-    select_checkpoint(shardIndex);
-    sourceIndexes[shardIndex] = bestIndex;
-    if
-#ifdef MUTANT_RULE_11_REPLAY_FROM_HIGHEST_START
-    :: baseIndex == NO_CHECKPOINT || checkpoints[bestIndex].startPosition > checkpoints[baseIndex].startPosition ->
-#else
-    :: baseIndex == NO_CHECKPOINT || checkpoints[bestIndex].startPosition < checkpoints[baseIndex].startPosition ->
+  sliceLimit = releasedPosition;
+  for (sliceKey : 0 .. KEY_COUNT - 1) {
+    select_slice(sliceKey);
+    sourceIndexes[sliceKey] = bestIndex;
+#ifndef MUTANT_RULE_11_REPLAY_FROM_HIGHEST_START
+    sliceLimit = LOWER(checkpoints[bestIndex].startPosition, sliceLimit);
 #endif
-      baseIndex = bestIndex
-    :: else
-    fi;
     reader.oldestSnapshot = MAX(reader.oldestSnapshot, checkpoints[bestIndex].manifestPosition)
+  }
+  baseIndex = NO_CHECKPOINT;
+  for (checkpointIndex : 0 .. CHECKPOINT_COUNT - 1) {
+    if
+    :: checkpoints[checkpointIndex].hasTables && checkpoints[checkpointIndex].status == COMPLETE &&
+       checkpoints[checkpointIndex].startPosition <= sliceLimit &&
+       (baseIndex == NO_CHECKPOINT || checkpoints[checkpointIndex].startPosition > checkpoints[baseIndex].startPosition) ->
+      baseIndex = checkpointIndex
+    :: else
+    fi
   }
   reader.appliedPosition = checkpoints[baseIndex].startPosition;
   copy_tables(reader.tables, checkpoints[baseIndex].startTables);
@@ -155,7 +181,7 @@ inline start_restore(reader) {
 }
 
 /* Chunks lie above their checkpoint's start. Once that is trimmed, the restore starts again. */
-#define SOURCE_OF(key) checkpoints[sourceIndexes[SHARD_OF(key)]]
+#define SOURCE_OF(key) checkpoints[sourceIndexes[key]]
 #define IS_CHUNK_READABLE(key) (SOURCE_OF(key).startPosition >= trimPosition)
 
 inline load_chunk(reader, key) {

@@ -13,29 +13,32 @@
 #ifndef CHECKPOINT_COUNT
 #define CHECKPOINT_COUNT 1
 #endif
+/* If not 0, the last so many checkpoints hold only the tables, and the others only records. */
+#ifndef TABLE_CHECKPOINT_COUNT
+#define TABLE_CHECKPOINT_COUNT 0
+#endif
 #include "checkpoint.pml"
 
 #define NEXT_ENTRY entries[releasedPosition + 1]
-#define KEYS_OF_SHARD(shard) (SHARD_COUNT == 1 -> ALL_KEYS : BIT(shard))
+#define HAS_ONLY_TABLES(index) (index >= CHECKPOINT_COUNT - TABLE_CHECKPOINT_COUNT)
+#define HAS_TABLES(index) (TABLE_CHECKPOINT_COUNT == 0 || HAS_ONLY_TABLES(index))
+#define KEYS_OF(index) (HAS_ONLY_TABLES(index) -> 0 : (SHARD_COUNT == 1 -> ALL_KEYS : BIT(index % SHARD_COUNT)))
+#define IS_COMPLETE(checkpoint) (checkpoint.status == COMPLETE)
+#define START_OF(checkpoint) checkpoint.startPosition
 
 Reader writers[CHECKPOINT_COUNT];
 Reader follower;
-hidden byte checkedKey, checkedSnapshot;
+hidden byte checkedKey, checkedSnapshot, hasBase;
 
 /* Every shard can be rebuilt from what is left of the log. */
 inline check_recoverable() {
-  for (shardIndex : 0 .. SHARD_COUNT - 1) {
-    shardLimit = 0;
-    for (checkpointIndex : 0 .. CHECKPOINT_COUNT - 1) {
-      if
-      :: SHARD_OF(checkpointIndex) == shardIndex && checkpoints[checkpointIndex].status == COMPLETE ->
-        shardLimit = MAX(shardLimit, checkpoints[checkpointIndex].startPosition)
-      :: else
-      fi
-    }
-    CHECK(promise1_durability, shardLimit >= trimPosition)
+  FIND_SLICE_LIMIT(IS_COMPLETE, START_OF, LOWER);
+  hasBase = false;
+  for (checkpointIndex : 0 .. CHECKPOINT_COUNT - 1) {
+    hasBase = hasBase || (checkpoints[checkpointIndex].hasTables && IS_COMPLETE(checkpoints[checkpointIndex]) &&
+      trimPosition <= START_OF(checkpoints[checkpointIndex]) && START_OF(checkpoints[checkpointIndex]) <= sliceLimit)
   }
-  skip
+  CHECK(promise1_durability, hasBase)
 }
 
 /* Reads every key at every snapshot that the follower has applied. */
@@ -58,13 +61,13 @@ active [CHECKPOINT_COUNT] proctype write_checkpoint() {
 #define self writers[_pid]
 #define output checkpoints[_pid]
 #define NEEDS_CHUNK(key) (output.status == WRITING && CONTAINS(self.shardKeys & ~output.copiedKeys, key))
-  self.shardKeys = KEYS_OF_SHARD(SHARD_OF(_pid));
+  self.shardKeys = KEYS_OF(_pid);
   do
   :: d_step {
-      (output.status == 0 || output.status == WRITING) && output.copiedKeys != self.shardKeys &&
+      (output.status == 0 || (output.status == WRITING && output.copiedKeys != self.shardKeys)) &&
       self.appliedPosition < releasedPosition -> handle_Release(self)
     }
-  :: d_step { output.status == 0 && self.appliedPosition > 0 -> start_checkpoint(output, self) }
+  :: d_step { output.status == 0 && self.appliedPosition > 0 -> start_checkpoint(output, self, HAS_TABLES(_pid), self.shardKeys) }
   :: d_step { NEEDS_CHUNK(0) -> write_chunk(output, self, 0) }
   :: d_step { NEEDS_CHUNK(1) && !NEEDS_CHUNK(0) -> write_chunk(output, self, 1) }
   :: d_step {

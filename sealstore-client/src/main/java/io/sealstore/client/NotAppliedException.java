@@ -28,7 +28,7 @@ public final class NotAppliedException extends SealstoreException {
     INVALID_REQUEST,
     /** The log no longer holds the changes after the position of a change feed. */
     POSITION_TRIMMED,
-    /** The storage nodes have no space for the commit. Reads continue. */
+    /** The storage nodes have no space for the commit. Reads continue, and deletes free space. */
     DISK_FULL,
     /** A reader has no memory for a put or a new counter. Reads and other commits continue. */
     MEMORY_FULL,

@@ -199,6 +199,23 @@ class FullDiskScenarioTest {
   }
 
   @Test
+  void refusesNoSmallCommitThatIsPaddedToWholeBlock() {
+    ClusterSpec spec = withCheckpointInterval(ClusterSpec.of(1, 1, 1, 0), 1 << 20);
+    try (var cluster =
+        startOnSharedFileSystem(spec, 2, /* hasBudget= */ true, /* blockBytes= */ 4096)) {
+      var client = new ScenarioClient(cluster);
+
+      for (int index = 0; index < 4 * RECORD_COUNT; index++) {
+        client.commitRecord(index % RECORD_COUNT, /* sizeBytes= */ 10);
+        cluster.runFor(COMMIT_INTERVAL);
+      }
+
+      assertThat(cluster.getReplicas(0))
+          .allMatch(node -> node.getHealth().trimOffset() > RECORD_COUNT);
+    }
+  }
+
+  @Test
   void keepsRoomForCheckpointOfEveryReplicaOnSharedFileSystem() {
     ClusterSpec spec = withCheckpointInterval(ClusterSpec.of(1, 1, 1, 0), 64 << 10);
     try (var cluster = startOnSharedFileSystem(spec, 3.5, /* hasBudget= */ false)) {

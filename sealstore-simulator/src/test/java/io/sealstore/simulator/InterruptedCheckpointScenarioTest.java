@@ -11,138 +11,217 @@ import io.sealstore.Key;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.protocol.Role;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/** Checkpoint writers fail while the disks have space for only one checkpoint. */
+/**
+ * Fills the disks, and injects faults at random points of the checkpoints that follow, with commits
+ * in flight. The cluster must get out unaided. The property {@code seedCount} runs more seeds.
+ */
 class InterruptedCheckpointScenarioTest {
-  private static final int ROUND_COUNT = 4;
+  private static final int FAULT_COUNT = 3;
+  private static final int MAX_ATTEMPT_COUNT = 600;
+  private static final long DATA_BYTES = (long) RECORD_COUNT * RECORD_BYTES;
 
-  enum Fault {
-    KILL_WRITER,
-    KILL_WRITER_AND_SEQUENCER,
-    PAUSE_WRITER,
-    RESTART_ALL_READERS_REPEATEDLY
+  private enum Fault {
+    POWER_LOSS_OF_ALL_NODES,
+    KILL_READERS_AND_GATEWAYS,
+    KILL_READER_AND_SEQUENCER,
+    PAUSE_READER
   }
 
-  private final int[] sizeBytesByRecord = new int[RECORD_COUNT];
-  private int commitCount;
+  private final Set<Integer> liveIndexes = new HashSet<>();
   private int interruptionCount;
 
-  @ParameterizedTest(name = "{0}, {1} shards, {2} checkpoints per copy")
-  @CsvSource({
-    "KILL_WRITER, 1, 2.7",
-    "KILL_WRITER, 3, 3.0",
-    "KILL_WRITER_AND_SEQUENCER, 2, 2.8",
-    "PAUSE_WRITER, 1, 2.9",
-    "RESTART_ALL_READERS_REPEATEDLY, 1, 2.8",
-    "RESTART_ALL_READERS_REPEATEDLY, 2, 2.6"
-  })
-  void resumesCommitsWithoutOperator(Fault fault, int shardCount, double checkpointsPerCopy) {
-    ClusterSpec spec = withCheckpointInterval(ClusterSpec.of(1, 1, shardCount, 0), 64 << 10);
-    try (var cluster = startOnSharedFileSystem(spec, checkpointsPerCopy, /* hasBudget= */ true)) {
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, Long.getLong("seedCount", 4));
+  }
+
+  /** The data fits, but the readers plan for unlimited disks, so garbage fills them. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void reclaimsOverwrittenRecords(long seed) {
+    var random = new Random(seed);
+    try (var cluster = startCluster(random, random.nextDouble(2.9, 3.6), /* hasBudget= */ false)) {
       var client = new ScenarioClient(cluster);
-      for (int round = 0; round < ROUND_COUNT; round++) {
-        commitUntilRefused(cluster, client);
+      putUntilRefused(cluster, client, RECORD_COUNT);
 
-        injectFault(cluster, fault, (long) RECORD_COUNT * RECORD_BYTES / shardCount);
+      injectFaults(cluster, random);
 
-        cluster.waitUntil(() -> !hasFullDisk(cluster), Duration.ofSeconds(20));
-        cluster.runFor(Duration.ofSeconds(1));
-        // The readers restore from checkpoints whose chunks come from several writers.
-        restartReaders(cluster);
-        checkRecords(cluster, client);
-      }
+      retryWhileFull(cluster, () -> client.commitRecord(0, RECORD_BYTES));
+      checkRecordsAfterRestore(cluster, client, RECORD_COUNT);
       assertThat(interruptionCount).isPositive();
     }
   }
 
-  private void commitUntilRefused(SimulatedCluster cluster, ScenarioClient client) {
-    for (int endCount = commitCount + 4 * RECORD_COUNT; commitCount < endCount; commitCount++) {
-      int sizeBytes = RECORD_BYTES - commitCount / RECORD_COUNT;
-      try {
-        client.commitRecord(commitCount % RECORD_COUNT, sizeBytes);
-      } catch (CompletionException e) {
-        assertThat(e)
-            .hasCauseInstanceOf(NotAppliedException.class)
-            .hasMessageContaining("DISK_FULL");
-        return;
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void deletesRecordsThatNoLongerFit(long seed) {
+    var random = new Random(seed);
+    try (var cluster = startCluster(random, random.nextDouble(2, 3), /* hasBudget= */ true)) {
+      var client = new ScenarioClient(cluster);
+      // The data itself fills the disks once a refusal outlasts the checkpoints.
+      while (putUntilRefused(cluster, client, Integer.MAX_VALUE) > 0) {
+        cluster.runFor(Duration.ofSeconds(3));
       }
-      sizeBytesByRecord[commitCount % RECORD_COUNT] = sizeBytes;
+      int recordCount = liveIndexes.size();
+
+      for (int index = 0; index < recordCount / 2; index++) {
+        int deletedIndex = index;
+        retryWhileFull(cluster, () -> deleteRecord(cluster, client, deletedIndex));
+        if (interruptionCount == 0 && isWritingChunks(cluster)) {
+          injectFaults(cluster, random);
+        }
+      }
+
+      retryWhileFull(cluster, () -> client.commitRecord(recordCount - 1, RECORD_BYTES));
+      checkRecordsAfterRestore(cluster, client, recordCount);
+      assertThat(interruptionCount).isPositive();
+    }
+  }
+
+  private static SimulatedCluster startCluster(
+      Random random, double checkpointsPerCopy, boolean hasBudget) {
+    ClusterSpec spec = ClusterSpec.of(1, 1, random.nextInt(1, 4), 0);
+    return startOnSharedFileSystem(
+        withCheckpointInterval(spec, hasBudget ? 64 << 10 : 1 << 30),
+        checkpointsPerCopy,
+        hasBudget);
+  }
+
+  /** Returns the number of commits. They insert up to {@code maxRecordCount}, then overwrite. */
+  private int putUntilRefused(SimulatedCluster cluster, ScenarioClient client, int maxRecordCount) {
+    for (int count = 0; count < 4 * RECORD_COUNT; count++) {
+      int index = liveIndexes.size() < maxRecordCount ? liveIndexes.size() : count % maxRecordCount;
+      if (!tryCommit(() -> client.commitRecord(index, RECORD_BYTES))) {
+        return count;
+      }
+      liveIndexes.add(index);
       cluster.runFor(COMMIT_INTERVAL);
     }
-    throw new AssertionError("no disk is full after commitCount=" + commitCount);
+    throw new AssertionError("no disk is full with recordCount=" + liveIndexes.size());
   }
 
-  private void checkRecords(SimulatedCluster cluster, ScenarioClient client) {
-    for (int index = 0; index < RECORD_COUNT; index++) {
-      Key key = Key.of(ScenarioClient.TABLE, "record-" + index);
-      var result = cluster.waitForResult(client.getApi().runReadOnly(view -> view.get(key)));
-      assertThat(result.value().map(value -> value.length).orElse(0))
-          .isEqualTo(sizeBytesByRecord[index]);
-    }
-  }
-
-  private void injectFault(SimulatedCluster cluster, Fault fault, long shardBytes) {
-    switch (fault) {
-      case KILL_WRITER -> interruptWriter(cluster, shardBytes * 3 / 4, SimulatedNode::kill);
-      case KILL_WRITER_AND_SEQUENCER ->
-          interruptWriter(
-              cluster,
-              shardBytes * 3 / 4,
-              writer -> {
-                writer.kill();
-                SimulatedNode sequencer = cluster.getSequencer();
-                sequencer.kill();
-                sequencer.start();
-              });
-      case PAUSE_WRITER ->
-          interruptWriter(
-              cluster,
-              shardBytes / 2,
-              writer -> {
-                writer.pause();
-                cluster.runFor(Duration.ofMillis(300));
-                writer.resume();
-              });
-      case RESTART_ALL_READERS_REPEATEDLY -> {
-        for (int count = 0; count < 3; count++) {
-          interruptWriter(cluster, shardBytes / 4, _ -> restartReaders(cluster));
-        }
+  private void injectFaults(SimulatedCluster cluster, Random random) {
+    for (int count = 0; count < FAULT_COUNT; count++) {
+      long faultBytes = sumWrittenBytes(cluster) + random.nextLong(1, DATA_BYTES / 2);
+      if (!cluster
+          .getSimulation()
+          .runUntil(
+              () -> sumWrittenBytes(cluster) >= faultBytes, Duration.ofSeconds(5).toNanos())) {
+        return;
       }
+      interruptionCount++;
+      // A client sends the first of these again after the fault, and the second meets the restart.
+      startBlindWrite(cluster);
+      injectFault(cluster, count == 0 ? Fault.POWER_LOSS_OF_ALL_NODES : drawFault(random), random);
+      startBlindWrite(cluster);
     }
   }
 
-  /** Interrupts the first reader that appends {@code sizeBytes} of chunks to the full disks. */
-  private void interruptWriter(
-      SimulatedCluster cluster, long sizeBytes, Consumer<SimulatedNode> interruption) {
+  private static Fault drawFault(Random random) {
+    return Fault.values()[random.nextInt(Fault.values().length)];
+  }
+
+  private static void injectFault(SimulatedCluster cluster, Fault fault, Random random) {
     List<SimulatedNode> readers = cluster.getNodes(Role.READER);
-    long[] startBytes = readers.stream().mapToLong(node -> getWrittenBytes(node)).toArray();
-    for (int millis = 0; millis < 5000 && hasFullDisk(cluster); millis += 2) {
-      for (int index = 0; index < readers.size(); index++) {
-        if (getWrittenBytes(readers.get(index)) - startBytes[index] >= sizeBytes) {
-          interruptionCount++;
-          interruption.accept(readers.get(index));
-          return;
-        }
+    SimulatedNode reader = readers.get(random.nextInt(readers.size()));
+    switch (fault) {
+      case POWER_LOSS_OF_ALL_NODES -> {
+        cluster.getNodes().forEach(SimulatedNode::losePower);
+        cluster.getNodes().forEach(SimulatedNode::start);
       }
-      cluster.runFor(Duration.ofMillis(2));
+      case KILL_READERS_AND_GATEWAYS -> {
+        restartNodes(readers);
+        restartNodes(cluster.getNodes(Role.GATEWAY));
+      }
+      case KILL_READER_AND_SEQUENCER -> restartNodes(List.of(reader, cluster.getSequencer()));
+      case PAUSE_READER -> {
+        reader.pause();
+        cluster.runFor(Duration.ofMillis(300));
+        reader.resume();
+      }
     }
   }
 
-  private static void restartReaders(SimulatedCluster cluster) {
-    cluster.getNodes(Role.READER).forEach(SimulatedNode::kill);
-    cluster.getNodes(Role.READER).forEach(SimulatedNode::start);
+  private static void startBlindWrite(SimulatedCluster cluster) {
+    var _ =
+        new ScenarioClient(cluster)
+            .getApi()
+            .runTransaction(transaction -> {
+              transaction.put(Key.of(ScenarioClient.TABLE, "blind"), new byte[1]);
+              return CompletableFuture.completedFuture(true);
+            });
   }
 
-  private static long getWrittenBytes(SimulatedNode reader) {
-    return reader.getCounter("checkpoint_written_bytes");
+  private void deleteRecord(SimulatedCluster cluster, ScenarioClient client, int index) {
+    cluster.waitForResult(
+        client
+            .getApi()
+            .runTransaction(transaction -> {
+              transaction.delete(createKey(index));
+              return CompletableFuture.completedFuture(true);
+            }));
+    liveIndexes.remove(index);
   }
 
-  private static boolean hasFullDisk(SimulatedCluster cluster) {
-    return cluster.getReplicas(0).stream().anyMatch(node -> node.getHealth().isDiskFull());
+  private static void retryWhileFull(SimulatedCluster cluster, Runnable commit) {
+    for (int attempt = 1; !tryCommit(commit); attempt++) {
+      assertThat(attempt).as("attempts refused as DISK_FULL").isLessThan(MAX_ATTEMPT_COUNT);
+      cluster.runFor(Duration.ofMillis(50));
+    }
+  }
+
+  private static boolean tryCommit(Runnable commit) {
+    try {
+      commit.run();
+      return true;
+    } catch (CompletionException e) {
+      assertThat(e).hasCauseInstanceOf(NotAppliedException.class).hasMessageContaining("DISK_FULL");
+      return false;
+    }
+  }
+
+  private void checkRecordsAfterRestore(
+      SimulatedCluster cluster, ScenarioClient client, int recordCount) {
+    restartNodes(cluster.getNodes(Role.READER));
+    List<Integer> foundIndexes = new ArrayList<>();
+    for (int index = 0; index < recordCount; index++) {
+      Key key = createKey(index);
+      var result = cluster.waitForResult(client.getApi().runReadOnly(view -> view.get(key)));
+      if (result.value().isPresent()) {
+        foundIndexes.add(index);
+      }
+    }
+    assertThat(foundIndexes).containsExactlyInAnyOrderElementsOf(liveIndexes);
+  }
+
+  private static boolean isWritingChunks(SimulatedCluster cluster) {
+    long startBytes = sumWrittenBytes(cluster);
+    cluster.runFor(COMMIT_INTERVAL);
+    return sumWrittenBytes(cluster) > startBytes + RECORD_BYTES;
+  }
+
+  private static long sumWrittenBytes(SimulatedCluster cluster) {
+    return cluster.getNodes(Role.READER).stream()
+        .mapToLong(node -> node.getCounter("checkpoint_written_bytes"))
+        .sum();
+  }
+
+  private static void restartNodes(List<SimulatedNode> nodes) {
+    nodes.forEach(SimulatedNode::kill);
+    nodes.forEach(SimulatedNode::start);
+  }
+
+  private static Key createKey(int index) {
+    return Key.of(ScenarioClient.TABLE, "record-" + index);
   }
 }

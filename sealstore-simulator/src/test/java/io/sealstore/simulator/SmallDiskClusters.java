@@ -32,10 +32,14 @@ final class SmallDiskClusters {
 
   static SimulatedCluster startOnSharedFileSystem(
       ClusterSpec spec, double checkpointsPerCopy, boolean hasBudget) {
+    return startOnSharedFileSystem(
+        spec, checkpointsPerCopy, hasBudget, SimulatedDirectory.SECTOR_BYTES);
+  }
+
+  static SimulatedCluster startOnSharedFileSystem(
+      ClusterSpec spec, double checkpointsPerCopy, boolean hasBudget, int blockBytes) {
     // Header and padding take a fifth of the simulator's usual files, unlike those of a real node.
-    var files =
-        new FileSettings(
-            SimulatedDirectory.SECTOR_BYTES, 8 << 10, 128 << 10, 16 << 10, 64 << 10, 24 << 10);
+    var files = new FileSettings(blockBytes, 8 << 10, 128 << 10, 16 << 10, 64 << 10, 24 << 10);
     var storage =
         new StorageSettings(
             files, 1 << 20, 64 << 10, 64 << 10, 128 << 10, 1 << 20, 4 << 20, 64 << 10);

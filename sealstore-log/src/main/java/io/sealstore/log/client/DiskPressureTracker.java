@@ -13,7 +13,7 @@ public final class DiskPressureTracker {
   private static final long EXPIRY_NANOS = MILLISECONDS.toNanos(350);
 
   private final Environment environment;
-  private List<String> fullNodeIds = List.of();
+  private DiskPressure pressure = DiskPressure.NONE;
   private DiskBudget budget = DiskBudget.UNLIMITED;
   private long fullUntilNanos;
 
@@ -34,14 +34,27 @@ public final class DiskPressureTracker {
   }
 
   public List<String> getFullNodeIds() {
-    if (!fullNodeIds.isEmpty() && environment.getNanoTime() >= fullUntilNanos) {
-      fullNodeIds = List.of();
+    return getPressure().fullNodeIds();
+  }
+
+  /** Returns false while the remaining space is reserved for a checkpoint. */
+  public boolean acceptsDeletes() {
+    return getPressure().acceptsDeletes();
+  }
+
+  public boolean needsCheckpoint() {
+    return getPressure().needsCheckpoint();
+  }
+
+  private DiskPressure getPressure() {
+    if (!pressure.fullNodeIds().isEmpty() && environment.getNanoTime() >= fullUntilNanos) {
+      pressure = DiskPressure.NONE;
     }
-    return fullNodeIds;
+    return pressure;
   }
 
   private void handleReport(DiskPressure report) {
-    fullNodeIds = report.fullNodeIds();
+    pressure = report;
     fullUntilNanos = environment.getNanoTime() + EXPIRY_NANOS;
   }
 }

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * Tells storage nodes how much space the next checkpoints need, and readers how much log the disks
@@ -29,6 +30,12 @@ final class DiskBudgetReporter {
   private final Map<Long, Set<String>> replicaIdsByFileSystem = new HashMap<>();
   private final Set<String> informedNodeIds = new HashSet<>();
 
+  /** The last size that each shard has reported, and the sizes since the last update. */
+  private final Map<Integer, Long> bytesByShard = new TreeMap<>();
+
+  private final Map<Integer, Long> recentBytesByShard = new TreeMap<>();
+
+  private boolean hasCurrentSizes;
   private DiskBudget budget = DiskBudget.UNLIMITED;
 
   DiskBudgetReporter(Environment environment, ClusterView cluster, NodeMonitor monitor) {
@@ -40,6 +47,9 @@ final class DiskBudgetReporter {
 
   private void handleHeartbeat(Peer sender, Heartbeat heartbeat) {
     Topology.Node node = cluster.findNode(heartbeat.node().nodeId());
+    if (node != null && heartbeat.health().checkpointBytes() > 0) {
+      recentBytesByShard.merge(node.shard(), heartbeat.health().checkpointBytes(), Math::max);
+    }
     // A server that has yet to hear from the replicas must not contradict the others.
     if (node == null || replicaIdsByFileSystem.isEmpty() || !informedNodeIds.add(node.id())) {
       return;
@@ -52,9 +62,9 @@ final class DiskBudgetReporter {
           replicaIdsByFileSystem.getOrDefault(heartbeat.health().disk().fileSystemId(), Set.of());
       // A spare is judged by the share that it would have in addition to the replicas.
       int shareCount = replicaIds.size() + (replicaIds.contains(node.id()) ? 0 : 1);
+      long stripeBytes = budget.checkpointBytes() / cluster.getLayout().stripes().size();
       sender.send(
-          new DiskReserve(
-              budget.checkpointBytes() / cluster.getLayout().stripes().size(), shareCount));
+          new DiskReserve(hasCurrentSizes ? stripeBytes : DiskReserve.UNKNOWN_BYTES, shareCount));
     }
   }
 
@@ -63,6 +73,7 @@ final class DiskBudgetReporter {
     replicaIdsByFileSystem.clear();
     long capacityBytes = Long.MAX_VALUE;
     long headroomBytes = Long.MAX_VALUE;
+    int overheadBytes = 0;
     int stripeCount = cluster.getLayout().stripes().size();
     for (Member replica : Membership.of(cluster.getLayout()).getReplicas()) {
       DiskSpace disk = monitor.getHealth(replica.nodeId()).disk();
@@ -70,21 +81,27 @@ final class DiskBudgetReporter {
         replicaIdsByFileSystem
             .computeIfAbsent(disk.fileSystemId(), _ -> new HashSet<>())
             .add(replica.nodeId());
-        // Entries are spread evenly, so the smallest disk limits every stripe.
-        capacityBytes = Math.min(capacityBytes, stripeCount * disk.capacityBytes());
+        overheadBytes = Math.max(overheadBytes, disk.entryOverheadBytes());
         headroomBytes =
             Math.min(headroomBytes, stripeCount * (disk.capacityBytes() - disk.storedBytes()));
       }
     }
-    budget = new DiskBudget(capacityBytes, headroomBytes, sumCheckpointBytes());
+    // Entries are spread evenly, so the smallest disk limits every stripe. Replicas on one file
+    // system keep different numbers of trimmed files, so only the mean of their shares is steady.
+    for (Set<String> replicaIds : replicaIdsByFileSystem.values()) {
+      long sumBytes =
+          replicaIds.stream().mapToLong(id -> monitor.getHealth(id).disk().capacityBytes()).sum();
+      capacityBytes = Math.min(capacityBytes, stripeCount * sumBytes / replicaIds.size());
+    }
+    budget = new DiskBudget(capacityBytes, headroomBytes, updateCheckpointBytes(), overheadBytes);
   }
 
-  private long sumCheckpointBytes() {
-    Map<Integer, Long> bytesByShard = new TreeMap<>();
-    for (Topology.Node reader : cluster.getTopology().getNodes(Role.READER)) {
-      bytesByShard.merge(
-          reader.shard(), monitor.getHealth(reader.id()).checkpointBytes(), Math::max);
-    }
+  private long updateCheckpointBytes() {
+    int shardCount = cluster.getTopology().shardCount();
+    bytesByShard.putAll(recentBytesByShard);
+    bytesByShard.keySet().removeIf(shard -> shard >= shardCount);
+    hasCurrentSizes = IntStream.range(0, shardCount).allMatch(recentBytesByShard::containsKey);
+    recentBytesByShard.clear();
     return bytesByShard.values().stream().mapToLong(Long::longValue).sum();
   }
 }

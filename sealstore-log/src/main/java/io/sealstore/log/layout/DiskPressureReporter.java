@@ -11,6 +11,7 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Tells readers and gateways that a stripe is full, for as long as it is. */
 final class DiskPressureReporter {
@@ -35,17 +36,30 @@ final class DiskPressureReporter {
     }
 
     List<String> fullNodeIds = new ArrayList<>();
+    boolean acceptsDeletes = true;
+    boolean fitsCheckpoint = true;
     for (Group stripe : cluster.getLayout().stripes()) {
-      for (Member replica : stripe.members()) {
-        Health health =
-            monitor.isUp(replica) ? monitor.getHealth(replica.nodeId()) : Health.UNKNOWN;
-        if (health.isDiskFull() && !planner.hasDiskSpace(stripe)) {
-          fullNodeIds.add(replica.nodeId());
-        }
+      List<String> replicaIds = listLiveReplicas(stripe, Health::isDiskFull);
+      if (!replicaIds.isEmpty() && !planner.hasDiskSpace(stripe)) {
+        fullNodeIds.addAll(replicaIds);
+        acceptsDeletes &= hasQuorum(stripe, health -> health.disk().acceptsDeletes());
+        fitsCheckpoint &= hasQuorum(stripe, health -> health.disk().fitsCheckpoint());
       }
     }
     if (!fullNodeIds.isEmpty()) {
-      sender.send(new DiskPressure(fullNodeIds));
+      sender.send(new DiskPressure(fullNodeIds, acceptsDeletes, fitsCheckpoint || !acceptsDeletes));
     }
+  }
+
+  private boolean hasQuorum(Group stripe, Predicate<Health> condition) {
+    return listLiveReplicas(stripe, condition).size() >= cluster.getLayout().getQuorumSize();
+  }
+
+  private List<String> listLiveReplicas(Group stripe, Predicate<Health> condition) {
+    return stripe.members().stream()
+        .filter(monitor::isUp)
+        .map(Member::nodeId)
+        .filter(nodeId -> condition.test(monitor.getHealth(nodeId)))
+        .toList();
   }
 }

@@ -104,7 +104,7 @@ final class StatusReporter {
                     + selectNodeIds(
                         stripe, member -> monitor.getHealth(member.nodeId()).isDiskFull())
                     + " are full.",
-                "Commits are refused until the automatic checkpoint has trimmed the log. If the disks stay full, the data no longer fits, another program uses the space, or chunks that no reader can reuse have taken the reserve. Then add disk space for one checkpoint, or spare storage nodes with larger disks."));
+                "Commits other than deletes are refused until the automatic checkpoint has trimmed the log. If the disks stay full, the data no longer fits or another program uses the space. Then delete records, or add disk space or spare storage nodes with larger disks."));
       }
     }
     List<String> sequencerIds = cluster.getTopology().getNodeIds(Role.SEQUENCER);

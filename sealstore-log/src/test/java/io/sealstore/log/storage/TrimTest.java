@@ -3,6 +3,7 @@ package io.sealstore.log.storage;
 import static io.sealstore.log.storage.StorageFixture.GROUP_BYTES;
 import static io.sealstore.log.storage.StorageFixture.SETTINGS;
 import static io.sealstore.log.storage.StorageFixture.createEntry;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.log.disk.Disk.Queue;
@@ -104,7 +105,7 @@ class TrimTest {
   @Test
   void acceptsCheckpointOnFullDiskAndResumesAfterTrim() {
     node.disk.capacityBytes = 1_000_000;
-    node.deliver(new DiskReserve(/* checkpointBytes= */ 250_000, /* shareCount= */ 1));
+    repeatReport(new DiskReserve(/* checkpointBytes= */ 200_000, /* shareCount= */ 1));
     node.writeEntries(1, 1, 1001);
     assertThat(node.health.isDiskFull).isTrue();
     assertThat(node.takeAcknowledgedOffsets().length * GROUP_BYTES).isBetween(400_000, 600_000);
@@ -123,9 +124,27 @@ class TrimTest {
   }
 
   @Test
+  void keepsReserveAcrossRestart() {
+    node.disk.capacityBytes = 1_000_000;
+    repeatReport(new DiskReserve(/* checkpointBytes= */ 200_000, /* shareCount= */ 1));
+    node.writeEntries(1, 1, 1001);
+
+    assertThat(node.restart().health.isDiskFull).isTrue();
+  }
+
+  @Test
+  void reservesSpaceForEntriesThatNoReportCovers() {
+    node.disk.capacityBytes = 1_000_000;
+
+    node.writeEntries(1, 1, 1001);
+
+    assertThat(node.disk.getFreeBytes()).isGreaterThan(node.health.disk.storedBytes());
+  }
+
+  @Test
   void acceptsWritesBetweenDeletionOfTrimmedFilesAndNextPoll() {
     node.disk.capacityBytes = 1_000_000;
-    node.deliver(new DiskReserve(/* checkpointBytes= */ 250_000, /* shareCount= */ 1));
+    repeatReport(new DiskReserve(/* checkpointBytes= */ 200_000, /* shareCount= */ 1));
     node.writeEntries(1, 1, 1001);
     assertThat(node.health.isDiskFull).isTrue();
     node.deliver(new Trim(1001, 1001, ANCHOR));
@@ -151,6 +170,11 @@ class TrimTest {
     node.deliver(new Trim(90, 95, ANCHOR));
     fixture.runFor(200);
     assertThat(node.disk.getFreeBytes()).isGreaterThan(50_000);
+  }
+
+  private void repeatReport(DiskReserve report) {
+    node.environment.scheduleRepeatedly(MILLISECONDS.toNanos(200), () -> node.deliver(report));
+    node.deliver(report);
   }
 
   private static Anchor requestAnchor(Node target) {

@@ -2,7 +2,6 @@ package io.sealstore.protocol.message;
 
 import io.sealstore.protocol.log.Ballot;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
-import io.sealstore.protocol.log.DiskSpace;
 import io.sealstore.protocol.log.Health;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
@@ -143,9 +142,14 @@ public sealed interface LayoutMessage extends Message {
    * Answers the heartbeats of readers and gateways while a stripe is full.
    *
    * @param fullNodeIds the full replicas of the stripes that cannot store a batch
+   * @param acceptsDeletes whether every stripe has space for deletes beside a checkpoint
+   * @param needsCheckpoint whether a checkpoint would end the pressure, or make space for deletes
    */
   @WireId(140)
-  record DiskPressure(List<String> fullNodeIds) implements LayoutMessage {}
+  record DiskPressure(List<String> fullNodeIds, boolean acceptsDeletes, boolean needsCheckpoint)
+      implements LayoutMessage {
+    public static final DiskPressure NONE = new DiskPressure(List.of(), true, false);
+  }
 
   /** The disk of {@code node} is exactly as the clean stops of {@code predecessors} left it. */
   @WireId(141)
@@ -154,11 +158,14 @@ public sealed interface LayoutMessage extends Message {
   /**
    * Answers some heartbeats of storage nodes.
    *
-   * @param checkpointBytes one stripe's part of the next checkpoints of all shards
+   * @param checkpointBytes one stripe's part of the next cycle of checkpoints, or {@link
+   *     #UNKNOWN_BYTES} while a shard has no serving reader
    * @param shareCount the number of replicas on the node's file system, the node included
    */
   @WireId(158)
   record DiskReserve(long checkpointBytes, int shareCount) implements LayoutMessage {
+    public static final long UNKNOWN_BYTES = -1;
+
     public DiskReserve {
       if (shareCount < 1) {
         throw new IllegalArgumentException("shareCount=" + shareCount + " is below 1");
@@ -171,24 +178,18 @@ public sealed interface LayoutMessage extends Message {
    *
    * @param capacityBytes the size of the whole log at which the first replica becomes full
    * @param headroomBytes how much the log can grow until then
-   * @param checkpointBytes the expected size of all shards' next checkpoints
+   * @param checkpointBytes the expected size of the next cycle of checkpoints
+   * @param entryOverheadBytes the most disk space that an entry takes beyond its size
    */
   @WireId(159)
-  record DiskBudget(long capacityBytes, long headroomBytes, long checkpointBytes)
+  record DiskBudget(
+      long capacityBytes, long headroomBytes, long checkpointBytes, int entryOverheadBytes)
       implements LayoutMessage {
-    public static final DiskBudget UNLIMITED = new DiskBudget(Long.MAX_VALUE, Long.MAX_VALUE, 0);
+    public static final DiskBudget UNLIMITED = new DiskBudget(Long.MAX_VALUE, Long.MAX_VALUE, 0, 0);
 
     /** Returns whether less than {@code share} of the capacity is left. */
     public boolean hasHeadroomBelow(double share) {
       return headroomBytes < share * capacityBytes;
-    }
-
-    /** Returns how much the log can grow by chunks, which may also use the reserve. */
-    public double estimateFreeBytes() {
-      double minReserveBytes =
-          capacityBytes * DiskSpace.MIN_RESERVE_SHARE / (1 - DiskSpace.MIN_RESERVE_SHARE);
-      return headroomBytes
-          + Math.max(DiskSpace.CHECKPOINT_RESERVE_FACTOR * checkpointBytes, minReserveBytes);
     }
   }
 }

@@ -32,6 +32,7 @@ final class CheckpointContents {
 
   private final ModelRecords records;
   private final long startOffset;
+  private final BucketRange buckets;
   private final Map<String, Object> tableValues = new LinkedHashMap<>(Map.of("counter", 0));
   private final long[] lastWrites = new long[RecordSource.KEYS.size() + 1];
   private final Map<Key, Long> versionsByKey = new HashMap<>();
@@ -44,6 +45,7 @@ final class CheckpointContents {
   CheckpointContents(byte[] manifest, List<Decision> decisions, ModelRecords records) {
     this.records = records;
     this.startOffset = CheckpointEntries.decodeManifestHeader(manifest).startOffset();
+    this.buckets = CheckpointEntries.decodeManifestHeader(manifest).buckets();
     var cursor = new FragmentCursor(manifest);
     cursor.advance();
     ChunkList chunks = decodeRecord(ChunkList.class, getFragment(manifest, cursor));
@@ -56,6 +58,10 @@ final class CheckpointContents {
 
   long getStartOffset() {
     return startOffset;
+  }
+
+  boolean containsKey(Key key) {
+    return buckets.contains(BucketRange.getBucket(key.getPartitionHash()));
   }
 
   /** Returns the values by the name of their field in the model's {@code Tables}. */

@@ -30,14 +30,14 @@ final class CheckpointTranslator {
     List<Decision> manifests =
         trace.decisions().stream()
             .filter(decision -> decision.entry() != null)
-            .filter(decision -> EntryKind.of(decision.entry()) == EntryKind.CHECKPOINT_MANIFEST)
+            .filter(decision -> EntryKind.of(decision.entry()).isManifest())
             .toList();
-    driver.addDefine("SHARD_COUNT", 1);
     driver.addDefine("CHECKPOINT_COUNT", Math.max(1, manifests.size()));
     driver.addInclude("checkpoint.pml");
     driver.addDeclaration("Reader readers[CHECKPOINT_COUNT]");
     driver.addDeclaration(
-        "inline start_writer(number) { start_checkpoint(checkpoints[number], readers[number]) }");
+        "inline start_writer(number, isTables, copiedKeySet) {"
+            + " start_checkpoint(checkpoints[number], readers[number], isTables, copiedKeySet) }");
     driver.addDeclaration(
         "inline copy_key(number, copied) { write_chunk(checkpoints[number], readers[number], copied) }");
     driver.addDeclaration(
@@ -56,9 +56,20 @@ final class CheckpointTranslator {
     log.visitRecords(manifest.offset(), log::releaseRecord);
     var contents = new CheckpointContents(manifest.entry(), trace.decisions(), log.records);
     log.advanceReader(index, Position.getSnapshotAt(contents.getStartOffset()));
-    driver.addAction("start_writer", index);
-    expectTables("checkpoints[%d].startTables".formatted(index), contents);
-    translateRecords(index, contents);
+    // The keys are of one partition, so a slice has all of them or none.
+    boolean hasRecords = contents.containsKey(RecordSource.KEYS.getFirst());
+    boolean hasTables = EntryKind.of(manifest.entry()) == EntryKind.CHECKPOINT_MANIFEST;
+    driver.addAction(
+        "start_writer",
+        index,
+        hasTables ? 1 : 0,
+        hasRecords ? (1 << RecordSource.KEYS.size()) - 1 : 0);
+    if (hasTables) {
+      expectTables("checkpoints[%d].startTables".formatted(index), contents);
+    }
+    if (hasRecords) {
+      translateRecords(index, contents);
+    }
     driver.addAction("complete_writer", index);
     translateTrims(manifest.offset());
   }

@@ -68,8 +68,7 @@ final class Scenario {
 
   /** Checkpoints are due at once and take several batches, so that their records are fuzzy. */
   static Trace recordCheckpointTrace(long seed) {
-    var checkpoints =
-        new CheckpointSettings(1, Long.MAX_VALUE, 64, 1, Duration.ofSeconds(1).toNanos(), 0);
+    var checkpoints = new CheckpointSettings(1, 1, 64, 1, Duration.ofSeconds(1).toNanos(), 0);
     return recordTrace(
         seed,
         createSpec(1, 0, checkpoints),

@@ -20,8 +20,12 @@ public final class CheckpointEntries {
   /** Selects a chunk's part of the replay tables, or a manifest's chunk list. */
   static final TagRange METADATA_TAGS = new TagRange(METADATA_TAG, METADATA_TAG + 1);
 
-  /** Names the checkpoint of {@code buckets} whose tables are those after {@code startOffset}. */
-  public record ChunkHeader(BucketRange buckets, long startOffset) {}
+  /** Names the checkpoint of {@code buckets} whose writer had applied {@code startOffset}. */
+  public record ChunkHeader(BucketRange buckets, long startOffset) {
+    boolean hasOnlyTables() {
+      return buckets.equals(BucketRange.NONE);
+    }
+  }
 
   /**
    * Describes a complete checkpoint.
@@ -43,7 +47,11 @@ public final class CheckpointEntries {
    * @throws MalformedDataException if it is invalid
    */
   public static ManifestHeader decodeManifestHeader(byte[] entry) {
-    return decodeRecord(ManifestHeader.class, EntryKind.CHECKPOINT_MANIFEST.getHeaderBody(entry));
+    EntryKind kind = EntryKind.of(entry);
+    if (!kind.isManifest()) {
+      throw new MalformedDataException("entryKind=" + kind + " is no manifest");
+    }
+    return decodeRecord(ManifestHeader.class, kind.getHeaderBody(entry));
   }
 
   /**
@@ -94,8 +102,9 @@ public final class CheckpointEntries {
   }
 
   static byte[] encodeManifest(ManifestHeader header, ChunkList chunks) {
-    return encodeMetadataEntry(
-        EntryKind.CHECKPOINT_MANIFEST, header, ByteBuffer.wrap(RecordCodec.encode(chunks)));
+    EntryKind kind =
+        chunks.tableChunkCount() > 0 ? EntryKind.CHECKPOINT_MANIFEST : EntryKind.SLICE_MANIFEST;
+    return encodeMetadataEntry(kind, header, ByteBuffer.wrap(RecordCodec.encode(chunks)));
   }
 
   private static byte[] encodeMetadataEntry(EntryKind kind, Record header, ByteBuffer metadata) {

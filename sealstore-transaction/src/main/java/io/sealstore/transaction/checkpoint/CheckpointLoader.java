@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 
 /**
  * Loads an empty shard from one or more checkpoints: each bucket's records from its source, and the
- * replay tables from the source with the lowest start (rule 11).
+ * replay tables that precede every source (rule 11).
  */
 final class CheckpointLoader {
   private final EntrySource entries;
@@ -24,9 +24,9 @@ final class CheckpointLoader {
     this.state = state;
   }
 
-  /** Returns false, and loads nothing, if a bucket has no checkpoint. */
+  /** Returns false, and loads nothing, if replay has to start at the first entry. */
   boolean startLoading(CheckpointCatalog catalog, BucketRange buckets) {
-    Checkpoint tableCheckpoint = catalog.getOldestCheckpoint(buckets);
+    Checkpoint tableCheckpoint = catalog.getBase(buckets);
     if (tableCheckpoint.equals(Checkpoint.NONE)) {
       return false;
     }

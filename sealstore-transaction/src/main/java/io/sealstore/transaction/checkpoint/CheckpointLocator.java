@@ -71,7 +71,7 @@ final class CheckpointLocator implements LogTailer.Listener {
 
   @Override
   public void handleEntry(long epoch, long offset, byte[] entry) {
-    if (EntryKind.of(entry) == EntryKind.CHECKPOINT_MANIFEST) {
+    if (EntryKind.of(entry).isManifest()) {
       catalog.addManifest(epoch, offset, entry);
       if (canRestore()) {
         scanner.stop();

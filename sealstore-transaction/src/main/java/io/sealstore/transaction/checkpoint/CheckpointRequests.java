@@ -1,6 +1,7 @@
 package io.sealstore.transaction.checkpoint;
 
 import io.sealstore.log.NodeContext;
+import io.sealstore.log.client.LogAppender;
 import io.sealstore.protocol.message.AdminMessage.AdminFailure;
 import io.sealstore.protocol.message.AdminMessage.CheckpointReply;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
@@ -42,7 +43,7 @@ final class CheckpointRequests {
   CheckpointRequests(NodeContext context) {
     this.context = context;
     this.environment = context.environment();
-    this.appender = new ConfirmingAppender(context);
+    this.appender = new ConfirmingAppender(new LogAppender(context));
     environment.addMessageHandler(CheckpointRequest.class, this::handleRequest);
     environment.addMessageHandler(
         Anchor.class, (sender, anchor) -> trimOffsetsByPeer.put(sender, anchor.trimOffset()));

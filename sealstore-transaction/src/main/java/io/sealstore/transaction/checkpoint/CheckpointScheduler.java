@@ -1,27 +1,35 @@
 package io.sealstore.transaction.checkpoint;
 
+import static io.sealstore.transaction.checkpoint.CheckpointPace.MAX_REPLAYED_CYCLES;
+import static io.sealstore.transaction.checkpoint.CheckpointPace.TABLE_CHECKPOINTS_PER_CYCLE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.NodeContext;
-import io.sealstore.log.NodeHealth;
 import io.sealstore.log.OnDemandTimer;
 import io.sealstore.log.client.DiskPressureTracker;
-import io.sealstore.log.client.EntryFetcher;
+import io.sealstore.log.client.LogAppender;
 import io.sealstore.log.client.LogTailer;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
-import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.transaction.checkpoint.CheckpointCatalog.Checkpoint;
+import io.sealstore.transaction.checkpoint.CheckpointCatalog.Source;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkHeader;
-import io.sealstore.transaction.checkpoint.CheckpointEntries.ManifestHeader;
-import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
+import io.sealstore.transaction.checkpoint.CheckpointPace.LogPoint;
+import io.sealstore.transaction.checkpoint.CheckpointStream.Rate;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
 
 /**
- * Decides when this replica writes a checkpoint of its shard. Replicas take turns by their order in
- * the topology and see each other's chunks in the log, so they need no election. If two write at
- * once, the one with fewer chunks stops.
+ * Decides which checkpoint is next. The replicas of a shard divide its buckets, and each rewrites
+ * its part slice by slice, oldest first, at the {@link CheckpointPace}. The tables are the same on
+ * every shard, so one reader writes them. A request or full disks remove the pace.
  */
 final class CheckpointScheduler {
   /** A replica that lags by more offsets would write a checkpoint that is already old. */
@@ -29,98 +37,73 @@ final class CheckpointScheduler {
 
   private static final long STEP_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
 
-  private final Environment environment;
-  private final NodeHealth health;
+  /** A failure wastes at most one slice of each stream. */
+  private static final int SLICES_PER_STREAM = 16;
+
+  /** A slice is copied this much faster than the cycle needs, which leaves time for its audit. */
+  private static final double COPY_SPEEDUP = 1.15;
+
+  /** A stream that is behind gets faster with its delay, and counts as late above the minimum. */
+  private static final double MIN_LATE_SPEEDUP = 1.04;
+
+  private static final double MAX_SPEEDUP = 4;
+
+  private final NodeContext context;
   private final CheckpointSettings settings;
   private final BucketRange buckets;
   private final CheckpointCatalog catalog;
   private final LogTailer tailer;
   private final DiskPressureTracker diskPressure;
   private final StateAuditor auditor;
-  private final ConfirmingAppender appender;
-  private final ReusableChunks reusableChunks;
-  private final FullDiskPolicy fullDiskPolicy;
-  private final SizeEstimator sizeEstimator = new SizeEstimator();
-  private final int shardCount;
-  private final int replicaIndex;
+  private final Supplier<CheckpointedState> currentState;
+  private final LogAppender appender;
   private final OnDemandTimer stepTimer;
-  private final Metrics.Counter startCounter;
-  private final Metrics.Counter takeoverCounter;
-  private final Metrics.Counter abandonCounter;
-  private final Metrics.Counter restartCounter;
-  private final Metrics.Counter writtenBytesCounter;
-  private @Nullable CheckpointWriter writer;
+  private final List<CheckpointStream> streams = new ArrayList<>();
 
-  private @Nullable CheckpointPacer pacer;
+  /** The offset of the last chunk of each checkpoint that has one above the base. */
+  private final Map<ChunkHeader, Long> lastChunkOffsets = new HashMap<>();
 
-  /** Whether the writer builds the same chunks as any other with its start. */
-  private boolean isReproducible;
-
-  /** Whether the full disks still receive commits in flight, after which a checkpoint starts. */
-  private boolean isDraining;
-
-  /** The start of the checkpoint that the writer replaces. */
-  private long replacedStartOffset;
-
+  private CheckpointPace pace;
   private long requestOffset;
-  private CheckpointCycle cycle = new CheckpointCycle(1, 1, 0, false);
-  private boolean isRequested;
 
-  /** The multiple of the cycle's pace that the disks' headroom requires. */
-  private double spaceSpeedup;
-
-  /** A replica that writes too slowly keeps its turn only until the log is far too long. */
-  private boolean isOverdue;
-
-  /** The checkpoint of this shard that another replica was last seen writing. */
-  private long otherStartOffset;
-
-  private int otherChunkCount;
-
-  /** When this replica starts a checkpoint that is due, unless another writes a chunk first. */
-  private long turnNanos;
+  /** The highest start of any tables that have a chunk in the log. */
+  private long tablesStartOffset;
 
   CheckpointScheduler(
       NodeContext context,
       CheckpointSettings settings,
       BucketRange buckets,
       CheckpointCatalog catalog,
-      EntryFetcher fetcher,
       LogTailer tailer,
       DiskPressureTracker diskPressure,
-      StateAuditor auditor) {
-    this.environment = context.environment();
-    this.health = context.health();
+      StateAuditor auditor,
+      Supplier<CheckpointedState> currentState) {
+    this.context = context;
     this.settings = settings;
     this.buckets = buckets;
     this.catalog = catalog;
     this.tailer = tailer;
     this.diskPressure = diskPressure;
     this.auditor = auditor;
-    this.appender = new ConfirmingAppender(context);
-    this.reusableChunks = new ReusableChunks(context, fetcher, settings.chunkBytes());
-    this.fullDiskPolicy = new FullDiskPolicy(diskPressure);
-    this.shardCount = context.getTopology().shardCount();
-    this.replicaIndex = findReplicaIndex(context.getTopology(), environment.getSelf().nodeId());
-    this.stepTimer = new OnDemandTimer(environment, this::runStep);
-    Metrics metrics = environment.getMetrics();
-    this.startCounter = metrics.getCounter("checkpoint_starts", "Checkpoints started");
-    this.takeoverCounter =
-        metrics.getCounter("checkpoint_takeovers", "Checkpoints started for another replica");
-    this.abandonCounter =
-        metrics.getCounter("checkpoint_abandons", "Checkpoints given up before their manifest");
-    this.restartCounter =
-        metrics.getCounter("checkpoint_restarts", "Checkpoints started again on full disks");
-    this.writtenBytesCounter = metrics.getCounter("checkpoint_written_bytes", "Size of chunks");
+    this.currentState = currentState;
+    this.appender = new LogAppender(context);
+    this.stepTimer = new OnDemandTimer(context.environment(), this::runStep);
+    this.pace = CheckpointPace.create(settings, 0, diskPressure.getBudget());
+    Metrics metrics = context.environment().getMetrics();
+    metrics.setGauge(
+        "checkpoint_bytes",
+        "Expected size of one cycle's checkpoints",
+        () -> pace.checkpointBytes());
     metrics.setGauge(
         "checkpoint_interval_bytes",
-        "Growth of the log between two checkpoints",
-        () -> cycle.intervalBytes());
+        "Growth of the log during one cycle of checkpoints",
+        () -> (long) Math.min(pace.cycleLogBytes(), pace.cycleDiskBytes()));
     metrics.setGauge(
         "checkpoint_pending_chunks",
         "Chunks that are appended but not replayed",
-        appender::getPendingCount);
-    resetTurn();
+        () -> streams.stream().mapToLong(CheckpointStream::getPendingCount).sum());
+    createStreams();
+    context.topologies().addListener(this::createStreams);
   }
 
   void handleRequest(long offset) {
@@ -128,191 +111,193 @@ final class CheckpointScheduler {
   }
 
   void handleChunk(long epoch, long offset, ChunkHeader header) {
-    boolean isOwnChunk = appender.handleEntry(epoch, offset);
-    if (!header.buckets().equals(buckets)) {
-      return;
+    lastChunkOffsets.put(header, offset);
+    if (header.hasOnlyTables()) {
+      tablesStartOffset = Math.max(tablesStartOffset, header.startOffset());
     }
-    resetTurn();
-    turnNanos += settings.takeoverDelayNanos();
-    sizeEstimator.recordChunk(header.startOffset(), health.checkpointBytes);
-    reusableChunks.addChunk(epoch, offset, header.startOffset());
-    if (!isOwnChunk) {
-      otherChunkCount = header.startOffset() == otherStartOffset ? otherChunkCount + 1 : 1;
-      otherStartOffset = header.startOffset();
-      // The disks reserve space for one checkpoint, not two.
-      if (writer != null && !isOverdue && isSuperseded(writer)) {
-        stopWriting();
+    var point = new LogPoint(offset, currentState.get().replayer().getLogBytes());
+    streams.forEach(stream -> stream.handleChunk(epoch, header, point, pace));
+  }
+
+  /** The catalog must already contain the manifest. */
+  void handleManifest(long epoch, long offset, BucketRange covered) {
+    streams.forEach(stream -> stream.handleManifest(epoch, offset, covered, catalog));
+  }
+
+  /** Starts the checkpoints that are due. The state must be readable at its applied offset. */
+  void checkSchedule() {
+    LogPoint now = getAppliedPoint();
+    appender.recordAppliedOffset(now.offset());
+    long shardBytes =
+        currentState.get().estimateCycleBytes(buckets, context.getTopology().shardCount());
+    // A reader that is catching up would report the size of an old state.
+    context.health().checkpointBytes = context.health().isReaderServing ? 1 + shardBytes : 0;
+    long checkpointBytes = Math.max(shardBytes, diskPressure.getBudget().checkpointBytes());
+    pace = CheckpointPace.create(settings, checkpointBytes, diskPressure.getBudget());
+    long baseStartOffset = catalog.getBase(BucketRange.ALL).getStartOffset();
+    lastChunkOffsets.values().removeIf(offset -> offset <= baseStartOffset);
+    boolean isUrgent = requestOffset > baseStartOffset || diskPressure.needsCheckpoint();
+    for (CheckpointStream stream : streams) {
+      if (stream.holdsTables()) {
+        checkTables(stream, now, isUrgent);
+      } else {
+        checkSlices(stream, now, isUrgent);
       }
     }
   }
 
-  /** The catalog must already contain the manifest. */
-  void handleManifest(long epoch, long offset, ManifestHeader header) {
-    if (header.buckets().equals(buckets)) {
-      sizeEstimator.recordManifest(header, health.checkpointBytes);
-      spaceSpeedup = 0;
-      resetTurn();
-    }
-    if (writer != null && catalog.getReplayOffset(buckets) > writer.getStartOffset()) {
-      appender.handleEntry(epoch, offset);
-      stopWriting();
-    }
-  }
-
-  /**
-   * Starts or abandons a checkpoint. {@code state} must be readable at its applied offset.
-   *
-   * @param isTrimPending whether the headroom that the disks report is about to grow
-   */
-  void checkSchedule(CheckpointedState state, boolean isTrimPending) {
-    appender.recordAppliedOffset(getAppliedOffset());
-    CheckpointCatalog.Checkpoint last = catalog.getOldestCheckpoint(buckets);
-    long growthBytes = state.replayer().getLogBytes() - last.header().startLogBytes();
-    health.checkpointBytes = state.estimateBytes();
-    cycle = createCycle(diskPressure.getBudget().capacityBytes());
-    isOverdue =
-        !diskPressure.isFull()
-            && growthBytes >= (3 + replicaIndex) * createCycle(Long.MAX_VALUE).intervalBytes();
-    long batchOffset = state.replayer().getBatchOffset();
-    // The tables in a checkpoint must be those of its start (rule 11).
-    reusableChunks.discardStartsBelow(Math.max(batchOffset, last.getStartOffset() + 1));
-    checkFullDisks(batchOffset);
-    int shard = BucketRange.getShard(buckets.from(), shardCount);
-    long[] startLogBytesByShard = catalog.listStartLogBytes(shardCount);
-    if (!isTrimPending) {
-      spaceSpeedup =
-          new SpaceForecast(
-                  cycle, diskPressure.getBudget(), getCheckpointBytes(), startLogBytesByShard)
-              .computeSpeedup(shard, writer == null ? 1 : writer.getRemainingShare());
-    }
-    // A cycle that has become longer is no reason to waste the chunks that are written.
-    boolean isDue =
-        isDue(shard, startLogBytesByShard, state.replayer().getLogBytes())
-            || (writer != null && last.getStartOffset() == replacedStartOffset);
-    // A full log stops growing, so any batch that a checkpoint would allow to trim is reason
-    // enough.
-    isRequested =
-        requestOffset > last.getStartOffset() || (diskPressure.isFull() && growthBytes > 0);
-    if (!isRequested && !isDue) {
-      stopWriting();
-      resetTurn();
-    } else if (isDraining) {
-      resetTurn();
-    } else if (writer == null && tailer.getLag() <= MAX_LAG && isTurn()) {
-      startWriting(state);
-    }
-  }
-
   boolean isLimitedByDisks() {
-    return cycle.isLimitedByDisks();
+    return pace.cycleDiskBytes() < pace.cycleLogBytes();
   }
 
   void stopWriting() {
-    if (writer != null) {
-      abandonCounter.add(catalog.getReplayOffset(buckets) == writer.getStartOffset() + 1 ? 0 : 1);
-      appender.cancelAppends();
-      reusableChunks.discardDigests();
-      writer = null;
-      pacer = null;
+    streams.forEach(CheckpointStream::stopWriting);
+  }
+
+  private void checkTables(CheckpointStream stream, LogPoint now, boolean isUrgent) {
+    double period = 1.0 / TABLE_CHECKPOINTS_PER_CYCLE;
+    double age = pace.computeAge(catalog.getNewestTables(), now);
+    double speedup = computeSpeedup(age + period);
+    if (catalog.getBase(BucketRange.ALL).equals(catalog.getNewestTables())) {
+      age += pace.computeFirstCycleLead();
+    }
+    long tableBytes = currentState.get().replayer().getRowBytes();
+    stream.setRate(createRate(tableBytes / period, speedup, isUrgent));
+    boolean isDue = isUrgent ? needsNewTables(now) : isPaced() && age >= period;
+    if (stream.updateTurn(isDue && tailer.getLag() <= MAX_LAG)) {
+      var source = new TableChunks(currentState.get().replayer().takeSnapshot());
+      stream.startWriting(BucketRange.NONE, now, source);
+      stepTimer.arm(0);
     }
   }
 
-  /** Of two writers that build the same chunks, both may stop, because either can continue. */
-  private boolean isSuperseded(CheckpointWriter current) {
-    return otherChunkCount > current.getReleasedChunkCount()
-        || (isReproducible && otherStartOffset == current.getStartOffset());
-  }
-
-  private void checkFullDisks(long batchOffset) {
-    isDraining = fullDiskPolicy.updateDraining(environment.getNanoTime(), batchOffset);
-    isReproducible &= writer != null && batchOffset <= writer.getStartOffset();
-    if (writer == null || isReproducible || isDraining || !diskPressure.isFull()) {
-      return;
+  /** A slice is rewritten only if the trim gains by it: if tables have started after it. */
+  private void checkSlices(CheckpointStream stream, LogPoint now, boolean isUrgent) {
+    CheckpointedState state = currentState.get();
+    BucketRange range = stream.getBuckets();
+    long rangeBytes = state.estimateRecordBytes(range);
+    double speedup = computeSpeedup(pace.computeAge(catalog.getBase(range), now));
+    stream.setRate(createRate((double) rangeBytes, speedup, isUrgent));
+    List<Source> sources = catalog.listSources(range);
+    Comparator<Source> byStart = Comparator.comparingLong(Source::getStartOffset);
+    Source oldest = sources.stream().min(byStart).orElseThrow();
+    Source newest = sources.stream().max(byStart).orElseThrow();
+    long completeStartOffset = catalog.getNewestTables().getStartOffset();
+    long targetOffset =
+        isUrgent ? completeStartOffset : Math.max(completeStartOffset, tablesStartOffset);
+    boolean isDue = oldest.getStartOffset() < targetOffset;
+    if (isUrgent) {
+      isDue &= !needsNewTables(now);
+    } else {
+      double share = (1.0 + state.estimateRecordBytes(newest.buckets())) / (1.0 + rangeBytes);
+      boolean isFirst = newest.checkpoint().equals(Checkpoint.NONE);
+      isDue &=
+          isPaced() && (isFirst || pace.computeAge(newest.checkpoint(), now) * speedup >= share);
     }
-    double remainingBytes = writer.getRemainingShare() * writer.getEstimatedBytes();
-    if (fullDiskPolicy.shouldRestart(
-        getCheckpointBytes(), CheckpointCycle.countWriters(shardCount) * remainingBytes)) {
-      restartCounter.increment();
-      stopWriting();
+    if (stream.updateTurn(isDue && tailer.getLag() <= MAX_LAG)) {
+      var slice = selectSlice(oldest.buckets().from(), range, rangeBytes, targetOffset);
+      stream.startWriting(slice, now, new RecordChunks(state.store().openVerifyingCursor(slice)));
+      stepTimer.arm(0);
     }
   }
 
-  private boolean isDue(int shard, long[] startLogBytesByShard, long logBytes) {
-    // Only the oldest checkpoint's successor frees space. Further writers would delay it, and a set
-    // of simultaneous checkpoints needs more space in the next cycle too.
-    int rank = CheckpointCycle.computeRank(shard, startLogBytesByShard);
-    if (rank >= CheckpointCycle.countWriters(shardCount)) {
-      return isOverdue;
+  private BucketRange selectSlice(int from, BucketRange range, long rangeBytes, long targetOffset) {
+    long remainingBytes =
+        Math.max(rangeBytes / SLICES_PER_STREAM, (long) settings.getPacedChunkBytes());
+    int to = from;
+    while (remainingBytes > 0 && to < range.to() && catalog.getStartOffset(to) < targetOffset) {
+      remainingBytes -= currentState.get().estimateBucketBytes(to++);
     }
-    // Without the least growth, a disk that another program has filled would cause endless
-    // checkpoints.
-    return logBytes >= cycle.computeDueLogBytes(shard, startLogBytesByShard)
-        || (spaceSpeedup >= 1 && logBytes - startLogBytesByShard[shard] >= cycle.windowBytes());
+    return new BucketRange(from, to);
   }
 
-  private CheckpointCycle createCycle(long capacityBytes) {
-    return CheckpointCycle.create(settings, getCheckpointBytes(), shardCount, capacityBytes);
+  /**
+   * The reserve holds every record once. So an unpaced cycle starts with recent tables, after which
+   * its trim frees nearly all of the log. On full disks, cycles repeat until nothing is left to
+   * free.
+   */
+  private boolean needsNewTables(LogPoint now) {
+    Checkpoint newest = catalog.getNewestTables();
+    if (requestOffset > newest.getStartOffset()) {
+      return true;
+    }
+    if (!diskPressure.needsCheckpoint()) {
+      return false;
+    }
+    long growthBytes = now.logBytes() - newest.header().startLogBytes();
+    return catalog.getBase(BucketRange.ALL).equals(newest)
+        ? growthBytes > 0 || !catalog.listChunkHeaders().containsAll(lastChunkOffsets.keySet())
+        : growthBytes > pace.checkpointBytes() / SLICES_PER_STREAM;
   }
 
-  /** During a bulk load the records outgrow the last checkpoints, so the estimates count too. */
-  private long getCheckpointBytes() {
-    long estimatedBytes =
-        Math.max(health.checkpointBytes, diskPressure.getBudget().checkpointBytes());
-    return Math.max(catalog.getTotalBytes(), sizeEstimator.correctEstimate(estimatedBytes));
+  /** If no checkpoint would end a full disk, its remaining space is left to deletes. */
+  private boolean isPaced() {
+    return !diskPressure.isFull();
   }
 
-  private boolean isTurn() {
-    return isOverdue || environment.getNanoTime() - turnNanos >= 0;
+  private static double computeSpeedup(double replayedCycles) {
+    return Math.clamp((1 + replayedCycles / MAX_REPLAYED_CYCLES) / 2, 1, MAX_SPEEDUP);
   }
 
-  private void resetTurn() {
-    turnNanos = environment.getNanoTime() + replicaIndex * settings.takeoverDelayNanos();
-  }
-
-  private void startWriting(CheckpointedState state) {
-    OptionalLong resumedStartOffset = reusableChunks.startLoading(getAppliedOffset());
-    isReproducible = resumedStartOffset.isPresent() || diskPressure.isFull();
-    writer =
-        new CheckpointWriter(
-            appender,
-            auditor,
-            reusableChunks,
-            buckets,
-            resumedStartOffset.orElse(getAppliedOffset()),
-            state,
-            sizeEstimator.correctEstimate(state.estimateBytes()));
-    pacer = new CheckpointPacer(settings, writer, isReproducible, environment.getNanoTime());
-    replacedStartOffset = catalog.getOldestCheckpoint(buckets).getStartOffset();
-    startCounter.increment();
-    takeoverCounter.add(replicaIndex > 0 ? 1 : 0);
-    stepTimer.arm(0);
+  private Rate createRate(double bytesPerCycle, double speedup, boolean isUrgent) {
+    int readerCount = context.getTopology().getNodeIds(Role.READER).size();
+    return new Rate(
+        COPY_SPEEDUP * speedup * bytesPerCycle,
+        (double) settings.minBytesPerSecond() / readerCount,
+        speedup > MIN_LATE_SPEEDUP,
+        isUrgent);
   }
 
   private void runStep() {
-    CheckpointWriter current = writer;
-    if (current == null || pacer == null) {
+    List<CheckpointWriter> writers =
+        streams.stream().map(CheckpointStream::getWriter).filter(Objects::nonNull).toList();
+    if (writers.isEmpty()) {
       return;
     }
-    if (!current.hasMoreChunks()) {
-      current.continueCompletion();
-    } else if (!reusableChunks.isLoading() && (isReproducible || !isDraining)) {
-      long appendedBytes = current.getAppendedBytes();
-      pacer.addCredit(environment.getNanoTime(), cycle.windowBytes(), spaceSpeedup);
-      pacer.writeChunks(isRequested);
-      writtenBytesCounter.add(current.getAppendedBytes() - appendedBytes);
-    }
     stepTimer.arm(STEP_INTERVAL_NANOS);
+    LogPoint now = getAppliedPoint();
+    streams.forEach(stream -> stream.runStep(now, pace));
+    // A second audit would end the first before its replies have arrived.
+    if (writers.stream().noneMatch(CheckpointWriter::isAuditing)) {
+      startAudit(writers.stream().filter(CheckpointWriter::isCopied).toList());
+    }
   }
 
-  private long getAppliedOffset() {
-    return tailer.getNextOffset() - 1;
+  /** Digests are cumulative, so those after the last copy cover a whole checkpoint. */
+  private void startAudit(List<CheckpointWriter> writers) {
+    if (!writers.stream().allMatch(CheckpointWriter::matchesDigest)) {
+      auditor.reportCorruptRecords();
+    } else if (!writers.isEmpty()) {
+      writers.forEach(CheckpointWriter::recordAuditStart);
+      auditor.requestAudit(() -> writers.forEach(CheckpointWriter::recordConfirmation));
+    }
   }
 
-  private static int findReplicaIndex(Topology topology, String nodeId) {
-    Topology.Node self = topology.getNode(nodeId);
-    return topology.getNodes(Role.READER).stream()
-        .filter(node -> node.shard() == self.shard())
-        .toList()
-        .indexOf(self);
+  private LogPoint getAppliedPoint() {
+    return new LogPoint(tailer.getNextOffset() - 1, currentState.get().replayer().getLogBytes());
+  }
+
+  private void createStreams() {
+    stopWriting();
+    streams.clear();
+    List<Topology.Node> readers = context.getTopology().getNodes(Role.READER);
+    Topology.Node self = context.getTopology().getNode(context.environment().getSelf().nodeId());
+    addStream(BucketRange.NONE, readers.indexOf(self));
+    List<Topology.Node> replicas =
+        readers.stream().filter(node -> node.shard() == self.shard()).toList();
+    int count = Math.min(replicas.size(), buckets.getBucketCount());
+    for (int index = 0; index < count; index++) {
+      int from = buckets.from() + index * buckets.getBucketCount() / count;
+      int to = buckets.from() + (index + 1) * buckets.getBucketCount() / count;
+      addStream(
+          new BucketRange(from, to),
+          Math.floorMod(replicas.indexOf(self) - index, replicas.size()));
+    }
+  }
+
+  private void addStream(BucketRange range, int rank) {
+    streams.add(
+        new CheckpointStream(
+            context.environment(), settings, new ConfirmingAppender(appender), range, rank));
   }
 }

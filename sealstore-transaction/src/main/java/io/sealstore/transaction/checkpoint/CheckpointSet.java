@@ -1,5 +1,7 @@
 package io.sealstore.transaction.checkpoint;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.client.EntryFetcher;
 import io.sealstore.log.client.ReleaseTracker;
@@ -10,6 +12,7 @@ import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkHeader;
 import io.sealstore.transaction.format.EntryKind;
 import io.sealstore.transaction.replay.Replayer;
 import io.sealstore.transaction.store.RecordStore;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -18,10 +21,14 @@ import java.util.function.Consumer;
  */
 public final class CheckpointSet {
   private final CheckpointCatalog catalog = new CheckpointCatalog();
+  private final Set<ChunkHeader> chunkHeaders;
+  private final Set<Long> manifestOffsets;
 
   /** Decodes a result of {@link #encode}. */
   public CheckpointSet(byte[] encoded) {
     catalog.addAnchor(encoded);
+    chunkHeaders = catalog.listChunkHeaders();
+    manifestOffsets = catalog.listCheckpoints().stream().map(Checkpoint::offset).collect(toSet());
   }
 
   /** Passes the checkpoints that a reader of all buckets would restore to {@code onLocated}. */
@@ -52,14 +59,9 @@ public final class CheckpointSet {
 
   /** Returns whether {@link #loadBuckets} may read the {@code entry} at {@code offset}. */
   public boolean containsEntry(long offset, byte[] entry) {
-    boolean isChunk = EntryKind.of(entry) == EntryKind.CHECKPOINT_CHUNK;
-    ChunkHeader header = isChunk ? CheckpointEntries.decodeChunkHeader(entry) : null;
-    for (Checkpoint checkpoint : catalog.listCheckpoints()) {
-      if (checkpoint.offset() == offset || checkpoint.getChunkHeader().equals(header)) {
-        return true;
-      }
-    }
-    return false;
+    return EntryKind.of(entry) == EntryKind.CHECKPOINT_CHUNK
+        ? chunkHeaders.contains(CheckpointEntries.decodeChunkHeader(entry))
+        : manifestOffsets.contains(offset);
   }
 
   /** Loads the records of {@code buckets} and the replay tables into an empty state. */

@@ -5,12 +5,12 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 /**
  * When and how fast checkpoints are written. None of this affects a verdict.
  *
- * @param minLogBytes the least growth of the log between the starts of two checkpoints, unless the
- *     disks are too small for it
+ * @param minLogBytes the least growth of the log during a cycle of checkpoints, unless the disks
+ *     are too small for it
  * @param maxReplayBytes the most log that a restart replays, unless the checkpoints themselves are
- *     about as large
+ *     larger
  * @param chunkBytes the highest target size of a chunk
- * @param minBytesPerSecond the pace of a checkpoint while the log is idle
+ * @param minBytesPerSecond the pace of all started checkpoints together while the log is idle
  * @param takeoverDelayNanos how long each replica waits for chunks of the one before it
  * @param minTrimDelayNanos how long the log below a new checkpoint is kept for lagging readers
  */
@@ -30,6 +30,11 @@ public record CheckpointSettings(
    */
   public static final CheckpointSettings SEPARATE_HOSTS =
       createDefault(/* maxReplayBytes= */ 6_500_000_000L);
+
+  /** Paced chunks are small, because later commits wait for them. */
+  int getPacedChunkBytes() {
+    return chunkBytes / 4;
+  }
 
   private static CheckpointSettings createDefault(long maxReplayBytes) {
     return new CheckpointSettings(

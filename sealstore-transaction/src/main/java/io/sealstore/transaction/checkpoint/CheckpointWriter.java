@@ -1,142 +1,67 @@
 package io.sealstore.transaction.checkpoint;
 
-import io.sealstore.protocol.BucketRange;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkHeader;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkList;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ManifestHeader;
-import io.sealstore.transaction.replay.ReplaySnapshot;
-import io.sealstore.transaction.replay.Replayer;
+import io.sealstore.transaction.checkpoint.CheckpointPace.LogPoint;
 import java.nio.ByteBuffer;
 import org.agrona.collections.LongArrayList;
 
 /**
- * Writes one checkpoint, chunk by chunk: the replay tables exactly as of the start, each record as
- * it is when the cursor reaches it, and the manifest once every chunk is released and the state has
- * passed its audit (rule 11).
+ * Writes one checkpoint, chunk by chunk: the replay tables exactly as of the start, or each record
+ * of a slice as it is when the cursor reaches it. The manifest follows once every chunk is released
+ * and the state has passed its audit (rule 11).
  */
 final class CheckpointWriter {
+  private enum Phase {
+    COPYING,
+    AUDITING,
+    CONFIRMED,
+    MANIFEST_APPENDED
+  }
 
   private final ConfirmingAppender appender;
-  private final StateAuditor auditor;
-  private final ReusableChunks reusableChunks;
   private final ChunkHeader header;
-  private final Replayer replayer;
   private final long startLogBytes;
-  private final long estimatedBytes;
-  private final ReplaySnapshot tables;
-  private final RecordChunks records;
+  private final ChunkSource source;
   private final LongArrayList chunkEpochs = new LongArrayList();
   private final LongArrayList chunkOffsets = new LongArrayList();
-  private int tableChunkCount;
+  private Phase phase = Phase.COPYING;
   private long writtenBytes;
-  private long reusedBytes;
-  private boolean isAuditStarted;
-  private boolean isConfirmed;
-  private boolean isManifestAppended;
 
-  /** {@code state} must have applied every batch through {@code startOffset}, and no later one. */
+  /** {@code source} must be of the state that has applied the log through {@code start}. */
   CheckpointWriter(
-      ConfirmingAppender appender,
-      StateAuditor auditor,
-      ReusableChunks reusableChunks,
-      BucketRange buckets,
-      long startOffset,
-      CheckpointedState state,
-      long estimatedBytes) {
+      ConfirmingAppender appender, ChunkHeader header, LogPoint start, ChunkSource source) {
     this.appender = appender;
-    this.auditor = auditor;
-    this.reusableChunks = reusableChunks;
-    this.header = new ChunkHeader(buckets, startOffset);
-    this.replayer = state.replayer();
-    this.startLogBytes = replayer.getLogBytes();
-    this.tables = replayer.takeSnapshot();
-    this.records = new RecordChunks(state.store().openVerifyingCursor(BucketRange.ALL));
-    this.estimatedBytes = estimatedBytes;
+    this.header = header;
+    this.startLogBytes = start.logBytes();
+    this.source = source;
   }
 
-  long getStartOffset() {
-    return header.startOffset();
+  ChunkHeader getHeader() {
+    return header;
   }
 
-  /** Returns the size of the batches that have been applied since the start. */
-  long getLogGrowthBytes() {
-    return replayer.getLogBytes() - startLogBytes;
-  }
-
-  long getEstimatedBytes() {
-    return estimatedBytes;
-  }
-
-  /** Returns the estimated part of the checkpoint that is not written, from 0 to 1. */
-  double getRemainingShare() {
-    return Math.max(0, 1 - (double) writtenBytes / Math.max(1, estimatedBytes));
-  }
-
-  long getWrittenBytes() {
-    return writtenBytes;
-  }
-
-  long getAppendedBytes() {
-    return writtenBytes - reusedBytes;
-  }
-
-  int getReleasedChunkCount() {
-    return chunkOffsets.size() - appender.getPendingCount();
-  }
-
-  int getPendingCount() {
-    return appender.getPendingCount();
+  long getCopiedBytes() {
+    return source.getCopiedBytes();
   }
 
   boolean hasMoreChunks() {
-    return tables.hasNextPart() || records.hasMoreRecords();
+    return source.hasMoreChunks();
   }
 
-  /** Appends at most one chunk, of about {@code targetBytes}. */
-  void writeChunk(int targetBytes) {
-    if (tables.hasNextPart()) {
-      tableChunkCount++;
-      appendChunk(CheckpointEntries.encodeTableChunk(header, tables.exportNextPart(targetBytes)));
-    } else {
-      ByteBuffer fragments = records.copyNextRecords(targetBytes);
-      if (fragments.hasRemaining()) {
-        appendChunk(CheckpointEntries.encodeRecordChunk(header, fragments));
-      }
+  boolean isAuditing() {
+    return phase == Phase.AUDITING;
+  }
+
+  /** Appends at most one chunk, of about {@code targetBytes}, and returns its size. */
+  int writeChunk(int targetBytes) {
+    byte[] chunk = source.buildChunk(header, targetBytes);
+    if (chunk == null) {
+      return 0;
     }
-  }
-
-  /**
-   * Advances what follows the last chunk. The audit may reload the reader, which stops this writer.
-   */
-  void continueCompletion() {
-    if (!isAuditStarted) {
-      startAudit();
-    } else if (isConfirmed && appender.getPendingCount() == 0 && !isManifestAppended) {
-      isManifestAppended = true;
-      appendManifest();
-    }
-  }
-
-  /** Digests are cumulative, so those after the last copy cover the whole checkpoint. */
-  private void startAudit() {
-    isAuditStarted = true;
-    if (records.matchesDigest()) {
-      auditor.requestAudit(() -> isConfirmed = true);
-    } else {
-      auditor.reportCorruptRecords();
-    }
-  }
-
-  private void appendChunk(byte[] chunk) {
     int index = chunkOffsets.size();
     writtenBytes += chunk.length;
-    ReusableChunks.ChunkPosition position = reusableChunks.takeEqualChunk(chunk);
-    if (position != null) {
-      reusedBytes += chunk.length;
-      chunkEpochs.addLong(position.epoch());
-      chunkOffsets.addLong(position.offset());
-      return;
-    }
     chunkEpochs.addLong(0);
     chunkOffsets.addLong(0);
     appender.startAppend(
@@ -145,9 +70,38 @@ final class CheckpointWriter {
           chunkEpochs.setLong(index, epoch);
           chunkOffsets.setLong(index, offset);
         });
+    return chunk.length;
   }
 
-  private void appendManifest() {
+  /** Appends an empty chunk, which shows the other readers that this writer is only slow. */
+  void writeKeepAlive() {
+    appender.startAppend(
+        CheckpointEntries.encodeRecordChunk(header, ByteBuffer.allocate(0)), (_, _) -> {});
+  }
+
+  /** Returns whether the last chunk is appended, and the audit is next. */
+  boolean isCopied() {
+    return phase == Phase.COPYING && !source.hasMoreChunks();
+  }
+
+  boolean matchesDigest() {
+    return source.matchesDigest();
+  }
+
+  void recordAuditStart() {
+    phase = Phase.AUDITING;
+  }
+
+  void recordConfirmation() {
+    phase = Phase.CONFIRMED;
+  }
+
+  void appendManifestIfReady() {
+    if (phase != Phase.CONFIRMED || appender.getPendingCount() > 0) {
+      return;
+    }
+    phase = Phase.MANIFEST_APPENDED;
+    int tableChunkCount = header.hasOnlyTables() ? chunkOffsets.size() : 0;
     byte[] manifest =
         CheckpointEntries.encodeManifest(
             new ManifestHeader(header.buckets(), header.startOffset(), startLogBytes, writtenBytes),

@@ -3,6 +3,8 @@ package io.sealstore.transaction.checkpoint;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.NodeContext;
+import io.sealstore.log.NodeHealth;
+import io.sealstore.log.OnDemandTimer;
 import io.sealstore.log.client.DiskPressureTracker;
 import io.sealstore.log.client.EntryFetcher;
 import io.sealstore.log.client.LogTailer;
@@ -32,6 +34,7 @@ public final class Checkpoints {
     void handleTrimmed(long trimOffset);
   }
 
+  private final NodeHealth health;
   private final BucketRange buckets;
   private final LogTailer tailer;
   private final Listener listener;
@@ -41,6 +44,7 @@ public final class Checkpoints {
   private final CheckpointScheduler scheduler;
   private final LogTrimmer trimmer;
   private final CheckpointRequests requests;
+  private final OnDemandTimer checkTimer;
   private final Metrics.Counter restoreCounter;
   private final Metrics.Counter restartCounter;
   private @Nullable CheckpointedState state;
@@ -58,6 +62,7 @@ public final class Checkpoints {
       LogTailer tailer,
       StateAuditor auditor,
       Listener listener) {
+    this.health = context.health();
     this.buckets = buckets;
     this.tailer = tailer;
     this.listener = listener;
@@ -69,15 +74,23 @@ public final class Checkpoints {
     var diskPressure = new DiskPressureTracker(context.environment());
     this.scheduler =
         new CheckpointScheduler(
-            context, settings, buckets, catalog, fetcher, tailer, diskPressure, auditor);
+            context,
+            settings,
+            buckets,
+            catalog,
+            tailer,
+            diskPressure,
+            auditor,
+            () -> Objects.requireNonNull(state));
     this.trimmer = new LogTrimmer(context, settings, buckets, catalog, releases, diskPressure);
     this.requests = new CheckpointRequests(context);
+    this.checkTimer = new OnDemandTimer(context.environment(), this::runChecks);
     Metrics metrics = context.environment().getMetrics();
     this.restoreCounter = metrics.getCounter("restore_starts", "Restores from a checkpoint");
     this.restartCounter = metrics.getCounter("restore_restarts", "Restores overtaken by a trim");
     metrics.setGauge(
         "checkpoint_start_offset",
-        "Start of this shard's best checkpoint",
+        "Start of the tables from which this shard would replay",
         () -> catalog.getReplayOffset(buckets) - 1);
     context.environment().scheduleRepeatedly(CHECK_INTERVAL_NANOS, this::runChecks);
   }
@@ -90,6 +103,7 @@ public final class Checkpoints {
     isRestoring = true;
     state = new CheckpointedState(replayer, store);
     scheduler.stopWriting();
+    health.checkpointBytes = 0;
     locator.startSearch(trimOffset);
   }
 
@@ -99,9 +113,11 @@ public final class Checkpoints {
       case BATCH -> throw new IllegalArgumentException("offset=" + offset + " holds a batch");
       case CHECKPOINT_CHUNK ->
           scheduler.handleChunk(epoch, offset, CheckpointEntries.decodeChunkHeader(entry));
-      case CHECKPOINT_MANIFEST -> {
+      case CHECKPOINT_MANIFEST, SLICE_MANIFEST -> {
         catalog.addManifest(epoch, offset, entry);
-        scheduler.handleManifest(epoch, offset, CheckpointEntries.decodeManifestHeader(entry));
+        scheduler.handleManifest(
+            epoch, offset, CheckpointEntries.decodeManifestHeader(entry).buckets());
+        checkTimer.arm(0);
       }
       case CHECKPOINT_REQUEST -> {
         requests.handleEntry(epoch, offset);
@@ -115,7 +131,7 @@ public final class Checkpoints {
     long appliedOffset = tailer.getNextOffset() - 1;
     if (state != null && !isRestoring && appliedOffset >= firstServedOffset) {
       trimmer.checkTrim(scheduler.isLimitedByDisks());
-      scheduler.checkSchedule(state, trimmer.isTrimPending());
+      scheduler.checkSchedule();
       requests.checkRequests(appliedOffset);
     }
   }

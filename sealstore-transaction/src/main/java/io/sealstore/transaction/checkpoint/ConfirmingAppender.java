@@ -1,6 +1,5 @@
 package io.sealstore.transaction.checkpoint;
 
-import io.sealstore.log.NodeContext;
 import io.sealstore.log.client.Append;
 import io.sealstore.log.client.LogAppender;
 import io.sealstore.protocol.message.LogMessage.Grant;
@@ -58,8 +57,8 @@ final class ConfirmingAppender {
   private final LogAppender appender;
   private final List<PendingAppend> appends = new ArrayList<>();
 
-  ConfirmingAppender(NodeContext context) {
-    this.appender = new LogAppender(context);
+  ConfirmingAppender(LogAppender appender) {
+    this.appender = appender;
   }
 
   void startAppend(byte[] entry, Listener listener) {

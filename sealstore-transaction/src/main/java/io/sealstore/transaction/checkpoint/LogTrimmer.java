@@ -1,6 +1,5 @@
 package io.sealstore.transaction.checkpoint;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.log.NodeContext;
@@ -24,13 +23,13 @@ import java.util.Queue;
 final class LogTrimmer {
   private static final long RESEND_INTERVAL_NANOS = SECONDS.toNanos(1);
 
-  private static final long REPORT_DELAY_NANOS = MILLISECONDS.toNanos(500);
-
-  /** The delay grows by the time to restore one shard at 200 MB/s. */
-  private static final long DELAY_NANOS_PER_BYTE = 5;
+  /** The delay grows by the time to restore one shard at 50 MB/s. */
+  private static final long DELAY_NANOS_PER_BYTE = 20;
 
   /** With less of the disks' capacity left, the trim is not delayed. */
   private static final double MIN_HEADROOM_SHARE = 0.25;
+
+  private static final byte[] NO_ANCHOR = {};
 
   private record DelayedTrim(long trimOffset, long deadlineNanos) {}
 
@@ -45,10 +44,9 @@ final class LogTrimmer {
   private long scheduledOffset = Layout.FIRST_OFFSET;
   private long trimOffset = Layout.FIRST_OFFSET;
   private long requestOffset;
-  private long sentTrimOffset = Layout.FIRST_OFFSET;
-  private long sentAnchorOffset;
+  private Trim sentTrim = new Trim(Layout.FIRST_OFFSET, 0, NO_ANCHOR);
+  private long anchoredTablesOffset;
   private long sendNanos;
-  private long trimNanos;
 
   LogTrimmer(
       NodeContext context,
@@ -64,9 +62,6 @@ final class LogTrimmer {
     this.catalog = catalog;
     this.releases = releases;
     this.diskPressure = diskPressure;
-    environment
-        .getMetrics()
-        .setGauge("checkpoint_bytes", "Size of all shards' checkpoints", catalog::getTotalBytes);
   }
 
   /** The log through an operator's request is trimmed without delay. */
@@ -74,16 +69,17 @@ final class LogTrimmer {
     requestOffset = Math.max(requestOffset, offset);
   }
 
-  /** Returns whether a trim is delayed, or too recent for the disks' reports to include it. */
-  boolean isTrimPending() {
-    return trimOffset < scheduledOffset
-        || environment.getNanoTime() - trimNanos < REPORT_DELAY_NANOS;
-  }
-
-  /** On small disks, the space of a delay is better spent on a longer interval. */
+  /** On small disks, the space of a delay is better spent on a longer cycle. */
   void checkTrim(boolean hasSmallDisks) {
     long nowNanos = environment.getNanoTime();
     long safeOffset = catalog.getReplayOffset(BucketRange.ALL);
+    long tablesOffset = catalog.getNewestTables().offset();
+    // Only new tables or a new base shorten a restore, so other slices are worth no new anchor.
+    boolean isAnchorOld = safeOffset > scheduledOffset || tablesOffset != anchoredTablesOffset;
+    // A catalog that lacks the checkpoints behind an earlier trim would be a useless anchor.
+    if (tablesOffset == 0 || safeOffset < releases.getTrimOffset()) {
+      return;
+    }
     if (safeOffset > scheduledOffset) {
       scheduledOffset = safeOffset;
       delayedTrims.add(new DelayedTrim(safeOffset, nowNanos + computeDelayNanos()));
@@ -98,31 +94,30 @@ final class LogTrimmer {
     } else if (safeOffset > requestOffset) {
       trimOffset = Math.max(trimOffset, requestOffset + 1);
     }
-    long anchorOffset = catalog.getAnchorOffset();
-    boolean isChanged = trimOffset != sentTrimOffset || anchorOffset != sentAnchorOffset;
-    // A catalog that lacks the checkpoints behind an earlier trim would be a useless anchor.
-    boolean isCurrent = anchorOffset > 0 && safeOffset >= releases.getTrimOffset();
-    if (isCurrent && (isChanged || nowNanos - sendNanos >= RESEND_INTERVAL_NANOS)) {
-      sendTrim(new Trim(trimOffset, anchorOffset, catalog.encodeAnchor()));
+    if (isAnchorOld) {
+      anchoredTablesOffset = tablesOffset;
+      sendTrim(new Trim(trimOffset, catalog.getAnchorOffset(), catalog.encodeAnchor()));
+    } else if (trimOffset != sentTrim.trimOffset()
+        || nowNanos - sendNanos >= RESEND_INTERVAL_NANOS) {
+      sendTrim(new Trim(trimOffset, sentTrim.anchorOffset(), sentTrim.anchor()));
     }
   }
 
   private long computeDelayNanos() {
-    long shardBytes = catalog.getTotalBytes() / context.getTopology().shardCount();
+    long shardBytes =
+        diskPressure.getBudget().checkpointBytes() / context.getTopology().shardCount();
     return settings.minTrimDelayNanos() + shardBytes * DELAY_NANOS_PER_BYTE;
   }
 
   private void sendTrim(Trim trim) {
-    if (trim.trimOffset() != sentTrimOffset) {
-      trimNanos = environment.getNanoTime();
-    }
-    sentTrimOffset = trim.trimOffset();
-    sentAnchorOffset = trim.anchorOffset();
+    sentTrim = trim;
     sendNanos = environment.getNanoTime();
     // A reader can restore from an anchor before any layout server has answered it.
     Layout layout = context.layouts().getLayout();
     if (layout.isBootstrapped()) {
-      environment.getPeer(layout.sequencer().nodeId()).send(trim);
+      environment
+          .getPeer(layout.sequencer().nodeId())
+          .send(new Trim(trim.trimOffset(), 0, NO_ANCHOR));
     }
     List<String> storageIds = context.getTopology().getNodeIds(Role.STORAGE);
     for (int index = 0; index < storageIds.size(); index++) {

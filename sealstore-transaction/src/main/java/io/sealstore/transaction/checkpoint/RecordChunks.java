@@ -3,12 +3,14 @@ package io.sealstore.transaction.checkpoint;
 import io.sealstore.Key;
 import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.log.FragmentCursor;
+import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkHeader;
 import io.sealstore.transaction.format.Bytes;
 import io.sealstore.transaction.format.StoredValues;
 import io.sealstore.transaction.store.RecordStore;
 import io.sealstore.transaction.store.VerifyingCursor;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies records from a store into chunks and back. A chunk has one fragment per bucket, so a
@@ -22,7 +24,7 @@ import java.util.Arrays;
  * A {@code prefixSize} of 0 stands for the prefix of the previous record of the fragment. The size
  * field and the body are those of {@link StoredValues}.
  */
-final class RecordChunks {
+final class RecordChunks implements ChunkSource {
   private static final int VALUE_SIZE_OFFSET = 8;
   private static final int PREFIX_SIZE_OFFSET = 12;
   private static final int SORT_KEY_SIZE_OFFSET = 14;
@@ -41,6 +43,7 @@ final class RecordChunks {
   private int fragmentOffset;
   private int lastPrefixOffset;
   private int lastPrefixSize;
+  private long copiedBytes;
   private boolean isChunkIncomplete;
   private boolean hasMoreRecords = true;
 
@@ -48,10 +51,8 @@ final class RecordChunks {
     this.cursor = cursor;
   }
 
-  static long estimateBytes(RecordStore store) {
-    return store.getDataBytes()
-        + KEY_OFFSET * store.getRecordCount()
-        + Long.BYTES * store.getExpiringRecordCount();
+  static long estimateBytes(long recordCount, long dataBytes) {
+    return dataBytes + KEY_OFFSET * recordCount;
   }
 
   static void restoreRecords(byte[] chunk, RecordStore store) {
@@ -81,19 +82,30 @@ final class RecordChunks {
     store.flushWrites();
   }
 
-  boolean hasMoreRecords() {
+  @Override
+  public boolean hasMoreChunks() {
     return hasMoreRecords;
   }
 
-  /** After the last record, returns whether the copies have the store's digest. */
-  boolean matchesDigest() {
+  @Override
+  public byte @Nullable [] buildChunk(ChunkHeader header, int targetBytes) {
+    ByteBuffer copied = copyNextRecords(targetBytes);
+    return copied.hasRemaining() ? CheckpointEntries.encodeRecordChunk(header, copied) : null;
+  }
+
+  @Override
+  public long getCopiedBytes() {
+    return copiedBytes;
+  }
+
+  @Override
+  public boolean matchesDigest() {
     return cursor.matchesDigest();
   }
 
   /**
    * Returns the fragments of the next chunk in a buffer that is reused, or none if it needs another
-   * call. Its end depends only on the records and the first {@code targetBytes}, not on the store's
-   * history, so replicas build equal chunks.
+   * call.
    */
   ByteBuffer copyNextRecords(int targetBytes) {
     if (!isChunkIncomplete) {
@@ -111,6 +123,7 @@ final class RecordChunks {
     int sizeField = StoredValues.encodeSizeField(valueSize, expiryMillis);
     int requiredBytes =
         Entries.FRAGMENT_PREFIX_BYTES + KEY_OFFSET + keySize + StoredValues.getBodySize(sizeField);
+    copiedBytes += estimateBytes(1, keySize + StoredValues.getBodySize(sizeField));
     if (fragments.remaining() < requiredBytes) {
       fragments = Entries.wrap(new byte[chunkBytes + requiredBytes]).put(fragments.flip());
     }

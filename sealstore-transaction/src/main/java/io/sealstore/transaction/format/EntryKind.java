@@ -10,10 +10,12 @@ public enum EntryKind {
   BATCH,
   /** A part of a checkpoint. */
   CHECKPOINT_CHUNK,
-  /** Completes a checkpoint. */
+  /** Completes a checkpoint of the replay tables, and of the records of any buckets it names. */
   CHECKPOINT_MANIFEST,
   /** Asks every shard for a checkpoint that starts at or after this entry. */
-  CHECKPOINT_REQUEST;
+  CHECKPOINT_REQUEST,
+  /** Completes a checkpoint of the records of a range of buckets, without the tables. */
+  SLICE_MANIFEST;
 
   /** The size of the version and kind fields. */
   public static final int PREFIX_BYTES = 2;
@@ -38,6 +40,10 @@ public enum EntryKind {
       throw new MalformedDataException("entryKind=" + kind + " is unknown");
     }
     return KINDS[kind];
+  }
+
+  public boolean isManifest() {
+    return this == CHECKPOINT_MANIFEST || this == SLICE_MANIFEST;
   }
 
   /** Allocates an entry of this kind and returns a buffer that is positioned after the kind. */

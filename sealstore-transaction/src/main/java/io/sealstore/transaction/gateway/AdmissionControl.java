@@ -83,7 +83,11 @@ final class AdmissionControl {
   }
 
   Refusal createDiskFullRefusal(long requestId) {
-    String detail = "the disks of storage nodes=" + diskPressure.getFullNodeIds() + " are full";
+    String detail =
+        "the disks of storage nodes="
+            + diskPressure.getFullNodeIds()
+            + " are full; deletes are "
+            + (diskPressure.acceptsDeletes() ? "accepted" : "accepted after the checkpoint");
     return new Refusal(requestId, Refusal.Reason.DISK_FULL, detail);
   }
 

@@ -111,6 +111,7 @@ final class CommitBatcher {
     int maxRequestCount =
         queuedBytes < settings.staging().maxBatchBytes() ? MAX_BIND_REQUESTS : MAX_GRANT_REQUESTS;
     while (!queue.isEmpty()
+        && diskPressure.acceptsDeletes()
         && appender.getAwaitingGrantCount() < maxRequestCount
         && (queuedBytes >= settings.maxBatchBytes() || pacer.tryStartBatch(queue.size()))) {
       List<Commit> commits =
@@ -238,7 +239,7 @@ final class CommitBatcher {
       }
     }
 
-    /** The gateway admits no new commit now, so the reserve takes only those in flight. */
+    /** The gateway admits only deletes now, and starts no batch once their space is used. */
     @Override
     public boolean mayUseReserve() {
       return diskPressure.isFull();

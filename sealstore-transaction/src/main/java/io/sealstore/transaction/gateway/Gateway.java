@@ -17,6 +17,7 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.transaction.gateway.ClientCall.Kind;
@@ -208,7 +209,7 @@ public final class Gateway {
 
   /** Returns null if the disks and the readers have space for {@code request}. */
   private @Nullable Refusal checkCapacity(CommitRequest request) {
-    if (diskPressure.isFull()) {
+    if (diskPressure.isFull() && !(diskPressure.acceptsDeletes() && hasOnlyDeletes(request))) {
       diskFullRefusalCount.increment();
       return admission.createDiskFullRefusal(request.requestId());
     }
@@ -222,6 +223,11 @@ public final class Gateway {
       return new Refusal(request.requestId(), Refusal.Reason.MEMORY_FULL, detail);
     }
     return null;
+  }
+
+  private static boolean hasOnlyDeletes(CommitRequest request) {
+    return request.transaction().counterUpdates().isEmpty()
+        && request.transaction().mutations().stream().allMatch(Mutation::isDelete);
   }
 
   private void handlePing(Peer client, Ping ping) {

@@ -15,9 +15,11 @@ import io.sealstore.protocol.transaction.StateDigests;
 import io.sealstore.transaction.checkpoint.StateAuditor;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,10 @@ final class DigestAuditor implements StateAuditor {
   private final Counter mismatchCounter;
   private final Counter divergenceCounter;
   private final Map<Peer, StateDigests> replies = new LinkedHashMap<>();
+
+  /** The readers that left a whole round unanswered, and have sent no reply since. */
+  private final Set<String> silentIds = new HashSet<>();
+
   private @Nullable StateDigests ownDigests;
   private List<String> peerIds;
   private long requestId;
@@ -74,9 +80,7 @@ final class DigestAuditor implements StateAuditor {
   public void requestAudit(Runnable onConfirmed) {
     startRound();
     this.onConfirmed = onConfirmed;
-    if (peerIds.isEmpty()) {
-      finishRound();
-    }
+    finishRoundIfAnswered();
   }
 
   @Override
@@ -106,6 +110,9 @@ final class DigestAuditor implements StateAuditor {
         ROUND_NANOS,
         () -> {
           if (roundId == requestId) {
+            if (ownDigests != null && ownDigests.offset() > 0) {
+              silentIds.addAll(listUnansweredIds());
+            }
             startRound();
           }
         });
@@ -125,15 +132,26 @@ final class DigestAuditor implements StateAuditor {
   }
 
   private void handleReply(Peer sender, DigestReply reply) {
+    silentIds.removeIf(peerId -> environment.getPeer(peerId).equals(sender));
     if (ownDigests != null && reply.requestId() == requestId) {
       replies.put(sender, reply.digests());
       if (reply.digests().equals(ownDigests)) {
         confirmAudit();
       }
-      if (replies.size() == peerIds.size()) {
-        finishRound();
-      }
+      finishRoundIfAnswered();
     }
+  }
+
+  /** Audits are frequent, so only the first one waits for a reader that has failed. */
+  private void finishRoundIfAnswered() {
+    List<String> unansweredIds = listUnansweredIds();
+    if (unansweredIds.isEmpty() || (onConfirmed != null && silentIds.containsAll(unansweredIds))) {
+      finishRound();
+    }
+  }
+
+  private List<String> listUnansweredIds() {
+    return peerIds.stream().filter(id -> !replies.containsKey(environment.getPeer(id))).toList();
   }
 
   private void finishRound() {

@@ -299,7 +299,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     return totals.getBucketTotals(bucket).recordCount;
   }
 
-  /** As {@link #getDataBytes()}, for one bucket. */
+  /** As {@link #getDataBytes()}, for one bucket and with the expiry times. */
   public long getBucketDataBytes(int bucket) {
     return totals.getBucketTotals(bucket).dataBytes;
   }

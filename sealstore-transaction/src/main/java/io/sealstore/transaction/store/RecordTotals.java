@@ -3,6 +3,7 @@ package io.sealstore.transaction.store;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.transaction.Mutation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -104,7 +105,8 @@ final class RecordTotals {
     BucketTotals bucketTotals = totalsByBucket[bucket];
     bucketTotals.digest += digestDelta;
     bucketTotals.recordCount += sign;
-    bucketTotals.dataBytes += sign * (key.getSize() + valueSize);
+    int expiryBytes = expiryMillis == Mutation.NO_EXPIRY ? 0 : Long.BYTES;
+    bucketTotals.dataBytes += sign * (key.getSize() + valueSize + expiryBytes);
     recordCount += sign;
     dataBytes += sign * (key.getSize() + valueSize);
   }

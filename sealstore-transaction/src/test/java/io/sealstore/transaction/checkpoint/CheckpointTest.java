@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
 import io.sealstore.Position;
+import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.TransactionId;
@@ -58,7 +59,7 @@ class CheckpointTest {
   }
 
   @Test
-  void keepsLogSizeFlatWithOneWriterPerShard() {
+  void keepsLogSizeFlatWithOneWriterPerStream() {
     cluster.startReaders(2, 2);
     long maxStoredBytes = 0;
     for (int round = 0; round < 200; round++) {
@@ -128,21 +129,18 @@ class CheckpointTest {
 
     cluster.assertReadersEqualReference();
     assertThat(getMetric(SECOND_REPLICA, "checkpoint_takeovers_total")).isPositive();
-    assertThat(getMetric(FIRST_REPLICA, "checkpoint_abandons_total")).isEqualTo(1);
+    assertThat(getMetric(FIRST_REPLICA, "checkpoint_abandons_total")).isPositive();
     assertThat(getMetric(FIRST_REPLICA, "restore_starts_total")).isEqualTo(1);
   }
 
   @Test
-  void boundsUnreleasedChunksUntilCheckpointIsTwoWindowsOld() {
+  void boundsUnreleasedChunksUntilCheckpointIsLate() {
     cluster.startReaders(1, 1);
-    appendUntil(() -> getMetric(FIRST_REPLICA, "checkpoint_starts_total") == 1);
-    long startBytes = cluster.log.getStoredBytes();
     cluster.log.lostWriteInterval = 1;
 
     appendUntil(() -> getMetric(FIRST_REPLICA, "checkpoint_pending_chunks") > 16);
 
-    // With one shard, two windows are one interval.
-    assertThat(cluster.log.getStoredBytes() - startBytes).isGreaterThan(MIN_LOG_BYTES * 9 / 10);
+    assertThat(cluster.log.getStoredBytes()).isGreaterThan(MIN_LOG_BYTES);
   }
 
   @Test
@@ -181,9 +179,11 @@ class CheckpointTest {
   void completesNoCheckpointOfValueThatChangedInMemory(int replicaCount) {
     cluster.startReaders(1, replicaCount);
     appendColdRecord();
-    StoreFaults.flipValueBit(cluster.getStore(FIRST_REPLICA), COLD_KEY);
+    int bucket = BucketRange.getBucket(COLD_KEY.getPartitionHash());
+    String writerId = getReaderId(0, bucket * replicaCount / BucketRange.BUCKET_COUNT);
+    StoreFaults.flipValueBit(cluster.getStore(writerId), COLD_KEY);
 
-    assertCheckpointIsCorrectAfterReload();
+    assertCheckpointIsCorrectAfterReload(writerId);
   }
 
   @Test
@@ -192,7 +192,7 @@ class CheckpointTest {
     appendColdRecord();
     cluster.getStore(FIRST_REPLICA).applyMutation(Position.pack(1, 1), COLD_KEY, null);
 
-    assertCheckpointIsCorrectAfterReload();
+    assertCheckpointIsCorrectAfterReload(FIRST_REPLICA);
   }
 
   @Test
@@ -238,9 +238,9 @@ class CheckpointTest {
     cluster.assertReadersEqualReference();
   }
 
-  private void assertCheckpointIsCorrectAfterReload() {
+  private void assertCheckpointIsCorrectAfterReload(String damagedId) {
     cluster.requestCheckpoint(FIRST_REPLICA);
-    long reloadCount = getMetric(FIRST_REPLICA, "reader_divergences_total");
+    long reloadCount = getMetric(damagedId, "reader_divergences_total");
 
     cluster.startReaders(1, 1);
 

@@ -113,9 +113,6 @@ class LogFormatTest {
             new ChunkList(1, new long[] {1, 2}, new long[] {6, 7}));
     addLine("manifest", manifest);
     addLine("request", CheckpointEntries.encodeRequest());
-    var catalog = new CheckpointCatalog();
-    catalog.addManifest(/* epoch= */ 2, /* offset= */ 8, manifest);
-    addLine("anchor", catalog.encodeAnchor());
   }
 
   private void addChunks(byte[] batch) {
@@ -129,7 +126,7 @@ class LogFormatTest {
             CheckpointEntries.encodeTableChunk(header, tables.exportNextPart(CHUNK_BYTES)));
       }
       for (var records = new RecordChunks(store.openVerifyingCursor(BucketRange.ALL));
-          records.hasMoreRecords(); ) {
+          records.hasMoreChunks(); ) {
         var fragments = records.copyNextRecords(CHUNK_BYTES);
         if (fragments.hasRemaining()) {
           addLine("recordChunk", CheckpointEntries.encodeRecordChunk(header, fragments));

@@ -151,7 +151,7 @@ public final class LocalLog {
     if (!record.isMarker()) {
       index.markPending(record.epoch(), record.offset());
     }
-    space.recordUsage(RecordFormat.getRecordSize(record.entry().length));
+    space.recordAppend(RecordFormat.getRecordSize(record.entry().length));
     writer.appendRecord(record);
   }
 

@@ -8,16 +8,15 @@ import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.ReserveFile;
 import io.sealstore.protocol.log.DiskSpace;
-import io.sealstore.protocol.message.LayoutMessage.DiskReserve;
 import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Decides which writes the free space allows. Only a checkpoint and its trim shrink the log, so
- * ordinary entries are refused while a checkpoint still fits. Replicas on one file system divide
- * its free space evenly. A reserve file keeps seal and trim working when another program fills the
- * file system.
+ * ordinary entries are refused while deletes and a checkpoint still fit. Replicas on one file
+ * system divide its free space evenly. A reserve file keeps seal and trim working when another
+ * program fills the file system.
  */
 final class SpaceMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(SpaceMonitor.class);
@@ -26,11 +25,23 @@ final class SpaceMonitor {
   /** A full disk has space again after each trim or deleted file, and that is not logged. */
   private static final long MIN_RECOVERY_NANOS = SECONDS.toNanos(10);
 
+  /** A checkpoint, and a quarter for its framing and for the slices that failed writers repeat. */
+  private static final double CHECKPOINT_RESERVE_FACTOR = 1.25;
+
+  /** Below this, only deletes and commits in flight are stored. */
+  private static final double DELETE_RESERVE_FACTOR = 1.5;
+
+  /** The least share of the node's space that is reserved. */
+  private static final double MIN_RESERVE_SHARE = 0.2;
+
+  /** The header of a record, and the summary of a group that it has to itself. */
+  private static final int ENTRY_FRAMING_BYTES = 112;
+
   private final NodeContext context;
   private final Disk disk;
   private final FileSettings settings;
   private final FileCatalog catalog;
-  private DiskReserve reserve = new DiskReserve(0, 1);
+  private final CheckpointReserve reserve;
   private long fileSystemId;
 
   /** This node's share of the free space. */
@@ -46,6 +57,7 @@ final class SpaceMonitor {
     this.disk = disk;
     this.settings = settings;
     this.catalog = catalog;
+    this.reserve = new CheckpointReserve(context, disk);
     context
         .environment()
         .getMetrics()
@@ -57,7 +69,6 @@ final class SpaceMonitor {
             "storage_capacity_bytes",
             "Size of the log at which the disk is full",
             () -> context.health().disk.capacityBytes());
-    context.environment().addMessageHandler(DiskReserve.class, (_, report) -> reserve = report);
   }
 
   static ReserveFile createReserveFile(FileSettings settings) {
@@ -71,7 +82,7 @@ final class SpaceMonitor {
         Directory::getFileSystemId,
         id -> {
           fileSystemId = id;
-          pollRepeatedly(onFirstResult);
+          reserve.start(() -> pollRepeatedly(onFirstResult));
         });
   }
 
@@ -106,6 +117,12 @@ final class SpaceMonitor {
     return freeBytes >= getRequiredBytes() + settings.minFreeBytes() + 2L * settings.maxFileBytes();
   }
 
+  /** As {@link #recordUsage}, for an entry, by which the next checkpoint may grow too. */
+  void recordAppend(long sizeBytes) {
+    reserve.recordAppend(sizeBytes);
+    recordUsage(sizeBytes);
+  }
+
   /** Counts {@code sizeBytes} as used until the next poll, which may be late on a busy disk. */
   void recordUsage(long sizeBytes) {
     freeBytes -= sizeBytes;
@@ -124,7 +141,7 @@ final class SpaceMonitor {
     if (isDiskFull() && !isLoggedAsFull) {
       isLoggedAsFull = true;
       LOG.error(
-          "The disk is full: freeBytes={} is below requiredBytes={}. Only checkpoint entries are"
+          "The disk is full: freeBytes={} is below requiredBytes={}. Only deletes and checkpoints are"
               + " accepted until a trim or the operator frees space",
           getUsableBytes(),
           getRequiredBytes());
@@ -150,24 +167,37 @@ final class SpaceMonitor {
   private void handleMeasurement(long measuredBytes) {
     catalog.recordMeasurement();
     hasReserveFile = canCreateReserveFile(measuredBytes);
-    freeBytes = measuredBytes / reserve.shareCount() - bytesUsedDuringPoll;
+    freeBytes = measuredBytes / reserve.getShareCount() - bytesUsedDuringPoll;
     // The margin keeps the health from changing with every poll.
     if (isDiskFull() && getUsableBytes() >= getRequiredBytes() + settings.minFreeBytes()) {
       context.health().isDiskFull = false;
     }
     recordUsage(0);
     long capacityBytes = Math.max(0, getTotalBytes() - getRequiredBytes());
-    context.health().disk = new DiskSpace(fileSystemId, catalog.getStoredBytes(), capacityBytes);
+    long checkpointBytes = reserve.getCheckpointBytes();
+    double reservedBytes =
+        1.5 * settings.minFreeBytes() + CHECKPOINT_RESERVE_FACTOR * checkpointBytes;
+    context.health().disk =
+        new DiskSpace(
+            fileSystemId,
+            catalog.getStoredBytes(),
+            capacityBytes,
+            ENTRY_FRAMING_BYTES + settings.blockBytes(),
+            /* fitsCheckpoint= */ checkpointBytes < capacityBytes,
+            /* acceptsDeletes= */ getUsableBytes() >= reservedBytes);
+    if (freeBytes >= settings.minFreeBytes()) {
+      reserve.saveIfChanged();
+    }
     if (!hasSurplusSpace()) {
       catalog.deleteRecyclableFiles();
     }
   }
 
-  /** Leaves room for the checkpoints of all shards, which the next trim may need. */
+  /** Leaves room for deletes, and for the checkpoints that the next trim may need. */
   private long getRequiredBytes() {
-    double checkpointBytes = DiskSpace.CHECKPOINT_RESERVE_FACTOR * reserve.checkpointBytes();
+    double checkpointBytes = DELETE_RESERVE_FACTOR * reserve.getCheckpointBytes();
     return 2 * settings.minFreeBytes()
-        + (long) Math.max(checkpointBytes, DiskSpace.MIN_RESERVE_SHARE * getTotalBytes());
+        + (long) Math.max(checkpointBytes, MIN_RESERVE_SHARE * getTotalBytes());
   }
 
   /** Omits the file that is being written and the next one. */

@@ -1,0 +1,69 @@
+# Rolling checkpoints
+
+## Problems
+
+1. **A full disk could need an operator.** Deletes were refused, and a restart of all nodes during a checkpoint wasted the
+   reserve ([disk-space.md](disk-space.md#a-power-loss-on-full-disks)).
+2. **One reader wrote everything.** Shards took turns, so at 250,000 commits/s one reader sent three copies of about 70 MB/s
+   over a link of 220 MB/s while it served reads.
+3. **Three rules set one pace** (`CheckpointCycle`, `SpaceForecast`, `CheckpointPacer`), and two more classes kept chunks reusable.
+
+The common cause was the unit. A checkpoint was a whole shard with its own tables, so it was all or nothing, had one writer,
+and had to be staggered against the other shards.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A reserve of two checkpoints | Reasoned. It survives one failure, the data must fit 3.2 times, and the writer stays alone. |
+| Gateways stop all batches on full disks, so that chunks stay reusable | Reasoned. It excludes deletes. |
+| **Chosen:** slices of buckets with their own manifests, and the tables as a checkpoint of their own | A failure wastes one slice per reader. All readers write at once. Nothing is staggered or reused. |
+
+The earlier objection to parts, that each needs its own tables, was wrong. A record that is copied at any time after some
+tables' start is valid for those tables. The tables are equal on all shards, so the cluster needs them only at the points where
+replay may start. The store now keeps its digest per bucket, so that each slice verifies itself.
+
+With K tables per cycle, a restart replays up to 1 + 1/K cycles. For 4.0 GB of records, 0.33 GB of tables and 6.5 GB of replay,
+by arithmetic:
+
+| K | 1 | 2 | 3 | 4 | Before, four shards |
+|---|--:|--:|--:|--:|--:|
+| Checkpoint bytes per batch byte | 1.33 | 1.08 | 1.02 | 1.02 | 1.0 |
+
+K is 2, because the tables are most of a small data set's checkpoint.
+
+## The rule
+
+Every record is rewritten once per cycle, and a cycle is a fixed growth of the log. Checkpoint bytes per batch byte in the
+simulator, in samples of C / 10 (`CheckpointPaceScenarioTest`), and what went wrong on the way:
+
+| Build | 3 shards, 5.5 C | 6 shards, 8 C |
+|---|---|---|
+| Before (mean / peak) | 0.72 / 0.95 | 0.50 / 0.90 |
+| First version | 0.24 to 2.31 | 0 to 2.95 |
+| One idle pace for all readers, and empty chunks as keep-alives | 0.77 to 1.66 | 0.34 to 0.64 |
+| The capacity of a shared file system is the mean of its replicas' | 0.66 to 0.93 | 0.36 to 0.70 |
+
+- **An idle pace per writer** added up to more than the paced rate, and all writers then paused together.
+- **The smallest replica's capacity** fell by a whole checkpoint at each trim, because replicas on one file system keep
+  different numbers of files for recycling. The first guess had been late writers.
+- **Planning for two copies of every record** cost 2.9 bytes per batch byte at 4.6 C. Only a first cycle holds two, so it
+  starts early instead. At 4.6 C the ratio is now 1.55, against 1.14 before: the larger reserve takes 0.3 C of a tight disk.
+- **Trimming without delay only above 75%** was too late on a small disk, whose reported headroom is 0.3 s old.
+- **Each audit waited a second for a dead replica**, 16 times per cycle. Now only the first does.
+- **Padding** makes a small commit take 4 KiB, so on small disks a cycle also counts a block per offset. Both numbers are in
+  every manifest, which keeps the rule free of feedback.
+
+## The reserve
+
+Below 1.5 C of free space only deletes are stored, and below 1.25 C only checkpoints. So whenever a batch is stored, a whole
+cycle still fits, and a fifth of C remains for the slices that failures waste. If the data itself does not fit, no checkpoint
+starts until the deletes have used their quarter or made it fit: a checkpoint would only take their space.
+
+Each replica keeps C in a file. Without a report it counts every new entry as growth of C. Counting them between ordinary
+reports too made the capacity a sawtooth, so there it extrapolates the reported growth.
+
+`InterruptedCheckpointScenarioTest` draws the shard count, the disk size, and up to three faults at random bytes of the
+checkpoints, the first a power loss of all nodes. All eight of its cases stay full on 8954518.
+
+The number of failures that one reserve survives is finite. Only a trim frees abandoned chunks, and it needs a complete cycle.

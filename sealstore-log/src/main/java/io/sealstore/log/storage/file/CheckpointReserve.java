@@ -1,0 +1,110 @@
+package io.sealstore.log.storage.file;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.disk.Disk;
+import io.sealstore.log.disk.DiskOwner;
+import io.sealstore.log.disk.StateFile;
+import io.sealstore.protocol.message.LayoutMessage.DiskReserve;
+import io.sealstore.protocol.runtime.Environment;
+
+/**
+ * An upper bound of this node's part of the next checkpoints: the last reported size, plus every
+ * entry since if reports have stopped. It is kept on disk, because after a restart of all nodes
+ * commits arrive long before a reader knows the size.
+ */
+final class CheckpointReserve {
+  private static final int FORMAT_VERSION = 1;
+
+  /** The file is rewritten when the size has changed by this part. */
+  private static final int SAVE_DIVISOR = 32;
+
+  /** Two intervals between reports. */
+  private static final long REPORT_EXPIRY_NANOS = MILLISECONDS.toNanos(400);
+
+  private final Environment environment;
+  private final Disk disk;
+  private final StateFile<DiskReserve> file;
+  private DiskReserve saved = new DiskReserve(0, 1);
+  private boolean isSaving;
+  private long reportedBytes;
+  private int shareCount = 1;
+
+  private long bytesSinceReport;
+
+  /** The recent growth of the reported size, extrapolated to the next report. */
+  private long trendBytes;
+
+  private long reportExpiryNanos;
+
+  CheckpointReserve(NodeContext context, Disk disk) {
+    this.environment = context.environment();
+    this.reportExpiryNanos = environment.getNanoTime();
+    this.disk = disk;
+    this.file =
+        new StateFile<>("storage.budget", DiskReserve.class, FORMAT_VERSION, DiskOwner.of(context));
+    environment.addMessageHandler(DiskReserve.class, (_, report) -> handleReport(report));
+  }
+
+  void start(Runnable onLoaded) {
+    disk.submit(
+        Disk.Queue.BACKGROUND,
+        file::read,
+        stored -> {
+          saved = stored.orElse(saved);
+          reportedBytes = Math.max(reportedBytes, saved.checkpointBytes());
+          shareCount = Math.max(shareCount, saved.shareCount());
+          onLoaded.run();
+        });
+  }
+
+  long getCheckpointBytes() {
+    boolean isCurrent = environment.getNanoTime() - reportExpiryNanos < 0;
+    return reportedBytes + (isCurrent ? trendBytes : Math.max(trendBytes, bytesSinceReport));
+  }
+
+  /** Returns the number of replicas on this node's file system. */
+  int getShareCount() {
+    return shareCount;
+  }
+
+  void recordAppend(long sizeBytes) {
+    bytesSinceReport += sizeBytes;
+  }
+
+  /** The file system must have space for the file. */
+  void saveIfChanged() {
+    var current = new DiskReserve(getCheckpointBytes(), shareCount);
+    long changeBytes = Math.abs(current.checkpointBytes() - saved.checkpointBytes());
+    if (isSaving
+        || (changeBytes <= saved.checkpointBytes() / SAVE_DIVISOR
+            && shareCount == saved.shareCount())) {
+      return;
+    }
+    isSaving = true;
+    disk.submit(
+        Disk.Queue.BACKGROUND,
+        directory -> {
+          file.write(directory, current);
+          return current;
+        },
+        written -> {
+          saved = written;
+          isSaving = false;
+        });
+  }
+
+  /** While the cluster starts, a layout server may not have heard from every replica either. */
+  private void handleReport(DiskReserve report) {
+    if (report.checkpointBytes() == DiskReserve.UNKNOWN_BYTES) {
+      shareCount = Math.max(shareCount, report.shareCount());
+    } else {
+      shareCount = report.shareCount();
+      reportExpiryNanos = environment.getNanoTime() + REPORT_EXPIRY_NANOS;
+      trendBytes = 2 * Math.clamp(report.checkpointBytes() - reportedBytes, 0, bytesSinceReport);
+      reportedBytes = report.checkpointBytes();
+      bytesSinceReport = 0;
+    }
+  }
+}

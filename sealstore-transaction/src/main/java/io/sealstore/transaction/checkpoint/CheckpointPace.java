@@ -1,0 +1,79 @@
+package io.sealstore.transaction.checkpoint;
+
+import io.sealstore.protocol.message.LayoutMessage.DiskBudget;
+import io.sealstore.transaction.checkpoint.CheckpointCatalog.Checkpoint;
+
+/**
+ * The pacing rule: every record is rewritten once per cycle, and a cycle is a fixed growth of the
+ * log. So checkpoints are a constant share of the log at any load. A cycle ends when either the
+ * batches or their disk space reach their limit. See journal/rolling-checkpoints.md.
+ *
+ * @param checkpointBytes the size of one cycle's checkpoints
+ * @param cycleLogBytes the batches of a cycle, limited by the time of a restart
+ * @param cycleDiskBytes the disk space of those batches, limited by the disks' capacity
+ * @param entryOverheadBytes the most disk space that an entry takes beyond its size
+ */
+record CheckpointPace(
+    long checkpointBytes, double cycleLogBytes, double cycleDiskBytes, int entryOverheadBytes) {
+  static final int TABLE_CHECKPOINTS_PER_CYCLE = 2;
+
+  /** Replay starts at the last tables before the oldest slice, at most this many cycles ago. */
+  static final double MAX_REPLAYED_CYCLES = 1 + 1.0 / TABLE_CHECKPOINTS_PER_CYCLE;
+
+  /** The rest of the capacity covers late checkpoints and the granularity of the trim. */
+  private static final double PLANNED_CAPACITY_SHARE = 0.88;
+
+  /** With the whole period of the tables, checkpoints would start during a bulk load. */
+  private static final double MAX_FIRST_CYCLE_LEAD = 0.35;
+
+  /** A point in the log: an offset, and the total size of the batches through it. */
+  record LogPoint(long offset, long logBytes) {}
+
+  /** Returns the pace with the longest cycle that the disks and the time of a restart allow. */
+  static CheckpointPace create(
+      CheckpointSettings settings, long checkpointBytes, DiskBudget budget) {
+    double replayBytes =
+        Math.clamp(settings.maxReplayBytes(), checkpointBytes, 3 * checkpointBytes);
+    // Just before a trim, the log holds those batches and the chunks of as many cycles. At the end
+    // of a first cycle it holds one cycle's batches, and two copies of every record.
+    double plannedBytes = PLANNED_CAPACITY_SHARE * budget.capacityBytes();
+    double fittingBytes =
+        Math.min(
+            plannedBytes / MAX_REPLAYED_CYCLES - checkpointBytes,
+            plannedBytes - 2.0 * checkpointBytes);
+    double minFittingBytes = (double) Math.max(checkpointBytes / 3, settings.minLogBytes() / 16);
+    return new CheckpointPace(
+        checkpointBytes,
+        Math.max(replayBytes / MAX_REPLAYED_CYCLES, (double) settings.minLogBytes()),
+        Math.max(fittingBytes, minFittingBytes),
+        budget.entryOverheadBytes());
+  }
+
+  /** Returns the length of the log between {@code from} and {@code to} in cycles. */
+  double countCycles(LogPoint from, LogPoint to) {
+    double logBytes = (double) (to.logBytes() - from.logBytes());
+    double diskBytes = logBytes + (double) (to.offset() - from.offset()) * entryOverheadBytes;
+    return Math.max(logBytes / cycleLogBytes, diskBytes / cycleDiskBytes);
+  }
+
+  /**
+   * Returns how many cycles earlier the first one after a bulk load or an unpaced cycle starts. It
+   * frees nothing before its end, so the log then holds two copies of every record.
+   */
+  double computeFirstCycleLead() {
+    return Math.min(
+        MAX_FIRST_CYCLE_LEAD, (2 - MAX_REPLAYED_CYCLES) * checkpointBytes / cycleDiskBytes);
+  }
+
+  /**
+   * Returns the cycles since the start of {@code checkpoint}. A log without checkpoints counts as
+   * one up to their size, so a bulk load writes none.
+   */
+  double computeAge(Checkpoint checkpoint, LogPoint now) {
+    long startLogBytes =
+        checkpoint.equals(Checkpoint.NONE)
+            ? Math.min(checkpointBytes, now.logBytes())
+            : checkpoint.header().startLogBytes();
+    return countCycles(new LogPoint(checkpoint.getStartOffset(), startLogBytes), now);
+  }
+}

@@ -1,0 +1,38 @@
+package io.sealstore.transaction.checkpoint;
+
+import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkHeader;
+import io.sealstore.transaction.replay.ReplaySnapshot;
+import java.nio.ByteBuffer;
+
+/** Copies a snapshot of the replay tables into chunks. */
+final class TableChunks implements ChunkSource {
+  private final ReplaySnapshot snapshot;
+  private long copiedBytes;
+
+  TableChunks(ReplaySnapshot snapshot) {
+    this.snapshot = snapshot;
+  }
+
+  @Override
+  public boolean hasMoreChunks() {
+    return snapshot.hasNextPart();
+  }
+
+  @Override
+  public byte[] buildChunk(ChunkHeader header, int targetBytes) {
+    ByteBuffer part = snapshot.exportNextPart(targetBytes);
+    copiedBytes += part.remaining();
+    return CheckpointEntries.encodeTableChunk(header, part);
+  }
+
+  @Override
+  public long getCopiedBytes() {
+    return copiedBytes;
+  }
+
+  /** The tables have no digest of their own. The audit compares the verdicts that they gave. */
+  @Override
+  public boolean matchesDigest() {
+    return true;
+  }
+}
