@@ -1,5 +1,6 @@
 package io.sealstore.log.layout;
 
+import static io.sealstore.log.Invariants.checkInvariant;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.NodeContext;
@@ -74,6 +75,21 @@ final class AcceptorStore {
   }
 
   void setState(AcceptorState newState) {
+    long epochChange = newState.layout().epoch() - state.layout().epoch();
+    checkInvariant(
+        isLoaded
+            && (epochChange > 0
+                || (epochChange == 0
+                    && newState.promisedBallot().compareTo(state.promisedBallot()) >= 0
+                    && newState.acceptedBallot().compareTo(state.acceptedBallot()) >= 0)),
+        "newState=%s takes back a layout or a vote of state=%s",
+        newState,
+        state);
+    checkInvariant(
+        newState.acceptedBallot().compareTo(newState.promisedBallot()) <= 0,
+        "acceptedBallot=%s is above promisedBallot=%s",
+        newState.acceptedBallot(),
+        newState.promisedBallot());
     state = newState;
     isDirty = true;
     startWrite();

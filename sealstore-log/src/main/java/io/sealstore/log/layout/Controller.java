@@ -101,7 +101,6 @@ final class Controller {
   /** Runs on every tick, and whenever a suspicion changes. */
   void checkCluster() {
     publishSuspicions();
-    detector.findPeerReconfiguration().ifPresent(epochLog::setPendingReason);
     if (attempt != null && isOvertakenByOutage(attempt)) {
       attempt = null;
     }
@@ -167,7 +166,6 @@ final class Controller {
         highestRound,
         plan.reason());
     metrics.attempts().increment();
-    epochLog.setPendingReason(plan.reason());
     attempt =
         new Reconfiguration(
             environment,
@@ -205,6 +203,7 @@ final class Controller {
     if (current.getPhase() == Reconfiguration.Phase.FINISHED) {
       metrics.decisions().increment();
       announceLayout(current.getProposal());
+      epochLog.recordDecision(current.getProposal().epoch(), current.getPlan().reason());
     } else if (current.getPhase() == Reconfiguration.Phase.ABORTED) {
       abortAttempt(current);
     } else if (environment.getNanoTime() - current.getProgressNanos()

@@ -31,7 +31,7 @@ public final class LayoutServer {
     var planner = new Planner(cluster, monitor, detector, stallDetector, selector);
     new DiskPressureReporter(environment, cluster, monitor, planner);
     new DiskBudgetReporter(environment, cluster, monitor);
-    var epochLog = new EpochLog(context);
+    var epochLog = new EpochLog(context, cluster, monitor);
     var controller =
         new Controller(
             context,

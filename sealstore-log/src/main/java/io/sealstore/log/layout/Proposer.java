@@ -1,5 +1,7 @@
 package io.sealstore.log.layout;
 
+import static io.sealstore.log.Invariants.checkInvariant;
+
 import io.sealstore.protocol.log.Ballot;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Layout;
@@ -30,6 +32,7 @@ final class Proposer {
   private final Set<String> idsWithoutStartRecord = new HashSet<>();
   private Ballot highestAcceptedBallot = Ballot.NONE;
   private @Nullable Layout highestAcceptedLayout;
+  private @Nullable Layout sentProposal;
 
   Proposer(
       Layout layout, RecoveryQuorum quorum, Ballot ballot, BiConsumer<String, Message> sender) {
@@ -70,6 +73,12 @@ final class Proposer {
 
   /** Sends {@link Accept} to the servers that have not accepted, always with the same proposal. */
   void sendAccept(Layout proposal) {
+    if (sentProposal == null) {
+
+      LayoutInvariants.checkSuccessor(layout, proposal);
+      sentProposal = proposal;
+    }
+    checkInvariant(sentProposal.equals(proposal), "ballot=%s has a second proposal", ballot);
     sendToRemaining(
         layout.layoutServers().getNodeIds(),
         accepters,

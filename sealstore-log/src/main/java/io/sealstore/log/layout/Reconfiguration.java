@@ -1,5 +1,7 @@
 package io.sealstore.log.layout;
 
+import static io.sealstore.log.Invariants.checkInvariant;
+
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Ballot;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
@@ -252,6 +254,8 @@ final class Reconfiguration {
   }
 
   private void enterPhase(Phase nextPhase) {
+    checkInvariant(
+        nextPhase.compareTo(phase) >= 0, "nextPhase=%s precedes phase=%s", nextPhase, phase);
     phase = nextPhase;
     progressNanos = environment.getNanoTime();
     sentNanos = progressNanos;

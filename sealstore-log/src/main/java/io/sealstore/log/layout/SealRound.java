@@ -1,5 +1,7 @@
 package io.sealstore.log.layout;
 
+import static io.sealstore.log.Invariants.checkInvariant;
+
 import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
@@ -87,6 +89,7 @@ final class SealRound {
   }
 
   SealMerge mergeReplies() {
+    checkInvariant(hasRecoveryQuorums(), "replies=%s are no recovery quorum", replies.keySet());
     return new SealMerge(
         layout,
         layout.stripes().stream()

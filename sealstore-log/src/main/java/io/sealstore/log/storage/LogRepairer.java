@@ -1,5 +1,6 @@
 package io.sealstore.log.storage;
 
+import static io.sealstore.log.Invariants.checkInvariant;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.NodeContext;
@@ -184,6 +185,12 @@ final class LogRepairer {
         queuedEndOffset = releases.skipGap(queuedEndOffset + 1);
       }
       if (!offsets.isEmpty()) {
+
+        checkInvariant(
+            queuedEndOffset <= releases.getEndOffset(),
+            "queuedEndOffset=%s is above the released endOffset=%s",
+            queuedEndOffset,
+            releases.getEndOffset());
         queue.addBatch(new Query(epoch, stripeIndex, offsets.toLongArray(), TagRange.ALL));
       }
     }

@@ -1,5 +1,6 @@
 package io.sealstore.log.storage;
 
+import static io.sealstore.log.Invariants.checkInvariant;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.log.NodeContext;
@@ -8,6 +9,7 @@ import io.sealstore.log.client.EntryFetcher.FetchedEntry;
 import io.sealstore.log.client.EntryFetcher.Query;
 import io.sealstore.log.storage.file.LocalLog;
 import io.sealstore.log.storage.file.LogRecord;
+import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import java.util.ArrayList;
@@ -42,6 +44,13 @@ final class RepairQueue {
     public void handleEntries(String sourceNodeId, List<FetchedEntry> entries) {
       fetch = null;
       for (FetchedEntry entry : entries) {
+        checkInvariant(
+            Arrays.binarySearch(query.offsets(), entry.offset()) >= 0
+                && Entries.isWellFormed(entry.entry()),
+            "sourceNodeId=%s returned an unrequested or malformed entry for epoch=%s offset=%s",
+            sourceNodeId,
+            query.epoch(),
+            entry.offset());
         storeEntry(query.epoch(), entry);
       }
       undurableReplyCount++;
@@ -91,6 +100,7 @@ final class RepairQueue {
   }
 
   void addBatch(Query query) {
+    checkInvariant(hasCapacity(), "batchCount=%s is at its limit", batches.size());
     batches.add(new Batch(query));
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.log.TestNetwork;
 import io.sealstore.protocol.log.ClusterStatus;
+import io.sealstore.protocol.log.ClusterStatus.EpochChange;
 import io.sealstore.protocol.message.LayoutMessage.Seal;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +25,23 @@ class FailureDetectionTest {
     assertThat(cluster.getLayout().sequencer().nodeId()).isEqualTo("q2");
     assertThat(cluster.getStatus("l3").epochChanges().getLast().reason())
         .isEqualTo("sequencer q1 is down");
+  }
+
+  @Test
+  void keepsReasonAndAgeOfEpochChangeAfterRestartOfLayoutServer() {
+    cluster.killNodes("q1");
+    cluster.waitForEpoch(2, 15);
+    network.advanceTime(10_000);
+
+    cluster.restartNodes("l1");
+    cluster.waitForEpoch(3, 5000);
+    network.advanceTime(1100);
+
+    List<EpochChange> changes = cluster.getStatus("l1").epochChanges();
+    assertThat(changes).extracting(EpochChange::epoch).containsExactly(1L, 2L, 3L);
+    assertThat(changes.get(1).reason()).isEqualTo("sequencer q1 is down");
+    assertThat(changes.get(1).ageMillis()).isBetween(11_000L, 16_200L);
+    assertThat(changes.get(2).reason()).contains("l1 restarted");
   }
 
   @Test

@@ -14,7 +14,7 @@ import java.util.function.Predicate;
  * @param watermark the lowest unreleased offset
  * @param trimOffset lower offsets are trimmed
  * @param nodes every configured node, in the order of the configuration
- * @param epochChanges the most recent ones that this layout server has seen, oldest first
+ * @param epochChanges the most recent ones that this layout server knows, oldest first
  * @param problems why the cluster is not available or not fully replicated, most severe first
  */
 public record ClusterStatus(

@@ -1,6 +1,7 @@
 package io.sealstore.protocol.message;
 
 import io.sealstore.protocol.log.Ballot;
+import io.sealstore.protocol.log.ClusterStatus.EpochChange;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Health;
 import io.sealstore.protocol.log.Layout;
@@ -154,6 +155,10 @@ public sealed interface LayoutMessage extends Message {
   /** The disk of {@code node} is exactly as the clean stops of {@code predecessors} left it. */
   @WireId(141)
   record CleanStart(Member node, long[] predecessors) implements LayoutMessage {}
+
+  /** The recent epoch changes that one layout server knows, sent to the others. */
+  @WireId(144)
+  record EpochHistory(List<EpochChange> changes) implements LayoutMessage {}
 
   /**
    * Answers some heartbeats of storage nodes.
