@@ -74,6 +74,7 @@ class ContinuousBackupTest {
     }
     missingTime = sellSeat("f").commitTime().orElseThrow();
     sellSeatAfter("g", missingTime);
+    // This waits until the lease of the killed process has expired.
     source.runSubcommand("checkpoint").assertSuccess();
     process = startBackup();
     try {

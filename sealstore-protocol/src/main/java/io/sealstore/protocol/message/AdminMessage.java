@@ -126,6 +126,19 @@ public sealed interface AdminMessage extends Message {
     }
   }
 
+  /**
+   * Asks a reader to keep the log from {@code offset} on for {@code leaseMillis}, unless the disks
+   * are short of space. It replaces the earlier request with this id, and has no reply.
+   */
+  @WireId(217)
+  record TrimLease(long requestId, long offset, long leaseMillis) implements AdminMessage {
+    private static final long MAX_LEASE_MILLIS = 60_000;
+
+    public TrimLease {
+      Limits.checkLimit("leaseMillis", leaseMillis, MAX_LEASE_MILLIS);
+    }
+  }
+
   /** Asks any one reader to have every shard checkpointed now and the log trimmed. */
   @WireId(200)
   record CheckpointRequest(long requestId) implements AdminMessage {}

@@ -130,6 +130,14 @@ final class BackupWriter implements Closeable {
     return manifest;
   }
 
+  /** Also writes the manifest, and keeps the log after it for the next writer. */
+  BackupManifest commitThrough(LogEnd end) throws IOException, InterruptedException {
+    BackupManifest manifest = syncThrough(end);
+    directory.writeManifest(manifest);
+    log.setResumeOffset(end.digests().offset());
+    return manifest;
+  }
+
   @Override
   public void close() throws IOException {
     log.close();
@@ -153,7 +161,8 @@ final class BackupWriter implements Closeable {
     }
     copiedOffset = firstOffset - 1;
     boundariesByOffset.put(copiedOffset, new Boundary(0, computeFingerprint(null)));
-    log.startCopy(firstOffset, previous == null ? TagRange.ALL : BATCH_TAGS, this::handleEntry);
+    log.startCopy(
+        backupId, firstOffset, previous == null ? TagRange.ALL : BATCH_TAGS, this::handleEntry);
   }
 
   private synchronized void handleEntry(long offset, byte @Nullable [] entry) throws IOException {

@@ -16,9 +16,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows the head of the log, where no trim reaches, into a {@link BackupSeries}. A new generation
- * starts from the cluster's latest checkpoints when the current one's log has grown long, and takes
- * over once it has caught up. One also starts if a trim has overtaken the current one.
+ * Follows the log into a {@link BackupSeries}. A new generation starts from the cluster's latest
+ * checkpoints when the current one's log has grown long, and takes over once it has caught up. One
+ * also starts if a trim has overtaken the current one.
  */
 public final class ContinuousBackup {
   private static final Duration SYNC_INTERVAL = Duration.ofSeconds(1);
@@ -113,7 +113,7 @@ public final class ContinuousBackup {
         LogEnd previousEnd = end;
         end = fetchEnd();
         BackupWriter writer = requireNonNull(current);
-        BackupManifest manifest = commitThrough(writer, end);
+        BackupManifest manifest = writer.commitThrough(end);
         needsGeneration = false;
         if (successor != null) {
           checkSuccessor(successor, previousEnd, end);
@@ -145,7 +145,7 @@ public final class ContinuousBackup {
         throws IOException, InterruptedException {
       try {
         if (writer.hasCopied(previousEnd)) {
-          var _ = commitThrough(writer, end);
+          var _ = writer.commitThrough(end);
           requireNonNull(current).close();
           current = writer;
           successor = null;
@@ -160,13 +160,6 @@ public final class ContinuousBackup {
     private BackupWriter startWriter(BackupDirectory directory, LogEnd end)
         throws IOException, InterruptedException {
       return BackupWriter.startWriter(config, directory, progress, end);
-    }
-
-    private BackupManifest commitThrough(BackupWriter writer, LogEnd end)
-        throws IOException, InterruptedException {
-      BackupManifest manifest = writer.syncThrough(end);
-      writer.getDirectory().writeManifest(manifest);
-      return manifest;
     }
 
     private boolean isTooLong(BackupManifest manifest) {

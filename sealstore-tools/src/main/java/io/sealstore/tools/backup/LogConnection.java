@@ -15,6 +15,7 @@ import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.TagRange;
 import io.sealstore.protocol.message.AdminMessage.StatusReply;
 import io.sealstore.protocol.message.AdminMessage.StatusRequest;
+import io.sealstore.protocol.message.AdminMessage.TrimLease;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.transaction.checkpoint.CheckpointSet;
 import io.sealstore.transport.EventLoops;
@@ -30,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 /** Runs the log's client classes outside a node, for a thread that blocks on their results. */
 final class LogConnection implements AutoCloseable {
   private static final long LAYOUT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long RENEWAL_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+  private static final long COPY_LEASE_MILLIS = 2000;
+  private static final long RESTART_LEASE_MILLIS = 15_000;
   private static final long STALL_TIMEOUT_NANOS = SECONDS.toNanos(60);
 
   /** Receives the entries of a copy on the connection's thread. */
@@ -69,6 +73,7 @@ final class LogConnection implements AutoCloseable {
 
   // Only the connection's thread uses these.
   private long copiedOffset;
+  private long resumeOffset = -1;
   private @Nullable Waiter waiter;
 
   LogConnection(ClientConfig config) {
@@ -85,13 +90,27 @@ final class LogConnection implements AutoCloseable {
     return waitForResult(result);
   }
 
-  /** Passes the released offsets from {@code firstOffset} on in order, until the close. */
-  void startCopy(long firstOffset, TagRange tags, EntryHandler handler) {
+  /**
+   * Passes the released offsets from {@code firstOffset} on in order, until the close. A lease with
+   * {@code leaseId} keeps trims from overtaking the copy.
+   */
+  void startCopy(long leaseId, long firstOffset, TagRange tags, EntryHandler handler) {
     LogClients log = clients.join();
     host.execute(() -> {
       copiedOffset = firstOffset - 1;
       new Copy(log, tags, handler).tailer.start(firstOffset);
+      log.context()
+          .environment()
+          .scheduleRepeatedly(RENEWAL_INTERVAL_NANOS, () -> renewLease(log.context(), leaseId));
+      renewLease(log.context(), leaseId);
     });
+  }
+
+  /**
+   * Makes the lease keep the log from {@code offset} on, for long enough to restart the process.
+   */
+  void setResumeOffset(long offset) {
+    host.execute(() -> resumeOffset = offset);
   }
 
   /** Returns when the handler has received {@code offset}. */
@@ -161,6 +180,19 @@ final class LogConnection implements AutoCloseable {
               e);
         }
       }
+    }
+  }
+
+  private void renewLease(NodeContext context, long leaseId) {
+    if (copyFailure == null) {
+      var lease =
+          resumeOffset < 0
+              ? new TrimLease(leaseId, copiedOffset + 1, COPY_LEASE_MILLIS)
+              : new TrimLease(leaseId, resumeOffset, RESTART_LEASE_MILLIS);
+      context
+          .getTopology()
+          .getNodeIds(Role.READER)
+          .forEach(nodeId -> context.environment().getPeer(nodeId).send(lease));
     }
   }
 

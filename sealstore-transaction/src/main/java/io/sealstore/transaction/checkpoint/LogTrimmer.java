@@ -15,10 +15,10 @@ import java.util.List;
 import java.util.Queue;
 
 /**
- * Trims the log below the checkpoints of all buckets (rule 11), after a delay for restores in
- * progress. Every reader does so and repeats it, because {@link Trim} is idempotent. A storage node
- * hears from the readers of one shard only, since the anchor's size and the number of readers both
- * grow with the shard count. If those are down, it copies the trim from its peers.
+ * Trims the log below the checkpoints of all buckets (rule 11), after a delay for restores and
+ * backups in progress. Every reader does so and repeats it, because {@link Trim} is idempotent. A
+ * storage node hears from the readers of one shard only, since the anchor's size and the number of
+ * readers both grow with the shard count. If those are down, it copies the trim from its peers.
  */
 final class LogTrimmer {
   private static final long RESEND_INTERVAL_NANOS = SECONDS.toNanos(1);
@@ -40,9 +40,11 @@ final class LogTrimmer {
   private final CheckpointCatalog catalog;
   private final ReleaseTracker releases;
   private final DiskPressureTracker diskPressure;
+  private final TrimLeases leases;
   private final Queue<DelayedTrim> delayedTrims = new ArrayDeque<>();
   private long scheduledOffset = Layout.FIRST_OFFSET;
   private long trimOffset = Layout.FIRST_OFFSET;
+  private long dueOffset = Layout.FIRST_OFFSET;
   private long requestOffset;
   private Trim sentTrim = new Trim(Layout.FIRST_OFFSET, 0, NO_ANCHOR);
   private long anchoredTablesOffset;
@@ -62,6 +64,7 @@ final class LogTrimmer {
     this.catalog = catalog;
     this.releases = releases;
     this.diskPressure = diskPressure;
+    this.leases = new TrimLeases(environment);
   }
 
   /** The log through an operator's request is trimmed without delay. */
@@ -85,15 +88,16 @@ final class LogTrimmer {
       delayedTrims.add(new DelayedTrim(safeOffset, nowNanos + computeDelayNanos()));
     }
     while (!delayedTrims.isEmpty() && nowNanos - delayedTrims.element().deadlineNanos() >= 0) {
-      trimOffset = Math.max(trimOffset, delayedTrims.remove().trimOffset());
+      dueOffset = Math.max(dueOffset, delayedTrims.remove().trimOffset());
     }
     if (hasSmallDisks
         || diskPressure.isFull()
         || diskPressure.getBudget().hasHeadroomBelow(MIN_HEADROOM_SHARE)) {
       trimOffset = Math.max(trimOffset, safeOffset);
     } else if (safeOffset > requestOffset) {
-      trimOffset = Math.max(trimOffset, requestOffset + 1);
+      dueOffset = Math.max(dueOffset, requestOffset + 1);
     }
+    trimOffset = Math.max(trimOffset, leases.limitTrimOffset(dueOffset));
     if (isAnchorOld) {
       anchoredTablesOffset = tablesOffset;
       sendTrim(new Trim(trimOffset, catalog.getAnchorOffset(), catalog.encodeAnchor()));

@@ -38,6 +38,7 @@ public final class AccessPolicy {
           entry(AdminMessage.ReplayRequest.class, ADMIN),
           entry(AdminMessage.EntryHeaderRequest.class, ADMIN),
           // A backup reads the log.
+          entry(AdminMessage.TrimLease.class, ADMIN),
           entry(LogMessage.AnchorRequest.class, ADMIN),
           entry(LogMessage.ReadEntries.class, ADMIN),
           entry(LogMessage.SubscribeEntries.class, ADMIN),

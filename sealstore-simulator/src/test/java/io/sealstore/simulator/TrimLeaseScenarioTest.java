@@ -1,0 +1,67 @@
+package io.sealstore.simulator;
+
+import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
+import io.sealstore.protocol.message.AdminMessage.TrimLease;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** A backup's lease delays trims, but never fills a disk. */
+class TrimLeaseScenarioTest {
+  private static final Duration LEASE = Duration.ofSeconds(10);
+
+  @Test
+  void keepsTheLeasedLogUntilTheLeaseExpires() {
+    try (var cluster = SimulatedCluster.startCluster(/* seed= */ 1, ClusterSpec.of(1, 1, 2, 0))) {
+      var client = new ScenarioClient(cluster);
+      client.commitRecord(0, 1);
+      client.commitRecord(1, 1);
+      long leasedOffset = cluster.getLogOracle().getEndOffset() - 1;
+      sendLease(cluster, leasedOffset);
+      client.commitRecord(2, 1);
+
+      cluster
+          .getOperator()
+          .sendRequest(cluster.getNodes(Role.READER).getFirst().getId(), CheckpointRequest::new);
+      cluster.runFor(LEASE.minusSeconds(1));
+
+      assertThat(getTrimOffset(cluster)).isEqualTo(leasedOffset);
+      cluster.waitUntil(() -> getTrimOffset(cluster) > leasedOffset, RECOVERY_TIMEOUT);
+    }
+  }
+
+  @Test
+  void ignoresTheLeaseWhenTheDisksAreShortOfSpace() {
+    ClusterSpec spec =
+        SmallDiskClusters.withCheckpointInterval(ClusterSpec.of(1, 1, 1, 0), 1 << 20);
+    try (var cluster =
+        SmallDiskClusters.startOnSharedFileSystem(
+            spec, /* checkpointsPerCopy= */ 4, /* hasBudget= */ true)) {
+      var client = new ScenarioClient(cluster);
+
+      for (int index = 0; index < 6 * SmallDiskClusters.RECORD_COUNT; index++) {
+        sendLease(cluster, /* offset= */ 1);
+        client.commitRecord(index % SmallDiskClusters.RECORD_COUNT, SmallDiskClusters.RECORD_BYTES);
+        cluster.runFor(SmallDiskClusters.COMMIT_INTERVAL);
+      }
+
+      assertThat(getTrimOffset(cluster)).isGreaterThan(1);
+    }
+  }
+
+  private static void sendLease(SimulatedCluster cluster, long offset) {
+    for (SimulatedNode reader : cluster.getNodes(Role.READER)) {
+      cluster
+          .getOperator()
+          .sendRequest(
+              reader.getId(), _ -> new TrimLease(/* requestId= */ 1, offset, LEASE.toMillis()));
+    }
+  }
+
+  private static long getTrimOffset(SimulatedCluster cluster) {
+    return cluster.getReplicas(0).getFirst().getHealth().trimOffset();
+  }
+}
