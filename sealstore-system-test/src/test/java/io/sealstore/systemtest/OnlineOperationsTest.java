@@ -3,6 +3,7 @@ package io.sealstore.systemtest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sealstore.Key;
 import io.sealstore.checker.HistoryChecker;
 import io.sealstore.checker.workload.Workload;
 import io.sealstore.client.ClientConfig;
@@ -16,8 +17,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -96,6 +99,30 @@ class OnlineOperationsTest {
         assertThat(reload.get("nodesToRestart")).isEmpty();
         assertThat(cluster.fetchStatus().get("nodes")).hasSize(3 + 2 * shardCount);
       }
+    }
+  }
+
+  @Test
+  void addsShardWhileReadersAreFull() throws Exception {
+    try (var cluster = new ProcessCluster(directory, new LocalTopology(1, 0, 1, 0, 1, 2, 1))) {
+      ProcessBuilder start = CommandResult.createCommand(cluster.getStartArguments());
+      start.environment().put("SEALSTORE_JAVA_OPTIONS", "-Dsealstore.readerMemoryLimitMiB=16");
+      CommandResult.runProcess(start).assertSuccess();
+      try (var client = cluster.connectClient()) {
+        ThrowingCallable writer =
+            () -> {
+              for (int index = 0; index < 1000; index++) {
+                Key key = Key.of("blob", "p" + index);
+                client.commitConditionally(Map.of(), writes -> writes.put(key, new byte[500_000]));
+              }
+            };
+        assertThatThrownBy(writer).hasMessageContaining("MEMORY_FULL");
+      }
+      cluster.waitUntilStatus(status -> status.get("problems").toString().contains("Add shards"));
+
+      CommandResult.runCommand("local", "start", "--dir", directory, "--shards=2").assertSuccess();
+
+      cluster.runSubcommand("put", "blob", "added", "--value=value").assertSuccess();
     }
   }
 

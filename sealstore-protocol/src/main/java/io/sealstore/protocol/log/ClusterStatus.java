@@ -43,7 +43,7 @@ public record ClusterStatus(
       allProblems.add(
           new Problem(
               "No heartbeat arrives from nodes=" + downIds + ".",
-              "Start them, or remove them from the cluster file. If they run, check their network."));
+              "Start them. If they run, check their logs and their network."));
     }
     List<String> readerIds =
         selectNodeIds(node ->

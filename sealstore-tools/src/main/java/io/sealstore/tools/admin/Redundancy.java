@@ -32,7 +32,14 @@ final class Redundancy {
         return Optional.of("reader=" + node.id() + " is catching up");
       }
     }
-    return findProblem(status);
+    // Other problems must not block a restart, which is a part of their remedy for full readers.
+    boolean isRedundant =
+        status.isAvailable()
+            && status.isFullyReplicated()
+            && status.layout().stripes().size() >= config.stripes()
+            && status.nodes().stream()
+                .noneMatch(node -> node.isUp() && node.health().isLayoutDiskFull());
+    return isRedundant ? Optional.empty() : findProblem(status);
   }
 
   static Optional<String> findProblem(ClusterStatus status) {
