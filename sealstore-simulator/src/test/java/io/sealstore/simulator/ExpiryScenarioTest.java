@@ -1,5 +1,6 @@
 package io.sealstore.simulator;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,13 +14,16 @@ import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
+import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.runtime.Host;
 import io.sealstore.simulator.runtime.MessageRule;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -87,6 +91,35 @@ class ExpiryScenarioTest {
 
     assertThat(measureLifetime())
         .isBetween(TIME_TO_LIVE, TIME_TO_LIVE.plusSeconds(2).plus(MAX_LATENESS));
+  }
+
+  /** One round at a time would take 30 commits of at least 50 ms each. */
+  @Test
+  void sweepsBacklogWithoutWaitingForEachCommit() {
+    ClusterSpec spec =
+        new ClusterSpec(
+            ClusterSpec.of(1, 1, 1, 0).topology(),
+            NodeSettings.DEFAULT,
+            MILLISECONDS.toNanos(10),
+            MILLISECONDS.toNanos(1));
+    cluster = SimulatedCluster.startCluster(1, spec);
+    client = cluster.connectClient().getApi();
+    long expiryMillis = cluster.getSimulation().getWallClockMillis() + 3000;
+    for (String partitionKey : List.of("a", "b")) {
+      commitWrites(writes ->
+          IntStream.range(0, 15_000)
+              .forEach(index ->
+                  writes.put(
+                      Key.of("hold", partitionKey, "s" + index),
+                      new byte[1],
+                      Instant.ofEpochMilli(expiryMillis))));
+    }
+    cluster.pollUntil(
+        "all records expire",
+        () -> !cluster.getVerdictOracle().getExpiryOracle().hasRecordExpiringBy(expiryMillis));
+
+    assertThat(cluster.getSimulation().getWallClockMillis() - expiryMillis)
+        .isBetween(0L, MAX_LATENESS.toMillis());
   }
 
   @Test

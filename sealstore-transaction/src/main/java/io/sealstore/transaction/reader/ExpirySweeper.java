@@ -13,6 +13,7 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.TransactionId;
@@ -20,26 +21,50 @@ import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.store.RecordStore;
 import io.sealstore.transaction.time.ClusterClock;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes the expired records of a shard, as a client of a gateway (rule 13). Each transaction
  * reads the keys that it deletes, so replay aborts it if one was written after the sweep saw it.
+ * Rounds overlap, so that the commit latency does not limit the rate.
  */
 final class ExpirySweeper {
-  private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long IDLE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  /** A backlog is deleted at 256,000 records per second, which leaves time for other work. */
+  private static final long BACKLOG_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
 
   /** The timeout of a round, and how much later each replica of a shard acts than the previous. */
   private static final long TIMEOUT_MILLIS = 1000;
 
-  /** Bounds the pause of a round to about a millisecond. */
-  private static final int MAX_KEYS_PER_ROUND = 2048;
-
   /** A concurrent write of one key delays the others of its transaction by a round. */
-  private static final int MAX_KEYS_PER_TRANSACTION = 128;
+  private static final int KEYS_PER_TRANSACTION = 128;
+
+  private static final int TRANSACTIONS_PER_ROUND = 8;
+  private static final int MAX_OPEN_ROUND_COUNT = 64;
+
+  /** Records that have left the store's expiry queue, to which those that remain must return. */
+  private static final class Round {
+    final Map<Key, Long> records;
+    final long deadlineNanos;
+    final int gatewayIndex;
+    final List<Long> unansweredRequestIds = new ArrayList<>();
+    long lastCommitPosition;
+
+    Round(Map<Key, Long> records, long deadlineNanos, int gatewayIndex) {
+      this.records = records;
+      this.deadlineNanos = deadlineNanos;
+      this.gatewayIndex = gatewayIndex;
+    }
+  }
+
+  private record OpenTransaction(Round round, int keyCount) {}
 
   private final NodeContext context;
   private final Environment environment;
@@ -48,19 +73,12 @@ final class ExpirySweeper {
   private final Version1IdempotencyScan version1Scan;
   private final Metrics.Counter expiredCounter;
   private final long clientId;
-
-  /** The number of keys in each unanswered transaction of the round. */
-  private final Map<Long, Integer> keyCountsByRequestId = new HashMap<>();
-
-  private Map<Key, Long> roundRecords = Map.of();
-  private long roundMillis;
+  private final Queue<Round> rounds = new ArrayDeque<>();
+  private final Map<Long, OpenTransaction> transactionsByRequestId = new HashMap<>();
   private long roundSequence;
-  private long roundDeadlineNanos;
-  private long roundPosition;
+  private long resumeNanos;
   private int gatewayIndex;
-  private boolean isRoundRunning;
-  private boolean hasRoundFailed;
-  private boolean isCheckDue;
+  private boolean isRoundDue = true;
 
   ExpirySweeper(NodeContext context, Shard shard) {
     this.context = context;
@@ -74,60 +92,78 @@ final class ExpirySweeper {
             .getCounter("reader_expired_records", "Records that this reader's sweeps deleted");
     this.clientId = environment.getRandom().nextLong();
     this.gatewayIndex = shard.index();
-    environment.addMessageHandler(CommitReply.class, (_, reply) -> handleReply(reply));
     environment.addMessageHandler(
-        Refusal.class,
-        (_, refusal) -> hasRoundFailed |= keyCountsByRequestId.remove(refusal.requestId()) != null);
-    environment.scheduleRepeatedly(CHECK_INTERVAL_NANOS, () -> isCheckDue = true);
+        CommitReply.class, (_, reply) -> handleReply(reply.requestId(), reply.outcome()));
+    environment.addMessageHandler(
+        Refusal.class, (_, refusal) -> handleReply(refusal.requestId(), null));
   }
 
   /** Advances the sweep of {@code state}, which must be readable and recent. */
   void continueSweep(ShardState state) {
-    if (isRoundRunning) {
-      // A round that began before its predecessor is applied here would repeat its keys.
-      boolean isApplied =
-          keyCountsByRequestId.isEmpty() && state.getAppliedSnapshot() >= roundPosition;
-      if (isApplied || environment.getNanoTime() >= roundDeadlineNanos) {
-        finishRound(state.getStore());
+    while (!rounds.isEmpty() && hasEnded(rounds.element(), state)) {
+      Round round = rounds.remove();
+      round.records.forEach(state.getStore()::requeueExpiry);
+      round.unansweredRequestIds.forEach(transactionsByRequestId::remove);
+      if (!round.unansweredRequestIds.isEmpty()) {
+        changeGateway(round);
       }
     }
-    if (!isRoundRunning && isCheckDue) {
-      startRound(state);
+    if (isRoundDue && rounds.size() < MAX_OPEN_ROUND_COUNT) {
+      isRoundDue = false;
+      boolean hasBacklog = environment.getNanoTime() >= resumeNanos && startRound(state);
+      environment.schedule(
+          hasBacklog ? BACKLOG_INTERVAL_NANOS : IDLE_INTERVAL_NANOS, () -> isRoundDue = true);
     }
   }
 
-  private void startRound(ShardState state) {
+  /** Until this reader has applied a round's commits, their records would be swept again. */
+  private boolean hasEnded(Round round, ShardState state) {
+    return (round.unansweredRequestIds.isEmpty()
+            && state.getAppliedSnapshot() >= round.lastCommitPosition)
+        || environment.getNanoTime() >= round.deadlineNanos;
+  }
+
+  /** Returns whether more records may be due. */
+  private boolean startRound(ShardState state) {
     RecordStore store = state.getStore();
-    roundMillis = clock.getEarliestMillis() - getReplicaIndex() * TIMEOUT_MILLIS;
-    roundRecords = store.takeExpiredRecords(roundMillis, MAX_KEYS_PER_ROUND);
-    List<Key> keys = new ArrayList<>(roundRecords.keySet());
-    isCheckDue = false;
-    if (store.hasDueExpiry(roundMillis) && keys.isEmpty()) {
-      environment.schedule(0, () -> isCheckDue = true);
-    } else {
-      keys.addAll(version1Scan.findExpiredKeys(store, state.getAppliedSnapshot(), roundMillis));
+    long nowMillis = clock.getEarliestMillis() - getReplicaIndex() * TIMEOUT_MILLIS;
+    Map<Key, Long> records =
+        store.takeExpiredRecords(nowMillis, TRANSACTIONS_PER_ROUND * KEYS_PER_TRANSACTION);
+    List<Key> keys = new ArrayList<>(records.keySet());
+    boolean hasBacklog = store.hasDueExpiry(nowMillis);
+    if (!hasBacklog) {
+      keys.addAll(version1Scan.findExpiredKeys(store, state.getAppliedSnapshot(), nowMillis));
     }
     if (!keys.isEmpty()) {
-      isRoundRunning = true;
-      hasRoundFailed = false;
+      var round =
+          new Round(
+              records,
+              environment.getNanoTime() + MILLISECONDS.toNanos(TIMEOUT_MILLIS),
+              gatewayIndex);
+      rounds.add(round);
       roundSequence++;
-      roundPosition = 0;
-      roundDeadlineNanos = environment.getNanoTime() + MILLISECONDS.toNanos(TIMEOUT_MILLIS);
-      for (int start = 0; start < keys.size(); start += MAX_KEYS_PER_TRANSACTION) {
+      for (int start = 0; start < keys.size(); start += KEYS_PER_TRANSACTION) {
         sendTransaction(
-            new TransactionId(clientId, start / MAX_KEYS_PER_TRANSACTION, roundSequence),
+            round,
             state.getAppliedSnapshot(),
-            keys.subList(start, Math.min(keys.size(), start + MAX_KEYS_PER_TRANSACTION)));
+            keys.subList(start, Math.min(keys.size(), start + KEYS_PER_TRANSACTION)));
       }
     }
+    return hasBacklog;
   }
 
-  private void sendTransaction(TransactionId id, long snapshot, List<Key> keys) {
+  private void sendTransaction(Round round, long snapshot, List<Key> keys) {
+    // Rounds end in order, so the open ones use distinct slots.
+    int slot =
+        round.unansweredRequestIds.size() * MAX_OPEN_ROUND_COUNT
+            + (int) (roundSequence % MAX_OPEN_ROUND_COUNT);
+    var id = new TransactionId(clientId, slot, roundSequence);
     var reads = new ReadSet(keys.stream().mapToLong(Key::getHash).toArray(), List.of());
     List<Mutation> deletes = keys.stream().map(Mutation::ofExpiry).toList();
     var transaction = new TransactionRecord(id, snapshot, snapshot, reads, deletes, List.of());
     long requestId = environment.createRequestId();
-    keyCountsByRequestId.put(requestId, keys.size());
+    round.unansweredRequestIds.add(requestId);
+    transactionsByRequestId.put(requestId, new OpenTransaction(round, keys.size()));
     List<String> gatewayIds = context.getTopology().getNodeIds(Role.GATEWAY);
     environment
         .getPeer(gatewayIds.get(Math.floorMod(gatewayIndex, gatewayIds.size())))
@@ -141,24 +177,32 @@ final class ExpirySweeper {
                 Contention.NONE));
   }
 
-  private void handleReply(CommitReply reply) {
-    Integer keyCount = keyCountsByRequestId.remove(reply.requestId());
-    if (keyCount != null && reply.outcome().verdict() == Verdict.COMMITTED) {
-      expiredCounter.add(keyCount);
-      roundPosition = Math.max(roundPosition, reply.outcome().position());
+  /** {@code outcome} is null for a refusal. */
+  private void handleReply(Long requestId, @Nullable Outcome outcome) {
+    OpenTransaction transaction = transactionsByRequestId.remove(requestId);
+    if (transaction == null) {
+      return;
+    }
+    Round round = transaction.round();
+    round.unansweredRequestIds.remove(requestId);
+    if (outcome == null) {
+      changeGateway(round);
+      pauseSweep(IDLE_INTERVAL_NANOS);
+    } else if (outcome.verdict() == Verdict.COMMITTED) {
+      expiredCounter.add(transaction.keyCount());
+      round.lastCommitPosition = Math.max(round.lastCommitPosition, outcome.position());
+    } else {
+      // For any replica but the first, the likely cause is that an earlier one is sweeping too.
+      pauseSweep(MILLISECONDS.toNanos(getReplicaIndex() * TIMEOUT_MILLIS));
     }
   }
 
-  /** The next round starts at once only if this one made progress and left due records. */
-  private void finishRound(RecordStore store) {
-    roundRecords.forEach(store::requeueExpiry);
-    if (hasRoundFailed || !keyCountsByRequestId.isEmpty()) {
-      gatewayIndex++;
-    }
-    isCheckDue |= roundPosition != 0 && store.hasDueExpiry(roundMillis);
-    keyCountsByRequestId.clear();
-    roundRecords = Map.of();
-    isRoundRunning = false;
+  private void changeGateway(Round failedRound) {
+    gatewayIndex = Math.max(gatewayIndex, failedRound.gatewayIndex + 1);
+  }
+
+  private void pauseSweep(long durationNanos) {
+    resumeNanos = Math.max(resumeNanos, environment.getNanoTime() + durationNanos);
   }
 
   private int getReplicaIndex() {
