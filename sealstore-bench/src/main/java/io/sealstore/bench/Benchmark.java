@@ -1,5 +1,7 @@
 package io.sealstore.bench;
 
+import java.util.function.Supplier;
+import io.sealstore.bench.trace.LatencyBudget;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -59,7 +61,7 @@ public final class Benchmark {
     this.progress = progress;
   }
 
-  /** Returns the report of the whole run, which is the same on every generator. */
+  /** Returns the report of the whole run. Only the leader's has latency budgets. */
   public BenchReport runBenchmark() throws InterruptedException {
     var rendezvous = new Rendezvous(store, generator);
     prepareData(rendezvous);
@@ -79,6 +81,7 @@ public final class Benchmark {
     long startNanos = warmUpStartNanos + SECONDS.toNanos(options.warmUp().toSeconds());
     takeMinCommitCount();
     measureUsage();
+    Supplier<List<LatencyBudget>> tracing = generator.isLeader() ? store.startTracing() : List::of;
     progress.accept("measurement started");
     List<byte[]> seconds = observeSeconds("run", startNanos, options.duration());
     long endNanos = System.nanoTime();
@@ -86,6 +89,7 @@ public final class Benchmark {
     Store.Usage usage = measureUsage();
     seconds.add(drainVisits().encode());
 
+    List<LatencyBudget> budgets = tracing.get();
     auditData(rendezvous);
     var measurement =
         new Measurement(
@@ -98,7 +102,7 @@ public final class Benchmark {
             violations.getDescriptions());
     List<byte[]> results = rendezvous.exchangeResults(measurement.encode());
     return ReportMerger.mergeMeasurements(
-        options, results.stream().map(Measurement::decode).toList());
+        options, results.stream().map(Measurement::decode).toList(), budgets);
   }
 
   /** The leader prepares before it admits the others, which then find nothing to load. */

@@ -1,5 +1,7 @@
 package io.sealstore.server;
 
+import io.sealstore.protocol.message.AdminMessage.TraceReply;
+import io.sealstore.protocol.message.AdminMessage.TraceRequest;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.layout.HeartbeatSender;
@@ -37,6 +39,16 @@ public final class NodeRoles {
                     Build.VERSION,
                     environment.getMetrics().collectSamples(),
                     environment.getMetrics().collectHistograms())));
+    environment.addMessageHandler(
+        TraceRequest.class,
+        (sender, request) ->
+            sender.send(
+                new TraceReply(
+                    request.requestId(),
+                    environment.getSelf(),
+                    environment.getNanoTime(),
+                    environment.getTracer().getSpanCount(),
+                    environment.getTracer().collectSpans(request.fromIndex()))));
     environment
         .getMetrics()
         .setReadinessGauge(

@@ -1,5 +1,7 @@
 package io.sealstore.bench.store;
 
+import java.util.function.Supplier;
+import io.sealstore.bench.trace.LatencyBudget;
 import io.sealstore.Key;
 import java.util.List;
 import java.util.Optional;
@@ -99,6 +101,11 @@ public interface Store extends AutoCloseable {
 
   /** Returns the usage since the previous call. */
   Usage measureUsage();
+
+  /** Starts to sample where requests spend their time. The result stops that and returns it. */
+  default Supplier<List<LatencyBudget>> startTracing() {
+    return List::of;
+  }
 
   @Override
   void close();

@@ -1,5 +1,7 @@
 package io.sealstore.log.sequencer;
 
+import io.sealstore.protocol.runtime.Tracer.Span;
+import io.sealstore.protocol.runtime.TraceStage;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.NodeContext;
@@ -37,7 +39,7 @@ final class ActiveSequencer {
     this.context = context;
     this.layout = layout;
     this.filter = filter;
-    this.window = new GrantWindow(layout.startOffset());
+    this.window = new GrantWindow(layout.startOffset(), context.environment().getTracer());
     this.holeFiller = new HoleFiller(context.environment(), layout, window, filter);
     this.publisher = new ReleasePublisher(layout);
     this.binder =
@@ -75,6 +77,9 @@ final class ActiveSequencer {
                   hole -> sender.send(new Filled(layout.epoch(), hole)),
                   nowNanos,
                   request.entryBytes()));
+      if (TraceStage.SEQUENCER_BATCHING.isSampled(offset)) {
+        context.environment().getTracer().recordSpan(new Span(TraceStage.SEQUENCER_BATCHING, offset, request.incarnation(), 1, nowNanos, nowNanos));
+      }
       grantCount.increment();
       holeFiller.watchWindow();
     }
@@ -98,6 +103,7 @@ final class ActiveSequencer {
         if (!granted.hasMarker() && granted.isReleasable(layout.getQuorumSize())) {
           granted.getGrantee().recordDurableWrite(nowNanos - granted.getGrantNanos());
           holeFiller.recordDurableOffset(offset);
+          window.recordDurable(offset);
         }
       }
     }

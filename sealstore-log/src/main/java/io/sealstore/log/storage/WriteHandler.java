@@ -1,5 +1,6 @@
 package io.sealstore.log.storage;
 
+import io.sealstore.protocol.runtime.TraceStage;
 import io.sealstore.log.LayoutTracker;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.storage.file.LocalLog;
@@ -114,6 +115,7 @@ final class WriteHandler {
       spaceRefusalCount.increment();
     } else {
       acceptedCount.increment();
+      environment.getTracer().startStage(TraceStage.STORAGE_SYNC, record.offset());
       log.appendRecord(record);
       cache.addEntry(record);
     }
@@ -161,6 +163,7 @@ final class WriteHandler {
   private void handleDurableGroup(List<LogRecord> records) {
     for (LogRecord record : records) {
       if (record.epoch() == layout.epoch() && !record.isCopy()) {
+        environment.getTracer().finishStage(TraceStage.STORAGE_SYNC, record.offset());
         (record.isMarker() ? durableMarkerOffsets : durableEntryOffsets).addLong(record.offset());
       }
     }

@@ -1,5 +1,6 @@
 package io.sealstore.protocol.message;
 
+import io.sealstore.protocol.runtime.Tracer;
 import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.protocol.log.ClusterStatus;
@@ -29,6 +30,16 @@ public sealed interface AdminMessage extends Message {
       String version,
       List<Metrics.Sample> samples,
       List<LatencyHistogram.Snapshot> histograms)
+      implements AdminMessage {}
+
+  /** Asks a node for the spans of its {@link Tracer} from {@code fromIndex} on. */
+  @WireId(163)
+  record TraceRequest(long requestId, long fromIndex) implements AdminMessage {}
+
+  /** {@code nowNanos} is the time of this reply on the clock of the spans. */
+  @WireId(164)
+  record TraceReply(
+      long requestId, Member node, long nowNanos, long nextIndex, List<Tracer.Span> spans)
       implements AdminMessage {}
 
   /** The request failed for the reason in {@code detail}. */

@@ -1,5 +1,8 @@
 package io.sealstore.transaction.gateway;
 
+import io.sealstore.protocol.runtime.Tracer.Span;
+import io.sealstore.protocol.runtime.TraceStage;
+import io.sealstore.protocol.runtime.Tracer;
 import io.sealstore.Position;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.Pacer;
@@ -37,7 +40,7 @@ final class CommitBatcher {
   /** The reply to a staged batch is deferred, so that request often lasts until its verdicts. */
   private static final int MAX_BIND_REQUESTS = 8;
 
-  private record Commit(ClientCall call, Submission submission) {}
+  private record Commit(ClientCall call, Submission submission, long arrivalNanos) {}
 
   private final Environment environment;
   private final GatewaySettings settings;
@@ -95,10 +98,11 @@ final class CommitBatcher {
 
   private void addSubmission(ClientCall call, Submission submission) {
 
+    long nowNanos = environment.getNanoTime();
     if (unansweredCount++ == 0) {
-      lastProgressNanos = environment.getNanoTime();
+      lastProgressNanos = nowNanos;
     }
-    queue.addLast(new Commit(call, submission));
+    queue.addLast(new Commit(call, submission, nowNanos));
     queuedBytes += call.sizeBytes();
   }
 
@@ -138,9 +142,25 @@ final class CommitBatcher {
     readers.recordProgress(sender, Position.getSnapshotAt(verdicts.offset()));
     Batch batch = batches.get(verdicts.batchId());
     if (batch != null) {
+      if (batch.outcomes.isEmpty() && TraceStage.COMMIT_APPEND.isSampled(verdicts.offset())) {
+        traceBatch(batch, verdicts.offset(), readers.getNodeId(sender));
+      }
       batch.outcomes = verdicts.outcomes();
       completeIfDecided(batch);
     }
+  }
+
+  /** The commit in the middle of the batch stands for all. */
+  private void traceBatch(Batch batch, long offset, String readerId) {
+    int weight = batch.commits.size();
+    long incarnation = environment.getSelf().incarnation();
+    long arrivalNanos = batch.commits.get(weight / 2).arrivalNanos();
+    long nowNanos = environment.getNanoTime();
+    Tracer tracer = environment.getTracer();
+    tracer.recordSpan(
+        new Span(TraceStage.COMMIT_BATCHING, offset, incarnation, weight, arrivalNanos, batch.sendNanos));
+    tracer.recordSpan(
+        new Span(TraceStage.COMMIT_APPEND, offset, readerId.hashCode(), weight, batch.sendNanos, nowNanos));
   }
 
   /** The verdicts of a staged batch can overtake the reply that says which records they cover. */
@@ -163,6 +183,7 @@ final class CommitBatcher {
   /** One attempt to append a list of commits. */
   private final class Batch implements StagedAppend {
     private final long batchId = environment.createRequestId();
+    private final long sendNanos = environment.getNanoTime();
     private final int sizeBytes;
     private List<Commit> commits;
     private List<Outcome> outcomes = List.of();
@@ -252,7 +273,7 @@ final class CommitBatcher {
       for (Commit commit : commits.reversed()) {
         Submission first = commit.submission();
         var copy = new Submission(first.transaction(), true, first.priority(), first.contention());
-        queue.addFirst(new Commit(commit.call(), copy));
+        queue.addFirst(new Commit(commit.call(), copy, commit.arrivalNanos()));
         queuedBytes += commit.call().sizeBytes();
       }
     }

@@ -1,5 +1,6 @@
 package io.sealstore.transaction.gateway;
 
+import io.sealstore.protocol.runtime.TraceStage;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.log.client.ReadBarrier;
@@ -51,12 +52,15 @@ final class ReadRouter {
       SnapshotSelector selector,
       List<Key> keys,
       Consumer<ClientMessage> onReply) {
+    long id = environment.createRequestId();
+    environment.getTracer().startStage(TraceStage.READ_BARRIER, id);
     resolveSelector(
         selector,
         resolved -> {
+          environment.getTracer().finishStage(TraceStage.READ_BARRIER, id);
           int shard = findCommonShard(keys);
           if (shard >= 0) {
-            readShard(shard, options, resolved, keys, onReply);
+            readShard(id, shard, options, resolved, keys, onReply);
           } else {
             routeMultiShardRead(options, resolved, keys, onReply);
           }
@@ -192,6 +196,7 @@ final class ReadRouter {
     }
     // The preferred position may never be released. A reader waits for it for a bounded time.
     readShard(
+        environment.createRequestId(),
         readers.chooseAnyShard(),
         options,
         selector,
@@ -210,16 +215,16 @@ final class ReadRouter {
     var selector = SnapshotSelector.ofExact(snapshot);
     new MultiShardRead(keys, this::getShard, onReply)
         .startReads(
-            (shard, shardKeys, onPart) -> readShard(shard, options, selector, shardKeys, onPart));
+            (shard, shardKeys, onPart) -> readShard(environment.createRequestId(), shard, options, selector, shardKeys, onPart));
   }
 
   private void readShard(
+      long id,
       int shard,
       ReadOptions options,
       SnapshotSelector selector,
       List<Key> keys,
       Consumer<ClientMessage> onReply) {
-    long id = environment.createRequestId();
     calls.startCall(
         shard,
         id,

@@ -1,5 +1,7 @@
 package io.sealstore.transaction.gateway;
 
+import io.sealstore.protocol.runtime.TraceStage;
+import io.sealstore.protocol.runtime.Tracer;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.protocol.BucketRange;
@@ -56,11 +58,13 @@ final class ReaderCalls {
     }
   }
 
+  private final Tracer tracer;
   private final ReaderPool readers;
   private final Long2ObjectHashMap<Call> calls = new Long2ObjectHashMap<>();
   private final Counter moveCount;
 
   ReaderCalls(Environment environment, ReaderPool readers) {
+    this.tracer = environment.getTracer();
     this.readers = readers;
     this.moveCount =
         environment.getMetrics().getCounter("gateway_read_moves", "Reads moved to another replica");
@@ -96,6 +100,7 @@ final class ReaderCalls {
   }
 
   private void sendCall(Call call) {
+    tracer.startStage(TraceStage.READ_CALL, call.requestId);
     calls.put(call.requestId, call);
     call.reader.callCount++;
     call.reader.peer.send(call.message);
@@ -138,6 +143,7 @@ final class ReaderCalls {
   private void finishCall(long requestId, ClientMessage reply) {
     Call call = calls.remove(requestId);
     if (call != null) {
+      tracer.finishStage(TraceStage.READ_CALL, requestId);
       call.reader.callCount--;
       call.onReply.accept(reply);
     }

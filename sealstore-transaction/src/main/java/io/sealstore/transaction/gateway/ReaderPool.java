@@ -135,6 +135,12 @@ final class ReaderPool {
     return !fullReaders.isEmpty();
   }
 
+  /** Returns the id of the reader behind {@code peer}, or an empty string. */
+  String getNodeId(Peer peer) {
+    RemoteReader reader = readersByPeer.get(peer);
+    return reader == null ? "" : reader.nodeId;
+  }
+
   boolean hasReaderForEveryShard() {
     for (RemoteReader reader : chosenReaders) {
       if (reader == null || !reader.isResponsive()) {

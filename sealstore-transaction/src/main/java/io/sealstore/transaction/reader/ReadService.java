@@ -1,5 +1,7 @@
 package io.sealstore.transaction.reader;
 
+import io.sealstore.protocol.runtime.TraceStage;
+import io.sealstore.protocol.runtime.Tracer;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
@@ -42,6 +44,7 @@ final class ReadService {
   /** The heap that a key or a range occupies beyond its bytes. */
   private static final int OBJECT_BYTES = 64;
 
+  private final Tracer tracer;
   private final Shard shard;
   private final long maxQueuedBytes;
   private final ReadExecutor executor;
@@ -53,6 +56,7 @@ final class ReadService {
 
   ReadService(
       Environment environment, ReaderSettings settings, Shard shard, ReadExecutor executor) {
+    this.tracer = environment.getTracer();
     this.shard = shard;
     this.maxQueuedBytes = settings.maxQueuedBytes();
     this.executor = executor;
@@ -186,6 +190,7 @@ final class ReadService {
   }
 
   private void enqueueWaiter(Waiter<ReadQuery> waiter) {
+    tracer.startStage(TraceStage.READ_QUEUE, waiter.request.request().requestId());
     if (!queue.tryAddWaiter(waiter)) {
       refuseRequest(
           waiter.peer,
@@ -295,6 +300,7 @@ final class ReadService {
     if (reply instanceof Refusal refusal) {
       Objects.requireNonNull(refusalCounters.get(refusal.reason())).increment();
     }
+    tracer.finishStage(TraceStage.READ_QUEUE, reply.requestId());
     peer.send(reply);
   }
 
