@@ -1,8 +1,9 @@
 package io.sealstore.bench;
 
 import static java.util.stream.Collectors.joining;
-import io.sealstore.bench.trace.LatencyBudget;
+
 import io.sealstore.bench.store.Store.Result;
+import io.sealstore.bench.trace.LatencyBudget;
 import java.util.List;
 import java.util.Locale;
 

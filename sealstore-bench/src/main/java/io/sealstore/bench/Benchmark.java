@@ -1,13 +1,12 @@
 package io.sealstore.bench;
 
-import java.util.function.Supplier;
-import io.sealstore.bench.trace.LatencyBudget;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.Key;
 import io.sealstore.bench.store.BlockingOperations;
 import io.sealstore.bench.store.Store;
+import io.sealstore.bench.trace.LatencyBudget;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -20,6 +19,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** One generator's part in a run: load, connect, warm up, measure, drain and audit. */
 public final class Benchmark {

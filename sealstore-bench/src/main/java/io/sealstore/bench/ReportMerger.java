@@ -1,8 +1,8 @@
 package io.sealstore.bench;
 
-import io.sealstore.bench.trace.LatencyBudget;
 import io.sealstore.bench.BenchReport.CommitGap;
 import io.sealstore.bench.store.Store.Result;
+import io.sealstore.bench.trace.LatencyBudget;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -15,7 +15,8 @@ import java.util.function.BinaryOperator;
 final class ReportMerger {
   private ReportMerger() {}
 
-  static BenchReport mergeMeasurements(BenchOptions options, List<Measurement> measurements, List<LatencyBudget> budgets) {
+  static BenchReport mergeMeasurements(
+      BenchOptions options, List<Measurement> measurements, List<LatencyBudget> budgets) {
     Measurement leader = measurements.getFirst();
     int secondCount = leader.seconds().size() - 1;
     var measured = new Statistics();

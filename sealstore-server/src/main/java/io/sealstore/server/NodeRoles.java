@@ -1,7 +1,5 @@
 package io.sealstore.server;
 
-import io.sealstore.protocol.message.AdminMessage.TraceReply;
-import io.sealstore.protocol.message.AdminMessage.TraceRequest;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.layout.HeartbeatSender;
@@ -13,6 +11,8 @@ import io.sealstore.log.storage.StorageNode;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.AdminMessage.MetricsReply;
 import io.sealstore.protocol.message.AdminMessage.MetricsRequest;
+import io.sealstore.protocol.message.AdminMessage.TraceReply;
+import io.sealstore.protocol.message.AdminMessage.TraceRequest;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.transaction.format.BatchMerger;
 import io.sealstore.transaction.gateway.Gateway;

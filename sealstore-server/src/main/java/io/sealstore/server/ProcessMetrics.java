@@ -13,7 +13,8 @@ final class ProcessMetrics {
   private final OperatingSystemMXBean operatingSystem =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
-  private final List<GarbageCollectorMXBean> pausingCollectors = PauseTracer.listPausingCollectors();
+  private final List<GarbageCollectorMXBean> pausingCollectors =
+      PauseTracer.listPausingCollectors();
 
   void registerWith(Metrics metrics) {
     Runtime runtime = Runtime.getRuntime();

@@ -1,20 +1,20 @@
 package io.sealstore.bench.store;
 
-import io.sealstore.bench.trace.TraceCollector;
-import io.sealstore.transport.AdminClient;
-import io.sealstore.client.config.NodeConfig;
-import java.util.List;
-import java.util.function.Supplier;
-import io.sealstore.bench.trace.LatencyBudget;
 import io.sealstore.Key;
+import io.sealstore.bench.trace.LatencyBudget;
+import io.sealstore.bench.trace.TraceCollector;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.ClientConnection;
 import io.sealstore.client.ClientPool;
 import io.sealstore.client.ReadMode;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.config.NodeConfig;
+import io.sealstore.transport.AdminClient;
+import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 
 /** Runs workloads on Sealstore through its public client. */
 public final class SealstoreStore implements Store {

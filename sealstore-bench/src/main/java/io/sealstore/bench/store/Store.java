@@ -1,12 +1,12 @@
 package io.sealstore.bench.store;
 
-import java.util.function.Supplier;
-import io.sealstore.bench.trace.LatencyBudget;
 import io.sealstore.Key;
+import io.sealstore.bench.trace.LatencyBudget;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 
 /** A transactional store under test. */
 public interface Store extends AutoCloseable {

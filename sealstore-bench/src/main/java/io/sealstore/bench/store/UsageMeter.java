@@ -1,6 +1,5 @@
 package io.sealstore.bench.store;
 
-import io.sealstore.client.ClientConfig;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.protocol.log.Member;
@@ -44,7 +43,6 @@ final class UsageMeter {
     }
     return new Store.Usage(cpuMicros, logRecordCount);
   }
-
 
   private static long getIncrease(
       @Nullable MetricsReply previous, MetricsReply current, String name) {

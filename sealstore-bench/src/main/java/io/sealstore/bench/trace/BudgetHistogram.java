@@ -34,7 +34,8 @@ final class BudgetHistogram {
     double weight = trace.getWeight();
     trace
         .getNanosByStep()
-        .forEach((step, nanos) -> bucket.weightedNanosByStep.merge(step, weight * nanos, Double::sum));
+        .forEach(
+            (step, nanos) -> bucket.weightedNanosByStep.merge(step, weight * nanos, Double::sum));
     bucket.weight += weight;
     totalWeight += weight;
     sampleCount++;
@@ -47,7 +48,8 @@ final class BudgetHistogram {
     Map<String, Double> slowestMillis = averageSteps(0.99, 1);
     List<Step> steps = new ArrayList<>();
     averageSteps(0.4, 0.6)
-        .forEach((name, millis) -> steps.add(new Step(name, millis, slowestMillis.getOrDefault(name, 0.0))));
+        .forEach((name, millis) ->
+            steps.add(new Step(name, millis, slowestMillis.getOrDefault(name, 0.0))));
     return Optional.of(new LatencyBudget(request, sampleCount, steps));
   }
 

@@ -1,11 +1,7 @@
 package io.sealstore.bench.trace;
 
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 
 /**
  * Where one kind of request spends its time between its gateway's admission and its reply. A
@@ -40,5 +36,4 @@ public record LatencyBudget(String request, int sampleCount, List<Step> steps) {
     return String.format(
         Locale.ROOT, "\n  %-32s %8.2f %10.2f", step.name, step.medianMillis, step.slowestMillis);
   }
-
 }

@@ -28,7 +28,9 @@ final class SpanJoiner {
   }
 
   List<RequestTrace> joinCommits() {
-    return selectSpans(TraceStage.COMMIT_BATCHING).flatMap(span -> joinCommit(span).stream()).toList();
+    return selectSpans(TraceStage.COMMIT_BATCHING)
+        .flatMap(span -> joinCommit(span).stream())
+        .toList();
   }
 
   List<RequestTrace> joinReads() {
@@ -37,10 +39,15 @@ final class SpanJoiner {
 
   private Optional<RequestTrace> joinCommit(NodeSpan batching) {
     long offset = batching.id();
-    NodeSpan append = findSpans(TraceStage.COMMIT_APPEND, offset).filter(span -> span.startNanos() == batching.endNanos()).findFirst().orElse(null);
+    NodeSpan append =
+        findSpans(TraceStage.COMMIT_APPEND, offset)
+            .filter(span -> span.startNanos() == batching.endNanos())
+            .findFirst()
+            .orElse(null);
     NodeSpan binding = findLinked(TraceStage.SEQUENCER_BATCHING, batching).orElse(null);
     NodeSpan ordering = findSpans(TraceStage.ORDERING, offset).findFirst().orElse(null);
-    // The replica that completes the quorum, and the first reader, are those that the commit awaits.
+    // The replica that completes the quorum, and the first reader, are those that the commit
+    // awaits.
     NodeSpan sync =
         findSpans(TraceStage.STORAGE_SYNC, offset).skip(quorumSize - 1L).findFirst().orElse(null);
     NodeSpan replay =

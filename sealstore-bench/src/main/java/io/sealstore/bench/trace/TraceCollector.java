@@ -1,21 +1,18 @@
 package io.sealstore.bench.trace;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.protocol.message.AdminMessage.TraceReply;
 import io.sealstore.protocol.message.AdminMessage.TraceRequest;
 import io.sealstore.transport.AdminClient;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.stream.Stream;
 
 /** Reads the spans of all nodes in the background, from its creation until {@link #finish}. */
 public final class TraceCollector {
@@ -57,16 +54,22 @@ public final class TraceCollector {
   public List<LatencyBudget> finish() {
     thread.close();
     collectSpans();
-    return Stream.of(reads, commits).flatMap(histogram -> histogram.createBudget().stream()).toList();
+    return Stream.of(reads, commits)
+        .flatMap(histogram -> histogram.createBudget().stream())
+        .toList();
   }
 
   private void collectSpans() {
     List<CompletableFuture<List<NodeSpan>>> results =
         nodeIds.stream()
-            .map(nodeId -> CompletableFuture.supplyAsync(() -> readSpans(nodeId), Thread::startVirtualThread))
+            .map(nodeId ->
+                CompletableFuture.supplyAsync(() -> readSpans(nodeId), Thread::startVirtualThread))
             .toList();
     // The budget omits the requests that passed through a node that is down.
-    List<NodeSpan> spans = results.stream().flatMap(result -> result.exceptionally(_ -> List.of()).join().stream()).toList();
+    List<NodeSpan> spans =
+        results.stream()
+            .flatMap(result -> result.exceptionally(_ -> List.of()).join().stream())
+            .toList();
     var joiner = new SpanJoiner(spans, quorumSize);
     joiner.joinCommits().forEach(commits::addTrace);
     joiner.joinReads().forEach(reads::addTrace);

@@ -68,6 +68,12 @@ class LatencyBudgetTest {
       String nodeId, TraceStage stage, long id, long linkId, long startMillis, long endMillis) {
     spans.add(
         new NodeSpan(
-            nodeId, stage, id, linkId, 1, MILLISECONDS.toNanos(startMillis), MILLISECONDS.toNanos(endMillis)));
+            nodeId,
+            stage,
+            id,
+            linkId,
+            1,
+            MILLISECONDS.toNanos(startMillis),
+            MILLISECONDS.toNanos(endMillis)));
   }
 }

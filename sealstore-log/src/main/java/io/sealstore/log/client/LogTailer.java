@@ -1,7 +1,5 @@
 package io.sealstore.log.client;
 
-import io.sealstore.protocol.runtime.TraceStage;
-import io.sealstore.protocol.runtime.Tracer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.NodeContext;
@@ -12,6 +10,8 @@ import io.sealstore.protocol.log.TagRange;
 import io.sealstore.protocol.message.LogMessage.PushEntry;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.TraceStage;
+import io.sealstore.protocol.runtime.Tracer;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.LongArrayList;
@@ -185,7 +185,9 @@ public final class LogTailer {
 
   private void traceReleases() {
     if (isRunning && getLag() < MAX_PUSH_LAG) {
-      for (long offset = Math.max(nextOffset, tracedEndOffset); offset < releases.getEndOffset(); offset++) {
+      for (long offset = Math.max(nextOffset, tracedEndOffset);
+          offset < releases.getEndOffset();
+          offset++) {
         environment.getTracer().startStage(TraceStage.REPLAY_QUEUE, offset);
       }
     }

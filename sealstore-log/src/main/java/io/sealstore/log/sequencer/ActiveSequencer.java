@@ -1,7 +1,5 @@
 package io.sealstore.log.sequencer;
 
-import io.sealstore.protocol.runtime.Tracer.Span;
-import io.sealstore.protocol.runtime.TraceStage;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.NodeContext;
@@ -17,6 +15,8 @@ import io.sealstore.protocol.message.LogMessage.Watermark;
 import io.sealstore.protocol.message.LogMessage.WatermarkRequest;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.TraceStage;
+import io.sealstore.protocol.runtime.Tracer.Span;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -78,7 +78,17 @@ final class ActiveSequencer {
                   nowNanos,
                   request.entryBytes()));
       if (TraceStage.SEQUENCER_BATCHING.isSampled(offset)) {
-        context.environment().getTracer().recordSpan(new Span(TraceStage.SEQUENCER_BATCHING, offset, request.incarnation(), 1, nowNanos, nowNanos));
+        context
+            .environment()
+            .getTracer()
+            .recordSpan(
+                new Span(
+                    TraceStage.SEQUENCER_BATCHING,
+                    offset,
+                    request.incarnation(),
+                    1,
+                    nowNanos,
+                    nowNanos));
       }
       grantCount.increment();
       holeFiller.watchWindow();

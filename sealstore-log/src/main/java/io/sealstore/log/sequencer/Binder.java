@@ -1,8 +1,5 @@
 package io.sealstore.log.sequencer;
 
-import io.sealstore.protocol.runtime.Tracer.Span;
-import io.sealstore.protocol.runtime.TraceStage;
-import io.sealstore.protocol.runtime.Tracer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.Position;
@@ -18,6 +15,8 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.TraceStage;
+import io.sealstore.protocol.runtime.Tracer.Span;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +35,8 @@ final class Binder {
   /** A hole discards the batches of many gateways, and a paused gateway causes none. */
   private static final long MIN_HOLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(50);
 
-  private record QueuedRequest(Peer sender, StagingGateway gateway, BindRequest request, long arrivalNanos) {}
+  private record QueuedRequest(
+      Peer sender, StagingGateway gateway, BindRequest request, long arrivalNanos) {}
 
   private final Environment environment;
   private final Layout layout;
@@ -105,7 +105,9 @@ final class Binder {
       excludedCount.increment();
       grantHandler.accept(sender, request.batch());
     } else {
-      queuesByStripe.get(request.stripeIndex()).add(new QueuedRequest(sender, gateway, request, environment.getNanoTime()));
+      queuesByStripe
+          .get(request.stripeIndex())
+          .add(new QueuedRequest(sender, gateway, request, environment.getNanoTime()));
       queuedCount++;
       queuedRecordCount += request.recordCount();
       queuedInputBytes += request.batch().filterInput().length;
@@ -182,7 +184,16 @@ final class Binder {
       if (decision.needsOffset()) {
         boundRequests.add(queued);
         if (TraceStage.SEQUENCER_BATCHING.isSampled(offset)) {
-          environment.getTracer().recordSpan(new Span(TraceStage.SEQUENCER_BATCHING, offset, batch.incarnation(), queued.request().recordCount(), queued.arrivalNanos(), environment.getNanoTime()));
+          environment
+              .getTracer()
+              .recordSpan(
+                  new Span(
+                      TraceStage.SEQUENCER_BATCHING,
+                      offset,
+                      batch.incarnation(),
+                      queued.request().recordCount(),
+                      queued.arrivalNanos(),
+                      environment.getNanoTime()));
         }
         parts.add(new Bind.Part(batch.incarnation(), batch.requestId(), decision.output()));
         recordCount += queued.request().recordCount();

@@ -1,6 +1,5 @@
 package io.sealstore.log.storage;
 
-import io.sealstore.protocol.runtime.TraceStage;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.protocol.codec.MalformedDataException;
@@ -10,6 +9,7 @@ import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
+import io.sealstore.protocol.runtime.TraceStage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

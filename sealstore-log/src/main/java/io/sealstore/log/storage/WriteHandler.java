@@ -1,6 +1,5 @@
 package io.sealstore.log.storage;
 
-import io.sealstore.protocol.runtime.TraceStage;
 import io.sealstore.log.LayoutTracker;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.storage.file.LocalLog;
@@ -16,6 +15,7 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.TraceStage;
 import java.util.List;
 import org.agrona.collections.LongArrayList;
 

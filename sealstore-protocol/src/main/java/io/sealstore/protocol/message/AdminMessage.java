@@ -1,12 +1,12 @@
 package io.sealstore.protocol.message;
 
-import io.sealstore.protocol.runtime.Tracer;
 import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.runtime.LatencyHistogram;
 import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.runtime.Tracer;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.ReplayedOffset;
 import io.sealstore.protocol.transaction.StateDigests;

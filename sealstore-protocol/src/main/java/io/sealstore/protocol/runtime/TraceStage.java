@@ -48,9 +48,11 @@ public enum TraceStage {
     this.description = description;
   }
 
-  /** Every node gets the same result. Ids are hashed, because an offset's low bits are its stripe. */
+  /**
+   * Every node gets the same result. Ids are hashed, because an offset's low bits are its stripe.
+   */
   public boolean isSampled(long id) {
-    return (id * HASH_MULTIPLIER >>> Integer.SIZE & (idKind.sampleInterval - 1)) == 0;
+    return (((id * HASH_MULTIPLIER) >>> Integer.SIZE) & (idKind.sampleInterval - 1)) == 0;
   }
 
   String getDescription() {

@@ -1,8 +1,8 @@
 package io.sealstore.protocol.runtime;
 
-import java.util.LinkedHashMap;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -59,7 +59,8 @@ public final class Tracer {
 
   /** Records the span since {@link #startStage}, if there was such a call. */
   public void finishStage(TraceStage stage, long id) {
-    Long startNanos = stage.isSampled(id) ? startNanosByStage.remove(new OpenStage(stage, id)) : null;
+    Long startNanos =
+        stage.isSampled(id) ? startNanosByStage.remove(new OpenStage(stage, id)) : null;
     if (startNanos != null) {
       recordSpan(new Span(stage, id, NO_ID, 1, startNanos, clock.getNanoTime()));
     }
@@ -70,7 +71,8 @@ public final class Tracer {
   public void recordSpan(Span span) {
     histograms
         .computeIfAbsent(
-            span.stage, stage -> metrics.getHistogram(stage.getMetricName(), stage.getDescription()))
+            span.stage,
+            stage -> metrics.getHistogram(stage.getMetricName(), stage.getDescription()))
         .recordDuration(span.endNanos - span.startNanos, span.weight);
     if (spanFields.length > 0) {
       int index = getFieldIndex(spanCount++);

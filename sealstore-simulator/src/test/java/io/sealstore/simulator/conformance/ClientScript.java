@@ -117,6 +117,7 @@ final class ClientScript {
                 transaction ->
                     transaction
                         .get(RecordSource.KEYS.get(keyIndex))
+                        .thenRun(() -> addStep(new ClientTrace.FirstValue(keyIndex)))
                         .thenCompose(_ -> transaction.get(RecordSource.KEYS.get(keyIndex + 1)))
                         .thenAccept(_ -> {
                           if (hasWrite) {

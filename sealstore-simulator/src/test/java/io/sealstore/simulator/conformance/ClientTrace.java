@@ -16,6 +16,9 @@ record ClientTrace(List<TimedStep> steps, List<Decision> decisions) {
   /** A request when it is sent, or a reply when it is delivered. */
   record Transfer(Message message) implements Step {}
 
+  /** The function has received its first value, of the key at {@code keyIndex}. */
+  record FirstValue(int keyIndex) implements Step {}
+
   record Return(TransactionResult<?> result) implements Step {}
 
   /** A step and the last offset that was released at its time. */

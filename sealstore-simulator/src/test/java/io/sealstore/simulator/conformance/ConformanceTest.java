@@ -123,6 +123,8 @@ class ConformanceTest {
 
     assertThat(steps)
         .contains(
+            "reuse_write",
+            "confirm_reuse",
             "begin_transaction(1)",
             "take_barrier",
             "finish_without_writes(), (phase == DONE)",

@@ -24,6 +24,9 @@ final class ReadTranslator {
   private final ModelRecords records;
   private int keyIndex;
   private boolean isValidated;
+  private boolean hasSentRead;
+  private boolean isReused;
+  private long ownCommitPosition;
 
   private ReadTranslator(ClientTrace trace) {
     log = new ReleasedLog(driver, trace.decisions());
@@ -44,8 +47,16 @@ final class ReadTranslator {
   private void translateStep(ClientTrace.TimedStep timed) {
     log.visitRecords(timed.releasedOffset(), this::releaseRecord);
     switch (timed.step()) {
-      case ClientTrace.Call call ->
-          driver.addAction("begin_transaction", call.readMode() == ReadMode.STALE ? 1 : 0);
+      case ClientTrace.Call call -> {
+        hasSentRead = false;
+        driver.addAction("begin_transaction", call.readMode() == ReadMode.STALE ? 1 : 0);
+      }
+      case ClientTrace.FirstValue value -> {
+        isReused = !hasSentRead;
+        if (isReused) {
+          driver.addAction("reuse_write", value.keyIndex());
+        }
+      }
       case ClientTrace.Transfer transfer -> translateMessage(transfer.message());
       case ClientTrace.Return step -> translateReturn(step.result());
     }
@@ -79,6 +90,7 @@ final class ReadTranslator {
   private void translateRequest(ReadRequest request) {
     keyIndex = RecordSource.KEYS.indexOf(request.keys().getFirst());
     isValidated = false;
+    hasSentRead = true;
     if (request.selector().mode() == SnapshotSelector.Mode.FRESH) {
       driver.addAction("take_barrier");
     }
@@ -86,6 +98,15 @@ final class ReadTranslator {
 
   private void translateReply(ReadReply reply) {
     log.advanceReader(keyIndex, reply.snapshot());
+    if (isReused) {
+      isReused = false;
+      driver.addAction("confirm_reuse", keyIndex);
+      driver.addExpectation(
+          reply.values().getFirst().version() == ownCommitPosition
+              ? "attempt.snapshot == " + records.translatePosition(reply.snapshot())
+              : "attempt.readKeys == 0");
+      return;
+    }
     driver.addAction("read_key", keyIndex);
     driver.addExpectation(
         "attempt.snapshot == %d && values[%d] == %d"
@@ -97,8 +118,10 @@ final class ReadTranslator {
 
   private void translateReturn(TransactionResult<?> result) {
     if (result.kind() == TransactionResult.Kind.COMMITTED) {
+      ownCommitPosition = result.position().value();
       driver.addStatements(
-          "ownCommitPosition = " + records.translatePosition(result.position().value()));
+          "ownCommitPosition = %1$d; ownWritePositions[0] = %1$d"
+              .formatted(records.translatePosition(ownCommitPosition)));
     } else if (!isValidated) {
       driver.addAction("finish_without_writes");
     }

@@ -1,8 +1,5 @@
 package io.sealstore.transaction.gateway;
 
-import io.sealstore.protocol.runtime.Tracer.Span;
-import io.sealstore.protocol.runtime.TraceStage;
-import io.sealstore.protocol.runtime.Tracer;
 import io.sealstore.Position;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.Pacer;
@@ -16,8 +13,12 @@ import io.sealstore.protocol.message.ReaderMessage.Verdicts;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.TraceStage;
+import io.sealstore.protocol.runtime.Tracer;
+import io.sealstore.protocol.runtime.Tracer.Span;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.RetryRead;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.format.BatchEntry;
@@ -40,12 +41,14 @@ final class CommitBatcher {
   /** The reply to a staged batch is deferred, so that request often lasts until its verdicts. */
   private static final int MAX_BIND_REQUESTS = 8;
 
-  private record Commit(ClientCall call, Submission submission, long arrivalNanos) {}
+  private record Commit(
+      ClientCall call, Submission submission, RetryRead retryRead, long arrivalNanos) {}
 
   private final Environment environment;
   private final GatewaySettings settings;
   private final ReaderPool readers;
   private final SnapshotRefresher refresher;
+  private final ConflictReader conflictReader;
   private final DiskPressureTracker diskPressure;
   private final LogAppender appender;
   private final Pacer pacer;
@@ -62,12 +65,13 @@ final class CommitBatcher {
       NodeContext context,
       GatewaySettings settings,
       ReaderPool readers,
-      SnapshotRefresher refresher,
+      ReadRouter router,
       DiskPressureTracker diskPressure) {
     this.environment = context.environment();
     this.settings = settings;
     this.readers = readers;
-    this.refresher = refresher;
+    this.refresher = new SnapshotRefresher(readers, router);
+    this.conflictReader = new ConflictReader(router);
     this.diskPressure = diskPressure;
     this.appender = new LogAppender(context);
     this.clock = new ClusterClock(context);
@@ -93,16 +97,16 @@ final class CommitBatcher {
     addSubmission(
         call,
         new Submission(
-            transaction, request.isResubmission(), request.priority(), request.contention()));
+            transaction, request.isResubmission(), request.priority(), request.contention()),
+        request.retryRead());
   }
 
-  private void addSubmission(ClientCall call, Submission submission) {
-
+  private void addSubmission(ClientCall call, Submission submission, RetryRead retryRead) {
     long nowNanos = environment.getNanoTime();
     if (unansweredCount++ == 0) {
       lastProgressNanos = nowNanos;
     }
-    queue.addLast(new Commit(call, submission, nowNanos));
+    queue.addLast(new Commit(call, submission, retryRead, nowNanos));
     queuedBytes += call.sizeBytes();
   }
 
@@ -158,9 +162,21 @@ final class CommitBatcher {
     long nowNanos = environment.getNanoTime();
     Tracer tracer = environment.getTracer();
     tracer.recordSpan(
-        new Span(TraceStage.COMMIT_BATCHING, offset, incarnation, weight, arrivalNanos, batch.sendNanos));
+        new Span(
+            TraceStage.COMMIT_BATCHING,
+            offset,
+            incarnation,
+            weight,
+            arrivalNanos,
+            batch.sendNanos));
     tracer.recordSpan(
-        new Span(TraceStage.COMMIT_APPEND, offset, readerId.hashCode(), weight, batch.sendNanos, nowNanos));
+        new Span(
+            TraceStage.COMMIT_APPEND,
+            offset,
+            readerId.hashCode(),
+            weight,
+            batch.sendNanos,
+            nowNanos));
   }
 
   /** The verdicts of a staged batch can overtake the reply that says which records they cover. */
@@ -177,7 +193,8 @@ final class CommitBatcher {
 
   private void answerCommit(Commit commit, Outcome outcome, boolean isFromLog) {
     unansweredCount--;
-    commit.call().sendOutcome(outcome, isFromLog);
+    conflictReader.sendOutcome(
+        commit.call(), commit.submission(), commit.retryRead(), outcome, isFromLog);
   }
 
   /** One attempt to append a list of commits. */
@@ -245,7 +262,7 @@ final class CommitBatcher {
           refresher.refreshSnapshot(
               commit.call(),
               commit.submission(),
-              refreshed -> addSubmission(commit.call(), refreshed));
+              refreshed -> addSubmission(commit.call(), refreshed, commit.retryRead()));
         } else {
           filteredCount.increment();
           answerCommit(commit, refusal, false);
@@ -273,7 +290,7 @@ final class CommitBatcher {
       for (Commit commit : commits.reversed()) {
         Submission first = commit.submission();
         var copy = new Submission(first.transaction(), true, first.priority(), first.contention());
-        queue.addFirst(new Commit(commit.call(), copy, commit.arrivalNanos()));
+        queue.addFirst(new Commit(commit.call(), copy, commit.retryRead(), commit.arrivalNanos()));
         queuedBytes += commit.call().sizeBytes();
       }
     }

@@ -60,9 +60,7 @@ public final class Gateway {
     var calls = new ReaderCalls(environment, readers);
     this.router = new ReadRouter(readers, calls, barrier, environment);
     this.feed = new ChangeFeedService(context, readers, calls, barrier);
-    this.batcher =
-        new CommitBatcher(
-            context, settings, readers, new SnapshotRefresher(readers, router), diskPressure);
+    this.batcher = new CommitBatcher(context, settings, readers, router, diskPressure);
     this.gatewayHealth = new GatewayHealth(context, readers, this::getStallNanos);
     this.admission =
         new AdmissionControl(

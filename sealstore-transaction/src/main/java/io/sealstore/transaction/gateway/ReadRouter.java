@@ -1,6 +1,5 @@
 package io.sealstore.transaction.gateway;
 
-import io.sealstore.protocol.runtime.TraceStage;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.log.client.ReadBarrier;
@@ -19,6 +18,7 @@ import io.sealstore.protocol.message.ReaderMessage.ShardScan;
 import io.sealstore.protocol.message.ReaderMessage.ShardTableScan;
 import io.sealstore.protocol.message.ReaderMessage.ShardValidate;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.TraceStage;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
@@ -214,8 +214,8 @@ final class ReadRouter {
       ReadOptions options, long snapshot, List<Key> keys, Consumer<ClientMessage> onReply) {
     var selector = SnapshotSelector.ofExact(snapshot);
     new MultiShardRead(keys, this::getShard, onReply)
-        .startReads(
-            (shard, shardKeys, onPart) -> readShard(environment.createRequestId(), shard, options, selector, shardKeys, onPart));
+        .startReads((shard, shardKeys, onPart) ->
+            readShard(environment.createRequestId(), shard, options, selector, shardKeys, onPart));
   }
 
   private void readShard(

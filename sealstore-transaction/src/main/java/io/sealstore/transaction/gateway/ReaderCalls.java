@@ -1,7 +1,5 @@
 package io.sealstore.transaction.gateway;
 
-import io.sealstore.protocol.runtime.TraceStage;
-import io.sealstore.protocol.runtime.Tracer;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.protocol.BucketRange;
@@ -16,6 +14,8 @@ import io.sealstore.protocol.message.ReaderMessage;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.TraceStage;
+import io.sealstore.protocol.runtime.Tracer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

@@ -16,6 +16,7 @@ import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.RetryRead;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
@@ -174,7 +175,8 @@ final class ExpirySweeper {
                 /* isResubmission= */ false,
                 transaction,
                 List.of(),
-                Contention.NONE));
+                Contention.NONE,
+                RetryRead.NONE));
   }
 
   /** {@code outcome} is null for a refusal. */
