@@ -70,7 +70,7 @@ final class OnsaleRecords {
     return "event-" + event + "/section-" + random.nextInt(100);
   }
 
-  private static Key createSeat(String section, int seatIndex) {
+  static Key createSeat(String section, int seatIndex) {
     return Key.of(
         "seat", section, "row-" + (10 + seatIndex / 25) + "/seat-" + (10 + seatIndex % 25));
   }
