@@ -11,7 +11,7 @@ import java.util.Arrays;
 /**
  * A multimap from hashes to block addresses. The top bits of a hash select one of many small
  * tables, so a resize moves few entries. The next bits are the tag, which a slot holds beside the
- * address, so a resize reads no block.
+ * address, so a resize reads no block. The lowest bit selects one of two sets of tables.
  *
  * <p>A table uses linear probing without wraparound and keeps its slots sorted by tag. The home
  * slot is monotonic in the tag, so a miss ends early, and the index can be traversed in hash order
@@ -40,8 +40,8 @@ final class HashIndex {
   HashIndex(SlabAllocator allocator, int tableBits) {
     this.allocator = allocator;
     this.tableBits = tableBits;
-    this.tables = new long[1 << tableBits];
-    this.entryCounts = new int[1 << tableBits];
+    this.tables = new long[2 << tableBits];
+    this.entryCounts = new int[2 << tableBits];
     // Until its first insertion, every table is this one empty slot.
     long emptyTable = allocator.allocateBlock(Long.BYTES);
     setLong(emptyTable, 0);
@@ -57,15 +57,37 @@ final class HashIndex {
   }
 
   /** Returns the slot at which the search for {@code hash} starts, without reading it. */
-  long getHomeSlot(long hash) {
+  private long getHomeSlot(long hash) {
     int table = getTable(hash);
     return getAddress(table) + getHomeOffset(getTag(hash), getSlotCount(table));
   }
 
+  /**
+   * Stores the home slot of each of {@code hashes} in {@code slots}, and loads them into the cache.
+   */
+  void prefetchHomeSlots(LongList hashes, LongList slots) {
+    int count = hashes.size;
+    long[] input = hashes.values;
+    long[] output = slots.resize(count);
+    for (int index = 0; index < count; index++) {
+      output[index] = tables[getTable(input[index])];
+    }
+    for (int index = 0; index < count; index++) {
+      long table = output[index];
+      output[index] =
+          unpackAddress(table) + getHomeOffset(getTag(input[index]), unpackSlotCount(table));
+    }
+    slots.prefetchSlots();
+  }
+
   /** Returns the first slot whose block may have {@code hash}, or {@code NULL}. */
   long findFirstSlot(long hash) {
+    return findFirstSlot(hash, getHomeSlot(hash));
+  }
+
+  long findFirstSlot(long hash, long homeSlot) {
     long tag = getTag(hash);
-    long slot = findLowerBound(getHomeSlot(hash), tag);
+    long slot = findLowerBound(homeSlot, tag);
     return hasTag(slot, tag) ? slot : NULL;
   }
 
@@ -101,14 +123,14 @@ final class HashIndex {
   /**
    * Adds about {@code blockCount} blocks to {@code blocks}: all whose hash lies between {@code
    * fromHash} and the returned hash, inclusive, and possibly some with a slightly lower hash.
-   * Hashes are unsigned.
+   * Hashes are unsigned, and only the first set of tables is searched.
    */
   long collectBlocks(long fromHash, int blockCount, LongList blocks) {
-    int table = getTable(fromHash);
+    int table = getTable(fromHash & ~1L);
     long tableHash = (long) table << (Long.SIZE - tableBits);
     long end = getAddress(table) + (long) getSlotCount(table) * Long.BYTES;
     long previousTag = -1;
-    long slot = findLowerBound(getHomeSlot(fromHash), getTag(fromHash));
+    long slot = findLowerBound(getHomeSlot(fromHash & ~1L), getTag(fromHash));
     for (; slot < end; slot += Long.BYTES) {
       long entry = getLong(slot);
       if (entry != 0) {
@@ -125,7 +147,7 @@ final class HashIndex {
 
   private boolean tryInsertEntry(int table, long hash, long entry) {
     int slotCount = getSlotCount(table);
-    if (entryCounts[table] >= slotCount * 3L / 4) {
+    if (entryCounts[table] >= slotCount * 5L / 8) {
       return false;
     }
     long slot = findLowerBound(getHomeSlot(hash), entry >>> TAG_SHIFT);
@@ -192,7 +214,7 @@ final class HashIndex {
   }
 
   private int getTable(long hash) {
-    return (int) (hash >>> (Long.SIZE - tableBits));
+    return (int) (hash >>> (Long.SIZE - tableBits) | (hash & 1) << tableBits);
   }
 
   private long getTag(long hash) {
@@ -200,10 +222,18 @@ final class HashIndex {
   }
 
   private int getSlotCount(int table) {
-    return (int) (tables[table] >>> TAG_SHIFT) * SLOT_COUNT_UNIT;
+    return unpackSlotCount(tables[table]);
+  }
+
+  private static int unpackSlotCount(long packedTable) {
+    return (int) (packedTable >>> TAG_SHIFT) * SLOT_COUNT_UNIT;
   }
 
   private long getAddress(int table) {
-    return (tables[table] & ADDRESS_MASK) << ALIGNMENT_BITS;
+    return unpackAddress(tables[table]);
+  }
+
+  private static long unpackAddress(long packedTable) {
+    return (packedTable & ADDRESS_MASK) << ALIGNMENT_BITS;
   }
 }

@@ -23,21 +23,20 @@ final class LongList {
     values[size++] = value;
   }
 
+  /** Sets the size, and returns the array whose elements the caller must then write. */
+  long[] resize(int newSize) {
+    if (values.length < newSize) {
+      values = new long[2 * newSize];
+    }
+    size = newSize;
+    return values;
+  }
+
   /** Loads the cache line at each address and the next, into which a probe often continues. */
   void prefetchSlots() {
     long bits = 0;
     for (int index = 0; index < size; index++) {
       bits ^= getLong(values[index]) ^ getLong(values[index] + 56);
-    }
-    loadedBits = bits;
-  }
-
-  /** Loads the partition header of each record that has one. The records should be cached. */
-  void prefetchPrefixes() {
-    long bits = 0;
-    for (int index = 0; index < size; index++) {
-      long block = Records.getPrefixBlock(values[index]);
-      bits ^= getLong(block) ^ getLong(block + 48);
     }
     loadedBits = bits;
   }

@@ -133,7 +133,7 @@ public final class RecordCursor {
   private void visitBatch(RecordVisitor visitor) {
     blocks.size = 0;
     long coveredHash =
-        store.getIndex().getPartitionIndex().collectBlocks(nextHash, HEAD_BATCH_SIZE, blocks);
+        store.getIndex().getHashIndex().collectBlocks(nextHash, HEAD_BATCH_SIZE, blocks);
     blocks.prefetchBlocks();
     for (Head head : sortRemainingHeads()) {
       if (table != null && !table.hasSameTable(head.key().bytes)) {

@@ -21,17 +21,16 @@ import org.jspecify.annotations.Nullable;
 final class RecordIndex {
   private static final long HEADER_VERSION = -1;
 
+  /** In a locator, it selects the key index instead of the partition index. */
+  private static final long SORT_KEY_BIT = 1;
+
   private final SlabAllocator recordAllocator;
   private final SlabAllocator allocator;
-  private final HashIndex partitionIndex;
-  private final HashIndex keyIndex;
+  private final HashIndex hashIndex;
   private final OrderedIndex orderedIndex;
   private final TableBuckets tableBuckets = new TableBuckets();
   private final KeySlice purgedKey = new KeySlice();
   private final LongList addresses = new LongList();
-
-  /** The home slots of absent keys. An insertion moves the slots up to the next empty one. */
-  private final LongList insertionSlots = new LongList();
 
   /**
    * Per locator of the last prefetch, the first block with its tag, or {@code NULL}. Freeing any
@@ -43,8 +42,7 @@ final class RecordIndex {
   RecordIndex(SlabAllocator recordAllocator, SlabAllocator allocator, StoreSettings settings) {
     this.recordAllocator = recordAllocator;
     this.allocator = allocator;
-    this.partitionIndex = new HashIndex(allocator, settings.hashTableBits());
-    this.keyIndex = new HashIndex(allocator, settings.hashTableBits());
+    this.hashIndex = new HashIndex(allocator, settings.hashTableBits());
     this.orderedIndex = new OrderedIndex(allocator, settings.treeNodeBytes());
   }
 
@@ -61,11 +59,17 @@ final class RecordIndex {
    * bit. It locates a record without the key.
    */
   static long getLocator(KeySlice key) {
-    return (key.indexHash & ~1L) | (key.hasSortKey() ? 1 : 0);
+    return (key.indexHash & ~SORT_KEY_BIT) | (key.hasSortKey() ? SORT_KEY_BIT : 0);
   }
 
-  HashIndex getPartitionIndex() {
-    return partitionIndex;
+  static long getLocator(Key key) {
+    return key.getSortKeySize() > 0
+        ? key.getHash() | SORT_KEY_BIT
+        : key.getPartitionHash() & ~SORT_KEY_BIT;
+  }
+
+  HashIndex getHashIndex() {
+    return hashIndex;
   }
 
   OrderedIndex getOrderedIndex() {
@@ -76,30 +80,32 @@ final class RecordIndex {
     return tableBuckets;
   }
 
-  /** Loads the slots and then the records of {@code locators} into the CPU cache. */
+  /**
+   * Loads the slots, the records and the partition headers of {@code locators} into the CPU cache.
+   * The loops that miss the cache do nothing else, because the CPU overlaps only the loads that fit
+   * its window of instructions, and none beyond a mispredicted branch.
+   */
   void prefetchRecords(LongList locators) {
-    addresses.size = 0;
-    for (int index = 0; index < locators.size; index++) {
-      long locator = locators.values[index];
-      addresses.add(selectIndex(locator).getHomeSlot(locator));
-    }
-    addresses.prefetchSlots();
-    prefetchedBlocks.size = 0;
-    addresses.size = 0;
-    for (int index = 0; index < locators.size; index++) {
-      long locator = locators.values[index];
-      long slot = selectIndex(locator).findFirstSlot(locator);
-      prefetchedBlocks.add(slot == NULL ? NULL : getBlock(slot));
-      if (slot != NULL) {
-        addresses.add(getBlock(slot));
-      } else {
-        insertionSlots.add(selectIndex(locator).getHomeSlot(locator));
-      }
+    int count = locators.size;
+    hashIndex.prefetchHomeSlots(locators, addresses);
+    long[] targets = addresses.values;
+    long[] blocks = prefetchedBlocks.resize(count);
+    for (int index = 0; index < count; index++) {
+      long slot = hashIndex.findFirstSlot(locators.values[index], targets[index]);
+      blocks[index] = slot == NULL ? NULL : getBlock(slot);
+      // An insertion moves the slots from the home slot up to the next empty one.
+      targets[index] = slot == NULL ? targets[index] : blocks[index];
     }
     addresses.prefetchBlocks();
-    insertionSlots.prefetchBlocks();
-    insertionSlots.size = 0;
-    addresses.prefetchPrefixes();
+    int headerCount = 0;
+    for (int index = 0; index < count; index++) {
+      if (blocks[index] != NULL) {
+        targets[headerCount] = Records.getPrefixBlock(blocks[index]);
+        headerCount += (int) (locators.values[index] & SORT_KEY_BIT);
+      }
+    }
+    addresses.size = headerCount;
+    addresses.prefetchSlots();
   }
 
   /** Returns the record or tombstone of {@code key}, or {@code NULL}. */
@@ -123,9 +129,9 @@ final class RecordIndex {
   /** Returns a key whose hash or partition hash is {@code hash}, or null if no block has one. */
   @Nullable Key findKey(long hash) {
     long[] firstSlots = {
-      keyIndex.findFirstSlot(hash),
-      partitionIndex.findFirstSlot(hash),
-      partitionIndex.findFirstSlot(KeyHashes.recoverPartitionHash(hash))
+      hashIndex.findFirstSlot(hash | SORT_KEY_BIT),
+      hashIndex.findFirstSlot(hash & ~SORT_KEY_BIT),
+      hashIndex.findFirstSlot(KeyHashes.recoverPartitionHash(hash) & ~SORT_KEY_BIT)
     };
     for (long firstSlot : firstSlots) {
       for (long slot = firstSlot; slot != NULL; slot = findNextSlot(slot)) {
@@ -143,9 +149,10 @@ final class RecordIndex {
    * is above {@code snapshot}, and otherwise 0.
    */
   long findVersionAbove(long keyHash, long snapshot) {
-    long partitionSlot = partitionIndex.findFirstSlot(KeyHashes.recoverPartitionHash(keyHash));
+    long partitionSlot =
+        hashIndex.findFirstSlot(KeyHashes.recoverPartitionHash(keyHash) & ~SORT_KEY_BIT);
     return Math.max(
-        findVersionAbove(keyIndex.findFirstSlot(keyHash), keyHash, snapshot),
+        findVersionAbove(hashIndex.findFirstSlot(keyHash | SORT_KEY_BIT), keyHash, snapshot),
         findVersionAbove(partitionSlot, keyHash, snapshot));
   }
 
@@ -163,7 +170,7 @@ final class RecordIndex {
   /** Returns a key of each partition that has sort keys and {@code partitionHash}. */
   List<Key> listPartitions(long partitionHash) {
     List<Key> partitions = new ArrayList<>(1);
-    long firstSlot = partitionIndex.findFirstSlot(partitionHash);
+    long firstSlot = hashIndex.findFirstSlot(partitionHash & ~SORT_KEY_BIT);
     for (long slot = firstSlot; slot != NULL; slot = findNextSlot(slot)) {
       long block = getBlock(slot);
       if (isPartitionHeader(block) && copyKey(block).getPartitionHash() == partitionHash) {
@@ -195,7 +202,7 @@ final class RecordIndex {
       tableBuckets.addKey(key);
       Records.writeKey(record, key, header);
     }
-    selectIndex(getLocator(key)).insertBlock(key.indexHash, record);
+    hashIndex.insertBlock(getLocator(key), record);
   }
 
   /** Writes {@code key} into {@code record}, which replaces its block, and frees that block. */
@@ -213,11 +220,10 @@ final class RecordIndex {
 
   /** Removes and frees one tombstone at {@code locator} that is not newer than {@code horizon}. */
   void purgeTombstone(long locator, long horizon) {
-    HashIndex index = selectIndex(locator);
-    for (long slot = index.findFirstSlot(locator); slot != NULL; slot = findNextSlot(slot)) {
+    for (long slot = hashIndex.findFirstSlot(locator); slot != NULL; slot = findNextSlot(slot)) {
       long record = getBlock(slot);
       if (Records.isTombstone(record) && Records.getVersion(record) <= horizon) {
-        index.removeSlot(locator, slot);
+        hashIndex.removeSlot(locator, slot);
         if (hasSortKey(locator)) {
           removeFromPartition(purgedKey.wrapRecord(record));
         }
@@ -231,9 +237,7 @@ final class RecordIndex {
    * Adds the live records that {@code locator} may stand for and that have {@code expiryMillis}.
    */
   void collectExpiringRecords(long locator, long expiryMillis, LongList records) {
-    for (long slot = selectIndex(locator).findFirstSlot(locator);
-        slot != NULL;
-        slot = findNextSlot(slot)) {
+    for (long slot = hashIndex.findFirstSlot(locator); slot != NULL; slot = findNextSlot(slot)) {
       long record = getBlock(slot);
       if (!Records.isTombstone(record) && Records.getExpiryMillis(record) == expiryMillis) {
         records.add(record);
@@ -242,20 +246,16 @@ final class RecordIndex {
   }
 
   private static boolean hasSortKey(long locator) {
-    return (locator & 1) != 0;
-  }
-
-  private HashIndex selectIndex(long locator) {
-    return hasSortKey(locator) ? keyIndex : partitionIndex;
+    return (locator & SORT_KEY_BIT) != 0;
   }
 
   private long findRecordSlot(KeySlice key) {
-    long firstSlot = selectIndex(getLocator(key)).findFirstSlot(key.indexHash);
+    long firstSlot = hashIndex.findFirstSlot(getLocator(key));
     return findMatch(firstSlot, key, /* isHeader= */ false);
   }
 
   private long findHeaderSlot(KeySlice key) {
-    long firstSlot = partitionIndex.findFirstSlot(key.partitionHash);
+    long firstSlot = hashIndex.findFirstSlot(key.partitionHash & ~SORT_KEY_BIT);
     return findMatch(firstSlot, key, /* isHeader= */ true);
   }
 
@@ -283,7 +283,7 @@ final class RecordIndex {
     NativeMemory.copyFromArray(
         key.bytes, key.prefixOffset, Records.getKeyAddress(header), key.prefixSize);
     setRoot(header, NULL);
-    partitionIndex.insertBlock(key.partitionHash, header);
+    hashIndex.insertBlock(key.partitionHash & ~SORT_KEY_BIT, header);
     return header;
   }
 
@@ -292,7 +292,7 @@ final class RecordIndex {
     long header = getBlock(slot);
     long root = orderedIndex.removeRecord(getRoot(header), key);
     if (root == NULL) {
-      partitionIndex.removeSlot(key.partitionHash, slot);
+      hashIndex.removeSlot(key.partitionHash & ~SORT_KEY_BIT, slot);
       freeBlock(header);
     } else {
       setRoot(header, root);

@@ -147,6 +147,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
    */
   public boolean reclaimMemory() {
     flushWrites();
+    undoLog.completeJumps();
     boolean hasSegments = undoLog.discardSegments();
     boolean hasSparsePages = compactor.compactPages();
     return pool.releasePage() || hasSegments || hasSparsePages;
@@ -157,7 +158,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     checkOpen();
     readLocators.size = 0;
     for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
-      readLocators.add(RecordIndex.getLocator(readKey.wrapKey(keys.get(keyIndex))));
+      readLocators.add(RecordIndex.getLocator(keys.get(keyIndex)));
     }
     index.prefetchRecords(readLocators);
   }
@@ -223,7 +224,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     flushWrites();
     long digest = 0;
     for (int bucket = buckets.from(); bucket < buckets.to(); bucket++) {
-      digest += totals.getBucketTotals(bucket).digest;
+      digest += totals.getBucketDigest(bucket);
     }
     var cursor = new VerifyingCursor(openCursor(buckets), buckets, digest);
     totals.addCursor(cursor);
@@ -296,12 +297,12 @@ public final class RecordStore implements MutationSink, AutoCloseable {
 
   /** As {@link #getRecordCount()}, for one bucket. */
   public long getBucketRecordCount(int bucket) {
-    return totals.getBucketTotals(bucket).recordCount;
+    return totals.getBucketRecordCount(bucket);
   }
 
   /** As {@link #getDataBytes()}, for one bucket and with the expiry times. */
   public long getBucketDataBytes(int bucket) {
-    return totals.getBucketTotals(bucket).dataBytes;
+    return totals.getBucketDataBytes(bucket);
   }
 
   /** Returns the size of the overwritten versions that are retained. */

@@ -5,7 +5,6 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.transaction.Mutation;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -15,23 +14,26 @@ import java.util.List;
 final class RecordTotals {
   private static final Hasher64 HASHER = Hashing.xxh3_64();
 
-  /** The totals of one bucket. */
-  static final class BucketTotals {
-    long digest;
-    long recordCount;
-    long dataBytes;
-  }
+  // The fields of a bucket in bucketTotals.
+  private static final int DIGEST = 0;
+  private static final int RECORD_COUNT = 1;
+  private static final int DATA_BYTES = 2;
+  private static final int BUCKET_WIDTH = 3;
 
-  private final BucketTotals[] totalsByBucket = new BucketTotals[BucketRange.BUCKET_COUNT];
+  private final long[] bucketTotals = new long[BucketRange.BUCKET_COUNT * BUCKET_WIDTH];
+
+  /**
+   * The changes that {@code bucketTotals} lacks, as a bucket and its fields. Applying many together
+   * overlaps their cache misses.
+   */
+  private final long[] pendingChanges = new long[256 * (1 + BUCKET_WIDTH)];
+
+  private int pendingEnd;
   private final List<VerifyingCursor> cursors = new ArrayList<>();
   private byte[] valueBuffer = KeySlice.NO_BYTES;
   private long digest;
   private long recordCount;
   private long dataBytes;
-
-  RecordTotals() {
-    Arrays.setAll(totalsByBucket, _ -> new BucketTotals());
-  }
 
   static long hashRecord(
       KeySlice key,
@@ -71,8 +73,16 @@ final class RecordTotals {
     cursors.add(cursor);
   }
 
-  BucketTotals getBucketTotals(int bucket) {
-    return totalsByBucket[bucket];
+  long getBucketDigest(int bucket) {
+    return getBucketField(bucket, DIGEST);
+  }
+
+  long getBucketRecordCount(int bucket) {
+    return getBucketField(bucket, RECORD_COUNT);
+  }
+
+  long getBucketDataBytes(int bucket) {
+    return getBucketField(bucket, DATA_BYTES);
   }
 
   long getDigest() {
@@ -102,12 +112,31 @@ final class RecordTotals {
     for (int index = 0; index < cursors.size(); index++) {
       cursors.get(index).recordWrite(bucket, key, digestDelta);
     }
-    BucketTotals bucketTotals = totalsByBucket[bucket];
-    bucketTotals.digest += digestDelta;
-    bucketTotals.recordCount += sign;
-    int expiryBytes = expiryMillis == Mutation.NO_EXPIRY ? 0 : Long.BYTES;
-    bucketTotals.dataBytes += sign * (key.getSize() + valueSize + expiryBytes);
+    long bytesDelta = sign * (key.getSize() + valueSize);
     recordCount += sign;
-    dataBytes += sign * (key.getSize() + valueSize);
+    dataBytes += bytesDelta;
+    if (pendingEnd == pendingChanges.length) {
+      applyPendingChanges();
+    }
+    pendingChanges[pendingEnd++] = bucket;
+    pendingChanges[pendingEnd++] = digestDelta;
+    pendingChanges[pendingEnd++] = sign;
+    int expiryBytes = expiryMillis == Mutation.NO_EXPIRY ? 0 : Long.BYTES;
+    pendingChanges[pendingEnd++] = bytesDelta + sign * expiryBytes;
+  }
+
+  private long getBucketField(int bucket, int field) {
+    applyPendingChanges();
+    return bucketTotals[bucket * BUCKET_WIDTH + field];
+  }
+
+  private void applyPendingChanges() {
+    for (int change = 0; change < pendingEnd; change += 1 + BUCKET_WIDTH) {
+      int first = (int) pendingChanges[change] * BUCKET_WIDTH;
+      bucketTotals[first + DIGEST] += pendingChanges[change + 1 + DIGEST];
+      bucketTotals[first + RECORD_COUNT] += pendingChanges[change + 1 + RECORD_COUNT];
+      bucketTotals[first + DATA_BYTES] += pendingChanges[change + 1 + DATA_BYTES];
+    }
+    pendingEnd = 0;
   }
 }

@@ -36,6 +36,10 @@ final class UndoLog {
 
   private static final int ALIGNMENT_BITS = 3;
   private static final int BITS_PER_HEIGHT = 4;
+
+  /** Their searches run in lockstep, so that the cache misses overlap. */
+  private static final int PENDING_JUMP_COUNT = 32;
+
   private static final int SEGMENT_STEP_COUNT = 64;
   private static final int PURGE_STEP_COUNT = 16;
 
@@ -53,6 +57,12 @@ final class UndoLog {
   private final int offsetBits;
   private final Segment[] segments;
   private final LongList purgedLocators = new LongList();
+
+  /** The versions whose jump is valid but may be too short, and where each was overwritten. */
+  private final LongList pendingVersions = new LongList();
+
+  private final LongList pendingPositions = new LongList();
+  private final LongList jumpTargets = new LongList();
 
   /** Affects no result, so every store uses the same seed. */
   private final SplittableRandom heights = new SplittableRandom(0);
@@ -152,7 +162,7 @@ final class UndoLog {
       Records.setExpiryMillis(copy, Records.getExpiryMillis(record));
     }
     if (height > 0) {
-      writeJump(copy, height);
+      startJump(copy, height, position);
     }
     segment.versionsEnd += versionBytes;
     segment.lastPosition = position;
@@ -217,25 +227,58 @@ final class UndoLog {
     return Integer.numberOfTrailingZeros(heights.nextInt()) / BITS_PER_HEIGHT;
   }
 
-  /** If no retained version is as high, the jump leads to the oldest one or below the horizon. */
-  private void writeJump(long version, int height) {
-    long overwritePosition = Records.getVersion(version);
-    int reference = Records.getUndoReference(version);
-    while (overwritePosition > horizon) {
-      long target = getAddress(reference);
-      if (hasJump(target) && getInt(target + HEIGHT) < height) {
-        overwritePosition = getLong(target + JUMP_POSITION);
-        reference = getInt(target + JUMP_REFERENCE);
-      } else if (!hasJump(target) && hasPredecessor(target)) {
-        overwritePosition = Records.getVersion(target);
-        reference = Records.getUndoReference(target);
-      } else {
-        break;
+  private void startJump(long version, int height, long overwritePosition) {
+    setJump(version, Records.getVersion(version), Records.getUndoReference(version));
+    NativeMemory.setInt(version + HEIGHT, height);
+    pendingVersions.add(version);
+    pendingPositions.add(overwritePosition);
+    if (pendingVersions.size == PENDING_JUMP_COUNT) {
+      completeJumps();
+    }
+  }
+
+  /** If no retained version is as high, a jump ends at the oldest one or below the horizon. */
+  void completeJumps() {
+    long[] versions = pendingVersions.values;
+    int count = 0;
+    for (int index = 0; index < pendingVersions.size; index++) {
+      if (pendingPositions.values[index] > horizon
+          && getLong(versions[index] + JUMP_POSITION) > horizon) {
+        versions[count++] = versions[index];
       }
     }
+    while (count > 0) {
+      long[] targets = jumpTargets.resize(count);
+      for (int index = 0; index < count; index++) {
+        targets[index] = getAddress(getInt(versions[index] + JUMP_REFERENCE));
+      }
+      jumpTargets.prefetchSlots();
+      count = 0;
+      for (int index = 0; index < jumpTargets.size; index++) {
+        if (extendJump(versions[index], targets[index])) {
+          versions[count++] = versions[index];
+        }
+      }
+    }
+    pendingVersions.size = 0;
+    pendingPositions.size = 0;
+  }
+
+  /** Moves the jump of {@code version} past a lower {@code target}. Returns whether to go on. */
+  private boolean extendJump(long version, long target) {
+    if (hasJump(target) && getInt(target + HEIGHT) < getInt(version + HEIGHT)) {
+      setJump(version, getLong(target + JUMP_POSITION), getInt(target + JUMP_REFERENCE));
+    } else if (!hasJump(target) && hasPredecessor(target)) {
+      setJump(version, Records.getVersion(target), Records.getUndoReference(target));
+    } else {
+      return false;
+    }
+    return getLong(version + JUMP_POSITION) > horizon;
+  }
+
+  private static void setJump(long version, long overwritePosition, int reference) {
     NativeMemory.setLong(version + JUMP_POSITION, overwritePosition);
     NativeMemory.setInt(version + JUMP_REFERENCE, reference);
-    NativeMemory.setInt(version + HEIGHT, height);
   }
 
   private Segment addSegment(int newSegmentBytes) {

@@ -4,6 +4,8 @@ import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.transaction.format.BatchEntry;
 import io.sealstore.transaction.store.RecordStore;
@@ -14,17 +16,20 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Measures the writes and point reads of one of three shards of onsale's 40 million records, as a
- * busy reader does them: in short bursts, between which other work has emptied the CPU's caches.
- * Run it with the test classpath and {@code -XX:+UseTransparentHugePages}.
+ * Measures the writes and point reads of the hottest of three shards of onsale's 40 million
+ * records, as a busy reader does them: in short bursts, between which other work has emptied the
+ * CPU's caches. Run it with the test classpath and {@code -XX:+UseTransparentHugePages}.
  */
 public final class ColdStoreBenchmark {
   private static final BucketRange BUCKETS = BucketRange.ofShard(0, 3);
   private static final int BATCH_SIZE = 250;
   private static final int READ_BATCH_SIZE = 48;
+  private static final double HOT_SHARE = 0.3;
+  private static final int HOT_SEAT_COUNT = 200;
 
   /** Entries between the reads of a transaction and its commit. */
   private static final int READ_LEAD = 20;
@@ -37,6 +42,12 @@ public final class ColdStoreBenchmark {
   private final BatchEntry batch = new BatchEntry(BUCKETS);
   private final SplittableRandom random = new SplittableRandom(3);
   private final Queue<List<TransactionRecord>> pendingBatches = new ArrayDeque<>();
+  private final String hotSection =
+      IntStream.range(0, 100)
+          .mapToObj(section -> "event-1/section-" + section)
+          .filter(name -> isInShard(OnsaleRecords.createSeat(name, 0)))
+          .findFirst()
+          .orElseThrow();
   private long offset = 1;
 
   public ColdStoreBenchmark() {
@@ -57,7 +68,8 @@ public final class ColdStoreBenchmark {
   static void main() {
     var benchmark = new ColdStoreBenchmark();
     for (int round = 0; round < 20; round++) {
-      System.out.println("ns per write and per read: " + Arrays.toString(benchmark.measureNanos(500)));
+      System.out.println(
+          "ns per write and per read: " + Arrays.toString(benchmark.measureNanos(500)));
     }
   }
 
@@ -68,10 +80,11 @@ public final class ColdStoreBenchmark {
     long writeCount = 0;
     long readCount = 0;
     for (int count = 0; count < entryCount; count++) {
-      pendingBatches.add(Stream.generate(() -> generator.createRecord(0)).limit(BATCH_SIZE).toList());
+      pendingBatches.add(Stream.generate(this::createRecord).limit(BATCH_SIZE).toList());
       List<Key> keys = listKeys(List.copyOf(pendingBatches).getLast());
       evictCaches();
-      readNanos += readKeys(keys.stream().map(key -> Key.wrapEncoded(key.getEncoded().clone())).toList());
+      readNanos +=
+          readKeys(keys.stream().map(key -> Key.wrapEncoded(key.getEncoded().clone())).toList());
       readCount += keys.size();
       if (pendingBatches.size() > READ_LEAD) {
         writeCount += listKeys(pendingBatches.element()).size();
@@ -79,6 +92,16 @@ public final class ColdStoreBenchmark {
       }
     }
     return new double[] {(double) writeNanos / writeCount, (double) readNanos / readCount};
+  }
+
+  private TransactionRecord createRecord() {
+    if (random.nextDouble() >= HOT_SHARE) {
+      return generator.createRecord(0);
+    }
+    Key seat = OnsaleRecords.createSeat(hotSection, random.nextInt(HOT_SEAT_COUNT));
+    var mutations = List.of(Mutation.ofPut(seat, new byte[64]));
+    return new TransactionRecord(
+        new TransactionId(1, 0, 1), 0, 0, ReadSet.EMPTY, mutations, List.of());
   }
 
   private long readKeys(List<Key> keys) {

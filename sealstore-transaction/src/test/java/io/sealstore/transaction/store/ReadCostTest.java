@@ -37,6 +37,7 @@ class ReadCostTest {
     for (long position = 1; position <= versionCount; position++) {
       applyWrite(store, KEY, ByteBuffer.allocate(Long.BYTES).putLong(position).array(), position);
     }
+    store.reclaimMemory();
     var random = new SplittableRandom(1);
     for (int count = 0; count < 1000; count++) {
       long snapshot =
