@@ -2,6 +2,7 @@ package io.sealstore.log;
 
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.log.DiskSpace;
+import io.sealstore.protocol.log.GatewayState;
 import io.sealstore.protocol.log.Health;
 
 /** What the roles of one node report to the controllers in its heartbeats. */
@@ -57,8 +58,8 @@ public final class NodeHealth {
   /** Reader: the buckets that it holds. */
   public BucketRange readerBuckets = BucketRange.NONE;
 
-  /** Reader and gateway: how long the node has not heard from the sequencer of its epoch. */
-  public long sequencerSilenceNanos;
+  /** Gateway: whether its requests complete, and how fast. */
+  public GatewayState gateway = GatewayState.INITIAL;
 
   /** Whether the process is about to exit, so that its roles should take no new work. */
   public boolean isStopping;
@@ -85,7 +86,7 @@ public final class NodeHealth {
         isMemoryFull,
         hasIncompleteRestore,
         readerBuckets,
-        sequencerSilenceNanos,
+        gateway,
         isStopping);
   }
 }

@@ -4,7 +4,6 @@ import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.layout.HeartbeatSender;
 import io.sealstore.log.layout.LayoutServer;
-import io.sealstore.log.layout.SequencerMonitor;
 import io.sealstore.log.sequencer.Sequencer;
 import io.sealstore.log.storage.StagingArea;
 import io.sealstore.log.storage.StorageNode;
@@ -59,9 +58,6 @@ public final class NodeRoles {
       if (node.hasRole(role)) {
         var _ = createRole(role, context, disk, settings);
       }
-    }
-    if (node.hasRole(Role.READER) || node.hasRole(Role.GATEWAY)) {
-      var _ = new SequencerMonitor(context, settings.layout());
     }
     ClusterClock.startSource(environment);
     RoleReadiness.registerGauges(context);

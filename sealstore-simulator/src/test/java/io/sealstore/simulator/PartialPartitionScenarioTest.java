@@ -25,8 +25,7 @@ class PartialPartitionScenarioTest {
       client.commitRecord(0, 10);
       cutLinks(cluster, cluster.getSequencer().getId(), clientPrefix);
 
-      cluster.waitUntil(() -> cluster.getLayout().epoch() == 2, Duration.ofSeconds(1));
-      client.commitRecord(1, 10);
+      assertThat(client.commitRecord(1, 10)).isLessThan(Duration.ofSeconds(1));
       cluster.runFor(Duration.ofSeconds(10));
 
       assertThat(cluster.getLayout().epoch()).isEqualTo(2);

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealstore.Key;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
-import io.sealstore.protocol.message.ClientMessage.Pong;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.LayoutMessage.NewLayout;
@@ -167,8 +166,7 @@ class ReconfigurationScenarioTest extends LoadedScenario {
     List<String> staleIds = List.of(sequencer.getId(), "gateway-0");
     MessageRule heldLayouts =
         holdMessages(NewLayout.class, sent -> staleIds.contains(sent.receiverId()));
-    // If it learned that the other gateway works, it would refuse the read without a barrier.
-    holdMessages(Pong.class, sent -> sent.receiverId().equals("gateway-0"));
+
     sequencer.pause();
     waitForEpoch(2);
     workload.waitUntilCommitsResume();

@@ -1,6 +1,7 @@
 package io.sealstore.simulator;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,79 +13,133 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Clients leave a gateway that is slower than another, and only such a gateway. */
+/** Clients leave a gateway that is slower than most, and only such a gateway. */
+@SuppressWarnings("NullAway.Init")
 class SlowGatewayScenarioTest {
-  private static final int CLIENT_COUNT = 20;
-
-  @AutoClose
-  private final SimulatedCluster cluster =
-      SimulatedCluster.startCluster(/* seed= */ 1, ClusterSpec.of(1, 1, 1, 0));
-
-  private final SimulatedNode gateway = cluster.getNode("gateway-0");
   private final Map<String, String> gatewayIdsByClient = new HashMap<>();
+  @AutoClose private SimulatedCluster cluster;
+  private List<SimulatedNode> gateways;
+  private SimulatedNode gateway;
+  private int moveCount;
 
-  SlowGatewayScenarioTest() {
+  @Test
+  void leavesStarvedGatewayUntilItRecovers() {
+    startLoad(/* gatewayCount= */ 2, /* clientsPerGateway= */ 10);
+
+    starveNodes(List.of(gateway), Duration.ofSeconds(5));
+    assertThat(countClients(gateway)).isZero();
+
+    starveNodes(List.of(gateway), Duration.ofSeconds(15));
+    assertThat(moveCount).isEqualTo(10);
+
+    cluster.waitUntil(() -> countClients(gateway) == 10, Duration.ofSeconds(55));
+    assertThat(moveCount).isEqualTo(20);
+  }
+
+  @Test
+  void leavesGatewayWithCongestedNetwork() {
+    startLoad(/* gatewayCount= */ 2, /* clientsPerGateway= */ 10);
+
+    gateway.getHost().setCongestion(MILLISECONDS.toNanos(30));
+
+    cluster.waitUntil(() -> countClients(gateway) == 0, Duration.ofSeconds(4));
+  }
+
+  @Test
+  void staysWhenAllGatewaysAreSlow() {
+    startLoad(/* gatewayCount= */ 2, /* clientsPerGateway= */ 10);
+
+    cluster.getSequencer().getHost().setCongestion(MILLISECONDS.toNanos(10));
+    starveNodes(gateways, Duration.ofSeconds(15));
+
+    assertThat(moveCount).isZero();
+  }
+
+  /**
+   * Each gateway gets a new delay of 2 to 30 ms every 500 ms, as virtual machines do near capacity.
+   */
+  @Test
+  void leavesOnlyGatewayThatIsSlowBeyondNoise() {
+    startLoad(/* gatewayCount= */ 24, /* clientsPerGateway= */ 1);
+    IntToLongFunction drawDelay =
+        _ -> MILLISECONDS.toNanos(cluster.getSimulation().drawLogUniform(2, 30));
+
+    varyDelays(drawDelay, Duration.ofSeconds(60));
+    assertThat(moveCount).isZero();
+
+    IntToLongFunction drawDelayWithFault =
+        index -> index == 0 ? MILLISECONDS.toNanos(100) : drawDelay.applyAsLong(index);
+    varyDelays(drawDelayWithFault, Duration.ofSeconds(5));
+    assertThat(gateways)
+        .filteredOn(node -> node.getHealth().gateway().weight() < 100)
+        .containsOnly(gateway);
+
+    varyDelays(drawDelayWithFault, Duration.ofSeconds(10));
+    assertThat(countClients(gateway)).isZero();
+    assertThat(moveCount).isOne();
+  }
+
+  /**
+   * The delay is that of a queue with random arrivals, and the first gateway has half the speed, so
+   * the last case uses 97% of the total capacity.
+   */
+  @ParameterizedTest(name = "utilization={0}")
+  @CsvSource({"0.4, 8", "0.7, 32", "0.85, 80"})
+  void balancesLatencyWithoutOscillation(double utilization, int maxMoveCount) {
+    int clientCount = 40;
+    startLoad(/* gatewayCount= */ 4, clientCount);
+    IntToLongFunction getDelay =
+        index -> {
+          double slowdown = index == 0 ? 2 : 1;
+          double load = slowdown * utilization * countClients(gateways.get(index)) / clientCount;
+          // Admission control bounds the queue of an overloaded gateway.
+          return (long) (MICROSECONDS.toNanos(500) * slowdown / (1 - Math.min(load, 0.98)));
+        };
+
+    varyDelays(getDelay, Duration.ofSeconds(60));
+    int settledMoveCount = moveCount;
+    varyDelays(getDelay, Duration.ofSeconds(30));
+
+    assertThat(countClients(gateway)).isBetween(clientCount / 4, 3 * clientCount / 4);
+    assertThat(moveCount - settledMoveCount).isLessThan(maxMoveCount);
+  }
+
+  private void startLoad(int gatewayCount, int clientsPerGateway) {
+    cluster =
+        SimulatedCluster.startCluster(/* seed= */ 1, MessageCensus.createSpec(1, 1, gatewayCount));
+    gateways = cluster.getNodes(Role.GATEWAY);
+    gateway = gateways.getFirst();
     cluster
         .getNetwork()
         .observeSends(sent -> {
           if (sent.message() instanceof CommitRequest) {
-            gatewayIdsByClient.put(sent.senderId(), sent.receiverId());
+            String previousId = gatewayIdsByClient.put(sent.senderId(), sent.receiverId());
+            moveCount += previousId == null || previousId.equals(sent.receiverId()) ? 0 : 1;
           }
         });
-    for (int index = 0; index < CLIENT_COUNT; index++) {
+    for (int index = 0; index < gatewayCount * clientsPerGateway; index++) {
       commitRepeatedly(cluster.connectClient());
     }
     cluster.runFor(Duration.ofSeconds(1));
   }
 
-  @Test
-  void leavesStarvedGatewayUntilItRecovers() {
-    starveNodes(List.of(gateway), Duration.ofSeconds(3));
-    assertThat(countClients()).isZero();
-    long redirectCount = gateway.getCounter("gateway_redirects");
-
-    starveNodes(List.of(gateway), Duration.ofSeconds(15));
-    assertThat(countClients()).isZero();
-    assertThat(gateway.getCounter("gateway_redirects")).isEqualTo(redirectCount);
-
-    cluster.waitUntil(() -> countClients() == CLIENT_COUNT / 2, Duration.ofSeconds(15));
+  private int countClients(SimulatedNode node) {
+    return Collections.frequency(gatewayIdsByClient.values(), node.getId());
   }
 
-  @Test
-  void leavesGatewayWithCongestedNetwork() {
-    gateway.getHost().setCongestion(MILLISECONDS.toNanos(30));
-
-    cluster.waitUntil(() -> countClients() == 0, Duration.ofSeconds(3));
-  }
-
-  @Test
-  void givesOnlyHalfOfItsClientsToEmptyGatewayAtFirst() {
-    SimulatedNode other = cluster.getNode("gateway-1");
-    other.kill();
-    cluster.waitUntil(() -> countClients() == CLIENT_COUNT, Duration.ofSeconds(1));
-    gateway.getHost().setCongestion(MILLISECONDS.toNanos(30));
-    other.start();
-
-    cluster.waitUntil(() -> countClients() <= CLIENT_COUNT / 2 + 1, Duration.ofSeconds(4));
-    cluster.runFor(Duration.ofSeconds(1));
-    assertThat(countClients()).isBetween(CLIENT_COUNT / 2 - 2, CLIENT_COUNT / 2 + 1);
-    cluster.waitUntil(() -> countClients() == 0, Duration.ofSeconds(5));
-  }
-
-  @Test
-  void staysWhenAllGatewaysAreSlow() {
-    cluster.getSequencer().getHost().setCongestion(MILLISECONDS.toNanos(10));
-    starveNodes(cluster.getNodes(Role.GATEWAY), Duration.ofSeconds(15));
-
-    assertThat(cluster.getNodes(Role.GATEWAY))
-        .allMatch(node -> node.getCounter("gateway_redirects") == 0);
-  }
-
-  private int countClients() {
-    return Collections.frequency(gatewayIdsByClient.values(), gateway.getId());
+  private void varyDelays(IntToLongFunction getDelayNanos, Duration duration) {
+    for (long elapsedMillis = 0; elapsedMillis < duration.toMillis(); elapsedMillis += 500) {
+      for (int index = 0; index < gateways.size(); index++) {
+        gateways.get(index).getHost().setCongestion(getDelayNanos.applyAsLong(index));
+      }
+      cluster.runFor(Duration.ofMillis(500));
+    }
   }
 
   /** Lets {@code nodes} run for 1 ms of every 30. */

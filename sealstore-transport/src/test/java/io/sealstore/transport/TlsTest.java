@@ -20,6 +20,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -101,7 +102,7 @@ class TlsTest {
         .getEnvironment()
         .addMessageHandler(Refusal.class, (peer, refusal) -> refusals.add(refusal));
 
-    client.host.execute(() -> client.host.getPeer(SERVER_ID).send(new Pong(7, true, true, 0, 0)));
+    client.host.execute(() -> client.host.getPeer(SERVER_ID).send(new Pong(7, List.of())));
 
     assertThat(takeNext(refusals).reason()).isEqualTo(Refusal.Reason.PERMISSION_DENIED);
     assertThat(pongs).isEmpty();

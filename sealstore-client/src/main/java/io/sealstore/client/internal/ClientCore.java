@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.protocol.message.ClientMessage.Pong;
-import io.sealstore.protocol.message.ClientMessage.Redirect;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import java.util.HashMap;
@@ -45,7 +44,7 @@ public final class ClientCore {
     this.counters = new ClientCounters(environment.getMetrics());
     this.dispatcher = new RequestDispatcher(environment, counters);
     environment.addMessageHandler(Pong.class, this::handlePong);
-    environment.addMessageHandler(Redirect.class, this::handleRedirect);
+
     environment.addDisconnectHandler(this::handleDisconnect);
     environment.addShutdownHandler(this::closeConnections);
   }
@@ -68,7 +67,7 @@ public final class ClientCore {
     gatewayIds = List.copyOf(newGatewayIds);
   }
 
-  /** Returns a new peer whose pongs, redirects and disconnect go to {@code connection}. */
+  /** Returns a new peer whose pongs and disconnect go to {@code connection}. */
   Peer openPeer(String gatewayId, GatewayConnection connection) {
     Peer peer = host.createPeer(gatewayId);
     connectionsByPeer.put(peer, connection);
@@ -77,10 +76,6 @@ public final class ClientCore {
 
   AdmissionRate getAdmissionRate(String gatewayId) {
     return admissionRatesByGatewayId.computeIfAbsent(gatewayId, id -> new AdmissionRate());
-  }
-
-  String getGatewayId(int gatewayIndex) {
-    return gatewayIds.get(Math.floorMod(gatewayIndex, gatewayIds.size()));
   }
 
   /** Runs {@code task} on the environment's thread, or fails {@code result} if that has ended. */
@@ -110,15 +105,6 @@ public final class ClientCore {
     GatewayConnection connection = connectionsByPeer.get(sender);
     if (connection != null) {
       connection.handlePong(sender, pong);
-    }
-  }
-
-  private void handleRedirect(Peer sender, Redirect redirect) {
-    GatewayConnection connection = connectionsByPeer.get(sender);
-    if (connection != null
-        && connection.isCurrent(sender)
-        && gatewayIds.contains(redirect.gatewayId())) {
-      connection.mover.handleRedirect(redirect.gatewayId());
     }
   }
 

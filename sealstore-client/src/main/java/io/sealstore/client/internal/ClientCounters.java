@@ -20,7 +20,7 @@ final class ClientCounters {
   ClientCounters(Metrics metrics) {
     failovers = metrics.getCounter("client_failovers", "Connections that left their gateway");
     gatewayMoves =
-        metrics.getCounter("client_gateway_moves", "Connections that returned or were redirected");
+        metrics.getCounter("client_gateway_moves", "Connections that migrated to a better gateway");
     pingTimeouts = metrics.getCounter("client_ping_timeouts", "Pings that got no answer");
     resentRequests = metrics.getCounter("client_resent_requests", "Unanswered requests sent again");
     refusals = metrics.getCounter("client_refusals", "Refusals received");

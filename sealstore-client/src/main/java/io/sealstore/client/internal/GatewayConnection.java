@@ -1,15 +1,19 @@
 package io.sealstore.client.internal;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.protocol.message.ClientMessage.Ping;
 import io.sealstore.protocol.message.ClientMessage.Pong;
 import io.sealstore.protocol.runtime.Peer;
-import java.util.random.RandomGenerator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects one gateway at a time and detects its failure. It measures silence in the timer's ticks,
- * which stop while this process is paused, so its own pause causes no failover.
+ * Uses one gateway at a time. It <em>fails over</em> when that gateway is silent, disconnects or
+ * reports itself unavailable, and then sends its requests again. It <em>migrates</em> when the
+ * {@link GatewaySelector} prefers another that has answered a ping, and then no request is lost.
+ * Silence is measured in the timer's ticks, which stop while this process is paused.
  */
 public final class GatewayConnection {
   private static final int PING_DELAY_TICKS = 15;
@@ -18,51 +22,59 @@ public final class GatewayConnection {
   /** A gateway queues handshakes when many clients connect at once; leaving would waste them. */
   private static final int HANDSHAKE_TIMEOUT_TICKS = 300;
 
-  /**
-   * Applies after leaving an unhealthy gateway. That gateway is alive and recovers with the
-   * cluster, while the next one may be on the machine whose failure caused the outage.
-   */
-  private static final int SHORT_HANDSHAKE_TIMEOUT_TICKS = PING_DELAY_TICKS + PING_TIMEOUT_TICKS;
+  /** After this many failovers in a row, the cause is probably not the gateway. */
+  private static final int MAX_IMMEDIATE_FAILOVERS = 2;
 
-  /**
-   * These limits double with each stall in a row, so a slow link or cluster is not abandoned
-   * forever.
-   */
-  private static final int MAX_STALL_SHIFT = 3;
+  /** Timeouts double with further failovers, and the migration interval with failed migrations. */
+  private static final int MAX_DOUBLINGS = 4;
+
+  /** Also how long a peer that is not the current one stays open for its replies. */
+  private static final long MIGRATION_INTERVAL_NANOS = SECONDS.toNanos(3);
 
   private static final long NO_PING = 0;
 
+  private record Candidate(String gatewayId, Peer peer) {}
+
   final ClientCore core;
   final Throttle throttle = new Throttle();
-  final OutageTracker outage = new OutageTracker();
-  final GatewayMover mover;
-  private final int homeIndex;
+
+  private final int assignedIndex;
   private final @Nullable String preferredGatewayId;
-  private int gatewayIndex;
+  private @Nullable GatewaySelector selector;
   private @Nullable Peer peer;
-  private @Nullable GradualReturn gradualReturn;
   private String gatewayId = "";
-  private long returnNanos;
-  private @Nullable String lastFailure;
+  private boolean isGatewayUnavailable;
   private int generation;
+
+  private @Nullable String lastFailure;
   private int failureCount;
+
+  /** The failovers among {@link #failureCount} that this end decided. */
   private int stallCount;
-  private int handshakeTimeoutCount;
-  private boolean hasLeftUnhealthyGateway;
+
   private long reconnectNanos;
+
+  private @Nullable Candidate candidate;
+
+  /** Includes the one that is running. */
+  private int failedMigrationCount;
+
+  private boolean hasMigrated;
+  private long lastMigrationNanos;
+  private long nextMigrationNanos;
 
   /** Until its first reply, such a gateway is probably busy with the handshakes of others. */
   private boolean wasHandshakeSlow;
 
   private long connectTick;
+  private long connectNanos;
   private long lastReplyTick;
   private long pingId = NO_PING;
   private long pingTick;
 
-  GatewayConnection(ClientCore core, int homeIndex, @Nullable String preferredGatewayId) {
+  GatewayConnection(ClientCore core, int assignedIndex, @Nullable String preferredGatewayId) {
     this.core = core;
-    this.mover = new GatewayMover(core, this);
-    this.homeIndex = homeIndex;
+    this.assignedIndex = assignedIndex;
     this.preferredGatewayId = preferredGatewayId;
   }
 
@@ -73,29 +85,22 @@ public final class GatewayConnection {
 
   /** Returns the gateway for the next request, or null during the backoff after a failure. */
   @Nullable Peer getPeer(long nowNanos) {
+    if (isGatewayUnavailable) {
+      leaveUnavailableGateway(nowNanos);
+    }
     if (peer == null && nowNanos >= reconnectNanos) {
-      String newGatewayId = generation == 0 ? getHomeId() : core.getGatewayId(gatewayIndex);
+      String newGatewayId = getSelector().selectGateway();
+      // The weights were those of the previous gateway. This one sends its own unless all are full.
+      getSelector().setWeights(List.of());
       useGateway(newGatewayId, core.openPeer(newGatewayId, this), nowNanos);
-      connectTick = core.dispatcher.timer.getTick();
-    } else if (peer != null && nowNanos >= returnNanos) {
-      probeHomeGateway(nowNanos);
+    } else if (peer != null && nowNanos >= nextMigrationNanos) {
+      startMigration(nowNanos);
     }
-    if (gradualReturn != null && gradualReturn.hasEnded(nowNanos)) {
-      gradualReturn = null;
-    }
-    return peer == null || gradualReturn == null ? peer : gradualReturn.selectPeer(peer);
-  }
-
-  @Nullable GradualReturn getGradualReturn() {
-    return gradualReturn;
+    return peer;
   }
 
   boolean isCurrent(Peer other) {
     return other.equals(peer);
-  }
-
-  String getGatewayId() {
-    return gatewayId;
   }
 
   /** Returns a number that changes whenever the requests in flight are lost. */
@@ -112,14 +117,11 @@ public final class GatewayConnection {
     lastReplyTick = tick;
     wasHandshakeSlow = false;
     pingId = NO_PING;
-    if (isServed) {
-      outage.recordServedReply();
-    }
-    if (isServed && failureCount > 0) {
+    if (isServed && failureCount > 0 && !isGatewayUnavailable) {
       failureCount = 0;
       stallCount = 0;
-      handshakeTimeoutCount = 0;
       lastFailure = null;
+      getSelector().clearFailures();
     }
   }
 
@@ -128,23 +130,21 @@ public final class GatewayConnection {
    * many ticks further calls would have no effect.
    */
   long checkHealth(long tick, long sendTick) {
-    int shift = Math.min(stallCount, MAX_STALL_SHIFT);
+    int doublings = getTimeoutDoublings();
     if (peer != null && core.host.isAuthenticating(peer)) {
       wasHandshakeSlow = true;
-      if (tick - connectTick > getHandshakeTimeoutTicks()) {
-        stallCount++;
-        handshakeTimeoutCount++;
-        closePeer("gateway " + peer + " did not complete the TLS handshake");
+      if (tick - connectTick > HANDSHAKE_TIMEOUT_TICKS << doublings) {
+        failOver("did not complete the TLS handshake");
       }
     } else if (pingId != NO_PING) {
-      if (tick - pingTick > PING_TIMEOUT_TICKS << (wasHandshakeSlow ? MAX_STALL_SHIFT : shift)) {
+      if (tick - pingTick
+          > (wasHandshakeSlow ? HANDSHAKE_TIMEOUT_TICKS : PING_TIMEOUT_TICKS) << doublings) {
         core.counters.pingTimeouts.increment();
-        stallCount++;
-        closePeer("gateway " + peer + " did not answer a ping");
+        failOver("did not answer a ping");
       }
     } else if (peer != null) {
       long silentTicks = tick - Math.max(lastReplyTick, sendTick);
-      if (silentTicks <= PING_DELAY_TICKS << shift) {
+      if (silentTicks <= PING_DELAY_TICKS << doublings) {
         return Math.max(0, PING_DELAY_TICKS - silentTicks);
       }
       pingId = core.environment.createRequestId();
@@ -155,109 +155,132 @@ public final class GatewayConnection {
   }
 
   void handlePong(Peer sender, Pong pong) {
-    if (mover.isCandidate(sender)) {
-      mover.handlePong(pong);
-    } else if (pong.requestId() == pingId) {
+    long nowNanos = core.environment.getNanoTime();
+    if (candidate != null && sender.equals(candidate.peer())) {
+      finishMigration(candidate, pong, nowNanos);
+    } else if (isCurrent(sender)) {
       recordReply(core.dispatcher.timer.getTick(), false);
-      if (!pong.isHealthy()) {
-        leaveUnhealthyGateway();
+      getSelector().setWeights(pong.weights());
+      isGatewayUnavailable = getSelector().isUnavailable(gatewayId);
+      if (isGatewayUnavailable) {
+        leaveUnavailableGateway(nowNanos);
+      } else if (candidate == null && !getSelector().acceptsConnection(gatewayId)) {
+        // The gateway paces this by its changes of weight, and measures the result of each.
+        nextMigrationNanos = nowNanos;
       }
-    }
-  }
-
-  /** The generation stays, because the requests in flight are still answered on the old peer. */
-  void moveToGateway(String targetId, Peer targetPeer, boolean isGradual) {
-    if (peer != null) {
-      core.counters.gatewayMoves.increment();
-      mover.retirePeer(peer);
-      pingId = NO_PING;
-      long nowNanos = core.environment.getNanoTime();
-      gradualReturn = isGradual ? new GradualReturn(core, peer, nowNanos) : null;
-      if (targetId.equals(getHomeId())) {
-        mover.recordReturn(nowNanos);
-      }
-      useGateway(targetId, targetPeer, nowNanos);
-    }
-  }
-
-  /** Moves to another gateway, if there is one and no outage requires a longer stay. */
-  void leaveUnhealthyGateway() {
-    outage.recordUnhealthyGateway(core.environment.getNanoTime(), stallCount);
-    long stayTicks = core.dispatcher.timer.getTick() - connectTick;
-    if (core.gatewayIds.size() > 1 && stayTicks >= outage.getMinStayTicks()) {
-      stallCount++;
-      outage.recordMove();
-      closePeer("gateway " + peer + " cannot serve requests");
-      hasLeftUnhealthyGateway = true;
     }
   }
 
   void handleDisconnect(String cause) {
     core.counters.failovers.increment();
     core.connectionsByPeer.remove(peer);
+    getSelector().recordFailure(gatewayId);
+    // A gateway that fails after each return is tried less and less often.
+    failedMigrationCount += hasMigrated ? 1 : 0;
+    hasMigrated = false;
     peer = null;
-    gradualReturn = null;
-    mover.cancelMove();
+    candidate = null;
+    isGatewayUnavailable = false;
     throttle.changeGateway(new AdmissionRate());
     lastFailure = cause;
     pingId = NO_PING;
     wasHandshakeSlow = false;
-    hasLeftUnhealthyGateway = false;
-    outage.recordDisconnect();
     generation++;
     core.dispatcher.timer.recordDisconnect();
-    RandomGenerator random = core.environment.getRandom();
-    int gatewayCount = core.gatewayIds.size();
-    if (gatewayCount > 1) {
-      gatewayIndex = core.gatewayIds.indexOf(gatewayId) + random.nextInt(1, gatewayCount);
-    }
     reconnectNanos =
-        core.environment.getNanoTime() + Backoff.drawDelayNanos(random, failureCount++);
+        core.environment.getNanoTime()
+            + Backoff.drawDelayNanos(core.environment.getRandom(), failureCount++);
   }
 
-  /** Without returns, a rolling restart would leave the last gateway without connections. */
-  private void probeHomeGateway(long nowNanos) {
-    if (outage.hasEnded(nowNanos)) {
-      if (gatewayId.equals(getHomeId())) {
-        outage.resetMoveCount();
-      } else {
-        // Nearly all clients have left their home gateways, which cannot take their pings at once.
-        mover.recordPingAfterOutage();
-      }
+  /** Is created on the environment's thread, because it draws random numbers. */
+  private GatewaySelector getSelector() {
+    if (selector == null) {
+      selector = new GatewaySelector(core, assignedIndex, preferredGatewayId);
     }
-    returnNanos = mover.drawReturnNanos(nowNanos);
-    if (!outage.isOngoing(nowNanos)) {
-      mover.pingCandidate(getHomeId(), /* isReturn= */ true);
+    return selector;
+  }
+
+  private int getTimeoutDoublings() {
+    return Math.min(Math.max(0, stallCount - MAX_IMMEDIATE_FAILOVERS), MAX_DOUBLINGS);
+  }
+
+  /** If every gateway is unavailable, the handshakes of all clients must not add to the outage. */
+  private void leaveUnavailableGateway(long nowNanos) {
+    int doublings = getTimeoutDoublings();
+    long minUseNanos =
+        doublings == 0 ? 0 : RequestTimer.TICK_NANOS * (PING_TIMEOUT_TICKS << doublings);
+    if (core.gatewayIds.size() > 1 && nowNanos - connectNanos >= minUseNanos) {
+      failOver("cannot serve requests");
     }
   }
 
-  private String getHomeId() {
-    return preferredGatewayId != null && core.gatewayIds.contains(preferredGatewayId)
-        ? preferredGatewayId
-        : core.getGatewayId(homeIndex);
+  private void failOver(String cause) {
+    Peer closedPeer = peer;
+    if (closedPeer != null) {
+      stallCount++;
+      handleDisconnect("gateway " + closedPeer + " " + cause);
+      closedPeer.disconnect();
+    }
   }
 
-  /** Doubles only with handshake timeouts, because other stalls say nothing about handshakes. */
-  private int getHandshakeTimeoutTicks() {
-    int ticks = hasLeftUnhealthyGateway ? SHORT_HANDSHAKE_TIMEOUT_TICKS : HANDSHAKE_TIMEOUT_TICKS;
-    return ticks << Math.min(handshakeTimeoutCount, MAX_STALL_SHIFT);
+  private void startMigration(long nowNanos) {
+    if (nowNanos - lastMigrationNanos > MIGRATION_INTERVAL_NANOS << (MAX_DOUBLINGS + 2)) {
+      failedMigrationCount = 0;
+    }
+    String targetId = getSelector().selectGateway();
+    if (!targetId.equals(gatewayId) && getSelector().acceptsConnection(targetId)) {
+      failedMigrationCount++;
+      lastMigrationNanos = nowNanos;
+      candidate = new Candidate(targetId, core.openPeer(targetId, this));
+      candidate.peer().send(new Ping(core.environment.createRequestId()));
+      closePeerLater(candidate.peer());
+    }
+    scheduleMigration(nowNanos);
+  }
+
+  /** The generation stays, because the requests in flight are still answered on the old peer. */
+  private void finishMigration(Candidate target, Pong pong, long nowNanos) {
+    candidate = null;
+    if (peer != null && getSelector().acceptsConnection(target.gatewayId(), pong.weights())) {
+      getSelector().setWeights(pong.weights());
+      core.counters.gatewayMoves.increment();
+      failedMigrationCount = Math.max(0, failedMigrationCount - 1);
+      hasMigrated = true;
+      closePeerLater(peer);
+      useGateway(target.gatewayId(), target.peer(), nowNanos);
+    }
+  }
+
+  private long getMigrationIntervalNanos() {
+    return MIGRATION_INTERVAL_NANOS << Math.min(failedMigrationCount, MAX_DOUBLINGS);
+  }
+
+  /** The jitter spreads the handshakes of the clients that return to a recovered gateway. */
+  private void scheduleMigration(long nowNanos) {
+    long intervalNanos = getMigrationIntervalNanos();
+    nextMigrationNanos =
+        nowNanos + intervalNanos + core.environment.getRandom().nextLong(intervalNanos);
+  }
+
+  private void closePeerLater(Peer oldPeer) {
+    core.environment.schedule(
+        MIGRATION_INTERVAL_NANOS,
+        () -> {
+          candidate = candidate != null && oldPeer.equals(candidate.peer()) ? null : candidate;
+          if (!isCurrent(oldPeer) && core.connectionsByPeer.remove(oldPeer) != null) {
+            oldPeer.disconnect();
+          }
+        });
   }
 
   private void useGateway(String newGatewayId, Peer newPeer, long nowNanos) {
     gatewayId = newGatewayId;
     peer = newPeer;
+    isGatewayUnavailable = false;
+    pingId = NO_PING;
+    connectTick = core.dispatcher.timer.getTick();
+    connectNanos = nowNanos;
     throttle.changeGateway(core.getAdmissionRate(gatewayId));
-    if (gatewayId.equals(getHomeId())) {
-      mover.resetProbeCount();
-    }
-    returnNanos = mover.drawReturnNanos(nowNanos);
-  }
-
-  private void closePeer(String cause) {
-    Peer closedPeer = peer;
-    if (closedPeer != null) {
-      handleDisconnect(cause);
-      closedPeer.disconnect();
-    }
+    scheduleMigration(nowNanos);
   }
 }

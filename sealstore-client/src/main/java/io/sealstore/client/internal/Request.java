@@ -22,9 +22,6 @@ abstract class Request {
   /** The recipient of the copy in flight, or null while the request waits to be sent. */
   @Nullable Peer recipient;
 
-  /** The return that counts the copy in flight as unanswered, if any. */
-  @Nullable GradualReturn gradualReturn;
-
   int connectionGeneration;
   long sendTick;
   int resendCount;

@@ -119,13 +119,10 @@ final class RequestDispatcher {
       addRequest(request, recentNanos);
       return;
     }
-    if (request.refusalCount > 0 && !connection.outage.tryAcquireResend(recentNanos)) {
-      resendAfterBackoff(request);
-      return;
-    }
+
     addRequest(request, recentNanos + SLOW_REQUEST_NANOS);
     request.recipient = peer;
-    request.gradualReturn = connection.getGradualReturn();
+
     countUnanswered(request, 1);
     request.connectionGeneration = connection.getGeneration();
     request.sendTick = timer.getTick();
@@ -181,14 +178,8 @@ final class RequestDispatcher {
   }
 
   private static void countUnanswered(Request request, int count) {
-    if (request.recipient == null) {
-      return;
-    }
-    if (request.isThrottleable) {
+    if (request.recipient != null && request.isThrottleable) {
       request.session.connection.throttle.addUnanswered(count);
-    }
-    if (request.gradualReturn != null) {
-      request.gradualReturn.addUnanswered(request.recipient, count);
     }
   }
 
@@ -203,9 +194,7 @@ final class RequestDispatcher {
     if (isFromCurrentGateway) {
       request.session.connection.recordReply(timer.getTick(), !(reply instanceof Refusal));
     }
-    if (request.gradualReturn != null && reply instanceof Refusal) {
-      request.gradualReturn.recordRefusal(sender);
-    }
+
     if (request.isThrottleable) {
       boolean isOverloaded =
           reply instanceof Refusal refusal && refusal.reason() == Refusal.Reason.OVERLOADED;
@@ -220,24 +209,16 @@ final class RequestDispatcher {
       sendWaitingRequests(throttle);
     }
     if (reply instanceof Refusal refusal) {
-      handleRefusal(request, refusal, isFromCurrentGateway);
+      handleRefusal(request, refusal);
     } else {
       request.session.refillRetryBudget();
       request.handleReply(reply);
     }
   }
 
-  private void handleRefusal(Request request, Refusal refusal, boolean isFromCurrentGateway) {
+  private void handleRefusal(Request request, Refusal refusal) {
     counters.refusals.increment();
-    GatewayConnection connection = request.session.connection;
     request.lastRefusal = refusal;
-    if (refusal.reason() == Refusal.Reason.UNAVAILABLE && isFromCurrentGateway) {
-      connection.outage.recordUnavailable();
-      // A failover resends all of the connection's requests, so one refusal is not enough for it.
-      if (request.refusalCount > 0) {
-        connection.leaveUnhealthyGateway();
-      }
-    }
     if (!RefusalPolicy.failIfFinal(request, refusal)) {
       resendAfterBackoff(request);
     }

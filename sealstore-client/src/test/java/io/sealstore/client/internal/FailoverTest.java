@@ -13,12 +13,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealstore.Key;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
+import io.sealstore.protocol.log.GatewayWeight;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.Ping;
 import io.sealstore.protocol.message.ClientMessage.Pong;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
-import io.sealstore.protocol.message.ClientMessage.Redirect;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.runtime.Peer;
 import java.time.Duration;
@@ -28,8 +28,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Failure detection, resending and the pairing of replies. */
 class FailoverTest {
@@ -77,51 +78,63 @@ class FailoverTest {
   }
 
   @Test
-  void returnsToUnhealthyGatewayWithinOneSecondIfNextHandshakeStalls() {
+  void leavesUnavailableGateway() {
     var result = startRead("a");
     cluster.receiveRequest(ReadRequest.class);
-    cluster.sendReply(new Pong(cluster.receiveRequest(Ping.class).requestId(), false, false, 0, 0));
-    cluster.isHandshakePending = true;
-    cluster.receiveRequest(ReadRequest.class);
-    assertThat(cluster.getLastGatewayId()).isEqualTo("g1");
+    cluster.sendReply(createPong(cluster.receiveRequest(Ping.class).requestId(), "g0", 0));
     cluster.answerRead(SNAPSHOT, createValue("v"));
 
     assertThat(result).isCompleted();
+    assertThat(cluster.getLastGatewayId()).isEqualTo("g1");
+  }
+
+  @Test
+  void leavesUnavailableGatewayThatStillAnswersOtherRequests() {
+    var stalled = startRead("a");
+    cluster.receiveRequest(ReadRequest.class);
+    var answered = startRead("b");
+    cluster.answerRead(SNAPSHOT, createValue("v"));
+    cluster.sendReply(createPong(0, "g0", 0));
+    cluster.answerRead(SNAPSHOT, createValue("v"));
+
+    assertThat(List.of(stalled, answered)).allMatch(CompletableFuture::isDone);
+    assertThat(cluster.getLastGatewayId()).isEqualTo("g1");
+  }
+
+  @Test
+  void keepsAvailableGatewayThatRefusesRequests() {
+    var unused = startRead("a");
+    for (int count = 0; count < 10; count++) {
+      cluster.refuseRequest(ReadRequest.class, Refusal.Reason.UNAVAILABLE);
+      assertThat(cluster.getLastGatewayId()).isEqualTo("g0");
+    }
+  }
+
+  @Test
+  void migratesOnlyToGatewayThatConfirmsItsWeight() {
+    var unused = startRead("a");
+    cluster.answerRead(SNAPSHOT, createValue("v"));
+    migrateConnection(createPong(0, "g1", 0));
+
+    unused = startRead("b");
+    cluster.answerRead(SNAPSHOT, createValue("v"));
+
     assertThat(cluster.getLastGatewayId()).isEqualTo("g0");
-    assertThat(cluster.getNanoTime()).isLessThan(SECONDS.toNanos(1));
-  }
-
-  @Test
-  void leavesUnhealthyGateway() {
-    var result = startRead("a");
-    cluster.receiveRequest(ReadRequest.class);
-    cluster.sendReply(new Pong(cluster.receiveRequest(Ping.class).requestId(), false, false, 0, 0));
-    cluster.answerRead(SNAPSHOT, createValue("v"));
-
-    assertThat(result).isCompleted();
-    assertThat(cluster.getLastGatewayId()).isEqualTo("g1");
-  }
-
-  @Test
-  void followsRedirectOnlyToGatewayWithSpareCapacityAndAtLimitedRate() {
-    assertThat(redirectConnection("g1", /* hasSpareCapacity= */ false)).isEqualTo("g0");
-    cluster.sendReply(new Redirect(0, "g1"));
-    assertThat(cluster.hasRequests()).isFalse();
-    cluster.advanceTime(3000);
-    assertThat(redirectConnection("g1", /* hasSpareCapacity= */ true)).isEqualTo("g1");
   }
 
   @Test
   void keepsNewGatewayWhenPreviousOneIsUnavailable() {
     var result = startRead("a");
-    cluster.refuseRequest(ReadRequest.class, Refusal.Reason.UNAVAILABLE);
     ReadRequest request = cluster.receiveRequest(ReadRequest.class);
-    Peer previousGateway = followRedirect("g1", /* hasSpareCapacity= */ true);
+    Peer previousGateway = migrateConnection(createPong(0, "g0", 1));
+
+    cluster.environment.deliverMessage(previousGateway, createPong(0, "g0", 0));
     refuseRequest(previousGateway, request, Refusal.Reason.UNAVAILABLE);
     cluster.answerRead(SNAPSHOT, createValue("v"));
 
     assertThat(result).isCompleted();
     assertThat(cluster.getLastGatewayId()).isEqualTo("g1");
+    assertThat(cluster.connection.getGeneration()).isZero();
   }
 
   @Test
@@ -131,7 +144,8 @@ class FailoverTest {
       var unused = startRead("a");
       requests.add(cluster.receiveRequest(ReadRequest.class));
     }
-    Peer previousGateway = followRedirect("g1", /* hasSpareCapacity= */ true);
+    Peer previousGateway = migrateConnection(createPong(0, "g0", 1));
+
     requests.forEach(request -> refuseRequest(previousGateway, request, Refusal.Reason.OVERLOADED));
     var unused = startRead("b");
 
@@ -157,77 +171,42 @@ class FailoverTest {
     assertThat(second).isCompleted();
   }
 
-  @Test
-  void leavesGatewayAfterSecondRefusalAsUnavailable() {
-    var result = startRead("a");
-    cluster.refuseRequest(ReadRequest.class, Refusal.Reason.UNAVAILABLE);
-    cluster.refuseRequest(ReadRequest.class, Refusal.Reason.UNAVAILABLE);
-    assertThat(cluster.getLastGatewayId()).isEqualTo("g0");
-    cluster.answerRead(SNAPSHOT, createValue("v"));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reconnectsRarelyWhileAllGatewaysAreUnavailable(boolean isOtherShardServing) {
+    List<Long> moveMillis = runOutage(isOtherShardServing);
 
-    assertThat(result).isCompleted();
-    assertThat(cluster.getLastGatewayId()).isEqualTo("g1");
-  }
-
-  @Test
-  void staysLongerAtEachGatewayWhileAllAreUnavailable() {
-    List<Long> moveMillis = runOutage(/* isOtherShardServing= */ false);
-
-    assertThat(moveMillis).hasSize(6);
     assertThat(moveMillis.get(2)).isLessThan(1000);
-    // The backoffs of the resend and of the reconnect, and the resend interval, add up to 1.8 s.
-    assertThat(moveMillis.get(3) - moveMillis.get(2)).isBetween(1900L, 3800L);
-    assertThat(moveMillis.get(4) - moveMillis.get(3)).isBetween(3900L, 5800L);
-    assertThat(moveMillis.get(5) - moveMillis.get(4)).isBetween(7900L, 9800L);
-  }
-
-  @Test
-  void staysLongerAtEachGatewayWhileOneShardIsUnavailable() {
-    assertThat(runOutage(/* isOtherShardServing= */ true)).hasSize(6);
+    assertThat(moveMillis.stream().filter(millis -> millis > 5000)).hasSizeLessThanOrEqualTo(4);
   }
 
   @Test
   void leavesUnavailableGatewayAtOnceAfterOutageHasEnded() {
     runOutage(/* isOtherShardServing= */ false);
-    serveRequests(6000);
-    String gatewayId = cluster.getLastGatewayId();
+    cluster.sendReply(new Pong(0, List.of()));
+    var unused = startRead("b");
+    cluster.answerRead(SNAPSHOT, createValue("v"));
+    int generation = cluster.connection.getGeneration();
+
+    cluster.sendReply(createPong(0, cluster.getLastGatewayId(), 0));
+
+    assertThat(cluster.connection.getGeneration()).isGreaterThan(generation);
+  }
+
+  @Test
+  void pingsUnreachableAssignedGatewayAtGrowingIntervals() {
     var unused = startRead("a");
-    cluster.refuseRequest(ReadRequest.class, Refusal.Reason.UNAVAILABLE);
-    cluster.refuseRequest(ReadRequest.class, Refusal.Reason.UNAVAILABLE);
     cluster.receiveRequest(ReadRequest.class);
-
-    assertThat(cluster.getLastGatewayId()).isNotEqualTo(gatewayId);
-  }
-
-  @Test
-  void resendsOneRefusedRequestPerIntervalDuringOutage() {
-    var results = IntStream.range(0, 100).mapToObj(index -> startRead("a" + index)).toList();
-    int refusalCount = 0;
-    while (cluster.getNanoTime() < SECONDS.toNanos(5)) {
-      cluster.refuseRequest(ReadRequest.class, Refusal.Reason.UNAVAILABLE);
-      refusalCount += cluster.getNanoTime() >= SECONDS.toNanos(1) ? 1 : 0;
-    }
-    assertThat(refusalCount).isBetween(6, 10);
-
-    serveRequests(1500);
-    assertThat(results).allMatch(CompletableFuture::isDone);
-    assertThat(results).noneMatch(CompletableFuture::isCompletedExceptionally);
-  }
-
-  @Test
-  void pingsHomeGatewayAtGrowingIntervalsAfterOutage() {
-    runOutage(/* isOtherShardServing= */ false);
     cluster.disconnectGateway();
-    serveRequests(3000);
-    assertThat(cluster.getLastGatewayId()).isEqualTo("g1");
+    cluster.answerRead(SNAPSHOT, createValue("v"));
+
     int pingCount = 0;
     for (int second = 0; second < 120; second++) {
       cluster.advanceTime(1000);
-      var unused = startRead("a");
+      unused = startRead("a");
       ClientMessage request = cluster.receiveRequest(ClientMessage.class);
       if (request instanceof Ping) {
         pingCount++;
-        cluster.sendReply(new Pong(request.requestId(), true, false, 0, 0));
         request = cluster.receiveRequest(ReadRequest.class);
       }
       cluster.sendReply(new ReadReply(request.requestId(), SNAPSHOT, List.of(createValue("v"))));
@@ -242,7 +221,7 @@ class FailoverTest {
     ReadRequest first = cluster.receiveRequest(ReadRequest.class);
     ClientMessage next = cluster.receiveRequest(Ping.class);
     while (next instanceof Ping) {
-      cluster.sendReply(new Pong(next.requestId(), true, true, 0, 0));
+      cluster.sendReply(new Pong(next.requestId(), List.of()));
       next = cluster.receiveRequest(ClientMessage.class);
     }
     cluster.sendReply(new ReadReply(first.requestId(), SNAPSHOT, List.of(createValue("late"))));
@@ -326,47 +305,35 @@ class FailoverTest {
     List<Long> moveMillis = new ArrayList<>();
     String gatewayId = "g0";
     while (cluster.getNanoTime() < SECONDS.toNanos(25)) {
-      ReadRequest request = cluster.receiveRequest(ReadRequest.class);
+      ClientMessage request = cluster.receiveRequest(ClientMessage.class);
       if (!cluster.getLastGatewayId().equals(gatewayId)) {
         gatewayId = cluster.getLastGatewayId();
         moveMillis.add(NANOSECONDS.toMillis(cluster.getNanoTime()));
       }
-      if (isOtherShardServing) {
-        unused = startRead("b");
-        cluster.answerRead(SNAPSHOT, createValue("v"));
+      cluster.sendReply(createPong(0, gatewayId, 0));
+      if (request instanceof ReadRequest read && read.keys().get(0).getPartitionKey().equals("b")) {
+        cluster.sendReply(new ReadReply(read.requestId(), SNAPSHOT, List.of(createValue("v"))));
+      } else if (request instanceof ReadRequest read) {
+        refuseRequest(cluster.getLastPeer(), read, Refusal.Reason.UNAVAILABLE);
+        unused = isOtherShardServing ? startRead("b") : unused;
       }
-      refuseRequest(cluster.getLastPeer(), request, Refusal.Reason.UNAVAILABLE);
     }
     return moveMillis;
   }
 
-  private void serveRequests(long durationMillis) {
-    for (long millis = 0; millis < durationMillis; millis += 10) {
-      cluster.advanceTime(10);
-      while (cluster.hasRequests()) {
-        cluster.answerRead(SNAPSHOT, createValue("v"));
-      }
-    }
-  }
-
-  /** Returns the gateway that receives the next read. */
-  private String redirectConnection(String gatewayId, boolean hasSpareCapacity) {
-    var first = startRead("before");
-    cluster.answerRead(SNAPSHOT, createValue("v"));
-    followRedirect(gatewayId, hasSpareCapacity);
-    var second = startRead("after");
-    cluster.answerRead(SNAPSHOT, createValue("v"));
-    assertThat(List.of(first, second)).allMatch(CompletableFuture::isDone);
-    return cluster.getLastGatewayId();
-  }
-
-  /** Returns the gateway that sent the redirect. */
-  private Peer followRedirect(String gatewayId, boolean hasSpareCapacity) {
+  /** Lowers the weight of g0, answers the ping of g1 with {@code pong}, and returns g0's peer. */
+  private Peer migrateConnection(Pong pong) {
     Peer sender = cluster.getLastPeer();
-    cluster.sendReply(new Redirect(0, gatewayId));
-    Ping ping = cluster.receiveRequest(Ping.class);
-    cluster.sendReply(new Pong(ping.requestId(), true, hasSpareCapacity, 0, 0));
+    cluster.sendReply(createPong(0, "g0", 1));
+    var unused = startRead("during");
+    cluster.receiveRequest(Ping.class);
+    cluster.sendReply(pong);
+    cluster.answerRead(SNAPSHOT, createValue("v"));
     return sender;
+  }
+
+  private static Pong createPong(long requestId, String gatewayId, int weight) {
+    return new Pong(requestId, List.of(new GatewayWeight(gatewayId, weight)));
   }
 
   private void refuseRequest(Peer gateway, ReadRequest request, Refusal.Reason reason) {

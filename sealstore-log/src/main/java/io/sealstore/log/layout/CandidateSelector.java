@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,7 @@ final class CandidateSelector {
   private final ClusterView cluster;
   private final NodeMonitor monitor;
   private final FailureDetector detector;
-  private final StallDetector stallDetector;
+  private final LinkMonitor links;
   private final MemberHistory history;
   private final Map<String, Member> drainedMembers = new HashMap<>();
 
@@ -31,12 +32,12 @@ final class CandidateSelector {
       ClusterView cluster,
       NodeMonitor monitor,
       FailureDetector detector,
-      StallDetector stallDetector,
+      LinkMonitor links,
       MemberHistory history) {
     this.cluster = cluster;
     this.monitor = monitor;
     this.detector = detector;
-    this.stallDetector = stallDetector;
+    this.links = links;
     this.history = history;
   }
 
@@ -85,7 +86,7 @@ final class CandidateSelector {
       boolean isPreferred =
           !isDrained(member)
               && (isNamed
-                  ? shouldKeepMember(role, isOutage)
+                  ? shouldKeepMember(role)
                   : shouldJoin(node.id(), role, named != null, isOutage));
       candidates.add(
           new Candidate(
@@ -102,24 +103,33 @@ final class CandidateSelector {
           && !detector.isLost(named)) {
         candidates.addFirst(
             new Candidate(
-                named,
-                named.nodeId(),
-                shouldKeepMember(role, isOutage),
-                false,
-                Candidate.NO_STRIPE));
+                named, named.nodeId(), shouldKeepMember(role), false, Candidate.NO_STRIPE));
       }
     }
-    return candidates;
+    return role == Role.SEQUENCER && isOutage ? selectBestConnected(candidates) : candidates;
   }
 
   boolean isDrained(Member member) {
     return member.equals(drainedMembers.get(member.nodeId()));
   }
 
-  /** A stall that is no outage comes from full disks, and another sequencer would not help. */
-  private boolean shouldKeepMember(Role role, boolean isOutage) {
-    boolean isStalled = isOutage && (stallDetector.isStalled() || detector.isSequencerCutOff());
-    return role != Role.SEQUENCER || (!isStalled && !isHandOverPending());
+  /**
+   * Keeps those that the most gateways could use. The stalled sequencer comes last whatever the
+   * tests of its links say, so that a cause that they miss is removed too.
+   */
+  private List<Candidate> selectBestConnected(List<Candidate> sequencers) {
+    Member stalled = detector.isEpochStalled() ? cluster.getLayout().sequencer() : null;
+    ToLongFunction<Candidate> getScore =
+        candidate ->
+            candidate.member().equals(stalled)
+                ? -1
+                : links.countConnectedGateways(candidate.member().nodeId());
+    long bestScore = sequencers.stream().mapToLong(getScore).max().orElse(0);
+    return sequencers.stream().filter(next -> getScore.applyAsLong(next) == bestScore).toList();
+  }
+
+  private boolean shouldKeepMember(Role role) {
+    return role != Role.SEQUENCER || !isHandOverPending();
   }
 
   private boolean isHandOverPending() {

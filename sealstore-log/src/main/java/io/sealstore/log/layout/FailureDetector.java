@@ -27,14 +27,15 @@ final class FailureDetector {
       long receivedNanos,
       long epoch,
       Set<String> nodeIds,
-      boolean isSequencerCutOff,
+      boolean isEpochStalled,
       String reason,
       List<Problem> refusals) {}
 
   private final Environment environment;
   private final ClusterView cluster;
   private final NodeMonitor monitor;
-  private final CutOffDetector cutOffDetector;
+  private final ProgressMonitor progress;
+  private final LinkMonitor links;
   private final LayoutSettings settings;
   private final String selfId;
 
@@ -47,12 +48,14 @@ final class FailureDetector {
       Environment environment,
       ClusterView cluster,
       NodeMonitor monitor,
-      CutOffDetector cutOffDetector,
+      ProgressMonitor progress,
+      LinkMonitor links,
       LayoutSettings settings) {
     this.environment = environment;
     this.cluster = cluster;
     this.monitor = monitor;
-    this.cutOffDetector = cutOffDetector;
+    this.progress = progress;
+    this.links = links;
     this.settings = settings;
     selfId = environment.getSelf().nodeId();
 
@@ -84,7 +87,7 @@ final class FailureDetector {
             selfId,
             layout.epoch(),
             nodeIds.stream().filter(monitor::isSuspected).toList(),
-            cutOffDetector.isSequencerCutOff(),
+            progress.shouldEndEpoch(),
             reconfigurationReason,
             refusals);
     long nowNanos = environment.getNanoTime();
@@ -113,17 +116,22 @@ final class FailureDetector {
     return countReports(report -> report.nodeIds().contains(nodeId)) > 0;
   }
 
-  /** One server is not enough, because it may hear only the clients on its side of a cut link. */
-  boolean isSequencerCutOff() {
+  /** One server is not enough, because it may hear only the gateways on its side of a cut link. */
+  boolean isEpochStalled() {
     Layout layout = cluster.getLayout();
-    return countReports(report -> report.isSequencerCutOff() && report.epoch() == layout.epoch())
+    return countReports(report -> report.isEpochStalled() && report.epoch() == layout.epoch())
         >= layout.getQuorumSize();
   }
 
-  /** Returns how many nodes that have not failed the server {@code observerId} suspects. */
+  /** Returns how many nodes that have not failed the server {@code observerId} misses. */
   long countUnreachableNodes(String observerId) {
     Report report = reports.get(observerId);
-    return report == null ? 0 : report.nodeIds().stream().filter(id -> !hasFailed(id)).count();
+    return Stream.concat(
+            report == null ? Stream.empty() : report.nodeIds().stream(),
+            links.getUnreachableIds(observerId).stream())
+        .distinct()
+        .filter(id -> !hasFailed(id))
+        .count();
   }
 
   /** Returns whether the incarnation {@code member} has failed or was succeeded by another. */
@@ -173,7 +181,7 @@ final class FailureDetector {
     Report previous = reports.put(suspicions.observerId(), report);
     if (previous == null
         || !previous.nodeIds().equals(report.nodeIds())
-        || previous.isSequencerCutOff() != report.isSequencerCutOff()
+        || previous.isEpochStalled() != report.isEpochStalled()
         || !previous.reason().equals(report.reason())) {
       changeListener.run();
     }
@@ -184,7 +192,7 @@ final class FailureDetector {
         environment.getNanoTime(),
         suspicions.epoch(),
         new HashSet<>(suspicions.nodeIds()),
-        suspicions.isSequencerCutOff(),
+        suspicions.isEpochStalled(),
         suspicions.reconfigurationReason(),
         suspicions.refusals());
   }

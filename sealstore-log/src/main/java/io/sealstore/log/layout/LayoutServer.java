@@ -22,13 +22,13 @@ public final class LayoutServer {
 
     var clock = new ObserverClock(environment, settings);
     var monitor = new NodeMonitor(environment, cluster, clock, settings);
-    var cutOffDetector = new CutOffDetector(context, cluster, monitor, clock, settings);
-    var detector = new FailureDetector(environment, cluster, monitor, cutOffDetector, settings);
-    var stallDetector = new StallDetector(context, clock, settings);
+    var links = new LinkMonitor(environment, cluster, monitor, clock, settings);
+    var progress = new ProgressMonitor(context, cluster, monitor, links, clock, settings);
+    var detector = new FailureDetector(environment, cluster, monitor, progress, links, settings);
 
     var history = new MemberHistory(context, settings);
-    var selector = new CandidateSelector(cluster, monitor, detector, stallDetector, history);
-    var planner = new Planner(cluster, monitor, detector, stallDetector, selector);
+    var selector = new CandidateSelector(cluster, monitor, detector, links, history);
+    var planner = new Planner(cluster, monitor, detector, selector);
     new DiskPressureReporter(environment, cluster, monitor, planner);
     new DiskBudgetReporter(environment, cluster, monitor);
     var epochLog = new EpochLog(context, cluster, monitor);
@@ -52,6 +52,7 @@ public final class LayoutServer {
         () -> {
           clock.advanceTime();
           monitor.checkIsolation();
+          progress.checkProgress();
           controller.checkCluster();
         });
 
@@ -60,7 +61,8 @@ public final class LayoutServer {
         new StatusReporter(
             cluster,
             monitor,
-            stallDetector,
+            progress,
+            links,
             planner,
             epochLog,
             () -> controller.findRefusal().or(detector::findPeerRefusal));

@@ -2,6 +2,7 @@ package io.sealstore.log.layout;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.ClusterStatus.NodeStatus;
 import io.sealstore.protocol.log.Health;
@@ -15,6 +16,7 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Peer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -116,6 +118,19 @@ final class NodeMonitor {
   /** Returns whether exactly this incarnation is up. */
   boolean isUp(Member member) {
     return member.equals(findRunningMember(member.nodeId()));
+  }
+
+  /** Returns whether the node has stopped answering, unlike a dead process on a running host. */
+  boolean isSilent(String nodeId) {
+    Observation observation = observations.get(nodeId);
+    return observation != null
+        && observation.heartbeat != null
+        && observation.disconnectCount < DISCONNECTS_OF_DEAD_PROCESS
+        && !isUp(nodeId);
+  }
+
+  List<String> listLiveNodeIds(Role role) {
+    return cluster.getTopology().getNodeIds(role).stream().filter(this::isUp).toList();
   }
 
   /** A node that is not configured is always suspected. */

@@ -37,7 +37,7 @@ final class Planner {
   private final ClusterView cluster;
   private final NodeMonitor monitor;
   private final FailureDetector detector;
-  private final StallDetector stallDetector;
+
   private final CandidateSelector selector;
   private long minStartOffset;
 
@@ -45,12 +45,11 @@ final class Planner {
       ClusterView cluster,
       NodeMonitor monitor,
       FailureDetector detector,
-      StallDetector stallDetector,
       CandidateSelector selector) {
     this.cluster = cluster;
     this.monitor = monitor;
     this.detector = detector;
-    this.stallDetector = stallDetector;
+
     this.selector = selector;
   }
 
@@ -181,12 +180,8 @@ final class Planner {
         }
       }
     }
-    if (detector.isSequencerCutOff()) {
-      return Optional.of(
-          "sequencer " + layout.sequencer().nodeId() + " is cut off from its clients");
-    }
-    if (stallDetector.isStalled() && layout.stripes().stream().allMatch(this::hasDiskSpace)) {
-      return Optional.of("sequencer " + layout.sequencer().nodeId() + " releases no offsets");
+    if (detector.isEpochStalled()) {
+      return Optional.of("requests are stalled with sequencer " + layout.sequencer().nodeId());
     }
     return Optional.empty();
   }

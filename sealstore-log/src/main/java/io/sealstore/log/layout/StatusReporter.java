@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -27,7 +28,8 @@ import java.util.stream.Stream;
 final class StatusReporter {
   private final ClusterView cluster;
   private final NodeMonitor monitor;
-  private final StallDetector stallDetector;
+  private final ProgressMonitor progress;
+  private final LinkMonitor links;
   private final Planner planner;
   private final EpochLog epochLog;
   private final Supplier<Optional<Problem>> refusalSupplier;
@@ -35,13 +37,15 @@ final class StatusReporter {
   StatusReporter(
       ClusterView cluster,
       NodeMonitor monitor,
-      StallDetector stallDetector,
+      ProgressMonitor progress,
+      LinkMonitor links,
       Planner planner,
       EpochLog epochLog,
       Supplier<Optional<Problem>> refusalSupplier) {
     this.cluster = cluster;
     this.monitor = monitor;
-    this.stallDetector = stallDetector;
+    this.progress = progress;
+    this.links = links;
     this.planner = planner;
     this.epochLog = epochLog;
     this.refusalSupplier = refusalSupplier;
@@ -57,10 +61,15 @@ final class StatusReporter {
       addLogOutages(layout, problems);
       addServingOutages(problems);
       addIncompleteRestore(problems);
+      if (problems.isEmpty() && progress.isOutage()) {
+        problems.add(describeInterruption(layout, "no gateway completes requests"));
+      }
       isAvailable = problems.isEmpty();
       int outageCount = problems.size();
       addReplicationProblems(layout, problems);
       isFullyReplicated = problems.size() == outageCount;
+      addUnavailableGateways(problems);
+      addCutLinks(problems);
       addMissingStripes(layout, problems);
       addFullReaders(problems);
     } else {
@@ -82,7 +91,7 @@ final class StatusReporter {
         layout,
         isAvailable,
         isFullyReplicated,
-        stallDetector.getWatermark(),
+        progress.getWatermark(),
         trimOffset,
         nodes,
         epochLog.getChanges(),
@@ -166,6 +175,26 @@ final class StatusReporter {
     List<String> gatewayIds = topology.getNodeIds(Role.GATEWAY);
     if (!gatewayIds.isEmpty() && gatewayIds.stream().noneMatch(monitor::isUp)) {
       problems.add(new Problem("No gateway is up.", "Start one of nodes=" + gatewayIds + "."));
+    }
+  }
+
+  private void addUnavailableGateways(List<Problem> problems) {
+    List<String> gatewayIds = progress.listUnavailableGatewayIds();
+    if (!gatewayIds.isEmpty()) {
+      problems.add(
+          new Problem(
+              "Gateway nodes=" + gatewayIds + " complete no requests, so their clients use others.",
+              "Check their links to the sequencer, the storage nodes and the readers."));
+    }
+  }
+
+  private void addCutLinks(List<Problem> problems) {
+    Set<String> cutLinks = links.listCutLinks();
+    if (!cutLinks.isEmpty()) {
+      problems.add(
+          new Problem(
+              "Messages get no answer on links=" + cutLinks + ".",
+              "If both nodes of a link run, repair the network between them."));
     }
   }
 

@@ -26,9 +26,10 @@ public record ClusterStatus(
     List<NodeStatus> nodes,
     List<EpochChange> epochChanges,
     List<Problem> problems) {
-  /** Orders the reports of several layout servers, with the most recent one last. */
+  /** Orders the reports of several layout servers, with the most recent and complete one last. */
   public static final Comparator<ClusterStatus> BY_RECENCY =
       Comparator.<ClusterStatus>comparingLong(status -> status.layout().epoch())
+          .thenComparingLong(status -> status.nodes().stream().filter(NodeStatus::isUp).count())
           .thenComparing(ClusterStatus::isAvailable)
           .thenComparingLong(ClusterStatus::watermark);
 

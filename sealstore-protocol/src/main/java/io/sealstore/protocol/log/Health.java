@@ -23,8 +23,7 @@ import io.sealstore.protocol.BucketRange;
  * @param isMemoryFull reader: whether its records exceed its memory limit
  * @param hasIncompleteRestore reader: whether the restore of a backup has begun and not finished
  * @param readerBuckets reader: the buckets that it holds
- * @param sequencerSilenceNanos reader, gateway: how long it has not heard from this epoch's
- *     sequencer
+ * @param gateway gateway: whether its requests complete, and how fast
  * @param isStopping whether the process is about to exit
  */
 public record Health(
@@ -45,7 +44,7 @@ public record Health(
     boolean isMemoryFull,
     boolean hasIncompleteRestore,
     BucketRange readerBuckets,
-    long sequencerSilenceNanos,
+    GatewayState gateway,
     boolean isStopping) {
   /** The health of a node that has sent no heartbeat. */
   public static final Health UNKNOWN =
@@ -67,6 +66,6 @@ public record Health(
           false,
           false,
           BucketRange.NONE,
-          0,
+          GatewayState.INITIAL,
           false);
 }

@@ -4,6 +4,7 @@ import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.log.GatewayWeight;
 import io.sealstore.protocol.transaction.ChangeRow;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Contention;
@@ -182,22 +183,16 @@ public sealed interface ClientMessage extends Message {
     }
   }
 
-  /** Tests whether the gateway runs and can reach the log. */
+  /** Tests whether the gateway runs. */
   @WireId(10)
   record Ping(long requestId) implements ClientMessage {}
 
   /**
-   * The state of a gateway.
-   *
-   * @param isHealthy if false, requests are stalled at this gateway and another may do better
-   * @param hasSpareCapacity whether it is healthy, refuses nothing, and keeps its own clients
-   * @param delayNanos its recent queueing delay
-   * @param clientCount its client connections
+   * The weights of the gateways, as the sender knows them. It answers a {@link Ping}, and after a
+   * change it also precedes the next reply, with a {@code requestId} of 0.
    */
   @WireId(11)
-  record Pong(
-      long requestId, boolean isHealthy, boolean hasSpareCapacity, long delayNanos, int clientCount)
-      implements ClientMessage {}
+  record Pong(long requestId, List<GatewayWeight> weights) implements ClientMessage {}
 
   /**
    * Reads the next records of {@code table} in {@code shard}. Each request renews the retention of
@@ -285,8 +280,4 @@ public sealed interface ClientMessage extends Message {
   @WireId(16)
   record VerdictReply(long requestId, long snapshot, long firstOffset, VerdictRange range)
       implements ClientMessage {}
-
-  /** Advises a client to move to {@code gatewayId}. It answers no request. */
-  @WireId(20)
-  record Redirect(long requestId, String gatewayId) implements ClientMessage {}
 }

@@ -3,6 +3,7 @@ package io.sealstore.protocol.message;
 import io.sealstore.protocol.log.Ballot;
 import io.sealstore.protocol.log.ClusterStatus.EpochChange;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
+import io.sealstore.protocol.log.GatewayWeight;
 import io.sealstore.protocol.log.Health;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
@@ -79,7 +80,7 @@ public sealed interface LayoutMessage extends Message {
   /**
    * The nodes that one layout server suspects, sent to the others.
    *
-   * @param isSequencerCutOff whether the gateways or readers that it hears miss the sequencer
+   * @param isEpochStalled whether a stall of commits or reads calls for another sequencer
    * @param reconfigurationReason why its controller is ending {@code epoch}, or empty if it is idle
    * @param refusals the evidence of lost disks that it has found in {@code epoch}, if any
    */
@@ -88,7 +89,7 @@ public sealed interface LayoutMessage extends Message {
       String observerId,
       long epoch,
       List<String> nodeIds,
-      boolean isSequencerCutOff,
+      boolean isEpochStalled,
       String reconfigurationReason,
       List<Problem> refusals)
       implements LayoutMessage {}
@@ -159,6 +160,39 @@ public sealed interface LayoutMessage extends Message {
   /** The recent epoch changes that one layout server knows, sent to the others. */
   @WireId(144)
   record EpochHistory(List<EpochChange> changes) implements LayoutMessage {}
+
+  /**
+   * Answers the heartbeats of a gateway with what one layout server knows of all gateways.
+   *
+   * @param workingCount the gateways that complete commits and reads, or 0 while the sequencer is
+   *     about to move
+   * @param medianLatencyNanos the median of their probe latencies
+   * @param silentIds the gateways that this server does not hear, which no other field includes
+   */
+  @WireId(150)
+  record GatewaySummary(
+      String serverId,
+      int workingCount,
+      long medianLatencyNanos,
+      List<GatewayWeight> weights,
+      List<String> silentIds)
+      implements LayoutMessage {}
+
+  /** Asks a node to send {@link Echo} to {@code nodeIds}, and then a {@link LinkReport}. */
+  @WireId(151)
+  record LinkTest(List<String> nodeIds) implements LayoutMessage {}
+
+  /** Any node answers with {@link EchoReply}. */
+  @WireId(152)
+  record Echo(long requestId) implements LayoutMessage {}
+
+  /** Answers an {@link Echo}. */
+  @WireId(153)
+  record EchoReply(long requestId) implements LayoutMessage {}
+
+  /** Tells all layout servers which nodes have not answered the echoes of {@code nodeId}. */
+  @WireId(154)
+  record LinkReport(String nodeId, List<String> unreachableIds) implements LayoutMessage {}
 
   /**
    * Answers some heartbeats of storage nodes.

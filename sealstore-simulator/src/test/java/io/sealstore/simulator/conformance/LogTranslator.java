@@ -94,11 +94,11 @@ final class LogTranslator {
       case CopyEntry copy -> epochsByRequestId.put(copy.requestId(), copy.epoch());
       case ConfirmRequest request -> epochsByRequestId.put(request.requestId(), request.epoch());
       case Acknowledge reply -> replicas.translateAcknowledge(enterNode(index, event), reply);
-      case Confirm reply ->
-          driver.addExpectation(
-              "CONFIRMS(%d, %d)"
-                  .formatted(
-                      enterNode(index, event), epochsByRequestId.get(reply.requestId()) - 1));
+      case Confirm reply -> {
+        // The request of a gateway's probe can precede the trace, which starts in epoch 1.
+        long epoch = epochsByRequestId.getOrDefault(reply.requestId(), 1L);
+        driver.addExpectation("CONFIRMS(%d, %d)".formatted(enterNode(index, event), epoch - 1));
+      }
       case Sealed reply -> translateSealed(index, event, reply);
       case Copied reply -> translateCopied(index, event, reply);
       default -> {}

@@ -24,11 +24,11 @@ import java.util.function.BiPredicate;
  * tell them from those of a network: a blocked direction holds its bytes and delivers them later,
  * as TCP does after packet loss.
  */
-final class ProxyNetwork implements AutoCloseable {
+public final class ProxyNetwork implements AutoCloseable {
   /** The endpoint of all clients. No node can have this id. */
   static final String CLIENTS = "(clients)";
 
-  static final Duration INFINITE_DELAY = Duration.ofDays(1);
+  public static final Duration INFINITE_DELAY = Duration.ofDays(1);
 
   private static final int BUFFER_BYTES = 32 << 10;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
@@ -38,7 +38,7 @@ final class ProxyNetwork implements AutoCloseable {
    *
    * @param delay the time for which each chunk is held while the rule exists
    */
-  record Rule(BiPredicate<String, String> selector, Duration delay) {}
+  public record Rule(BiPredicate<String, String> selector, Duration delay) {}
 
   private record Link(String sourceId, String targetId) {}
 
@@ -48,7 +48,7 @@ final class ProxyNetwork implements AutoCloseable {
   private final Map<Socket, Link> acceptedSockets = new ConcurrentHashMap<>();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
 
-  ProxyNetwork(ClusterConfig cluster) {
+  public ProxyNetwork(ClusterConfig cluster) {
     this.cluster = cluster;
   }
 
@@ -58,7 +58,7 @@ final class ProxyNetwork implements AutoCloseable {
   }
 
   /** Returns the configuration through which {@code sourceId} reaches every other node by proxy. */
-  ClusterConfig createProxiedConfig(String sourceId) throws IOException {
+  public ClusterConfig createProxiedConfig(String sourceId) throws IOException {
     List<NodeConfig> nodes = new ArrayList<>();
     for (NodeConfig node : cluster.nodes()) {
       nodes.add(node.id().equals(sourceId) ? node : node.withAddress(startProxy(sourceId, node)));
@@ -66,11 +66,11 @@ final class ProxyNetwork implements AutoCloseable {
     return cluster.withNodes(nodes);
   }
 
-  void addRule(Rule rule) {
+  public void addRule(Rule rule) {
     rules.add(rule);
   }
 
-  void removeRule(Rule rule) {
+  public void removeRule(Rule rule) {
     rules.remove(rule);
   }
 

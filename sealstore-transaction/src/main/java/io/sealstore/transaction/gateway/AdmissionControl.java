@@ -2,14 +2,16 @@ package io.sealstore.transaction.gateway;
 
 import io.sealstore.Key;
 import io.sealstore.log.client.DiskPressureTracker;
+import io.sealstore.protocol.log.GatewayWeight;
+import io.sealstore.protocol.message.ClientMessage.Pong;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.transaction.Priority;
-import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,9 @@ final class AdmissionControl {
   static final int KEY_OVERHEAD_BYTES = 96;
 
   private static final int REQUEST_OVERHEAD_BYTES = 512;
+
+  final CompletionTracker commits = new CompletionTracker();
+  final CompletionTracker reads = new CompletionTracker();
 
   private final Environment environment;
   private final long maxInFlightBytes;
@@ -42,6 +47,7 @@ final class AdmissionControl {
   private int activeSessionCount;
   private @Nullable String unavailableDetail;
   private long lastSampleNanos;
+  private List<GatewayWeight> weights = List.of();
 
   /** {@code stallNanos} returns how long the log has left requests without any answer. */
   AdmissionControl(
@@ -107,8 +113,19 @@ final class AdmissionControl {
     return concurrency.getLimit() != ConcurrencyLimit.UNLIMITED;
   }
 
-  Collection<ClientSession> getSessions() {
-    return sessions.values();
+  /** Each client gets new weights in the packet of its next reply, or now if {@code isUrgent}. */
+  void setWeights(List<GatewayWeight> newWeights, boolean isUrgent) {
+    if (!newWeights.equals(weights)) {
+      weights = newWeights;
+      if (isUrgent) {
+        sessions.values().forEach(this::sendChangedWeights);
+      }
+    }
+  }
+
+  void sendWeights(ClientSession session, long requestId) {
+    session.weights = weights;
+    session.client.send(new Pong(requestId, weights));
   }
 
   ClientSession getSession(Peer client) {
@@ -128,6 +145,7 @@ final class AdmissionControl {
       boolean isContinuation,
       long requestBytes) {
     if (unavailableDetail != null) {
+      sendChangedWeights(session);
       session.client.send(new Refusal(requestId, Refusal.Reason.UNAVAILABLE, unavailableDetail));
       return null;
     }
@@ -142,11 +160,13 @@ final class AdmissionControl {
               kind,
               requestId,
               REQUEST_OVERHEAD_BYTES + requestBytes,
+              startTracking(kind),
               startMeasurement(kind));
       addLoad(call, 1);
       return call;
     }
     refusalCount.increment();
+    sendChangedWeights(session);
     // Commits that wait for disk space fill the limits, and the refusal must name that cause.
     boolean isDiskFull = kind != ClientCall.Kind.COMMIT && diskPressure.isFull();
     session.client.send(isDiskFull ? createDiskFullRefusal(requestId) : createRefusal(requestId));
@@ -155,9 +175,25 @@ final class AdmissionControl {
 
   void finishCall(ClientCall call) {
     addLoad(call, -1);
+    sendChangedWeights(call.session());
     if (call.kind() != ClientCall.Kind.LONG_POLL) {
       concurrency.recordCompletion();
     }
+  }
+
+  private void sendChangedWeights(ClientSession session) {
+    if (!session.weights.equals(weights)) {
+      sendWeights(session, 0);
+    }
+    session.weights = weights; // The next comparison is then one of references.
+  }
+
+  private CompletionTracker.@Nullable Cohort startTracking(ClientCall.Kind kind) {
+    return switch (kind) {
+      case READ, VALIDATION -> reads.startRequest();
+      case COMMIT -> commits.startRequest();
+      case LONG_POLL -> null;
+    };
   }
 
   private LatencySampler.@Nullable Measurement startMeasurement(ClientCall.Kind kind) {
@@ -183,7 +219,7 @@ final class AdmissionControl {
   /** A connection below its share is admitted even if others have exceeded the limit. */
   private boolean exceedsCountLimit(
       ClientSession session, Priority priority, boolean isContinuation) {
-    if (concurrency.getLimit() == ConcurrencyLimit.UNLIMITED) {
+    if (!isOverloaded()) {
       return false;
     }
     long halves =

@@ -18,6 +18,7 @@ record ClientCall(
     Kind kind,
     long requestId,
     long sizeBytes,
+    CompletionTracker.@Nullable Cohort cohort,
     LatencySampler.@Nullable Measurement measurement) {
   /** What a request waits for. */
   enum Kind {
@@ -64,6 +65,9 @@ record ClientCall(
   private void finishCall(ClientMessage reply) {
     if (measurement != null) {
       measurement.recordEnd();
+    }
+    if (cohort != null) {
+      cohort.finishRequest(reply instanceof CommitReply commit && commit.isFromLog());
     }
     admission.finishCall(this);
     if (kind == Kind.READ) {

@@ -1,9 +1,11 @@
 package io.sealstore.transaction.gateway;
 
+import io.sealstore.protocol.log.GatewayWeight;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.runtime.Peer;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 
 /**
@@ -25,7 +27,10 @@ final class ClientSession {
   final Peer client;
   long inFlightBytes;
   int inFlightCount;
-  long nextRedirectNanos = Long.MIN_VALUE;
+
+  /** The weights that the client has been sent. */
+  List<GatewayWeight> weights = List.of();
+
   private final Queue<WaitingRead> waitingReads = new ArrayDeque<>(0);
   private long lastCommitRequestId = Long.MIN_VALUE;
   private long meanReplyBytes = INITIAL_REPLY_BYTES;

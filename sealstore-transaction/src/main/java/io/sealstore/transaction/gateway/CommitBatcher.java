@@ -110,7 +110,7 @@ final class CommitBatcher {
     queuedBytes += call.sizeBytes();
   }
 
-  /** Returns how long commits have been waiting without any verdict. */
+  /** Returns how long commits have been waiting without any answer. */
   long getStallNanos() {
     return unansweredCount == 0 ? 0 : environment.getNanoTime() - lastProgressNanos;
   }
@@ -265,6 +265,7 @@ final class CommitBatcher {
               refreshed -> addSubmission(commit.call(), refreshed, commit.retryRead()));
         } else {
           filteredCount.increment();
+          lastProgressNanos = environment.getNanoTime();
           answerCommit(commit, refusal, false);
         }
       }

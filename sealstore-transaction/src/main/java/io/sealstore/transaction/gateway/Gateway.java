@@ -41,7 +41,6 @@ public final class Gateway {
   private final ChangeFeedService feed;
   private final CommitBatcher batcher;
   private final ConditionChecker conditionChecker;
-  private final ClientRedirector redirector;
 
   public Gateway(NodeContext context, GatewaySettings settings) {
     Environment environment = context.environment();
@@ -61,18 +60,11 @@ public final class Gateway {
     this.router = new ReadRouter(readers, calls, barrier, environment);
     this.feed = new ChangeFeedService(context, readers, calls, barrier);
     this.batcher = new CommitBatcher(context, settings, readers, router, diskPressure);
-    this.gatewayHealth = new GatewayHealth(context, readers, this::getStallNanos);
     this.admission =
         new AdmissionControl(
             environment, settings.maxInFlightBytes(), this::getLogStallNanos, diskPressure);
-    this.redirector = new ClientRedirector(context, admission);
+    this.gatewayHealth = new GatewayHealth(context, router, admission, diskPressure);
     this.conditionChecker = new ConditionChecker(router, batcher);
-    environment
-        .getMetrics()
-        .setReadinessGauge(
-            "gateway",
-            "Every shard has a serving reader, and neither commits nor read barriers are stalled",
-            gatewayHealth::isReady);
     environment.addMessageHandler(ReadRequest.class, this::handleReadRequest);
     environment.addMessageHandler(ScanRequest.class, this::handleScanRequest);
     environment.addMessageHandler(TableScanRequest.class, this::handleTableScanRequest);
@@ -86,14 +78,8 @@ public final class Gateway {
   private void updateAvailability() {
     if (health.isStopping) {
       admission.setUnavailableDetail("the gateway is stopping");
+      gatewayHealth.publishWeights();
       health.hasRequestsInFlight = admission.hasRequestsInFlight();
-    } else {
-      if (!admission.getSessions().isEmpty()) {
-        gatewayHealth.startChecksIfImpaired();
-      }
-      // Commits that wait for disk space would wait at any gateway, and reads still work.
-      boolean isCutOff = gatewayHealth.shouldRefuseRequests() && !diskPressure.isFull();
-      admission.setUnavailableDetail(isCutOff ? "the gateway does not reach the log" : null);
     }
   }
 
@@ -229,7 +215,7 @@ public final class Gateway {
   }
 
   private void handlePing(Peer client, Ping ping) {
-    client.send(redirector.createPong(ping.requestId(), gatewayHealth));
+    admission.sendWeights(admission.getSession(client), ping.requestId());
   }
 
   /** Overloaded readers delay verdicts too, but they also fall behind with their polls. */

@@ -1,145 +1,182 @@
 package io.sealstore.transaction.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sealstore.log.NodeContext;
-import io.sealstore.log.NodeHealth;
-import io.sealstore.log.OnDemandTimer;
-import io.sealstore.protocol.message.ClientMessage.Ping;
-import io.sealstore.protocol.message.ClientMessage.Pong;
+import io.sealstore.log.client.DiskPressureTracker;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.GatewayState;
+import io.sealstore.protocol.log.GatewayWeight;
+import io.sealstore.protocol.message.LayoutMessage.GatewaySummary;
 import io.sealstore.protocol.runtime.Environment;
-import io.sealstore.protocol.runtime.Metrics.Counter;
-import io.sealstore.protocol.runtime.Peer;
-import java.util.HashMap;
+import io.sealstore.protocol.runtime.Metrics;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongSupplier;
+import java.util.TreeMap;
 
 /**
- * Decides whether clients should leave this gateway. While it is impaired it asks other gateways,
- * because in a failover all are, and the handshakes of every client would then cost far more than
- * the failover. Durations are counted in checks, which a pause of this process cannot skew. See
- * journal/gateway-failover.md.
+ * Sets this gateway's weight by one rule: it sends its clients away while it completes no commits,
+ * or no reads of some shard, and another gateway does. The layout servers say whether another does.
+ * In a failover none does, so no client reconnects. Durations are counted in ticks, which a pause
+ * of this process cannot skew. See journal/end-to-end-failover.md.
  */
 final class GatewayHealth {
-  private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
-  private static final long IMPAIRED_STALL_NANOS = MILLISECONDS.toNanos(200);
-  private static final long UNREADY_STALL_NANOS = MILLISECONDS.toNanos(750);
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
+  private static final int STALL_TICKS = 2;
 
-  /** The other gateways have this long to notice the same fault and to answer. */
-  private static final int MIN_IMPAIRED_CHECK_COUNT = 3;
+  /** Within this time the other gateways report a stall that they share, or their recovery. */
+  private static final int REPORT_TICKS = 5;
 
-  /** A longer stall is no failover. It may be a partition, with working gateways beyond it. */
-  private static final int MAX_SHARED_CHECK_COUNT = 20;
-
-  /** Gateways do not all recover from a failover at the same moment. */
-  private static final int REPORT_VALIDITY_CHECK_COUNT = 4;
+  private record ReceivedSummary(long tick, GatewaySummary summary) {}
 
   private final NodeContext context;
   private final Environment environment;
-  private final NodeHealth health;
-  private final ReaderPool readers;
-  private final LongSupplier stallNanos;
-  private final OnDemandTimer timer;
-  private final Counter sharedCount;
+  private final AdmissionControl admission;
+  private final DiskPressureTracker diskPressure;
+  private final ReadProber prober;
+  private final LatencyWeight latencyWeight = new LatencyWeight();
+  private final Metrics.Counter exclusionCount;
+  private final Map<String, ReceivedSummary> summariesByServerId = new TreeMap<>();
+  private final Map<String, Integer> weightsByGatewayId = new TreeMap<>();
+  private long tick;
+  private long stallTicks = Integer.MAX_VALUE;
+  private long lastOutageNanos;
 
-  /** The newest answer of each gateway since the last check, to any ping. */
-  private final Map<Peer, Pong> pongsBySender = new HashMap<>();
+  /** The ticks in a row at which this gateway was stalled and another may have worked. */
+  private int lagTicks;
 
-  private int impairedCheckCount;
-  private int lastSharedCheck;
-  private boolean hasWorkingMajority;
+  private boolean isExcluded;
 
-  /** The consecutive checks at which most of the compared gateways had not answered. */
-  private int isolatedCheckCount;
-
-  /** {@code stallNanos} returns how long commits or read barriers have had no answer. */
-  GatewayHealth(NodeContext context, ReaderPool readers, LongSupplier stallNanos) {
+  GatewayHealth(
+      NodeContext context,
+      ReadRouter router,
+      AdmissionControl admission,
+      DiskPressureTracker diskPressure) {
     this.context = context;
     this.environment = context.environment();
-    this.health = context.health();
-    this.readers = readers;
-    this.stallNanos = stallNanos;
-    this.timer = new OnDemandTimer(environment, this::checkHealth);
-    this.sharedCount =
-        environment
-            .getMetrics()
-            .getCounter("gateway_shared_stalls", "Checks that found most gateways impaired");
-    environment.addMessageHandler(Pong.class, pongsBySender::put);
+    this.admission = admission;
+    this.diskPressure = diskPressure;
+    this.prober = new ReadProber(context, router, this::recordProbeLatency);
+    Metrics metrics = environment.getMetrics();
+    this.exclusionCount =
+        metrics.getCounter("gateway_exclusions", "Stalls for which the clients were sent away");
+    metrics.setGauge("gateway_weight", "Percentage of its clients that it keeps", this::getWeight);
+    metrics.setGauge(
+        "gateway_probe_latency_microseconds",
+        "Smoothed latency of a read with a barrier",
+        () -> NANOSECONDS.toMicros(latencyWeight.getLatencyNanos()));
+    metrics.setReadinessGauge(
+        "gateway",
+        "Commits, and reads of every shard, complete",
+        () -> !context.health().isStopping && stallTicks < STALL_TICKS + REPORT_TICKS);
+    environment.addMessageHandler(GatewaySummary.class, (_, summary) -> handleSummary(summary));
+    environment.scheduleRepeatedly(TICK_NANOS, this::checkHealth);
   }
 
-  /** Checks periodically until the gateway has recovered. */
-  void startChecksIfImpaired() {
-    if (impairedCheckCount == 0 && isImpaired()) {
-      timer.arm(CHECK_INTERVAL_NANOS);
-    }
+  /** Tells the heartbeats and the clients of a change. */
+  void publishWeights() {
+    int weight = getWeight();
+    context.health().gateway =
+        new GatewayState(stallTicks >= STALL_TICKS, weight, latencyWeight.getLatencyNanos());
+    weightsByGatewayId.put(environment.getSelf().nodeId(), weight);
+    admission.setWeights(
+        weightsByGatewayId.entrySet().stream()
+            .filter(entry -> entry.getValue() < GatewayWeight.FULL)
+            .map(entry -> new GatewayWeight(entry.getKey(), entry.getValue()))
+            .toList(),
+        /* isUrgent= */ weight == GatewayWeight.UNAVAILABLE);
   }
 
-  boolean isReady() {
-    return !health.isStopping && hasNoFault(UNREADY_STALL_NANOS);
+  private int getWeight() {
+    return isExcluded || context.health().isStopping
+        ? GatewayWeight.UNAVAILABLE
+        : latencyWeight.getWeight();
   }
 
-  boolean isImpaired() {
-    return !hasNoFault(IMPAIRED_STALL_NANOS);
+  private void handleSummary(GatewaySummary summary) {
+    summariesByServerId.put(summary.serverId(), new ReceivedSummary(tick, summary));
   }
 
-  boolean shouldKeepClients() {
-    return isReady()
-        || (!health.isStopping && (impairedCheckCount < MIN_IMPAIRED_CHECK_COUNT || isShared()));
-  }
-
-  /** A connection whose other requests are answered sends no ping, so only a refusal moves it. */
-  boolean shouldRefuseRequests() {
-    return (hasWorkingMajority || isIsolated())
-        && stallNanos.getAsLong() >= UNREADY_STALL_NANOS
-        && !shouldKeepClients();
-  }
-
-  /** While the readers answer, the silent gateways may be down, and clients have no other. */
-  private boolean isIsolated() {
-    return isolatedCheckCount >= MIN_IMPAIRED_CHECK_COUNT && !readers.hasReaderForEveryShard();
-  }
-
-  private boolean isShared() {
-    return lastSharedCheck > 0
-        && impairedCheckCount <= lastSharedCheck + REPORT_VALIDITY_CHECK_COUNT
-        && impairedCheckCount <= MAX_SHARED_CHECK_COUNT;
-  }
-
-  private boolean hasNoFault(long maxStallNanos) {
-    return readers.hasReaderForEveryShard()
-        && Math.max(health.sequencerSilenceNanos, stallNanos.getAsLong()) < maxStallNanos;
+  private List<GatewaySummary> listSummaries() {
+    return summariesByServerId.values().stream().map(ReceivedSummary::summary).toList();
   }
 
   private void checkHealth() {
-    if (isImpaired()) {
-      impairedCheckCount++;
-      timer.arm(CHECK_INTERVAL_NANOS);
-      List<String> gatewayIds = ClientRedirector.listComparedGatewayIds(context);
-      comparePongs(gatewayIds.size());
-      for (String gatewayId : gatewayIds) {
-        environment.getPeer(gatewayId).send(new Ping(environment.createRequestId()));
-      }
-    } else {
-      impairedCheckCount = 0;
-      lastSharedCheck = 0;
-      hasWorkingMajority = false;
-      isolatedCheckCount = 0;
+    tick++;
+    // A summary from before a stall does not show that another gateway works now.
+    summariesByServerId.values().removeIf(received -> tick - received.tick() > STALL_TICKS);
+    admission.commits.advanceTick();
+    admission.reads.advanceTick();
+    // At a fixed time within the tick, a probe could always miss a periodic pause of this process.
+    prober.advanceTick(
+        environment.getRandom().nextLong(TICK_NANOS / 2),
+        /* probesAllShards= */ admission.reads.getWaitTicks() > 0);
+    // Commits that wait for disk space would wait at any gateway.
+    stallTicks =
+        Math.max(
+            prober.getStallTicks(), diskPressure.isFull() ? 0 : admission.commits.getStallTicks());
+    List<GatewaySummary> summaries = listSummaries();
+    // Any working gateway that a quorum hears is known to some member of another quorum.
+    boolean hasQuorum = summaries.size() > context.getTopology().tolerance();
+    updateExclusion(hasQuorum && summaries.stream().allMatch(next -> next.workingCount() == 0));
+    if (hasQuorum) {
+      mergeWeights(summaries);
     }
-    pongsBySender.clear();
+    publishWeights();
   }
 
-  /**
-   * A gateway that does not answer is no evidence of a shared fault: it may be beyond a partition.
-   */
-  private void comparePongs(int pingCount) {
-    long workingCount = pongsBySender.values().stream().filter(Pong::hasSpareCapacity).count();
-    long impairedCount = pongsBySender.size() - workingCount;
-    if (impairedCount > 0 && 2 * impairedCount >= pingCount) {
-      sharedCount.increment();
-      lastSharedCheck = impairedCheckCount;
+  private void updateExclusion(boolean isOutage) {
+    if (isOutage || isExcluded) {
+      lastOutageNanos = environment.getNanoTime();
     }
-    hasWorkingMajority = workingCount > impairedCount;
-    isolatedCheckCount = 2 * pongsBySender.size() < pingCount ? isolatedCheckCount + 1 : 0;
+    if (stallTicks < STALL_TICKS || isOutage) {
+      lagTicks = 0;
+      isExcluded = false;
+      return;
+    }
+    if (++lagTicks >= REPORT_TICKS && !isExcluded) {
+      isExcluded = true;
+      exclusionCount.increment();
+    }
+  }
+
+  /** A gateway is down if no layout server hears it. */
+  private void mergeWeights(List<GatewaySummary> summaries) {
+
+    weightsByGatewayId.clear();
+    for (GatewaySummary summary : summaries) {
+      for (GatewayWeight entry : summary.weights()) {
+        weightsByGatewayId.merge(entry.gatewayId(), entry.weight(), Math::min);
+      }
+    }
+    for (String gatewayId : summaries.getFirst().silentIds()) {
+      if (summaries.stream().allMatch(summary -> summary.silentIds().contains(gatewayId))) {
+        weightsByGatewayId.put(gatewayId, GatewayWeight.UNAVAILABLE);
+      }
+    }
+  }
+
+  private boolean isClusterBusy() {
+    long slowCount =
+        weightsByGatewayId.entrySet().stream()
+            .filter(entry -> !entry.getKey().equals(environment.getSelf().nodeId()))
+            .mapToInt(Map.Entry::getValue)
+            .filter(weight -> weight > GatewayWeight.UNAVAILABLE && weight < GatewayWeight.FULL)
+            .count();
+    return 4 * slowCount >= context.getTopology().getNodes(Role.GATEWAY).size();
+  }
+
+  /** A probe that waited through an outage says nothing about speed. */
+  private void recordProbeLatency(long latencyNanos) {
+    if (environment.getNanoTime() - latencyNanos > lastOutageNanos) {
+      long medianNanos =
+          listSummaries().stream()
+              .filter(summary -> summary.workingCount() > 1)
+              .mapToLong(GatewaySummary::medianLatencyNanos)
+              .max()
+              .orElse(latencyNanos);
+      latencyWeight.addSample(latencyNanos, medianNanos, isClusterBusy());
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.sealstore.transaction.gateway;
 
+import io.sealstore.protocol.message.ClientMessage.Pong;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Peer;
 import java.util.ArrayDeque;
@@ -13,6 +14,9 @@ final class RecordingPeer implements Peer {
 
   @Override
   public void send(Message message) {
+    if (message instanceof Pong) {
+      return; // The weights depend on the layout servers, which these tests omit.
+    }
     messages.add(message);
     queuedBytes += messageBytes;
   }

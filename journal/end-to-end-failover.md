@@ -1,0 +1,52 @@
+# Failover by completion
+
+## Problem
+
+Outside testing cut the sequencer from two of three gateways, and the third gateway from the readers. Nothing committed
+for 62 s, with no epoch change and a healthy status. The sequencer was replaced only if *every* gateway missed it, and the
+third one heard it. Two more faults had the same origin. A gateway that reached only the readers answered reads, so its
+busy clients never pinged. And a hot key, whose commits the filter refused, looked like a stalled log.
+
+Each [earlier rule](gateway-failover.md) had been written for one failed test, and asked which peer a node heard. Such
+rules also break whenever the route of a message changes.
+
+## Design
+
+A gateway measures only whether its commits and reads complete. The layout servers tell it whether another's do.
+[The protocol](../docs/protocol.md#failure-detection) has the resulting three actions.
+
+| Question | Options | Choice |
+|---|---|---|
+| What is a stall? | The age of the oldest request: true of every overload. The time since the last verdict: true of a hot key. | The lesser of the two |
+| How is an idle gateway judged? | A probe commit makes an idle log grow and fsync for ever. A read with a barrier needs the sequencer, a quorum and a current reader. | The read. A stalled commit stays queued, so it is its own probe of the recovery. The price: a cut that affects only commits is found by the first one. |
+| Who sets a weight? | Each layout server, whose views differ in a partition | The gateway, from the summaries of f+1 servers, which only relay |
+| How does a client learn it? | A ping whenever a request is old; a broadcast, which is 60,000 packets per change | In the packet of its next reply or refusal. Only a weight of 0 is sent at once. |
+| Which sequencer is next? | Rotation costs a timeout per wrong guess | Link tests, only during a stall. They are a hint: after 1 s without any completion the sequencer moves anyway. |
+
+In normal operation a gateway sends ten probes a second, in place of 25 to the sequencer, and gets one summary per
+heartbeat. Gateways no longer talk to each other. Link tests grow with the nodes times the sequencer candidates, plus the
+readers times the replicas; only three gateways test every node.
+
+## What the generated test found
+
+The first version passed 3,351 sampled sets of up to three links, and failed 10 of 500 random sets of up to 39 links.
+
+1. **The controller could send to a replica but not hear it.** It left that replica out, or timed out in the seal for 1 s.
+   The check of reception takes 1.5 s, so during a stall the layout servers now test their own links, and the best connected controls.
+2. **Waiting twice.** A gateway waited twice as long if most were stalled, so that the sequencer could move first, and
+   started over at each epoch. Two epochs then cost 2.8 s. Now the layout servers say when they are about to move it.
+3. **A stale summary.** The last summary of a layout server that was cut off together with the sequencer said for 500 ms
+   that others worked. Every gateway excluded itself, and clients circled until their backoff reached 1.8 s. The default
+   placement puts those two roles in one process, so a paused sequencer could have moved every client. A summary now lasts 200 ms.
+4. **An isolated layout server suspects nobody**, so its status named no link. It now names its own silent links.
+
+## What was removed with the old rules
+
+- The gradual return to a restarted gateway. It had [prevented 7,000 to 14,000 refusals](failure-detection.md#returning-to-a-restarted-gateway)
+  when one of four connections returned to a cold process. That cost is back for a few very busy connections, and was not measured again.
+- The pacing of resends during an outage. Clients no longer move in one, which was the larger part of its load.
+
+## Limits
+
+Cut links between a storage node and the other roles do not promote a spare. The layout servers do not know a client's
+links, so a client that reaches only a stalled gateway stays stalled.
