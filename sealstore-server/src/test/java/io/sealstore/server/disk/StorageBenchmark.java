@@ -32,9 +32,10 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.LongStream;
 
 /**
- * Times one storage node on real files, without a network: closed-loop writes, a restart, then
+ * Times one storage node on real files, without a network: writes, a restart, then
  * reads. Arguments: an empty directory, entryBytes, entryCount, the number of outstanding writes,
- * and the number of entries that trims retain (0 for no trims).
+ * the number of entries that trims retain (0 for no trims), and the rate of random arrivals per
+ * second (0 for a closed loop).
  */
 public final class StorageBenchmark implements Scheduler, Peer {
   private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
@@ -64,14 +65,14 @@ public final class StorageBenchmark implements Scheduler, Peer {
     Path path = Path.of(arguments[0]);
     int[] numbers = Arrays.stream(arguments).skip(1).mapToInt(Integer::parseInt).toArray();
     var writer = new StorageBenchmark(path);
-    writer.writeEntries(numbers[0], numbers[1], numbers[2], numbers[3]);
+    writer.writeEntries(numbers[0], numbers[1], numbers[2], numbers[3], numbers[4]);
     writer.disk.close();
     var reader = new StorageBenchmark(path);
     reader.readEntries(numbers[0], numbers[1]);
     reader.disk.close();
   }
 
-  private void writeEntries(int entryBytes, int entryCount, int windowSize, int retainedCount)
+  private void writeEntries(int entryBytes, int entryCount, int windowSize, int retainedCount, int rate)
       throws InterruptedException {
     var group = new Group(List.of(environment.getSelf()));
     var layout = new Layout(1, 0, 1, 1, environment.getSelf(), group, List.of(group), List.of());
@@ -79,26 +80,41 @@ public final class StorageBenchmark implements Scheduler, Peer {
     byte[] entry = Entries.allocateEntry(entryBytes - Entries.HEADER_OFFSET, 0).array();
     long[] latencyNanos = new long[entryCount];
     long startNanos = System.nanoTime();
+    long arrivalNanos = startNanos;
+    var random = new Random(1);
     int sentCount = 0;
     for (int acknowledgedCount = 0; acknowledgedCount < entryCount; ) {
-      while (sentCount < Math.min(entryCount, acknowledgedCount + windowSize)) {
+      int maxSentCount = Math.min(entryCount, acknowledgedCount + windowSize);
+      while (sentCount < maxSentCount && arrivalNanos <= System.nanoTime()) {
+        arrivalNanos += rate == 0 ? 0 : (long) (random.nextExponential() * 1e9 / rate);
         latencyNanos[sentCount++] = -System.nanoTime();
         environment.deliverMessage(this, new Write(1, sentCount, entry, false));
         if (retainedCount > 0 && sentCount % retainedCount == 0) {
           environment.deliverMessage(this, new Trim(sentCount - retainedCount, 1, new byte[1]));
         }
       }
-      for (long offset : waitForReply(Acknowledge.class).entryOffsets()) {
-        latencyNanos[(int) offset - 1] += System.nanoTime();
-        acknowledgedCount++;
+      environment.flush();
+      long timeoutNanos = sentCount < maxSentCount ? arrivalNanos - System.nanoTime() : Long.MAX_VALUE;
+      Runnable event = events.poll(timeoutNanos, NANOSECONDS);
+      if (event != null) {
+        event.run();
+      }
+      while (!replies.isEmpty()) {
+        if (replies.remove() instanceof Acknowledge acknowledge) {
+          for (long offset : acknowledge.entryOffsets()) {
+            latencyNanos[(int) offset - 1] += System.nanoTime();
+            acknowledgedCount++;
+          }
+        }
       }
     }
     printRate("write", entryCount, (long) entryCount * entryBytes, startNanos);
     Arrays.sort(latencyNanos);
     System.out.printf(
-        "latency: p50 %d us, p99 %d us%n",
+        "latency: p50 %d us, p99 %d us, groups %d%n",
         latencyNanos[entryCount / 2] / 1000,
-        latencyNanos[entryCount - entryCount / 100 - 1] / 1000);
+        latencyNanos[entryCount - entryCount / 100 - 1] / 1000,
+ environment.getMetrics().getValue("storage_fsyncs_total"));
   }
 
   /** Keeps four requests outstanding, each of which fits into one reply. */
