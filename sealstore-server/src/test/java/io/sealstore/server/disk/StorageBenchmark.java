@@ -32,10 +32,10 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.LongStream;
 
 /**
- * Times one storage node on real files, without a network: writes, a restart, then
- * reads. Arguments: an empty directory, entryBytes, entryCount, the number of outstanding writes,
- * the number of entries that trims retain (0 for no trims), and the rate of random arrivals per
- * second (0 for a closed loop).
+ * Times one storage node on real files, without a network: writes, a restart, then reads.
+ * Arguments: an empty directory, entryBytes, entryCount, the number of outstanding writes, the
+ * number of entries that trims retain (0 for no trims), and the rate of random arrivals per second
+ * (0 for a closed loop).
  */
 public final class StorageBenchmark implements Scheduler, Peer {
   private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
@@ -72,7 +72,8 @@ public final class StorageBenchmark implements Scheduler, Peer {
     reader.disk.close();
   }
 
-  private void writeEntries(int entryBytes, int entryCount, int windowSize, int retainedCount, int rate)
+  private void writeEntries(
+      int entryBytes, int entryCount, int windowSize, int retainedCount, int rate)
       throws InterruptedException {
     var group = new Group(List.of(environment.getSelf()));
     var layout = new Layout(1, 0, 1, 1, environment.getSelf(), group, List.of(group), List.of());
@@ -94,7 +95,8 @@ public final class StorageBenchmark implements Scheduler, Peer {
         }
       }
       environment.flush();
-      long timeoutNanos = sentCount < maxSentCount ? arrivalNanos - System.nanoTime() : Long.MAX_VALUE;
+      long timeoutNanos =
+          sentCount < maxSentCount ? arrivalNanos - System.nanoTime() : Long.MAX_VALUE;
       Runnable event = events.poll(timeoutNanos, NANOSECONDS);
       if (event != null) {
         event.run();
@@ -114,7 +116,7 @@ public final class StorageBenchmark implements Scheduler, Peer {
         "latency: p50 %d us, p99 %d us, groups %d%n",
         latencyNanos[entryCount / 2] / 1000,
         latencyNanos[entryCount - entryCount / 100 - 1] / 1000,
- environment.getMetrics().getValue("storage_fsyncs_total"));
+        environment.getMetrics().getValue("storage_fsyncs_total"));
   }
 
   /** Keeps four requests outstanding, each of which fits into one reply. */

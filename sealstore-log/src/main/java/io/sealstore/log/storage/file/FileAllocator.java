@@ -80,11 +80,15 @@ final class FileAllocator {
       return null;
     }
     nextFile = null;
+    return file;
+  }
+
+  /** Prepares the file after {@code file}, which was taken last. */
+  void prepareSuccessor(EmptyFile file) {
     double elapsedSeconds = (environment.getNanoTime() - lastTakeNanos) / 1e9;
     isLogBusy = file.capacityBytes() > MAX_FILLED_BYTES_PER_SECOND * elapsedSeconds;
     lastTakeNanos = environment.getNanoTime();
     prepareFile(Math.min(2 * file.capacityBytes(), settings.maxFileBytes()), () -> {});
-    return file;
   }
 
   private void prepareFile(long capacityBytes, Runnable onReady) {

@@ -7,57 +7,109 @@ import io.sealstore.log.disk.DiskFile;
 import io.sealstore.protocol.log.Entries;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Checksums, writes and fsyncs groups of records. Only tasks of the log queue use it. */
+/**
+ * Checksums, writes and fsyncs groups of records. A group starts a new block, and an incarnation a
+ * new file, so no write can tear an acknowledged record. Only {@link #addRecords} runs outside the
+ * log queue.
+ */
 final class FileAppender {
   private static final byte[] ZEROS = new byte[BLOCK_BYTES];
+
+  /** Durable records that lie one after another from {@code firstPosition}. */
+  record Group(LogFile file, long firstPosition, List<LogRecord> records) {}
+
+  private record OpenFile(DiskFile handle, FileSummary summary) {}
 
   private final ByteBuffer header = Entries.wrap(new byte[RecordFormat.HEADER_BYTES]);
   private final ByteBuffer buffer;
   private final int blockBytes;
-  private @Nullable LogFile openedFile;
-  private @Nullable DiskFile openedHandle;
+  private final ProgressFile progressFile;
+
+  /** The only state that both threads use. */
+  private Map<LogFile, List<LogRecord>> waitingRecords = new LinkedHashMap<>();
+
+  private @Nullable OpenFile openFile;
   private long bufferPosition;
 
-  FileAppender(FileSettings settings) {
+  FileAppender(FileSettings settings, ProgressFile progressFile) {
     this.buffer = ByteBuffer.allocateDirect(settings.chunkBytes());
     this.blockBytes = settings.blockBytes();
+    this.progressFile = progressFile;
   }
 
-  /** Durably writes {@code records} to {@code file}, starting at {@code position}. */
-  void writeGroup(Directory directory, LogFile file, long position, List<LogRecord> records)
+  /** Returns whether the caller must submit {@link #writeGroups}, because none is waiting. */
+  synchronized boolean addRecords(LogFile file, List<LogRecord> records) {
+    boolean isFirst = waitingRecords.isEmpty();
+    waitingRecords.computeIfAbsent(file, _ -> new ArrayList<>()).addAll(records);
+    return isFirst;
+  }
+
+  /** Makes all waiting records durable, with one group for each file. */
+  List<Group> writeGroups(Directory directory) throws IOException {
+    List<Group> groups = new ArrayList<>();
+    for (Map.Entry<LogFile, List<LogRecord>> waiting : takeRecords().entrySet()) {
+      groups.add(writeGroup(directory, waiting.getKey(), waiting.getValue()));
+    }
+    return groups;
+  }
+
+  private synchronized Map<LogFile, List<LogRecord>> takeRecords() {
+    Map<LogFile, List<LogRecord>> records = waitingRecords;
+    waitingRecords = new LinkedHashMap<>();
+    return records;
+  }
+
+  private Group writeGroup(Directory directory, LogFile file, List<LogRecord> records)
       throws IOException {
-    DiskFile handle = openFile(directory, file);
-    bufferPosition = position;
+    OpenFile target = switchFile(directory, file);
+    DiskFile handle = target.handle();
+    FileSummary summary = target.summary();
+    bufferPosition = Math.ceilDiv(summary.endPosition(), blockBytes) * blockBytes;
+    appendRecord(handle, file, RecordFormat.createSummaryRecord(summary));
+    var group = new Group(file, getPosition(), records);
     for (LogRecord record : records) {
-      int entrySize = record.entry().length;
-      RecordFormat.encodeHeader(header, file.salt(), record);
-      appendBytes(handle, header.array(), RecordFormat.HEADER_BYTES);
-      appendBytes(handle, record.entry(), entrySize);
-      appendPadding(handle, RecordFormat.ALIGNMENT_BYTES);
+      long extent = Extents.pack(getPosition(), record.entry().length);
+      summary = summary.withRecord(record.epoch(), record.offset(), extent);
+      appendRecord(handle, file, record);
     }
     // The kernel would first read a partly written block that is not cached.
     appendPadding(handle, blockBytes);
     writeBuffer(handle);
     handle.sync();
+    openFile = new OpenFile(handle, summary);
+    progressFile.writeSummary(directory, summary);
+    return group;
   }
 
-  private DiskFile openFile(Directory directory, LogFile file) throws IOException {
-    if (openedHandle == null || !file.equals(openedFile)) {
-      if (openedHandle != null) {
-        openedHandle.close();
+  private OpenFile switchFile(Directory directory, LogFile file) throws IOException {
+    if (openFile != null) {
+      if (openFile.summary().file().equals(file)) {
+        return openFile;
       }
-      openedHandle = directory.openFile(file.getName());
-      openedFile = file;
+      openFile.handle().close();
     }
-    return openedHandle;
+    return new OpenFile(directory.openFile(file.getName()), FileSummary.createEmpty(file));
+  }
+
+  private long getPosition() {
+    return bufferPosition + buffer.position();
+  }
+
+  private void appendRecord(DiskFile handle, LogFile file, LogRecord record) throws IOException {
+    RecordFormat.encodeHeader(header, file.salt(), record);
+    appendBytes(handle, header.array(), RecordFormat.HEADER_BYTES);
+    appendBytes(handle, record.entry(), record.entry().length);
+    appendPadding(handle, RecordFormat.ALIGNMENT_BYTES);
   }
 
   private void appendPadding(DiskFile handle, int alignmentBytes) throws IOException {
-    appendBytes(
-        handle, ZEROS, (int) (-(bufferPosition + buffer.position()) & (alignmentBytes - 1)));
+    appendBytes(handle, ZEROS, (int) (-getPosition() & (alignmentBytes - 1)));
   }
 
   private void appendBytes(DiskFile handle, byte[] bytes, int size) throws IOException {

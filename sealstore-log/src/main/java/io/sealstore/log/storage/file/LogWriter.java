@@ -2,25 +2,25 @@ package io.sealstore.log.storage.file;
 
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.storage.file.FileAllocator.EmptyFile;
+import io.sealstore.log.storage.file.FileAppender.Group;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.function.Consumer;
 
 /**
- * Group fsync without a timer: one group is on its way to the disk, and whatever arrives meanwhile
- * forms the next. A group starts a new block, and an incarnation a new file, so no write can tear
- * an acknowledged record.
+ * Group fsync without a timer. It passes the records of each batch of events to the {@link
+ * FileAppender}, which starts the next group when the disk is free, without waiting for this
+ * thread.
  */
 final class LogWriter {
-  private static final class Group {
-    final List<LogRecord> records = new ArrayList<>();
-    final List<Runnable> callbacks = new ArrayList<>();
-    long sizeBytes;
-  }
+  /** Runs once {@code recordCount} records are durable. */
+  private record Callback(long recordCount, Runnable task) {}
 
   private final Environment environment;
   private final Disk disk;
@@ -30,15 +30,22 @@ final class LogWriter {
   private final ProgressStore progress;
   private final SpaceMonitor space;
   private final FileAppender appender;
-  private final int blockBytes;
   private final List<Consumer<List<LogRecord>>> listeners = new ArrayList<>();
+  private final Queue<Callback> callbacks = new ArrayDeque<>();
   private final Counter groupCount;
   private final Counter writtenBytes;
   private final Counter writeMicros;
+
+  /** The file of new records. Until one of them is durable, {@link #fileIndex} is the previous. */
   private EmptyFile currentFile;
+
   private FileIndex fileIndex;
-  private Group writingGroup = new Group();
-  private Group nextGroup = new Group();
+  private List<LogRecord> newRecords = new ArrayList<>();
+  private long appendedCount;
+  private long submittedCount;
+  private long durableCount;
+  private long backlogBytes;
+  private long groupStartNanos;
 
   /** {@code allocator} must have a file ready. */
   LogWriter(
@@ -57,15 +64,15 @@ final class LogWriter {
     this.catalog = catalog;
     this.progress = progress;
     this.space = space;
-    this.appender = new FileAppender(settings);
-    this.blockBytes = settings.blockBytes();
+    this.appender = new FileAppender(settings, progress.getFile());
     this.currentFile = Objects.requireNonNull(allocator.takeFile());
     this.fileIndex = new FileIndex(currentFile.file());
+    allocator.prepareSuccessor(currentFile);
     Metrics metrics = environment.getMetrics();
     this.groupCount = metrics.getCounter("storage_fsyncs", "Groups written to the log");
     this.writtenBytes = metrics.getCounter("storage_written_bytes", "Bytes written to the log");
     this.writeMicros = metrics.getCounter("storage_fsync_micros", "Time to write and sync groups");
-    environment.addFlushHandler(this::startGroup);
+    environment.addFlushHandler(this::submitRecords);
   }
 
   void addListener(Consumer<List<LogRecord>> listener) {
@@ -73,93 +80,81 @@ final class LogWriter {
   }
 
   long getBacklogBytes() {
-    return writingGroup.sizeBytes + nextGroup.sizeBytes;
+    return backlogBytes;
   }
 
-  /** Returns the size of the records that the catalog does not know yet. */
+  /** Returns the size of the durable records that the catalog does not know yet. */
   long getCurrentFileBytes() {
     return fileIndex.getSummary().endPosition();
   }
 
   void appendRecord(LogRecord record) {
-    nextGroup.records.add(record);
-    nextGroup.sizeBytes += RecordFormat.getRecordSize(record.entry().length);
+    newRecords.add(record);
+    appendedCount++;
+    backlogBytes += RecordFormat.getRecordSize(record.entry().length);
   }
 
   void runWhenDurable(Runnable callback) {
-    if (!nextGroup.records.isEmpty()) {
-      nextGroup.callbacks.add(callback);
-    } else if (!writingGroup.records.isEmpty()) {
-      writingGroup.callbacks.add(callback);
-    } else {
+    if (durableCount == appendedCount) {
       callback.run();
+    } else {
+      callbacks.add(new Callback(appendedCount, callback));
     }
   }
 
-  private void startGroup() {
-    if (!writingGroup.records.isEmpty() || nextGroup.records.isEmpty()) {
+  private void submitRecords() {
+    if (newRecords.isEmpty()) {
       return;
     }
-    Group group = nextGroup;
-    writingGroup = group;
-    nextGroup = new Group();
-    switchFileIfFull(group.sizeBytes);
-    FileSummary durableSummary = fileIndex.getSummary();
-    LogFile file = durableSummary.file();
-    long position = Math.ceilDiv(durableSummary.endPosition(), blockBytes) * blockBytes;
-    List<LogRecord> records = new ArrayList<>(1 + group.records.size());
-    records.add(RecordFormat.createSummaryRecord(durableSummary));
-    long firstPosition = position + RecordFormat.getRecordSize(records.getFirst().entry().length);
-    records.addAll(group.records);
-    long[] extents = assignExtents(group.records, firstPosition);
-    space.recordUsage(firstPosition - durableSummary.endPosition());
-    Disk.Task<?> progressWrite = progress.prepareWrite(fileIndex.getSummary());
-    long startNanos = environment.getNanoTime();
-    disk.submit(
-        Disk.Queue.LOG,
-        directory -> {
-          appender.writeGroup(directory, file, position, records);
-          return progressWrite.run(directory);
-        },
-        _ -> completeGroup(group, extents, startNanos));
-  }
-
-  private long[] assignExtents(List<LogRecord> records, long firstPosition) {
-    long[] extents = new long[records.size()];
-    long position = firstPosition;
-    for (int recordIndex = 0; recordIndex < extents.length; recordIndex++) {
-      LogRecord record = records.get(recordIndex);
-      extents[recordIndex] = Extents.pack(position, record.entry().length);
-      fileIndex.addRecord(record.epoch(), record.offset(), extents[recordIndex]);
-      position = Extents.getEndPosition(extents[recordIndex]);
+    if (submittedCount == durableCount) {
+      groupStartNanos = environment.getNanoTime();
     }
-    return extents;
+    switchFileIfFull();
+    List<LogRecord> records = newRecords;
+    newRecords = new ArrayList<>();
+    submittedCount = appendedCount;
+    if (appender.addRecords(currentFile.file(), records)) {
+      disk.submit(
+          Disk.Queue.LOG, appender::writeGroups, groups -> groups.forEach(this::completeGroup));
+    }
   }
 
   /** A file grows past its capacity if the next one is not ready, so a group never waits. */
-  private void switchFileIfFull(long groupBytes) {
+  private void switchFileIfFull() {
     long position = getCurrentFileBytes();
-    if (position > LogFile.HEADER_BYTES && position + groupBytes > currentFile.capacityBytes()) {
-      EmptyFile nextFile = allocator.takeFile();
-      if (nextFile != null) {
-        catalog.addFile(fileIndex);
-        currentFile = nextFile;
-        fileIndex = new FileIndex(nextFile.file());
-      }
+    if (position > LogFile.HEADER_BYTES && position + backlogBytes > currentFile.capacityBytes()) {
+      currentFile = Objects.requireNonNullElse(allocator.takeFile(), currentFile);
     }
   }
 
-  private void completeGroup(Group group, long[] extents, long startNanos) {
-    for (int recordIndex = 0; recordIndex < extents.length; recordIndex++) {
-      LogRecord record = group.records.get(recordIndex);
-      index.addRecord(record.epoch(), record.offset(), currentFile.file(), extents[recordIndex]);
+  private void completeGroup(Group group) {
+    if (!group.file().equals(fileIndex.getSummary().file())) {
+      // The write that lists the successor stores the finished file's summary too.
+      catalog.addFile(fileIndex);
+      allocator.prepareSuccessor(currentFile);
+      fileIndex = new FileIndex(group.file());
     }
+    long startPosition = getCurrentFileBytes();
+    long recordBytes = 0;
+    for (int recordIndex = 0; recordIndex < group.records().size(); recordIndex++) {
+      LogRecord record = group.records().get(recordIndex);
+      long extent = Extents.pack(group.firstPosition() + recordBytes, record.entry().length);
+      fileIndex.addRecord(record.epoch(), record.offset(), extent);
+      index.addRecord(record.epoch(), record.offset(), group.file(), extent);
+      recordBytes += RecordFormat.getRecordSize(record.entry().length);
+    }
+    space.recordUsage(group.firstPosition() - startPosition);
+    progress.recordGroup();
+    durableCount += group.records().size();
+    backlogBytes -= recordBytes;
     groupCount.increment();
-    writtenBytes.add(group.sizeBytes);
-    writeMicros.add((environment.getNanoTime() - startNanos) / 1000);
-    writingGroup = new Group();
-    startGroup();
-    listeners.forEach(listener -> listener.accept(group.records));
-    group.callbacks.forEach(Runnable::run);
+    writtenBytes.add(recordBytes);
+    long nowNanos = environment.getNanoTime();
+    writeMicros.add((nowNanos - groupStartNanos) / 1000);
+    groupStartNanos = nowNanos;
+    listeners.forEach(listener -> listener.accept(group.records()));
+    while (!callbacks.isEmpty() && callbacks.element().recordCount() <= durableCount) {
+      callbacks.remove().task().run();
+    }
   }
 }

@@ -39,6 +39,7 @@ public final class ProgressFile {
 
   private final Envelope<Progress> envelope;
   private @Nullable DiskFile openedHandle;
+  private Progress writtenProgress = Progress.NONE;
 
   ProgressFile(DiskOwner owner) {
     this.envelope = new Envelope<>(Progress.class, LogFile.FORMAT_VERSION, owner);
@@ -51,7 +52,7 @@ public final class ProgressFile {
         : Optional.empty();
   }
 
-  /** Allocates the file's block, so that {@link #write} needs no free space. */
+  /** Allocates the file's block, so that a later write needs no free space. */
   void reset(Directory directory) throws IOException {
     // A partial write to an unreadable block would fail at every start.
     directory.deleteFile(NAME);
@@ -62,16 +63,26 @@ public final class ProgressFile {
   }
 
   /** Writes to the page cache, which survives the process. Only the log queue calls this. */
-  void write(Directory directory, Progress progress) throws IOException {
-    if (openedHandle == null) {
-      openedHandle = directory.openFile(NAME);
-    }
-    openedHandle.write(ByteBuffer.wrap(envelope.encode(progress)), 0);
+  void writeSummary(Directory directory, FileSummary summary) throws IOException {
+    write(directory, writtenProgress.withSummary(summary));
+  }
+
+  /** Like {@link #writeSummary}. */
+  void writeReleasedEnd(Directory directory, Position releasedEnd) throws IOException {
+    write(directory, writtenProgress.withReleasedEnd(releasedEnd));
   }
 
   void sync(Directory directory) throws IOException {
     try (DiskFile handle = directory.openFile(NAME)) {
       handle.sync();
     }
+  }
+
+  private void write(Directory directory, Progress progress) throws IOException {
+    if (openedHandle == null) {
+      openedHandle = directory.openFile(NAME);
+    }
+    openedHandle.write(ByteBuffer.wrap(envelope.encode(progress)), 0);
+    writtenProgress = progress;
   }
 }

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.DiskOwner;
-import io.sealstore.log.storage.file.ProgressFile.Progress;
 import java.util.function.Supplier;
 
 /** Keeps the {@link ProgressFile} current, and syncs it while that delays few commits. */
@@ -18,8 +17,8 @@ final class ProgressStore {
   private final Disk disk;
   private final ProgressFile file;
   private Supplier<Position> releasedEndSource = () -> Position.NONE;
-  private Progress latestProgress = Progress.NONE;
-  private Progress syncedProgress = Progress.NONE;
+  private Position writtenReleasedEnd = Position.NONE;
+  private boolean hasUnsyncedGroup;
   private boolean hasRecentGroup;
   private boolean isSyncing;
   private int busyTickCount;
@@ -38,43 +37,42 @@ final class ProgressStore {
     return releasedEndSource.get();
   }
 
-  /** Returns the step that the log queue must run once {@code summary} is true. */
-  Disk.Task<Progress> prepareWrite(FileSummary summary) {
-    hasRecentGroup = true;
-    latestProgress = latestProgress.withSummary(summary);
-    return createWriteTask();
+  ProgressFile getFile() {
+    return file;
   }
 
-  private Disk.Task<Progress> createWriteTask() {
-    Progress progress = latestProgress;
-    return directory -> {
-      file.write(directory, progress);
-      return progress;
-    };
+  /** Called after a group, whose summary the log queue has written to the file. */
+  void recordGroup() {
+    hasRecentGroup = true;
+    hasUnsyncedGroup = true;
   }
 
   private void handleTick() {
-    latestProgress = latestProgress.withReleasedEnd(getReleasedEnd());
+    Position releasedEnd = getReleasedEnd();
     boolean isDue = !hasRecentGroup || ++busyTickCount >= MAX_BUSY_TICK_COUNT;
     hasRecentGroup = false;
-    if (isDue && !isSyncing && !latestProgress.equals(syncedProgress)) {
+    if (isDue && !isSyncing && (hasUnsyncedGroup || !releasedEnd.equals(writtenReleasedEnd))) {
       busyTickCount = 0;
+      hasUnsyncedGroup = false;
+      writtenReleasedEnd = releasedEnd;
       isSyncing = true;
-      // The queue runs this after the groups that the progress counts.
-      disk.submit(Disk.Queue.LOG, createWriteTask(), this::syncProgress);
+      disk.submit(
+          Disk.Queue.LOG,
+          directory -> {
+            file.writeReleasedEnd(directory, releasedEnd);
+            return releasedEnd;
+          },
+          _ -> syncFile());
     }
   }
 
-  private void syncProgress(Progress progress) {
+  private void syncFile() {
     disk.submit(
         Disk.Queue.BACKGROUND,
         directory -> {
           file.sync(directory);
-          return progress;
+          return file;
         },
-        _ -> {
-          syncedProgress = progress;
-          isSyncing = false;
-        });
+        _ -> isSyncing = false);
   }
 }
