@@ -115,6 +115,11 @@ public final class MemoryDirectory implements Directory {
   }
 
   @Override
+  public MemoryFile openFileForBlockWrites(String name) {
+    return openFile(name);
+  }
+
+  @Override
   public void renameFile(String sourceName, String targetName) {
     MemoryFile file = files.get(sourceName);
     changeNames(names -> {

@@ -5,6 +5,9 @@ import java.util.List;
 
 /** A node's data directory. Creation, renaming and deletion are durable after {@link #sync}. */
 public interface Directory {
+  /** The unit in which the kernel reads and writes a file, and in which a device tears. */
+  int BLOCK_BYTES = 4096;
+
   /** Returns the file names in ascending order. */
   List<String> listFiles() throws IOException;
 
@@ -17,6 +20,13 @@ public interface Directory {
    * The handle is only for reading and syncing.
    */
   DiskFile openUncachedFile(String name) throws IOException;
+
+  /**
+   * Like {@link #openFile}, but writes bypass the page cache where the file system allows it. The
+   * handle is only for writing and syncing. Each position, size and address of a direct buffer must
+   * be a multiple of {@link #BLOCK_BYTES}.
+   */
+  DiskFile openFileForBlockWrites(String name) throws IOException;
 
   /** Atomically replaces {@code targetName}. Open handles of either file stay valid. */
   void renameFile(String sourceName, String targetName) throws IOException;

@@ -62,7 +62,7 @@ final class LogScrubber {
     this.disk = disk;
     this.settings = settings;
     this.log = log;
-    this.reader = EntryReader.createUncached(settings.files());
+    this.reader = new EntryReader(settings.files());
     this.inheritedEpoch = log.getIndex().getHighestEpoch();
     this.isVerified = inheritedEpoch == 0;
     this.verifiedNanos = environment.getNanoTime();

@@ -33,6 +33,8 @@ public final class FileDirectory implements Directory {
   private static final Path HOST_NAME_PATH = Path.of("/proc/sys/kernel/hostname");
 
   private static final OpenOption DIRECT = findDirectOption();
+  private static final ThreadLocal<ByteBuffer> READ_BUFFER =
+      ThreadLocal.withInitial(() -> ByteBuffer.allocate(0));
 
   private final Path path;
   private final Set<DiskFile> openFiles = ConcurrentHashMap.newKeySet();
@@ -56,14 +58,19 @@ public final class FileDirectory implements Directory {
 
   @Override
   public DiskFile openUncachedFile(String name) throws IOException {
-    FileStore store = getFileStore();
-    // A tmpfs has no device below its page cache, and refuses O_DIRECT before Linux 6.6.
-    if (store.type().equals("tmpfs")) {
+    if (isInMemory()) {
       return openFile(name);
     }
-    int blockBytes = Math.toIntExact(store.getBlockSize());
-    FileChannel channel = FileChannel.open(path.resolve(name), CREATE, READ, WRITE, DIRECT);
-    return register(new UncachedFile(channel, blockBytes));
+    int blockBytes = Math.toIntExact(getFileStore().getBlockSize());
+    return register(new UncachedFile(openDirectChannel(name), blockBytes));
+  }
+
+  @Override
+  public DiskFile openFileForBlockWrites(String name) throws IOException {
+    // The JDK requires multiples of the file system's block size, which is 128 KiB on ZFS.
+    return isInMemory() || BLOCK_BYTES % getFileStore().getBlockSize() != 0
+        ? openFile(name)
+        : register(new ChannelFile(openDirectChannel(name)));
   }
 
   @Override
@@ -122,6 +129,15 @@ public final class FileDirectory implements Directory {
     }
   }
 
+  private FileChannel openDirectChannel(String name) throws IOException {
+    return FileChannel.open(path.resolve(name), CREATE, READ, WRITE, DIRECT);
+  }
+
+  /** A tmpfs has no device below its page cache, and refuses O_DIRECT before Linux 6.6. */
+  private boolean isInMemory() throws IOException {
+    return getFileStore().type().equals("tmpfs");
+  }
+
   private DiskFile register(DiskFile file) {
     openFiles.add(file);
     return file;
@@ -147,8 +163,7 @@ public final class FileDirectory implements Directory {
     @Override
     public void read(ByteBuffer target, long startPosition) throws IOException {
       long endPosition = Math.min(startPosition + target.remaining(), getSize());
-      long maxBytes = Math.min(target.remaining() + blockBytes, MAX_TRANSFER_BYTES);
-      ByteBuffer blocks = ByteBuffer.allocate(roundUp(maxBytes));
+      ByteBuffer blocks = getReadBuffer();
       for (long position = startPosition; position < endPosition; ) {
         int skippedBytes = (int) (position % blockBytes);
         long neededBytes = Math.min(skippedBytes + endPosition - position, blocks.capacity());
@@ -158,9 +173,19 @@ public final class FileDirectory implements Directory {
         if (size <= 0) {
           return;
         }
-        target.put(blocks.array(), skippedBytes, size);
+        target.put(blocks.slice(skippedBytes, size));
         position += size;
       }
+    }
+
+    private ByteBuffer getReadBuffer() {
+      ByteBuffer buffer = READ_BUFFER.get();
+      int sizeBytes = roundUp(MAX_TRANSFER_BYTES) + blockBytes;
+      if (buffer.capacity() < sizeBytes) {
+        buffer = ByteBuffer.allocateDirect(sizeBytes);
+        READ_BUFFER.set(buffer);
+      }
+      return buffer.alignedSlice(blockBytes);
     }
 
     private int roundUp(long sizeBytes) {

@@ -56,6 +56,12 @@ public final class SimulatedDirectory implements Directory {
     return new Handle(findOrCreateFile(name), /* isCached= */ false);
   }
 
+  /** Writes through the page cache, which can fail in more ways than a direct write. */
+  @Override
+  public DiskFile openFileForBlockWrites(String name) throws IOException {
+    return openFile(name);
+  }
+
   @Override
   public void renameFile(String sourceName, String targetName) throws IOException {
     SimulatedFile file = files.get(sourceName);

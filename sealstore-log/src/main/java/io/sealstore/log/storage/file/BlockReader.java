@@ -1,6 +1,6 @@
 package io.sealstore.log.storage.file;
 
-import static io.sealstore.log.storage.file.LogFile.BLOCK_BYTES;
+import static io.sealstore.log.disk.Directory.BLOCK_BYTES;
 
 import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.DiskFile;

@@ -10,29 +10,18 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads and verifies entries, with one system call for records that lie close together. Only the
- * tasks of one queue use an instance.
+ * Reads entries from the device and verifies them, with one system call for records that lie close
+ * together. Only the tasks of one queue use an instance.
  */
 public final class EntryReader {
   /** Reading this many unneeded bytes costs less than another system call. */
   private static final int MAX_GAP_BYTES = 16 << 10;
 
   private final int chunkBytes;
-  private final boolean isCached;
   private ByteBuffer buffer = ByteBuffer.allocate(0);
 
   public EntryReader(FileSettings settings) {
-    this(settings, /* isCached= */ true);
-  }
-
-  private EntryReader(FileSettings settings, boolean isCached) {
     this.chunkBytes = settings.chunkBytes();
-    this.isCached = isCached;
-  }
-
-  /** Returns a reader that verifies what the device holds, whatever the page cache does. */
-  public static EntryReader createUncached(FileSettings settings) {
-    return new EntryReader(settings, /* isCached= */ false);
   }
 
   /** Reads a list of locations in order, during one task. */
@@ -96,9 +85,7 @@ public final class EntryReader {
       if (buffer.capacity() < size) {
         buffer = Entries.wrap(new byte[Math.max(size, chunkBytes)]);
       }
-      String name = file.getName();
-      try (DiskFile handle =
-          isCached ? directory.openFile(name) : directory.openUncachedFile(name)) {
+      try (DiskFile handle = directory.openUncachedFile(file.getName())) {
         BlockReader.readRange(handle, buffer.clear().limit(size), position);
       }
       buffer.flip();

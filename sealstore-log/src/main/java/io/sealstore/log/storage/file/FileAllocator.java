@@ -20,12 +20,6 @@ final class FileAllocator {
   /** Filling pauses this many times as long as a chunk took, so it yields to a busy log. */
   private static final int PAUSE_FACTOR = 3;
 
-  /**
-   * Above this rate, zeros would take more from the disk's bandwidth than they save: groups are
-   * large, and a journal commit is a small part of their fsync.
-   */
-  private static final double MAX_FILLED_BYTES_PER_SECOND = 16 << 20;
-
   /** A durable, listed log file without records, and the size at which it counts as full. */
   record EmptyFile(LogFile file, long capacityBytes) {}
 
@@ -42,8 +36,6 @@ final class FileAllocator {
   private long nextFileNumber;
   private @Nullable EmptyFile nextFile;
   private boolean isFilling;
-  private boolean isLogBusy;
-  private long lastTakeNanos;
 
   FileAllocator(
       NodeContext context,
@@ -85,9 +77,6 @@ final class FileAllocator {
 
   /** Prepares the file after {@code file}, which was taken last. */
   void prepareSuccessor(EmptyFile file) {
-    double elapsedSeconds = (environment.getNanoTime() - lastTakeNanos) / 1e9;
-    isLogBusy = file.capacityBytes() > MAX_FILLED_BYTES_PER_SECOND * elapsedSeconds;
-    lastTakeNanos = environment.getNanoTime();
     prepareFile(Math.min(2 * file.capacityBytes(), settings.maxFileBytes()), () -> {});
   }
 
@@ -108,7 +97,8 @@ final class FileAllocator {
                 () -> {
                   nextFile = emptyFile;
                   onReady.run();
-                  fillChunk(emptyFile, sizeBytes);
+                  // Only a truncated file ends within a block.
+                  fillChunk(emptyFile, sizeBytes - sizeBytes % settings.blockBytes());
                 }));
   }
 
@@ -131,7 +121,7 @@ final class FileAllocator {
 
   private void fillChunk(EmptyFile file, long position) {
     int size = (int) Math.min(zeros.length, file.capacityBytes() - position);
-    if (!file.equals(nextFile) || size <= 0 || isLogBusy || !space.hasSurplusSpace()) {
+    if (!file.equals(nextFile) || size <= 0 || !space.hasSurplusSpace()) {
       return;
     }
     isFilling = true;
@@ -141,9 +131,12 @@ final class FileAllocator {
     disk.submit(
         Disk.Queue.BACKGROUND,
         directory -> {
-          try (DiskFile handle = directory.openFile(file.file().getName())) {
+          try (DiskFile handle = directory.openFileForBlockWrites(file.file().getName())) {
             handle.write(ByteBuffer.wrap(zeros, 0, size), position);
-            handle.sync();
+            // The zeros need not be durable; the sync only spares the first group the metadata.
+            if (position + size == file.capacityBytes()) {
+              handle.sync();
+            }
           }
           return position + size;
         },

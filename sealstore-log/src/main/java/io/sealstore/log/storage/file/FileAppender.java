@@ -1,6 +1,6 @@
 package io.sealstore.log.storage.file;
 
-import static io.sealstore.log.storage.file.LogFile.BLOCK_BYTES;
+import static io.sealstore.log.disk.Directory.BLOCK_BYTES;
 
 import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.DiskFile;
@@ -38,7 +38,10 @@ final class FileAppender {
   private long bufferPosition;
 
   FileAppender(FileSettings settings, ProgressFile progressFile) {
-    this.buffer = ByteBuffer.allocateDirect(settings.chunkBytes());
+    this.buffer =
+        ByteBuffer.allocateDirect(settings.chunkBytes() + BLOCK_BYTES)
+            .alignedSlice(BLOCK_BYTES)
+            .slice(0, settings.chunkBytes());
     this.blockBytes = settings.blockBytes();
     this.progressFile = progressFile;
   }
@@ -78,7 +81,6 @@ final class FileAppender {
       summary = summary.withRecord(record.epoch(), record.offset(), extent);
       appendRecord(handle, file, record);
     }
-    // The kernel would first read a partly written block that is not cached.
     appendPadding(handle, blockBytes);
     writeBuffer(handle);
     handle.sync();
@@ -94,7 +96,8 @@ final class FileAppender {
       }
       openFile.handle().close();
     }
-    return new OpenFile(directory.openFile(file.getName()), FileSummary.createEmpty(file));
+    return new OpenFile(
+        directory.openFileForBlockWrites(file.getName()), FileSummary.createEmpty(file));
   }
 
   private long getPosition() {

@@ -1,5 +1,7 @@
 package io.sealstore.log.storage.file;
 
+import io.sealstore.log.disk.Directory;
+
 /**
  * The sizes of a storage node's files.
  *
@@ -18,5 +20,5 @@ public record FileSettings(
     long minFreeBytes,
     int reserveFileBytes) {
   public static final FileSettings DEFAULT =
-      new FileSettings(LogFile.BLOCK_BYTES, 1 << 20, 64 << 20, 512 << 10, 32 << 20, 2 << 20);
+      new FileSettings(Directory.BLOCK_BYTES, 1 << 20, 64 << 20, 512 << 10, 32 << 20, 2 << 20);
 }

@@ -1,5 +1,6 @@
 package io.sealstore.log.storage.file;
 
+import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.log.disk.Envelope;
 import java.util.HexFormat;
@@ -18,11 +19,8 @@ import java.util.regex.Pattern;
 public record LogFile(long number, long salt) {
   static final int FORMAT_VERSION = 2;
 
-  /** The unit in which the kernel reads and writes a file, and in which a device tears. */
-  static final int BLOCK_BYTES = 4096;
-
   /** The position of the first record. The header has a block to itself. */
-  static final int HEADER_BYTES = BLOCK_BYTES;
+  static final int HEADER_BYTES = Directory.BLOCK_BYTES;
 
   static final String INDEX_SUFFIX = ".index";
 
