@@ -104,6 +104,7 @@ class SealTest {
   @Test
   void storesCopyDespiteMarkerAndNeverAcknowledgesIt() {
     node.deliver(new WriteMarkers(1, new long[] {1}));
+    fixture.runFor(1);
     node.stallQueue(Queue.LOG, 10);
     node.deliver(new CopyEntry(3, 1, 1, createEntry(1, 1)));
     node.deliver(new CopyEntry(4, 1, 1, createEntry(1, 1)));

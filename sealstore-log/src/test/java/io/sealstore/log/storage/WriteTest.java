@@ -36,10 +36,11 @@ class WriteTest {
     assertThat(node.peer.takeMessages(Acknowledge.class)).isEmpty();
 
     fixture.runFor(2);
+    node.writeEntries(1, 5, 6);
     assertThat(node.peer.takeMessages(Acknowledge.class))
         .extracting(Acknowledge::entryOffsets, Acknowledge::markerOffsets)
         .containsExactly(
-            tuple(new long[] {1}, new long[0]), tuple(new long[] {3, 2}, new long[] {4}));
+            tuple(new long[] {1, 3, 2}, new long[] {4}), tuple(new long[] {5}, new long[0]));
   }
 
   @Test
