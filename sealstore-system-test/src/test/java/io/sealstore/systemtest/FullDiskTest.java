@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Fills a small file system with records. It is skipped without the right to mount one. */
 class FullDiskTest {
   private static final int VALUE_BYTES = 256 << 10;
+  private static final int MAX_REFUSAL_COUNT = 60;
 
   @TempDir Path directory;
 
@@ -30,13 +31,13 @@ class FullDiskTest {
       cluster.startNodes();
       int recordCount = 0;
       try (var client = cluster.connectClient()) {
-        // The data itself fills the disk once a checkpoint makes no room for another record.
-        for (int previousCount = -1; recordCount > previousCount; ) {
-          previousCount = recordCount;
+        // The data itself fills the disk once the refusals outlast a checkpoint.
+        for (int refusalCount = 0; refusalCount < MAX_REFUSAL_COUNT; refusalCount++) {
           while (tryCommit(client, recordCount, createValue(recordCount))) {
             recordCount++;
+            refusalCount = 0;
           }
-          cluster.runSubcommand("checkpoint").assertSuccess();
+          Thread.sleep(100);
         }
         commitWhenAccepted(client, 0, null);
       }
