@@ -16,5 +16,9 @@
       <groupId>io.sealstore</groupId>
       <artifactId>sealstore-log</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
   </dependencies>
 </project>

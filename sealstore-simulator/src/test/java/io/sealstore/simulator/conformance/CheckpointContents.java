@@ -1,5 +1,6 @@
 package io.sealstore.simulator.conformance;
 
+import com.github.luben.zstd.Zstd;
 import io.sealstore.Key;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.RecordCodec;
@@ -85,9 +86,9 @@ final class CheckpointContents {
   private void readChunk(byte[] chunk) {
     for (var cursor = new FragmentCursor(chunk); cursor.advance(); ) {
       if (cursor.getTag() == METADATA_TAG) {
-        readPart(getFragment(chunk, cursor));
+        readPart(decompressFragment(chunk, cursor));
       } else {
-        readRecords(getFragment(chunk, cursor));
+        readRecords(decompressFragment(chunk, cursor));
       }
     }
   }
@@ -181,6 +182,11 @@ final class CheckpointContents {
     return Entries.wrap(entry)
         .limit(cursor.getOffset() + cursor.getSize())
         .position(cursor.getOffset());
+  }
+
+  private static ByteBuffer decompressFragment(byte[] chunk, FragmentCursor cursor) {
+    byte[] frame = readBytes(getFragment(chunk, cursor), cursor.getSize());
+    return Entries.wrap(Zstd.decompress(frame, (int) Zstd.getFrameContentSize(frame)));
   }
 
   private static <T extends Record> T decodeRecord(Class<T> type, ByteBuffer input) {

@@ -77,7 +77,7 @@ final class CheckpointLoader {
         tags,
         chunk -> {
           checkHeader(header, CheckpointEntries.decodeChunkHeader(chunk));
-          consumer.accept(chunk);
+          consumer.accept(ChunkCompression.decompressChunk(chunk));
         });
   }
 

@@ -242,7 +242,7 @@ final class CheckpointScheduler {
   private Rate createRate(double bytesPerCycle, double speedup, boolean isUrgent) {
     int readerCount = context.getTopology().getNodeIds(Role.READER).size();
     return new Rate(
-        COPY_SPEEDUP * speedup * bytesPerCycle,
+        Math.max(COPY_SPEEDUP, speedup) * bytesPerCycle,
         (double) settings.minBytesPerSecond() / readerCount,
         speedup > MIN_LATE_SPEEDUP,
         isUrgent);

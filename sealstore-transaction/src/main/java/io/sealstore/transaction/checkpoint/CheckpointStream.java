@@ -185,11 +185,11 @@ final class CheckpointStream {
       return;
     }
     int maxChunkCount = rate.isLate() ? LATE_CHUNKS_PER_STEP : 1;
+    int chunkBytes = rate.isUnpaced() ? settings.chunkBytes() : settings.getPacedChunkBytes();
     addCredit(now, pace, maxChunkCount);
     for (int count = 0; count < maxChunkCount && canWriteChunk(writer, maxChunkCount); count++) {
       long copiedBytes = writer.getCopiedBytes();
-      writtenBytesCounter.add(
-          writer.writeChunk((int) Math.min(creditBytes, settings.chunkBytes())));
+      writtenBytesCounter.add(writer.writeChunk(chunkBytes));
       creditBytes -= writer.getCopiedBytes() - copiedBytes;
     }
     if (appender.getPendingCount() > 0) {
@@ -209,7 +209,7 @@ final class CheckpointStream {
       creditBytes = Math.max(creditBytes, settings.chunkBytes());
     }
     // Bounds the burst after a stall.
-    creditBytes = Math.min(creditBytes, (maxChunkCount + 1.0) * settings.chunkBytes());
+    creditBytes = Math.min(creditBytes, (double) maxChunkCount * settings.chunkBytes());
     creditedNanos = nowNanos;
     creditedPoint = now;
   }

@@ -54,12 +54,16 @@ final class CheckpointWriter {
     return phase == Phase.AUDITING;
   }
 
-  /** Appends at most one chunk, of about {@code targetBytes}, and returns its size. */
+  /**
+   * Appends at most one chunk, of about {@code targetBytes} before compression, and returns its
+   * size.
+   */
   int writeChunk(int targetBytes) {
-    byte[] chunk = source.buildChunk(header, targetBytes);
-    if (chunk == null) {
+    byte[] plainChunk = source.buildChunk(header, targetBytes);
+    if (plainChunk == null) {
       return 0;
     }
+    byte[] chunk = ChunkCompression.compressChunk(plainChunk);
     int index = chunkOffsets.size();
     writtenBytes += chunk.length;
     chunkEpochs.addLong(0);

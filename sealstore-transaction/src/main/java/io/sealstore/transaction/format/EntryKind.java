@@ -63,7 +63,7 @@ public enum EntryKind {
   }
 
   /** Returns the format version of {@code entry}, whose kind is valid. */
-  static int getVersion(byte[] entry) {
+  public static int getVersion(byte[] entry) {
     return entry[Entries.HEADER_OFFSET];
   }
 
