@@ -11,6 +11,9 @@ On real processes at `8954518`: commit a booking behind 48 MiB of log, then for 
 bit, start it and wait for `fullyReplicated`. The flag was true after the first two. After the third, `status` said "No
 member of stripe 0 holds the released offset=50".
 
+`scripts/device-damage-check` flips the byte in the loop device's image instead, so that the page cache keeps serving
+the intact record. At `8954518` the cluster reports nothing, and after a power loss no reader serves again.
+
 The simulator could not find this, because its loss budget charged a damaged node until the end of the run. That was
 written around the weakness instead of the documented promise. It now releases a node that was damaged while stopped
 as soon as the cluster is fully replicated.
