@@ -48,3 +48,18 @@ it first would add code and change nothing about the outcome.
 
 No flag can cover damage that happened under a running node a moment ago. `storage_verification_age_seconds` gives the
 size of that window, and a restart closes it.
+
+## Cost
+
+A local cluster with 230 MB of log per replica at first, on a machine with a load of 33 to 45 on 32 cores, so the figures are
+noisy. The builds alternated, and the newer one also had the other changes of version 0.2.0. A run restarts all nodes, then
+kills and starts one replica during 10 s of `onsale` at 4,000 visits a second.
+
+| | `8954518` | With verification |
+|---|---|---|
+| `local start` until it serves, s | 11.2, 8.0, 10.2, 7.9, 8.5, 12.2 | 7.5, 10.8, 10.3, 9.1, 10.9, 16.0 |
+| From then until `status --wait` returns, s | 0.9 to 1.4 | 2.6 to 6.0 |
+| Cold p99 in the last three runs, ms | 36, 13, 37 | 17, 15, 30 |
+
+Commit latency shows no cost. The time to serve is longer in five of six pairs, by less than the spread of either build;
+these runs cannot attribute that.
