@@ -2,8 +2,8 @@ package io.sealstore.server;
 
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Disk;
-import io.sealstore.log.layout.HeartbeatSender;
 import io.sealstore.log.layout.LayoutServer;
+import io.sealstore.log.layout.detection.HeartbeatSender;
 import io.sealstore.log.sequencer.Sequencer;
 import io.sealstore.log.storage.StagingArea;
 import io.sealstore.log.storage.StorageNode;

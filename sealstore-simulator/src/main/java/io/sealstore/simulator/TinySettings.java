@@ -3,7 +3,7 @@ package io.sealstore.simulator;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.sealstore.log.layout.LayoutSettings;
+import io.sealstore.log.layout.cluster.LayoutSettings;
 import io.sealstore.log.sequencer.StagingSettings;
 import io.sealstore.log.storage.StorageSettings;
 import io.sealstore.log.storage.file.FileSettings;

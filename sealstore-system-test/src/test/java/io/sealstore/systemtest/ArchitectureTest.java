@@ -7,6 +7,7 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyP
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -58,6 +59,15 @@ class ArchitectureTest {
         .dependOnClassesThat(
             resideInAPackage("io.sealstore..")
                 .and(resideOutsideOfPackages(getPackagePatterns(module + " " + allowedModules))))
+        .check(PRODUCTION_CLASSES);
+  }
+
+  @Test
+  void keepsPartsOfLayoutServerFreeOfCycles() {
+    slices()
+        .matching("io.sealstore.log.layout.(*)..")
+        .should()
+        .beFreeOfCycles()
         .check(PRODUCTION_CLASSES);
   }
 

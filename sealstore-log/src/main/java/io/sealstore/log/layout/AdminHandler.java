@@ -1,5 +1,12 @@
 package io.sealstore.log.layout;
 
+import io.sealstore.log.layout.cluster.ClusterView;
+import io.sealstore.log.layout.cluster.Membership;
+import io.sealstore.log.layout.cluster.RecoveryQuorum;
+import io.sealstore.log.layout.detection.NodeMonitor;
+import io.sealstore.log.layout.placement.CandidateSelector;
+import io.sealstore.log.layout.placement.Planner;
+import io.sealstore.log.layout.reconfiguration.Controller;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Layout;

@@ -3,6 +3,8 @@ package io.sealstore.log.layout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.log.TestNetwork;
+import io.sealstore.log.layout.cluster.Membership;
+import io.sealstore.log.layout.cluster.RecoveryQuorum;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.LayoutMessage.Accept;

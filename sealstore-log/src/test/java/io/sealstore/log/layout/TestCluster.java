@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealstore.log.MemoryDirectory;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.TestNetwork;
+import io.sealstore.log.layout.cluster.LayoutSettings;
+import io.sealstore.log.layout.detection.HeartbeatSender;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.codec.RecordCodec;

@@ -1,0 +1,107 @@
+package io.sealstore.log.layout.cluster;
+
+import io.sealstore.log.LayoutTracker;
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.TopologyTracker;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.log.Group;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Member;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The configured nodes and the current layout, which in epoch 0 has the initial layout servers. */
+public final class ClusterView {
+  /**
+   * Every node sends heartbeats to every layout node, so their count must not grow with the
+   * cluster.
+   */
+  private static final int MAX_LAYOUT_NODES_PER_MEMBER = 3;
+
+  private final TopologyTracker topologies;
+  private final LayoutTracker layouts;
+  private final RecoveryQuorum recoveryQuorum = new RecoveryQuorum();
+  private final Map<String, Topology.Node> nodesById = new HashMap<>();
+  private List<Topology.Node> layoutNodes = List.of();
+  private Layout initialLayout = Layout.NONE;
+
+  public ClusterView(NodeContext context) {
+    topologies = context.topologies();
+    layouts = context.layouts();
+    topologies.addListener(this::indexTopology);
+    indexTopology();
+  }
+
+  private void indexTopology() {
+    Topology topology = getTopology();
+    nodesById.clear();
+    topology.nodes().forEach(node -> nodesById.put(node.id(), node));
+    int groupSize = 2 * topology.tolerance() + 1;
+    List<Topology.Node> remainingNodes = new ArrayList<>(topology.getNodes(Role.LAYOUT));
+    Set<String> domains = new HashSet<>();
+    List<Topology.Node> selectedNodes = new ArrayList<>();
+    for (Topology.Node node : remainingNodes) {
+      if (selectedNodes.size() < groupSize && domains.add(node.failureDomain())) {
+        selectedNodes.add(node);
+      }
+    }
+    // No incarnation is 0, so the recovery quorum of epoch 0 is all initial layout servers.
+    var initialServers =
+        new Group(selectedNodes.stream().map(node -> new Member(node.id(), 0)).toList());
+    initialLayout =
+        new Layout(
+            0,
+            topology.tolerance(),
+            Layout.FIRST_OFFSET,
+            Layout.FIRST_OFFSET,
+            Layout.NONE.sequencer(),
+            initialServers,
+            List.of(),
+            List.of());
+    remainingNodes.removeAll(selectedNodes);
+    selectedNodes.addAll(remainingNodes);
+    layoutNodes =
+        selectedNodes.stream().limit(MAX_LAYOUT_NODES_PER_MEMBER * (long) groupSize).toList();
+  }
+
+  public RecoveryQuorum getRecoveryQuorum() {
+    return recoveryQuorum;
+  }
+
+  public boolean isDeclaredLost(String nodeId) {
+    return recoveryQuorum.isDeclaredLost(getLayout(), nodeId);
+  }
+
+  public Topology getTopology() {
+    return topologies.getTopology();
+  }
+
+  public Layout getLayout() {
+    return layouts.getLayout().isBootstrapped() ? layouts.getLayout() : initialLayout;
+  }
+
+  /** Returns null for a node that a layout names but that is not configured. */
+  public Topology.@Nullable Node findNode(String nodeId) {
+    return nodesById.get(nodeId);
+  }
+
+  /** Returns the nodes that a layout may name in {@code role}, in the order of preference. */
+  public List<Topology.Node> getEligibleNodes(Role role) {
+    return role == Role.LAYOUT ? layoutNodes : getTopology().getNodes(role);
+  }
+
+  /** Returns the configured nodes that are layout servers or can become one. */
+  public Set<String> getLayoutNodeIds() {
+    Set<String> nodeIds = new LinkedHashSet<>(getLayout().layoutServers().getNodeIds());
+    nodeIds.retainAll(nodesById.keySet());
+    layoutNodes.forEach(node -> nodeIds.add(node.id()));
+    return nodeIds;
+  }
+}

@@ -1,0 +1,103 @@
+package io.sealstore.log.layout.cluster;
+
+import io.sealstore.protocol.log.ClusterStatus.Problem;
+import io.sealstore.protocol.log.Group;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.message.LayoutMessage.CleanStart;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rule 4, for stripes and layout servers alike. Each {@code findReplier} maps a node id to the
+ * incarnation that replied, or to null.
+ */
+public final class RecoveryQuorum {
+  public static final String LOST_DISKS_REMEDY =
+      "Restart the nodes with their original disks, or restore a backup into an empty cluster.";
+
+  private final Map<String, CleanStart> cleanStartsByNode = new HashMap<>();
+  private final Map<String, Long> lostEpochsByNode = new HashMap<>();
+
+  public void handleCleanStart(CleanStart start) {
+    cleanStartsByNode.put(start.node().nodeId(), start);
+  }
+
+  /** Lets {@code nodeIds} count as members with empty disks, until {@code layout} is replaced. */
+  public void declareLost(Layout layout, Collection<String> nodeIds) {
+    nodeIds.forEach(nodeId -> lostEpochsByNode.put(nodeId, layout.epoch()));
+  }
+
+  public boolean isDeclaredLost(Layout layout, String nodeId) {
+    Long lostEpoch = lostEpochsByNode.get(nodeId);
+    return lostEpoch != null && lostEpoch == layout.epoch();
+  }
+
+  /** Like the other overload, for heartbeats, which show no start record. */
+  public boolean isReached(
+      Layout layout, Group group, Function<String, @Nullable Member> findReplier) {
+    return isReached(layout, group, findReplier, _ -> false);
+  }
+
+  /** Returns whether f+1 current members have replied, or all that are not declared lost. */
+  public boolean isReached(
+      Layout layout,
+      Group group,
+      Function<String, @Nullable Member> findReplier,
+      Predicate<Member> lacksStartRecord) {
+    int currentCount = 0;
+    int awaitedCount = 0;
+    for (Member member : group.members()) {
+      Member replier = findReplier.apply(member.nodeId());
+      if (replier == null) {
+        awaitedCount += isDeclaredLost(layout, member.nodeId()) ? 0 : 1;
+      } else if (replier.equals(member)
+          || (isSuccessor(replier, member) && !lacksStartRecord.test(member))) {
+        currentCount++;
+      }
+    }
+    return currentCount > layout.tolerance() || awaitedCount == 0;
+  }
+
+  /**
+   * Returns why {@code group} must not be recovered, if more than f disks lack the start record.
+   */
+  public Optional<Problem> findRefusal(
+      String groupName,
+      Layout layout,
+      Group group,
+      Function<String, @Nullable Member> findReplier,
+      Predicate<Member> lacksStartRecord) {
+    List<String> nodeIds =
+        group.members().stream()
+            .filter(member ->
+                findReplier.apply(member.nodeId()) == null
+                    ? isDeclaredLost(layout, member.nodeId())
+                    : lacksStartRecord.test(member))
+            .map(Member::nodeId)
+            .toList();
+    if (nodeIds.size() <= layout.tolerance()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Problem(
+            "In %s, the disks of nodes=%s lack the start record of epoch=%s. That exceeds tolerance=%s, so committed data may be missing."
+                .formatted(groupName, nodeIds, layout.epoch(), layout.tolerance()),
+            LOST_DISKS_REMEDY));
+  }
+
+  /** Returns whether only clean stops lie between {@code named} and {@code replier}. */
+  private boolean isSuccessor(Member replier, Member named) {
+    CleanStart start = cleanStartsByNode.get(replier.nodeId());
+    return start != null
+        && start.node().equals(replier)
+        && Arrays.stream(start.predecessors()).anyMatch(value -> value == named.incarnation());
+  }
+}

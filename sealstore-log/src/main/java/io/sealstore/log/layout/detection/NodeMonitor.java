@@ -1,0 +1,267 @@
+package io.sealstore.log.layout.detection;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.sealstore.log.layout.cluster.ClusterView;
+import io.sealstore.log.layout.cluster.LayoutSettings;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.log.ClusterStatus.NodeStatus;
+import io.sealstore.protocol.log.Health;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.message.LayoutMessage.Heartbeat;
+import io.sealstore.protocol.message.LayoutMessage.NewLayout;
+import io.sealstore.protocol.message.LayoutMessage.Probe;
+import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.runtime.Peer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one layout server has heard from each node, and its connections to them. A node is up,
+ * suspected, or neither while this server has not been able to observe it for long enough.
+ */
+public final class NodeMonitor {
+  /** The first disconnect can be any broken connection. The second is the failed reconnect. */
+  private static final int DISCONNECTS_OF_DEAD_PROCESS = 2;
+
+  private static final long MAX_QUEUED_BYTES = 1 << 20;
+
+  /** A node is probed after this many heartbeats without an answer to a probe. */
+  private static final int HEARTBEATS_PER_PROBE = 10;
+
+  /** After this many, and so after several probes, it can send but not receive. */
+  private static final int MAX_HEARTBEATS_WITHOUT_ANSWER = HEARTBEATS_PER_PROBE + 5;
+
+  private static final class Observation {
+    final String nodeId;
+    final Peer outboundPeer;
+    @Nullable Peer inboundPeer;
+    @Nullable Heartbeat heartbeat;
+    long heartbeatNanos;
+    int disconnectCount;
+    int heartbeatsWithoutAnswer;
+    long disconnectNanos;
+
+    Observation(String nodeId, Peer outboundPeer) {
+      this.nodeId = nodeId;
+      this.outboundPeer = outboundPeer;
+    }
+  }
+
+  private final Environment environment;
+  private final ClusterView cluster;
+  private final ObserverClock clock;
+  private final long silenceTimeoutNanos;
+  private final Map<String, Observation> observations = new HashMap<>();
+  private final Map<Peer, Observation> observationsByPeer = new HashMap<>();
+  private final Metrics.Counter failedReconnectCounter;
+  private Runnable failedReconnectListener = () -> {};
+
+  /** The last time at which this server heard fewer than f+1 layout servers. */
+  private long isolatedNanos;
+
+  public NodeMonitor(
+      Environment environment, ClusterView cluster, ObserverClock clock, LayoutSettings settings) {
+    this.environment = environment;
+    this.cluster = cluster;
+    this.clock = clock;
+    silenceTimeoutNanos = settings.silenceTimeoutNanos();
+    updateNodes();
+    failedReconnectCounter =
+        environment
+            .getMetrics()
+            .getCounter("layout_failed_reconnects", "Nodes suspected after a failed reconnect");
+    environment.addMessageHandler(Heartbeat.class, this::handleHeartbeat);
+    environment.addDisconnectHandler(this::handleDisconnect);
+  }
+
+  /** Starts and stops observing nodes, to match the topology. */
+  public void updateNodes() {
+    observations.keySet().removeIf(nodeId -> cluster.findNode(nodeId) == null);
+    observationsByPeer
+        .values()
+        .removeIf(observation -> !observations.containsKey(observation.nodeId));
+    for (Topology.Node node : cluster.getTopology().nodes()) {
+      if (!observations.containsKey(node.id())) {
+        var observation = new Observation(node.id(), environment.getPeer(node.id()));
+        observations.put(node.id(), observation);
+        observationsByPeer.put(observation.outboundPeer, observation);
+      }
+    }
+  }
+
+  public void setFailedReconnectListener(Runnable listener) {
+    failedReconnectListener = listener;
+  }
+
+  /** A server that is cut off suspects nobody, and starts all timeouts anew when it reconnects. */
+  public void checkIsolation() {
+    Layout layout = cluster.getLayout();
+    if (layout.layoutServers().getNodeIds().stream().filter(this::isUp).count()
+        < layout.getQuorumSize()) {
+      isolatedNanos = clock.getNanoTime();
+    }
+  }
+
+  public boolean isUp(String nodeId) {
+    Observation observation = observations.get(nodeId);
+    return observation != null
+        && observation.heartbeat != null
+        && observation.disconnectCount < DISCONNECTS_OF_DEAD_PROCESS
+        && clock.getNanoTime() - observation.heartbeatNanos < silenceTimeoutNanos;
+  }
+
+  /** Returns whether exactly this incarnation is up. */
+  public boolean isUp(Member member) {
+    return member.equals(findRunningMember(member.nodeId()));
+  }
+
+  /** Returns whether the node has stopped answering, unlike a dead process on a running host. */
+  boolean isSilent(String nodeId) {
+    Observation observation = observations.get(nodeId);
+    return observation != null
+        && observation.heartbeat != null
+        && observation.disconnectCount < DISCONNECTS_OF_DEAD_PROCESS
+        && !isUp(nodeId);
+  }
+
+  List<String> listLiveNodeIds(Role role) {
+    return cluster.getTopology().getNodeIds(role).stream().filter(this::isUp).toList();
+  }
+
+  /** A node that is not configured is always suspected. */
+  boolean isSuspected(String nodeId) {
+    Observation observation = observations.get(nodeId);
+    if (observation == null) {
+      return true;
+    }
+    long silenceNanos = clock.getNanoTime() - Math.max(observation.heartbeatNanos, isolatedNanos);
+    return silenceNanos >= silenceTimeoutNanos
+        || (observation.disconnectCount >= DISCONNECTS_OF_DEAD_PROCESS
+            && observation.disconnectNanos > isolatedNanos);
+  }
+
+  /** Returns whether another incarnation of the node of {@code member} knows the current epoch. */
+  public boolean hasRestarted(Member member) {
+    Heartbeat heartbeat = findHeartbeat(member.nodeId());
+    return heartbeat != null
+        && heartbeat.epoch() >= cluster.getLayout().epoch()
+        && !heartbeat.node().equals(member);
+  }
+
+  /** Returns the incarnation of {@code nodeId} that is up, if any. */
+  public @Nullable Member findRunningMember(String nodeId) {
+    Heartbeat heartbeat = findHeartbeat(nodeId);
+    return heartbeat != null && isUp(nodeId) ? heartbeat.node() : null;
+  }
+
+  public Health getHealth(String nodeId) {
+    Heartbeat heartbeat = findHeartbeat(nodeId);
+    return heartbeat == null ? Health.UNKNOWN : heartbeat.health();
+  }
+
+  public NodeStatus getNodeStatus(String nodeId) {
+    Observation observation = observations.get(nodeId);
+    if (observation == null || observation.heartbeat == null) {
+      return new NodeStatus(new Member(nodeId, 0), false, -1, 0, Health.UNKNOWN);
+    }
+    Heartbeat heartbeat = observation.heartbeat;
+    long silenceMillis = NANOSECONDS.toMillis(clock.getNanoTime() - observation.heartbeatNanos);
+    return new NodeStatus(
+        heartbeat.node(), isUp(nodeId), silenceMillis, heartbeat.epoch(), heartbeat.health());
+  }
+
+  /** Sends on the connection of the node's heartbeats, so that a failover opens no connection. */
+  public void sendMessage(String nodeId, Message message) {
+    Observation observation = observations.get(nodeId);
+    if (observation != null) {
+      Peer inboundPeer = observation.inboundPeer;
+      (inboundPeer != null && isUp(nodeId) ? inboundPeer : observation.outboundPeer).send(message);
+    }
+  }
+
+  private @Nullable Heartbeat findHeartbeat(String nodeId) {
+    Observation observation = observations.get(nodeId);
+    return observation == null ? null : observation.heartbeat;
+  }
+
+  private void handleHeartbeat(Peer sender, Heartbeat heartbeat) {
+    Layout layout = cluster.getLayout();
+    if (heartbeat.epoch() < layout.epoch()) {
+      // It does not count, because a node that can send but not receive is of no use.
+      if (sender.getQueuedBytes() < MAX_QUEUED_BYTES) {
+        sender.send(new NewLayout(layout));
+      }
+      return;
+    }
+    if (heartbeat.epoch() > layout.epoch() && heartbeat.probeId() == 0) {
+      sender.send(createProbe());
+    }
+    Observation observation = observations.get(heartbeat.node().nodeId());
+    if (observation == null) {
+      return;
+    }
+    if (!checkReception(sender, observation, heartbeat)) {
+      return;
+    }
+    if (!isUp(heartbeat.node()) && heartbeat.probeId() == 0) {
+      // Opening the connection now ends its reconnect backoff, which would delay the next
+      // detection.
+      observation.outboundPeer.send(createProbe());
+    }
+    observation.heartbeat = heartbeat;
+    observation.heartbeatNanos = clock.getNanoTime();
+    observation.disconnectCount = 0;
+    if (!sender.equals(observation.outboundPeer) && !sender.equals(observation.inboundPeer)) {
+      observationsByPeer.remove(observation.inboundPeer);
+      observationsByPeer.put(sender, observation);
+      observation.inboundPeer = sender;
+    }
+  }
+
+  /**
+   * Returns whether the node receives this server's messages. It counts heartbeats instead of time,
+   * so the bound holds at any speed of the node; a burst of queued heartbeats is only ignored.
+   */
+  private boolean checkReception(Peer sender, Observation observation, Heartbeat heartbeat) {
+    Heartbeat previous = observation.heartbeat;
+    if (heartbeat.probeId() != 0 || previous == null || !previous.node().equals(heartbeat.node())) {
+      observation.heartbeatsWithoutAnswer = 0;
+    } else if (++observation.heartbeatsWithoutAnswer >= HEARTBEATS_PER_PROBE
+        && sender.getQueuedBytes() < MAX_QUEUED_BYTES) {
+      sender.send(createProbe());
+    }
+    return observation.heartbeatsWithoutAnswer <= MAX_HEARTBEATS_WITHOUT_ANSWER;
+  }
+
+  private void handleDisconnect(Peer peer) {
+    Observation observation = observationsByPeer.get(peer);
+    if (observation == null) {
+      return;
+    }
+    boolean wasUp = isUp(observation.nodeId);
+    if (peer.equals(observation.outboundPeer)) {
+      observation.disconnectCount++;
+      observation.disconnectNanos = clock.getNanoTime();
+    } else {
+      observationsByPeer.remove(peer);
+      observation.inboundPeer = null;
+    }
+    if (isUp(observation.nodeId)) {
+      observation.outboundPeer.send(createProbe());
+    } else if (wasUp) {
+      failedReconnectCounter.increment();
+      failedReconnectListener.run();
+    }
+  }
+
+  private Probe createProbe() {
+    return new Probe(environment.createRequestId(), cluster.getLayout().epoch());
+  }
+}

@@ -1,0 +1,236 @@
+package io.sealstore.log.layout.detection;
+
+import static java.util.stream.Collectors.partitioningBy;
+
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.layout.cluster.ClusterView;
+import io.sealstore.log.layout.cluster.LayoutSettings;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.log.GatewayState;
+import io.sealstore.protocol.log.GatewayWeight;
+import io.sealstore.protocol.log.Group;
+import io.sealstore.protocol.log.Health;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.message.LayoutMessage.GatewaySummary;
+import io.sealstore.protocol.message.LayoutMessage.Heartbeat;
+import io.sealstore.protocol.runtime.Peer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Judges the epoch by whether commits and reads complete, and tells each gateway how the others do.
+ * The epoch is stalled while most gateways are, or while the log releases nothing. See
+ * journal/end-to-end-failover.md.
+ */
+public final class ProgressMonitor {
+  /** A gateway too reports a stall after this many heartbeat intervals without a completion. */
+  private static final int INTERVALS_UNTIL_STALL = 2;
+
+  private static final int MAX_TIMEOUT_DOUBLINGS = 4;
+
+  private final String selfId;
+  private final ClusterView cluster;
+  private final NodeMonitor monitor;
+  private final LinkMonitor links;
+  private final ObserverClock clock;
+  private final LayoutSettings settings;
+  private long watermark = Layout.FIRST_OFFSET;
+
+  /** The sequencer's heartbeats in a row that had outstanding offsets and this watermark. */
+  private int unreleasedHeartbeatCount;
+
+  private List<String> workingGatewayIds = List.of();
+  private List<String> stalledGatewayIds = List.of();
+  private @Nullable GatewaySummary summary;
+
+  /** The last time at which the epoch was not stalled. */
+  private long progressNanos;
+
+  /** The last time at which something completed, or a known cause prevented that. */
+  private long explainedNanos;
+
+  private long epochStartNanos;
+  private boolean shouldEndEpoch;
+
+  /** Most clients would otherwise move to the few working gateways just before all work again. */
+  private boolean isMoveExpected;
+
+  /** If new epochs do not help, they become rarer. */
+  private int timeoutDoublingCount;
+
+  public ProgressMonitor(
+      NodeContext context,
+      ClusterView cluster,
+      NodeMonitor monitor,
+      LinkMonitor links,
+      ObserverClock clock,
+      LayoutSettings settings) {
+    this.selfId = context.environment().getSelf().nodeId();
+    this.cluster = cluster;
+    this.monitor = monitor;
+    this.links = links;
+    this.clock = clock;
+    this.settings = settings;
+    context.environment().addMessageHandler(Heartbeat.class, this::handleHeartbeat);
+    context.layouts().addListener(this::startEpoch);
+  }
+
+  /** Returns whether another sequencer should be tried. */
+  boolean shouldEndEpoch() {
+    return shouldEndEpoch;
+  }
+
+  /** Returns whether no gateway has completed a request for the silence timeout. */
+  public boolean isOutage() {
+    return workingGatewayIds.isEmpty()
+        && getStallNanos(progressNanos) >= settings.silenceTimeoutNanos();
+  }
+
+  /** Returns the stalled gateways that have sent their clients to others. */
+  public List<String> listUnavailableGatewayIds() {
+    return stalledGatewayIds.stream()
+        .filter(nodeId -> getState(nodeId).weight() == GatewayWeight.UNAVAILABLE)
+        .toList();
+  }
+
+  /** Returns the highest watermark that the current sequencer has reported. */
+  public long getWatermark() {
+    return watermark;
+  }
+
+  /** Runs on every tick. */
+  public void checkProgress() {
+    Map<Boolean, List<String>> gatewayIdsByStall =
+        monitor.listLiveNodeIds(Role.GATEWAY).stream()
+            .filter(nodeId -> !monitor.getHealth(nodeId).isStopping())
+            .collect(partitioningBy(nodeId -> isLogStalled() || getState(nodeId).isStalled()));
+    workingGatewayIds = gatewayIdsByStall.getOrDefault(false, List.of());
+    stalledGatewayIds = gatewayIdsByStall.getOrDefault(true, List.of());
+    summary = null;
+
+    boolean isStalled =
+        (isLogStalled() || stalledGatewayIds.size() > workingGatewayIds.size())
+            && cluster.getLayout().isBootstrapped()
+            && cluster.getLayout().stripes().stream().allMatch(this::acceptsWrites);
+    long nowNanos = clock.getNanoTime();
+    if (!isStalled) {
+      progressNanos = nowNanos;
+      if (nowNanos - epochStartNanos > settings.stallTimeoutNanos()) {
+        timeoutDoublingCount = 0;
+      }
+    }
+    if (!isStalled || !workingGatewayIds.isEmpty() || (!isLogStalled() && !isEveryShardServed())) {
+      explainedNanos = nowNanos;
+    }
+    links.requestTests(isStalled ? stalledGatewayIds : listUnavailableGatewayIds(), isStalled);
+    boolean canImprove = isStalled && hasBetterSequencer();
+    isMoveExpected = canImprove && getStallNanos(progressNanos) < settings.stallTimeoutNanos();
+    shouldEndEpoch =
+        hasTimedOut(explainedNanos, settings.stallTimeoutNanos())
+            || (canImprove && hasTimedOut(progressNanos, settings.silenceTimeoutNanos()));
+  }
+
+  private boolean isLogStalled() {
+    return unreleasedHeartbeatCount > INTERVALS_UNTIL_STALL;
+  }
+
+  private boolean hasTimedOut(long startNanos, long timeoutNanos) {
+    return getStallNanos(Math.max(startNanos, epochStartNanos))
+        >= timeoutNanos << timeoutDoublingCount;
+  }
+
+  /** Includes the time that passed before the stall was reported. */
+  private long getStallNanos(long reportNanos) {
+    return clock.getNanoTime()
+        - reportNanos
+        + INTERVALS_UNTIL_STALL * settings.heartbeatIntervalNanos();
+  }
+
+  private boolean hasBetterSequencer() {
+    long currentCount = links.countConnectedGateways(cluster.getLayout().sequencer().nodeId());
+    return monitor.listLiveNodeIds(Role.SEQUENCER).stream()
+        .anyMatch(nodeId -> links.countConnectedGateways(nodeId) > currentCount);
+  }
+
+  private boolean acceptsWrites(Group stripe) {
+    return stripe.getNodeIds().stream()
+            .filter(nodeId -> monitor.isUp(nodeId) && !monitor.getHealth(nodeId).isDiskFull())
+            .count()
+        >= cluster.getLayout().getQuorumSize();
+  }
+
+  private boolean isEveryShardServed() {
+    return BucketRange.ALL.isCoveredBy(
+        monitor.listLiveNodeIds(Role.READER).stream()
+            .map(monitor::getHealth)
+            .filter(health -> health.isReaderServing() && !health.isStopping())
+            .map(Health::readerBuckets)
+            .toList());
+  }
+
+  private GatewayState getState(String gatewayId) {
+    return monitor.getHealth(gatewayId).gateway();
+  }
+
+  private void startEpoch(Layout layout) {
+    if (shouldEndEpoch) {
+      timeoutDoublingCount = Math.min(timeoutDoublingCount + 1, MAX_TIMEOUT_DOUBLINGS);
+    }
+    shouldEndEpoch = false;
+    epochStartNanos = clock.getNanoTime();
+    watermark = layout.startOffset();
+    unreleasedHeartbeatCount = 0;
+  }
+
+  private void handleHeartbeat(Peer sender, Heartbeat heartbeat) {
+    Layout layout = cluster.getLayout();
+    if (heartbeat.epoch() != layout.epoch() || heartbeat.probeId() != 0) {
+      return;
+    }
+    if (heartbeat.node().equals(layout.sequencer())) {
+      Health health = heartbeat.health();
+      if (health.watermark() > watermark) {
+        watermark = health.watermark();
+        unreleasedHeartbeatCount = 0;
+      }
+      unreleasedHeartbeatCount += health.nextOffset() > watermark ? 1 : 0;
+    }
+    Topology.Node node = cluster.findNode(heartbeat.node().nodeId());
+    if (node != null
+        && node.hasRole(Role.GATEWAY)
+        && layout.layoutServers().hasNode(selfId)
+        && monitor.isUp(node.id())) {
+      summary = summary != null ? summary : createSummary();
+      sender.send(summary);
+    }
+  }
+
+  /** Its size grows only with the number of gateways that are slow, stalled or down. */
+  private GatewaySummary createSummary() {
+    int workingCount = isMoveExpected ? 0 : workingGatewayIds.size();
+    List<GatewayWeight> weights = new ArrayList<>();
+    List<String> silentIds = new ArrayList<>();
+    for (String nodeId : cluster.getTopology().getNodeIds(Role.GATEWAY)) {
+      int weight = getState(nodeId).weight();
+      if (!monitor.isUp(nodeId)) {
+        silentIds.add(nodeId);
+      } else if (getState(nodeId).isStalled() && workingCount > 0) {
+        weights.add(new GatewayWeight(nodeId, GatewayWeight.UNAVAILABLE));
+      } else if (weight < GatewayWeight.FULL) {
+        weights.add(new GatewayWeight(nodeId, weight));
+      }
+    }
+    long[] latenciesNanos =
+        workingGatewayIds.stream().mapToLong(id -> getState(id).latencyNanos()).sorted().toArray();
+    return new GatewaySummary(
+        selfId,
+        workingCount,
+        latenciesNanos.length == 0 ? 0 : latenciesNanos[(latenciesNanos.length - 1) / 2],
+        weights,
+        silentIds);
+  }
+}

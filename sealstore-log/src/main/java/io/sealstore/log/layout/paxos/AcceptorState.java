@@ -1,0 +1,59 @@
+package io.sealstore.log.layout.paxos;
+
+import io.sealstore.protocol.log.Ballot;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Member;
+import java.util.stream.LongStream;
+
+/**
+ * The contents of a layout server's file. The votes belong to the Paxos instance of {@code layout}.
+ *
+ * @param startRecords the most recent incarnations that have run on this disk (rule 4)
+ */
+public record AcceptorState(
+    long[] startRecords,
+    Layout layout,
+    Ballot promisedBallot,
+    Ballot acceptedBallot,
+    Layout acceptedLayout) {
+  static final int FORMAT_VERSION = 1;
+  static final AcceptorState EMPTY =
+      new AcceptorState(new long[0], Layout.NONE, Ballot.NONE, Ballot.NONE, Layout.NONE);
+
+  private static final int MAX_UNNAMED_START_RECORDS = 64;
+
+  AcceptorState withStartRecord(Member self) {
+    LongStream.Builder records = LongStream.builder();
+    for (int index = 0; index < startRecords.length; index++) {
+      // However often the node restarts, it keeps the record that the layout asks for.
+      if (index > startRecords.length - MAX_UNNAMED_START_RECORDS
+          || layout.layoutServers().isNamed(new Member(self.nodeId(), startRecords[index]))) {
+        records.add(startRecords[index]);
+      }
+    }
+    return new AcceptorState(
+        records.add(self.incarnation()).build().toArray(),
+        layout,
+        promisedBallot,
+        acceptedBallot,
+        acceptedLayout);
+  }
+
+  /** Returns whether the incarnation that {@code layout} names has run on this disk. */
+  boolean hasStartRecord(String nodeId) {
+    return LongStream.of(startRecords)
+        .anyMatch(incarnation -> layout.layoutServers().isNamed(new Member(nodeId, incarnation)));
+  }
+
+  AcceptorState withLayout(Layout decided) {
+    return new AcceptorState(startRecords, decided, Ballot.NONE, Ballot.NONE, Layout.NONE);
+  }
+
+  AcceptorState withPromise(Ballot ballot) {
+    return new AcceptorState(startRecords, layout, ballot, acceptedBallot, acceptedLayout);
+  }
+
+  AcceptorState withAcceptedLayout(Ballot ballot, Layout proposal) {
+    return new AcceptorState(startRecords, layout, ballot, ballot, proposal);
+  }
+}

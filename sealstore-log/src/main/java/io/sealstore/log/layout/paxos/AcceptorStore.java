@@ -1,0 +1,181 @@
+package io.sealstore.log.layout.paxos;
+
+import static io.sealstore.log.Invariants.checkInvariant;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.disk.Directory;
+import io.sealstore.log.disk.Disk;
+import io.sealstore.log.disk.DiskOwner;
+import io.sealstore.log.disk.ReserveFile;
+import io.sealstore.log.disk.StateFile;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.runtime.Peer;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the {@link AcceptorState} and the newest known layout on disk, one write at a time. On a
+ * full disk a write waits for space, and so do the votes that depend on it.
+ */
+public final class AcceptorStore {
+  private static final Logger LOG = LoggerFactory.getLogger(AcceptorStore.class);
+
+  /** Holds the state of a usual cluster. One with thousands of no-ops needs more free space. */
+  private static final ReserveFile RESERVE_FILE = new ReserveFile("layout.reserve", 32 << 10);
+
+  /** The file system rounds a file up to whole blocks. */
+  private static final int BLOCK_BYTES = 4 << 10;
+
+  private static final long RETRY_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
+
+  private final NodeContext context;
+  private final Disk disk;
+  private final StateFile<AcceptorState> file;
+
+  /** At most one reply per sender, so that retransmissions to a slow disk do not accumulate. */
+  private final Map<Peer, Message> repliesAfterCurrentWrite = new LinkedHashMap<>();
+
+  private final Map<Peer, Message> repliesAfterNextWrite = new LinkedHashMap<>();
+  private AcceptorState state = AcceptorState.EMPTY;
+  private boolean isLoaded;
+  private boolean isWriting;
+  private boolean isDirty;
+
+  public AcceptorStore(NodeContext context, Disk disk) {
+    this.context = context;
+    this.disk = disk;
+    file =
+        new StateFile<>(
+            "layout", AcceptorState.class, AcceptorState.FORMAT_VERSION, DiskOwner.of(context));
+    context.layouts().addListener(_ -> storeNewestLayout());
+    Member self = context.environment().getSelf();
+    disk.submit(
+        Disk.Queue.LAYOUT,
+        file::read,
+        stored ->
+            writeState(
+                stored.orElse(AcceptorState.EMPTY).withStartRecord(self), this::finishLoading));
+  }
+
+  /** Returns whether the file has been read and holds the start record of this incarnation. */
+  public boolean isLoaded() {
+    return isLoaded;
+  }
+
+  /** Returns the newest state, which may not be durable yet. */
+  public AcceptorState getState() {
+    return state;
+  }
+
+  void setState(AcceptorState newState) {
+    long epochChange = newState.layout().epoch() - state.layout().epoch();
+    checkInvariant(
+        isLoaded
+            && (epochChange > 0
+                || (epochChange == 0
+                    && newState.promisedBallot().compareTo(state.promisedBallot()) >= 0
+                    && newState.acceptedBallot().compareTo(state.acceptedBallot()) >= 0)),
+        "newState=%s takes back a layout or a vote of state=%s",
+        newState,
+        state);
+    checkInvariant(
+        newState.acceptedBallot().compareTo(newState.promisedBallot()) <= 0,
+        "acceptedBallot=%s is above promisedBallot=%s",
+        newState.acceptedBallot(),
+        newState.promisedBallot());
+    state = newState;
+    isDirty = true;
+    startWrite();
+  }
+
+  /** Sends {@code reply} once the present state is durable. */
+  void sendAfterSync(Peer receiver, Message reply) {
+    if (isDirty) {
+      repliesAfterNextWrite.put(receiver, reply);
+    } else if (isWriting) {
+      repliesAfterCurrentWrite.put(receiver, reply);
+    } else {
+      receiver.send(reply);
+    }
+  }
+
+  private void finishLoading(AcceptorState stored) {
+    state = stored;
+    isLoaded = true;
+    context.health().storedEpoch = stored.layout().epoch();
+    context.layouts().adoptLayout(stored.layout());
+    storeNewestLayout();
+    context
+        .environment()
+        .scheduleRepeatedly(StateFile.REWRITE_INTERVAL_NANOS, () -> setState(state));
+  }
+
+  private void storeNewestLayout() {
+    Layout newest = context.layouts().getLayout();
+    if (isLoaded && newest.epoch() > state.layout().epoch()) {
+      setState(state.withLayout(newest));
+    }
+  }
+
+  private void startWrite() {
+    if (isWriting || !isDirty) {
+      return;
+    }
+    isWriting = true;
+    isDirty = false;
+    repliesAfterCurrentWrite.putAll(repliesAfterNextWrite);
+    repliesAfterNextWrite.clear();
+    writeState(state, this::finishWrite);
+  }
+
+  private void writeState(AcceptorState snapshot, Consumer<AcceptorState> onDurable) {
+    long requiredBytes = file.computeSizeBytes(snapshot) + BLOCK_BYTES;
+    disk.submit(
+        Disk.Queue.LAYOUT,
+        directory -> tryWriteFile(directory, snapshot, requiredBytes),
+        isWritten -> {
+          if (!isWritten && !context.health().isLayoutDiskFull) {
+            LOG.error(
+                "The disk is full. This layout server does not vote until it has freeBytes={}",
+                requiredBytes);
+          }
+          context.health().isLayoutDiskFull = !isWritten;
+          if (isWritten) {
+            onDurable.accept(snapshot);
+          } else {
+            context
+                .environment()
+                .schedule(RETRY_INTERVAL_NANOS, () -> writeState(snapshot, onDurable));
+          }
+        });
+  }
+
+  /** The write frees the previous file, so the reserve can be taken back for the next one. */
+  private boolean tryWriteFile(Directory directory, AcceptorState snapshot, long requiredBytes)
+      throws IOException {
+    RESERVE_FILE.releaseIfExhausted(directory);
+    if (directory.getFreeBytes() < requiredBytes) {
+      return false;
+    }
+    file.write(directory, snapshot);
+    if (directory.getFreeBytes() >= RESERVE_FILE.sizeBytes()) {
+      RESERVE_FILE.allocateSpace(directory);
+    }
+    return true;
+  }
+
+  private void finishWrite(AcceptorState stored) {
+    isWriting = false;
+    context.health().storedEpoch = stored.layout().epoch();
+    repliesAfterCurrentWrite.forEach(Peer::send);
+    repliesAfterCurrentWrite.clear();
+    startWrite();
+  }
+}

@@ -1,0 +1,19 @@
+package io.sealstore.log.layout.placement;
+
+import io.sealstore.protocol.log.Member;
+
+/**
+ * An incarnation that the next layout may name in one role.
+ *
+ * @param isPreferred false if it may be named only when the role cannot be filled otherwise
+ * @param isDiskFull whether it should give way to a spare that has disk space
+ * @param lastStripeIndex the stripe whose entries it probably holds, or {@link #NO_STRIPE}
+ */
+record Candidate(
+    Member member,
+    String failureDomain,
+    boolean isPreferred,
+    boolean isDiskFull,
+    int lastStripeIndex) {
+  static final int NO_STRIPE = -1;
+}

@@ -1,0 +1,181 @@
+package io.sealstore.log.layout.placement;
+
+import io.sealstore.log.layout.cluster.ClusterView;
+import io.sealstore.log.layout.cluster.Membership;
+import io.sealstore.log.layout.detection.FailureDetector;
+import io.sealstore.log.layout.detection.LinkMonitor;
+import io.sealstore.log.layout.detection.NodeMonitor;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.log.Health;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Member;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Lists the incarnations that the next layout may name in each role, and tracks drained nodes. */
+public final class CandidateSelector {
+  private final ClusterView cluster;
+  private final NodeMonitor monitor;
+  private final FailureDetector detector;
+  private final LinkMonitor links;
+  private final MemberHistory history;
+  private final Map<String, Member> drainedMembers = new HashMap<>();
+
+  /** The epoch whose sequencer an operator has asked to hand over, or -1. */
+  private long handOverEpoch = -1;
+
+  public CandidateSelector(
+      ClusterView cluster,
+      NodeMonitor monitor,
+      FailureDetector detector,
+      LinkMonitor links,
+      MemberHistory history) {
+    this.cluster = cluster;
+    this.monitor = monitor;
+    this.detector = detector;
+    this.links = links;
+    this.history = history;
+  }
+
+  /** Avoids {@code member} in all roles until its node restarts. */
+  public void drainMember(Member member) {
+    drainedMembers.put(member.nodeId(), member);
+  }
+
+  public void requestHandOver() {
+    handOverEpoch = cluster.getLayout().epoch();
+  }
+
+  boolean isDrainPending() {
+    Layout layout = cluster.getLayout();
+    return isHandOverPending()
+        || Membership.of(layout).getMembers().stream().anyMatch(this::isDrained);
+  }
+
+  /** Returns the running incarnation of {@code nodeId} if it has read the files of {@code role}. */
+  @Nullable Member findReadyMember(String nodeId, Role role) {
+    Health health = monitor.getHealth(nodeId);
+    boolean isReady =
+        switch (role) {
+          case LAYOUT -> health.storedEpoch() >= 0;
+          case STORAGE -> health.isStorageReady();
+          case SEQUENCER, READER, GATEWAY -> true;
+        };
+    return isReady ? monitor.findRunningMember(nodeId) : null;
+  }
+
+  /**
+   * During an outage the epoch ends anyway, so groups have no reason to avoid quarantined nodes.
+   */
+  List<Candidate> selectCandidates(Role role, boolean isOutage) {
+    Map<String, Member> namedMembers = getNamedMembers(role);
+    List<Candidate> candidates = new ArrayList<>();
+    for (Topology.Node node : getNodesInOrder(role, namedMembers.keySet())) {
+      Member named = namedMembers.get(node.id());
+      boolean isNamed =
+          named != null && cluster.getLayout().isBootstrapped() && !detector.isLost(named);
+      Member member = isNamed ? named : findReadyMember(node.id(), role);
+      Health health = monitor.getHealth(node.id());
+      if (member == null || detector.hasFailed(node.id()) || (!isNamed && health.isStopping())) {
+        continue;
+      }
+      boolean isPreferred =
+          !isDrained(member)
+              && (isNamed
+                  ? shouldKeepMember(role)
+                  : shouldJoin(node.id(), role, named != null, isOutage));
+      candidates.add(
+          new Candidate(
+              member,
+              node.failureDomain(),
+              isPreferred,
+              role == Role.STORAGE && health.isDiskFull(),
+              role == Role.STORAGE ? history.getLastStripeIndex(node.id()) : Candidate.NO_STRIPE));
+    }
+    // A member that this server has no configuration for stays until f+1 servers lack it too.
+    for (Member named : namedMembers.values()) {
+      if (cluster.findNode(named.nodeId()) == null
+          && cluster.getLayout().isBootstrapped()
+          && !detector.isLost(named)) {
+        candidates.addFirst(
+            new Candidate(
+                named, named.nodeId(), shouldKeepMember(role), false, Candidate.NO_STRIPE));
+      }
+    }
+    return role == Role.SEQUENCER && isOutage ? selectBestConnected(candidates) : candidates;
+  }
+
+  public boolean isDrained(Member member) {
+    return member.equals(drainedMembers.get(member.nodeId()));
+  }
+
+  /**
+   * Keeps those that the most gateways could use. The stalled sequencer comes last whatever the
+   * tests of its links say, so that a cause that they miss is removed too.
+   */
+  private List<Candidate> selectBestConnected(List<Candidate> sequencers) {
+    Member stalled = detector.isEpochStalled() ? cluster.getLayout().sequencer() : null;
+    ToLongFunction<Candidate> getScore =
+        candidate ->
+            candidate.member().equals(stalled)
+                ? -1
+                : links.countConnectedGateways(candidate.member().nodeId());
+    long bestScore = sequencers.stream().mapToLong(getScore).max().orElse(0);
+    return sequencers.stream().filter(next -> getScore.applyAsLong(next) == bestScore).toList();
+  }
+
+  private boolean shouldKeepMember(Role role) {
+    return role != Role.SEQUENCER || !isHandOverPending();
+  }
+
+  private boolean isHandOverPending() {
+    Layout layout = cluster.getLayout();
+    return handOverEpoch == layout.epoch()
+        || monitor.getHealth(layout.sequencer().nodeId()).isStopping();
+  }
+
+  private boolean shouldJoin(String nodeId, Role role, boolean hasRestarted, boolean isOutage) {
+    if (role == Role.SEQUENCER) {
+      return !hasRestarted && !history.isQuarantined(nodeId) && !detector.isSuspectedByAny(nodeId);
+    }
+    return (isOutage || !history.isQuarantined(nodeId))
+        && (hasRestarted || role != Role.STORAGE || !monitor.getHealth(nodeId).isDiskFull());
+  }
+
+  private Map<String, Member> getNamedMembers(Role role) {
+    Membership membership = Membership.of(cluster.getLayout());
+    List<Member> members =
+        switch (role) {
+          case SEQUENCER -> List.of(membership.sequencer());
+          case LAYOUT -> membership.layoutServers().members();
+          case STORAGE -> membership.getReplicas();
+          case READER, GATEWAY -> List.of();
+        };
+    Map<String, Member> membersByNode = new LinkedHashMap<>();
+    members.forEach(member -> membersByNode.put(member.nodeId(), member));
+    return membersByNode;
+  }
+
+  /** Sequencers rotate, so that successive failovers try every candidate. */
+  private List<Topology.Node> getNodesInOrder(Role role, Set<String> namedNodeIds) {
+    List<Topology.Node> nodes = new ArrayList<>(cluster.getEligibleNodes(role));
+    if (role == Role.SEQUENCER) {
+      int currentIndex =
+          IntStream.range(0, nodes.size())
+              .filter(index -> namedNodeIds.contains(nodes.get(index).id()))
+              .findFirst()
+              .orElse(0);
+      Collections.rotate(nodes, -currentIndex);
+    }
+    return nodes;
+  }
+}

@@ -1,0 +1,260 @@
+package io.sealstore.log.layout.placement;
+
+import static java.util.stream.Collectors.joining;
+
+import io.sealstore.log.layout.cluster.ClusterView;
+import io.sealstore.log.layout.cluster.Membership;
+import io.sealstore.log.layout.detection.FailureDetector;
+import io.sealstore.log.layout.detection.NodeMonitor;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.ClusterStatus.NodeStatus;
+import io.sealstore.protocol.log.Group;
+import io.sealstore.protocol.log.Health;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Member;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+
+/** Decides whether the epoch should end, and which members the next layout should name. */
+public final class Planner {
+  /** How soon an epoch change is needed. */
+  public enum Urgency {
+    /** No commit can succeed until the next epoch. */
+    OUTAGE,
+    /** An operator waits for a node to leave the layout or to stop. */
+    DRAIN,
+    /** Commits succeed, but with fewer members than possible. */
+    REPAIR
+  }
+
+  /** A reason to end the epoch, and the members that are available for the next one. */
+  public record Plan(Urgency urgency, String reason, Membership membership) {}
+
+  /** How long a member that stopped gracefully keeps its membership. */
+  private static final long RESTART_TIMEOUT_MILLIS = 15_000;
+
+  private final ClusterView cluster;
+  private final NodeMonitor monitor;
+  private final FailureDetector detector;
+
+  private final CandidateSelector selector;
+  private long minStartOffset;
+
+  public Planner(
+      ClusterView cluster,
+      NodeMonitor monitor,
+      FailureDetector detector,
+      CandidateSelector selector) {
+    this.cluster = cluster;
+    this.monitor = monitor;
+    this.detector = detector;
+
+    this.selector = selector;
+  }
+
+  /** Returns nothing if no epoch change is needed, or if too few nodes are up to finish one. */
+  public Optional<Plan> createPlan() {
+    if (!canSeal()) {
+      return Optional.empty();
+    }
+    Optional<String> outage = findOutage();
+    if (outage.isPresent()) {
+      return placeMembers(Urgency.OUTAGE)
+          .map(membership -> new Plan(Urgency.OUTAGE, outage.get(), membership));
+    }
+    Membership current = Membership.of(cluster.getLayout());
+    if (cluster.getLayout().startOffset() < minStartOffset) {
+      return placeMembers(Urgency.DRAIN)
+          .map(next -> new Plan(Urgency.DRAIN, "a restore advances the offsets", next));
+    }
+    boolean isOperatorWaiting = isOperatorWaiting();
+    if (!isOperatorWaiting && current.getMembers().stream().anyMatch(this::isRestarting)) {
+      return Optional.empty();
+    }
+    return placeMembers(Urgency.REPAIR)
+        .filter(next -> !next.equals(current))
+        .map(next ->
+            new Plan(
+                isOperatorWaiting ? Urgency.DRAIN : Urgency.REPAIR,
+                describeChange(current, next),
+                next));
+  }
+
+  /** Makes the next epoch start at or above {@code offset}, unless the current one does. */
+  public void advanceStartOffset(long offset) {
+    minStartOffset = Math.max(minStartOffset, offset);
+  }
+
+  public long getMinStartOffset() {
+    return minStartOffset;
+  }
+
+  public boolean isChangeUrgent() {
+    return isOperatorWaiting() || findOutage().isPresent();
+  }
+
+  /** A seal is irreversible, so it starts only if the heartbeats promise every recovery quorum. */
+  public boolean canSeal() {
+    Layout layout = cluster.getLayout();
+    return hasLayoutQuorum()
+        && layout.stripes().stream().allMatch(this::hasStripeQuorum)
+        && (layout.isBootstrapped() || getUnreadyStorageNodeIds().isEmpty());
+  }
+
+  public boolean hasLayoutQuorum() {
+    Layout layout = cluster.getLayout();
+    return cluster
+        .getRecoveryQuorum()
+        .isReached(
+            layout,
+            layout.layoutServers(),
+            nodeId -> selector.findReadyMember(nodeId, Role.LAYOUT));
+  }
+
+  public boolean hasStripeQuorum(Group stripe) {
+    return cluster
+        .getRecoveryQuorum()
+        .isReached(
+            cluster.getLayout(), stripe, nodeId -> selector.findReadyMember(nodeId, Role.STORAGE));
+  }
+
+  public List<String> getUnreadyStorageNodeIds() {
+    return cluster.getTopology().getNodeIds(Role.STORAGE).stream()
+        .filter(nodeId -> selector.findReadyMember(nodeId, Role.STORAGE) == null)
+        .toList();
+  }
+
+  public Optional<Membership> placeMembers(Urgency urgency) {
+    return placeMembers(urgency, (_, _) -> true);
+  }
+
+  /** Returns the best membership of the candidates that pass {@code isAllowed}, if there is one. */
+  public Optional<Membership> placeMembers(Urgency urgency, BiPredicate<Role, Member> isAllowed) {
+    Layout layout = cluster.getLayout();
+    Function<Role, List<Candidate>> getCandidates =
+        role ->
+            selector.selectCandidates(role, urgency == Urgency.OUTAGE).stream()
+                .filter(candidate -> isAllowed.test(role, candidate.member()))
+                .toList();
+    Optional<Member> sequencer =
+        Placement.placeSequencer(layout.sequencer(), getCandidates.apply(Role.SEQUENCER));
+    Optional<List<Group>> layoutServers =
+        Placement.placeGroups(
+            List.of(layout.layoutServers()),
+            1,
+            layout.tolerance(),
+            getCandidates.apply(Role.LAYOUT));
+    Optional<List<Group>> stripes =
+        Placement.placeGroups(
+                layout.stripes(),
+                cluster.getTopology().stripeCount(),
+                layout.tolerance(),
+                getCandidates.apply(Role.STORAGE))
+            .filter(groups -> !groups.isEmpty());
+    if (sequencer.isEmpty() || layoutServers.isEmpty() || stripes.isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Membership(sequencer.get(), layoutServers.get().getFirst(), stripes.get()));
+  }
+
+  /** Returns why no commit can succeed in this epoch, if a new epoch can end that. */
+  public Optional<String> findOutage() {
+    Layout layout = cluster.getLayout();
+    if (!layout.isBootstrapped()) {
+      return Optional.of("bootstrap");
+    }
+    if (detector.isLost(layout.sequencer())) {
+      return Optional.of("sequencer " + describeRemoval(layout.sequencer()));
+    }
+    for (Group stripe : layout.stripes()) {
+      List<Member> lostMembers = stripe.members().stream().filter(detector::isLost).toList();
+      if (stripe.members().size() - lostMembers.size() < layout.getQuorumSize()) {
+        return Optional.of(lostMembers.stream().map(this::describeRemoval).collect(joining(", ")));
+      }
+      for (Member replica : stripe.members()) {
+        if (monitor.isUp(replica)
+            && monitor.getHealth(replica.nodeId()).sealedEpoch() >= layout.epoch()) {
+          return Optional.of("the epoch is sealed on " + replica.nodeId());
+        }
+      }
+    }
+    if (detector.isEpochStalled()) {
+      return Optional.of("requests are stalled with sequencer " + layout.sequencer().nodeId());
+    }
+    return Optional.empty();
+  }
+
+  /** Returns false if full disks keep {@code stripe} from having f+1 members that accept writes. */
+  public boolean hasDiskSpace(Group stripe) {
+    return stripe.getNodeIds().stream()
+            .filter(
+                nodeId -> !monitor.getHealth(nodeId).isDiskFull() && !detector.hasFailed(nodeId))
+            .count()
+        >= cluster.getLayout().getQuorumSize();
+  }
+
+  /** A stopping node delays its exit while its group has no quorum without it. */
+  private boolean isOperatorWaiting() {
+    Layout layout = cluster.getLayout();
+    return selector.isDrainPending()
+        || layout.startOffset() < minStartOffset
+        || Membership.of(layout).getMembers().stream()
+            .anyMatch(
+                member -> isRestarting(member) && monitor.isUp(member) && layout.dependsOn(member));
+  }
+
+  /** Replacing a member that is about to return would copy its whole stripe to a spare. */
+  private boolean isRestarting(Member member) {
+    NodeStatus status = monitor.getNodeStatus(member.nodeId());
+    return status.health().isStopping() && status.silenceMillis() < RESTART_TIMEOUT_MILLIS;
+  }
+
+  private String describeChange(Membership current, Membership next) {
+    List<String> changes = new ArrayList<>();
+    Set<Member> nextMembers = next.getMembers();
+    current.getMembers().stream()
+        .filter(member -> !nextMembers.contains(member))
+        .forEach(member -> changes.add(describeRemoval(member)));
+    if (!next.sequencer().equals(current.sequencer())) {
+      changes.add(next.sequencer().nodeId() + " becomes the sequencer");
+    }
+    describeAdditions(
+        current.layoutServers().members(),
+        next.layoutServers().members(),
+        "the layout servers",
+        changes);
+    describeAdditions(current.getReplicas(), next.getReplicas(), "a stripe", changes);
+    return changes.isEmpty() ? "the configured roles have changed" : String.join(", ", changes);
+  }
+
+  private static void describeAdditions(
+      List<Member> current, List<Member> next, String groupName, List<String> changes) {
+    Set<Member> currentMembers = new HashSet<>(current);
+    next.stream()
+        .filter(member -> !currentMembers.contains(member))
+        .forEach(member -> changes.add(member.nodeId() + " joins " + groupName));
+  }
+
+  private String describeRemoval(Member member) {
+    if (cluster.findNode(member.nodeId()) == null) {
+      return member.nodeId() + " is not configured";
+    }
+    if (monitor.hasRestarted(member)) {
+      return member.nodeId() + " restarted";
+    }
+    if (detector.hasFailed(member.nodeId())) {
+      return member.nodeId() + " is down";
+    }
+    Health health = monitor.getHealth(member.nodeId());
+    if (health.isStopping()) {
+      return member.nodeId() + " is stopping";
+    }
+    return member.nodeId() + (health.isDiskFull() ? " has a full disk" : " is drained");
+  }
+}

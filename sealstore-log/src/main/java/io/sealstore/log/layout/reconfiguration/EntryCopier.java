@@ -1,0 +1,184 @@
+package io.sealstore.log.layout.reconfiguration;
+
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.TagRange;
+import io.sealstore.protocol.message.LayoutMessage.Copied;
+import io.sealstore.protocol.message.LayoutMessage.CopyEntry;
+import io.sealstore.protocol.message.LogMessage.ReadEntries;
+import io.sealstore.protocol.message.LogMessage.StoredEntries;
+import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.runtime.Environment;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies kept but unreleased entries to f+1 replicas (rule 5). It reads a batch from each source
+ * while the previous batches are being written.
+ */
+final class EntryCopier {
+  private static final int MAX_OFFSETS_PER_ROUND = 1024;
+  private static final long MAX_BUFFERED_BYTES = 16 << 20;
+
+  private static final class Transfer {
+    final long offset;
+    final List<String> holderIds;
+    int sourceIndex;
+    byte @Nullable [] entry;
+
+    Transfer(SealMerge.Copy copy) {
+      offset = copy.offset();
+      holderIds = new ArrayList<>(copy.holderIds());
+    }
+  }
+
+  private final Environment environment;
+  private final Layout layout;
+  private final BiConsumer<String, Message> sender;
+  private final Predicate<String> isSealed;
+  private final Predicate<String> isDeclaredLost;
+  private final long copyRequestId;
+  private final Map<Long, Transfer> unreadTransfers = new TreeMap<>();
+  private final Map<Long, Transfer> unwrittenTransfers = new TreeMap<>();
+
+  /** Requests of earlier rounds stay here, so that a slow source is not ignored forever. */
+  private final Map<Long, long[]> offsetsByReadRequest = new HashMap<>();
+
+  private final Set<Long> awaitedReadRequests = new HashSet<>();
+  private long bufferedBytes;
+  private int remainingCountAtLastRetry;
+
+  /** Only nodes that pass {@code isSealed} receive copies. */
+  EntryCopier(
+      Environment environment,
+      Layout layout,
+      List<SealMerge.Copy> copies,
+      BiConsumer<String, Message> sender,
+      Predicate<String> isSealed,
+      Predicate<String> isDeclaredLost) {
+    this.environment = environment;
+    this.layout = layout;
+    this.sender = sender;
+    this.isSealed = isSealed;
+    this.isDeclaredLost = isDeclaredLost;
+    copyRequestId = environment.createRequestId();
+    copies.stream()
+        .map(Transfer::new)
+        .filter(transfer -> !isComplete(transfer))
+        .forEach(transfer -> unreadTransfers.put(transfer.offset, transfer));
+    remainingCountAtLastRetry = unreadTransfers.size();
+  }
+
+  int getRemainingCount() {
+    return unreadTransfers.size() + unwrittenTransfers.size();
+  }
+
+  /** Starts the transfers, or repeats their requests if none has finished since the last call. */
+  void sendRequests() {
+    if (getRemainingCount() == remainingCountAtLastRetry) {
+      if (!awaitedReadRequests.isEmpty()) {
+        awaitedReadRequests.clear();
+        unreadTransfers.values().forEach(transfer -> transfer.sourceIndex++);
+      }
+      unwrittenTransfers.values().forEach(this::sendCopies);
+    }
+    remainingCountAtLastRetry = getRemainingCount();
+    sendReads();
+  }
+
+  void handleStoredEntries(StoredEntries reply) {
+    long[] offsets = offsetsByReadRequest.remove(reply.requestId());
+    if (offsets == null) {
+      return;
+    }
+    awaitedReadRequests.remove(reply.requestId());
+    int unreadCount = unreadTransfers.size();
+    for (int index = 0; index < Math.min(offsets.length, reply.entries().size()); index++) {
+      Transfer transfer = unreadTransfers.get(offsets[index]);
+      if (transfer != null) {
+        startWrite(transfer, reply.entries().get(index));
+      }
+    }
+    // A source that lacks the entries would otherwise be asked again without a pause.
+    if (unreadTransfers.size() < unreadCount) {
+      sendReads();
+    }
+  }
+
+  void handleCopied(Copied reply) {
+    Transfer transfer = unwrittenTransfers.get(reply.offset());
+    if (reply.requestId() != copyRequestId
+        || transfer == null
+        || transfer.holderIds.contains(reply.replica().nodeId())) {
+      return;
+    }
+    transfer.holderIds.add(reply.replica().nodeId());
+    if (isComplete(transfer)) {
+      unwrittenTransfers.remove(transfer.offset);
+      boolean wasFull = bufferedBytes >= MAX_BUFFERED_BYTES;
+      bufferedBytes -= Objects.requireNonNull(transfer.entry).length;
+      if (wasFull) {
+        sendReads();
+      }
+    }
+  }
+
+  /** A stripe of f+1 members may have fewer left after a loss, which counts as a disk fault. */
+  private boolean isComplete(Transfer transfer) {
+    return transfer.holderIds.size() >= layout.getQuorumSize()
+        || layout.getStripe(transfer.offset).getNodeIds().stream()
+            .allMatch(nodeId -> transfer.holderIds.contains(nodeId) || isDeclaredLost.test(nodeId));
+  }
+
+  private void startWrite(Transfer transfer, byte[] entry) {
+    if (entry.length == 0) {
+      transfer.sourceIndex++;
+      return;
+    }
+    transfer.entry = entry;
+    bufferedBytes += entry.length;
+    unreadTransfers.remove(transfer.offset);
+    unwrittenTransfers.put(transfer.offset, transfer);
+    sendCopies(transfer);
+  }
+
+  private void sendReads() {
+    if (!awaitedReadRequests.isEmpty() || bufferedBytes >= MAX_BUFFERED_BYTES) {
+      return;
+    }
+    Map<String, LongStream.Builder> offsetsBySource = new TreeMap<>();
+    for (Transfer transfer :
+        unreadTransfers.values().stream().limit(MAX_OFFSETS_PER_ROUND).toList()) {
+      String sourceId = transfer.holderIds.get(transfer.sourceIndex % transfer.holderIds.size());
+      offsetsBySource.computeIfAbsent(sourceId, _ -> LongStream.builder()).add(transfer.offset);
+    }
+    offsetsBySource.forEach((sourceId, offsets) -> sendRead(sourceId, offsets.build().toArray()));
+  }
+
+  private void sendRead(String sourceId, long[] offsets) {
+    long requestId = environment.createRequestId();
+    offsetsByReadRequest.put(requestId, offsets);
+    awaitedReadRequests.add(requestId);
+    sender.accept(sourceId, new ReadEntries(requestId, layout.epoch(), offsets, TagRange.ALL));
+  }
+
+  private void sendCopies(Transfer transfer) {
+    var copy =
+        new CopyEntry(
+            copyRequestId, layout.epoch(), transfer.offset, Objects.requireNonNull(transfer.entry));
+    for (String nodeId : layout.getStripe(transfer.offset).getNodeIds()) {
+      if (isSealed.test(nodeId) && !transfer.holderIds.contains(nodeId)) {
+        sender.accept(nodeId, copy);
+      }
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.sealstore.log.layout.reconfiguration;
+
+import io.sealstore.log.layout.cluster.Membership;
+import io.sealstore.log.layout.detection.NodeMonitor;
+import io.sealstore.log.layout.paxos.Proposer;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.message.LayoutMessage.Heartbeat;
+import io.sealstore.protocol.message.LayoutMessage.Probe;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** The members that a {@link Reconfiguration} plans for the next epoch, and which have answered. */
+final class PlannedMembers {
+  private final NodeMonitor monitor;
+  private final Proposer proposer;
+  private final SealRound sealRound;
+  private final Probe probe;
+  private final Set<Member> namedReplicas;
+  private final Set<Member> probedMembers = new HashSet<>();
+  private Membership planned;
+
+  PlannedMembers(
+      Layout layout,
+      Membership planned,
+      NodeMonitor monitor,
+      Proposer proposer,
+      SealRound sealRound,
+      long probeId) {
+    this.planned = planned;
+    this.monitor = monitor;
+    this.proposer = proposer;
+    this.sealRound = sealRound;
+    probe = new Probe(probeId, layout.epoch());
+    namedReplicas = new LinkedHashSet<>(Membership.of(layout).getReplicas());
+  }
+
+  void setMembership(Membership membership) {
+    planned = membership;
+  }
+
+  /** Sealing an incarnation that the layout does not name stops no commit. */
+  void sendProbes() {
+    sealRound.sendSeal(getJoiningReplicas().map(Member::nodeId).toList());
+    getUnprobedMembers().forEach(member -> monitor.sendMessage(member.nodeId(), probe));
+  }
+
+  void handleHeartbeat(Heartbeat heartbeat) {
+    if (heartbeat.probeId() == probe.requestId()) {
+      probedMembers.add(heartbeat.node());
+    }
+  }
+
+  Stream<Member> getUnresponsiveMembers() {
+    Stream<Member> unsealedReplicas =
+        getJoiningReplicas().filter(member -> !sealRound.hasReplied(member));
+    return Stream.concat(
+            Stream.concat(getServersWithoutPromise(), unsealedReplicas), getUnprobedMembers())
+        .distinct();
+  }
+
+  /** Only an incarnation that has shown its durable start record may join a group (rule 4). */
+  boolean isConfirmed(Role role, Member member) {
+    return switch (role) {
+      case STORAGE -> sealRound.hasReplied(member);
+      case LAYOUT -> proposer.hasPromised(member);
+      case SEQUENCER, READER, GATEWAY -> true;
+    };
+  }
+
+  boolean isAwaitingLiveMember() {
+    return Stream.concat(
+            getServersWithoutPromise(),
+            planned.getReplicas().stream().filter(member -> !sealRound.hasReplied(member)))
+        .anyMatch(monitor::isUp);
+  }
+
+  /** Returns the storage nodes of the current and of the planned layout. */
+  List<String> getStorageNodeIds() {
+    return Stream.concat(namedReplicas.stream(), planned.getReplicas().stream())
+        .map(Member::nodeId)
+        .distinct()
+        .toList();
+  }
+
+  private Stream<Member> getServersWithoutPromise() {
+    return planned.layoutServers().members().stream()
+        .filter(member -> !proposer.hasPromised(member));
+  }
+
+  private Stream<Member> getJoiningReplicas() {
+    return planned.getReplicas().stream().filter(member -> !namedReplicas.contains(member));
+  }
+
+  private Stream<Member> getUnprobedMembers() {
+    return Stream.concat(
+            Stream.of(planned.sequencer()),
+            planned.getReplicas().stream().filter(namedReplicas::contains))
+        .filter(member -> !probedMembers.contains(member));
+  }
+}

@@ -1,0 +1,293 @@
+package io.sealstore.log.layout.reconfiguration;
+
+import static io.sealstore.log.Invariants.checkInvariant;
+
+import io.sealstore.log.layout.cluster.ClusterView;
+import io.sealstore.log.layout.cluster.LayoutSettings;
+import io.sealstore.log.layout.cluster.Membership;
+import io.sealstore.log.layout.detection.NodeMonitor;
+import io.sealstore.log.layout.paxos.Proposer;
+import io.sealstore.log.layout.placement.Planner;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.Ballot;
+import io.sealstore.protocol.log.ClusterStatus.Problem;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.message.LayoutMessage.Accepted;
+import io.sealstore.protocol.message.LayoutMessage.Copied;
+import io.sealstore.protocol.message.LayoutMessage.Heartbeat;
+import io.sealstore.protocol.message.LayoutMessage.Preempted;
+import io.sealstore.protocol.message.LayoutMessage.Promise;
+import io.sealstore.protocol.message.LayoutMessage.Sealed;
+import io.sealstore.protocol.message.LogMessage.StoredEntries;
+import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.runtime.Environment;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt of one controller to decide the next layout, with one ballot (rule 5). */
+final class Reconfiguration {
+  /** The phases in their order. */
+  enum Phase {
+    /** Paxos phase 1. If it finds an accepted layout, {@link #ACCEPTING} follows. */
+    PREPARING,
+    /** While commits still succeed: every planned member proves that it answers this controller. */
+    PROBING,
+    SEALING,
+    COPYING,
+    /** Paxos phase 2. */
+    ACCEPTING,
+    FINISHED,
+    ABORTED
+  }
+
+  private static final int MAX_GRACE_FACTOR = 10;
+
+  private final Environment environment;
+  private final ClusterView cluster;
+  private final NodeMonitor monitor;
+  private final Planner planner;
+  private final LayoutSettings settings;
+  private final Layout layout;
+  private final Planner.Plan plan;
+  private final Proposer proposer;
+  private final SealRound sealRound;
+  private final PlannedMembers plannedMembers;
+  private final ControllerMetrics metrics;
+  private Phase phase = Phase.PREPARING;
+  private long progressNanos;
+  private long sentNanos;
+  private long graceEndNanos;
+  private @Nullable SealMerge merge;
+  private @Nullable EntryCopier copier;
+  private @Nullable Layout proposal;
+  private @Nullable Problem refusal;
+
+  Reconfiguration(
+      Environment environment,
+      ClusterView cluster,
+      NodeMonitor monitor,
+      Planner planner,
+      LayoutSettings settings,
+      Planner.Plan plan,
+      Ballot ballot) {
+    this.environment = environment;
+    this.cluster = cluster;
+    this.monitor = monitor;
+    this.planner = planner;
+    this.settings = settings;
+    this.plan = plan;
+    layout = cluster.getLayout();
+    metrics = ControllerMetrics.registerCounters(environment.getMetrics());
+    proposer = new Proposer(layout, cluster.getRecoveryQuorum(), ballot, monitor::sendMessage);
+    sealRound =
+        new SealRound(
+            layout,
+            cluster.getRecoveryQuorum(),
+            environment.createRequestId(),
+            monitor::sendMessage);
+    plannedMembers =
+        new PlannedMembers(
+            layout, plan.membership(), monitor, proposer, sealRound, environment.createRequestId());
+    enterPhase(Phase.PREPARING);
+  }
+
+  Phase getPhase() {
+    return phase;
+  }
+
+  Planner.Plan getPlan() {
+    return plan;
+  }
+
+  /** Returns when the phase began or, while copying, when the last copy finished. */
+  long getProgressNanos() {
+    return progressNanos;
+  }
+
+  /** Returns the decided layout of a {@link Phase#FINISHED} attempt. */
+  Layout getProposal() {
+    return Objects.requireNonNull(proposal);
+  }
+
+  /** Returns the evidence of data loss that has aborted this attempt, if any. */
+  @Nullable Problem getRefusal() {
+    return refusal;
+  }
+
+  /** Returns the planned members that have not answered in {@link Phase#PROBING}. */
+  Stream<Member> getUnresponsiveMembers() {
+    return plannedMembers.getUnresponsiveMembers();
+  }
+
+  /** Records a reply. Replies to other attempts have no effect. */
+  void handleReply(Message message) {
+    switch (message) {
+      case Promise promise -> proposer.handlePromise(promise);
+      case Accepted accepted -> proposer.handleAccepted(accepted);
+      case Preempted preempted when proposer.isPreemptedBy(preempted) -> phase = Phase.ABORTED;
+      case Heartbeat heartbeat -> plannedMembers.handleHeartbeat(heartbeat);
+      case Sealed sealed -> sealRound.handleSealed(sealed);
+      case StoredEntries entries when copier != null -> copier.handleStoredEntries(entries);
+      case Copied copied when copier != null -> handleCopied(copier, copied);
+      default -> {}
+    }
+  }
+
+  /** Enters every phase that the replies so far allow, and repeats unanswered requests. */
+  void advancePhase() {
+    Phase previousPhase;
+    do {
+      previousPhase = phase;
+      switch (phase) {
+        case PREPARING -> finishPreparing();
+        case PROBING -> finishProbing();
+        case SEALING -> finishSealing();
+        case COPYING -> finishCopying();
+        case ACCEPTING -> phase = proposer.isDecided() ? Phase.FINISHED : phase;
+        case FINISHED, ABORTED -> {}
+      }
+    } while (phase != previousPhase);
+    if (environment.getNanoTime() - sentNanos >= settings.heartbeatIntervalNanos()) {
+      sendRequests();
+    }
+  }
+
+  private void handleCopied(EntryCopier activeCopier, Copied copied) {
+    int remainingCount = activeCopier.getRemainingCount();
+    activeCopier.handleCopied(copied);
+    if (activeCopier.getRemainingCount() < remainingCount) {
+      progressNanos = environment.getNanoTime();
+    }
+  }
+
+  private void finishPreparing() {
+    refusal = proposer.findRefusal().orElse(null);
+    if (refusal != null) {
+      enterPhase(Phase.ABORTED);
+      return;
+    }
+    if (!proposer.hasPromiseQuorum()) {
+      return;
+    }
+    proposal = proposer.getRequiredProposal();
+    if (proposal != null) {
+      metrics.adoptedProposals().increment();
+      enterPhase(Phase.ACCEPTING);
+    } else if (plan.urgency() == Planner.Urgency.OUTAGE) {
+      // Nodes that failed together with the sequencer may have been detected after the plan.
+      planner.placeMembers(plan.urgency()).ifPresent(plannedMembers::setMembership);
+      startSealing();
+    } else {
+      enterPhase(Phase.PROBING);
+    }
+  }
+
+  private void finishProbing() {
+    if (getUnresponsiveMembers().findAny().isEmpty()) {
+      startSealing();
+    }
+  }
+
+  private void startSealing() {
+    enterPhase(planner.canSeal() ? Phase.SEALING : Phase.ABORTED);
+  }
+
+  private void finishSealing() {
+    // Bootstrap hears every storage node, because any of them may hold the data of a lost layout.
+    if (layout.isBootstrapped()
+        ? !sealRound.hasRecoveryQuorums()
+        : !getSealTargets().stream().allMatch(sealRound::hasReplied)) {
+      return;
+    }
+    refusal = sealRound.findRefusal().orElse(null);
+    if (refusal == null) {
+      merge = sealRound.mergeReplies();
+      refusal = merge.findRefusal().orElse(null);
+    }
+    if (refusal == null) {
+      startCopying(Objects.requireNonNull(merge));
+    } else {
+      enterPhase(Phase.ABORTED);
+    }
+  }
+
+  private void startCopying(SealMerge result) {
+    metrics.copiedEntries().add(result.getCopies().size());
+    metrics.sealedNoOps().add(result.getNoOpCount());
+    copier =
+        new EntryCopier(
+            environment,
+            layout,
+            result.getCopies(),
+            monitor::sendMessage,
+            sealRound::hasReplied,
+            cluster::isDeclaredLost);
+    // When the quorums were slow, the other nodes are probably slow for the same reason.
+    long nowNanos = environment.getNanoTime();
+    graceEndNanos =
+        nowNanos
+            + Math.clamp(
+                nowNanos - progressNanos,
+                settings.sealGraceNanos(),
+                MAX_GRACE_FACTOR * settings.sealGraceNanos());
+    enterPhase(Phase.COPYING);
+  }
+
+  private void finishCopying() {
+    if (Objects.requireNonNull(copier).getRemainingCount() > 0
+        || (environment.getNanoTime() < graceEndNanos && plannedMembers.isAwaitingLiveMember())) {
+      return;
+    }
+    Optional<Membership> membership =
+        planner.placeMembers(plan.urgency(), plannedMembers::isConfirmed);
+    if (membership.isPresent()) {
+      proposal =
+          Objects.requireNonNull(merge)
+              .createNextLayout(membership.get())
+              .withMinStartOffset(planner.getMinStartOffset());
+      enterPhase(Phase.ACCEPTING);
+    }
+  }
+
+  private List<String> getSealTargets() {
+    return layout.isBootstrapped()
+        ? plannedMembers.getStorageNodeIds()
+        : cluster.getTopology().getNodeIds(Role.STORAGE);
+  }
+
+  private void enterPhase(Phase nextPhase) {
+    checkInvariant(
+        nextPhase.compareTo(phase) >= 0, "nextPhase=%s precedes phase=%s", nextPhase, phase);
+    phase = nextPhase;
+    progressNanos = environment.getNanoTime();
+    sentNanos = progressNanos;
+    sendPhaseRequests();
+  }
+
+  /** Earlier phases ended at a quorum, but later replies still make their senders eligible. */
+  private void sendRequests() {
+    sentNanos = environment.getNanoTime();
+    if (phase == Phase.PROBING || phase == Phase.SEALING || phase == Phase.COPYING) {
+      proposer.sendPrepare(cluster.getLayoutNodeIds());
+    }
+    if (phase == Phase.COPYING) {
+      sealRound.sendSeal(getSealTargets());
+    }
+    sendPhaseRequests();
+  }
+
+  private void sendPhaseRequests() {
+    switch (phase) {
+      case PREPARING -> proposer.sendPrepare(cluster.getLayoutNodeIds());
+      case PROBING -> plannedMembers.sendProbes();
+      case SEALING -> sealRound.sendSeal(getSealTargets());
+      case COPYING -> Objects.requireNonNull(copier).sendRequests();
+      case ACCEPTING -> proposer.sendAccept(getProposal());
+      case FINISHED, ABORTED -> {}
+    }
+  }
+}

@@ -1,0 +1,68 @@
+package io.sealstore.log.layout.status;
+
+import io.sealstore.log.layout.cluster.ClusterView;
+import io.sealstore.log.layout.detection.NodeMonitor;
+import io.sealstore.log.layout.placement.Planner;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.log.Group;
+import io.sealstore.protocol.log.Health;
+import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.message.LayoutMessage.DiskPressure;
+import io.sealstore.protocol.message.LayoutMessage.Heartbeat;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Peer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Tells readers and gateways that a stripe is full, for as long as it is. */
+public final class DiskPressureReporter {
+  private final ClusterView cluster;
+  private final NodeMonitor monitor;
+  private final Planner planner;
+
+  public DiskPressureReporter(
+      Environment environment, ClusterView cluster, NodeMonitor monitor, Planner planner) {
+    this.cluster = cluster;
+    this.monitor = monitor;
+    this.planner = planner;
+    environment.addMessageHandler(Heartbeat.class, this::handleHeartbeat);
+  }
+
+  private void handleHeartbeat(Peer sender, Heartbeat heartbeat) {
+    Topology.Node node = cluster.findNode(heartbeat.node().nodeId());
+    if (node == null
+        || !(node.hasRole(Role.READER) || node.hasRole(Role.GATEWAY))
+        || !monitor.isUp(heartbeat.node())) {
+      return;
+    }
+
+    List<String> fullNodeIds = new ArrayList<>();
+    boolean acceptsDeletes = true;
+    boolean fitsCheckpoint = true;
+    for (Group stripe : cluster.getLayout().stripes()) {
+      List<String> replicaIds = listLiveReplicas(stripe, Health::isDiskFull);
+      if (!replicaIds.isEmpty() && !planner.hasDiskSpace(stripe)) {
+        fullNodeIds.addAll(replicaIds);
+        acceptsDeletes &= hasQuorum(stripe, health -> health.disk().acceptsDeletes());
+        fitsCheckpoint &= hasQuorum(stripe, health -> health.disk().fitsCheckpoint());
+      }
+    }
+    if (!fullNodeIds.isEmpty()) {
+      sender.send(new DiskPressure(fullNodeIds, acceptsDeletes, fitsCheckpoint || !acceptsDeletes));
+    }
+  }
+
+  private boolean hasQuorum(Group stripe, Predicate<Health> condition) {
+    return listLiveReplicas(stripe, condition).size() >= cluster.getLayout().getQuorumSize();
+  }
+
+  private List<String> listLiveReplicas(Group stripe, Predicate<Health> condition) {
+    return stripe.members().stream()
+        .filter(monitor::isUp)
+        .map(Member::nodeId)
+        .filter(nodeId -> condition.test(monitor.getHealth(nodeId)))
+        .toList();
+  }
+}
