@@ -23,3 +23,17 @@ Memory differs between readers, so it cannot decide a verdict directly. Refusing
 for puts, would have stopped sales from existing stock and left no way to bring a counter back to 0. The gateway marks the
 record instead, and replay refuses only the creation of a counter, with `MEMORY_FULL`. Entries of version 1 keep the old
 limit, so they replay to the same verdicts.
+
+## Measurements
+
+Local processes on a shared machine with a load average of 30 to 40 on 32 CPUs. A reader with `-Xmx2g` took 10.0 million
+counters of 53 to 60 bytes each, at 180,000 to 340,000 per second, and then refused with `MEMORY_FULL`. At that size it
+listed them in 12 s, wrote a checkpoint in 18 s, and restarted from it in 14 s.
+
+The expectation was that packed rows would also be faster. They are not measurably so. In ns per record with one addition,
+over three alternating runs:
+
+| Counters | Map of objects | Packed rows |
+|--:|---|---|
+| 100 | 151, 269, 286 | 287, 215, 261 |
+| 200,000 | 1,052, 1,103, 927 | 1,092, 1,127, 1,041 |

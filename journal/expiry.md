@@ -6,6 +6,9 @@ Idempotency records held the client's wall-clock time, and the first f+1 gateway
 their own clocks. One gateway a day ahead deleted every key, so a retried payment committed twice; a client a day behind
 lost its own keys. Records could not expire at all, and the log had no time for the feed or a restore.
 
+On real processes, with `libfaketime` putting one gateway 25 hours ahead and speeding up its timers, the sweep deleted a
+key that was about a minute old and the repeat committed again. Now the same run answers with the duplicate.
+
 ## Where the time comes from
 
 | Option | Why not |
@@ -38,6 +41,11 @@ round trip. A consumer that needs an order has the position.
 The price is that a record stays readable until its delete commits, and that each expiry is one more write in the log.
 The reader submits through a gateway like any client, so admission control and full disks apply unchanged.
 
+The first sweeper waited for each round of 2,048 keys to commit. On loopback that gave 190,000 records per second and hid
+the flaw: in the simulator, with a one-way delay of 10 ms, 30,000 records took 2.4 s, so keys written at the peak rate
+would have filled the readers. Rounds now overlap at a fixed pace, and the same records take less than 0.5 s. A later
+replica pauses after a conflict, since it has probably raced the first; in the runs below it deleted nothing.
+
 Reads return the expiry time, because an update or an export would otherwise make the record permanent unnoticed. On the
 wire it is a varint, one byte for other records.
 
@@ -60,3 +68,26 @@ is now validated like any read-only result.
 A range tombstone in the log would be constant in size, but replay knows point reads only by hash and could not tell
 whether they lie in the range. It would have to abort every reader of the partition, and the feed would lose the keys. So
 the client scans and deletes by key. That costs the transfer of the values, and one transaction deletes at most 20,000 records.
+
+## Measurements
+
+Local processes with tolerance 1, one shard and one gateway, on a shared machine with a load average of 30 to 43 on 32
+CPUs. Only large effects mean anything. Nothing was timed with 40 million records.
+
+| Case | Result |
+|---|---|
+| From the expiry time to the event in the feed, 50,000 records | 8 to 118 ms, median 62 ms; none early |
+| 2 million records with one expiry time | 11.5 s; other commits took 4 ms at the median and 50 ms at most |
+| `client.deleteRange` of a million records of 100 bytes | 4.3 and 5.3 s |
+| `deleteIdempotencyKeys` of a million keys | 4.1 and 5.2 s |
+| Java, median of one client: conditional put, with a time to live, with a key and a result | 3.4, 2.9, 4.0 ms |
+| Java: `scanCounters` of 100; put and `deleteRange` of 100 | 2.0, 8.9 ms |
+| HTTP, 64 connections, two runs: put, with a time to live, addition with a maximum | 5,000 and 9,600; 5,600 and 7,300; 7,800 and 8,900 per second |
+| Memory of an idempotency key | 121 to 127 bytes, up from 98 for the expiry time, its heap element and the fingerprint |
+
+Replay gained no step per record. `ReplayBenchmark 4 2000`, best pass of three alternating runs, in ns per record:
+
+| | Before | After |
+|---|---|---|
+| Without a store | 251, 320, 279 | 201, 239, 239 |
+| With a store | 595, 676, 694 | 821, 593, 585 |
