@@ -160,24 +160,47 @@ inline handle_failed_comparison(message) {
   fi
 }
 
-/* A conditional request is compared at a snapshot taken after a barrier, and becomes a normal record. */
-inline handle_CommitRequest(message) {
+/* A reader compares at snapshot, where COMPARED_KEY has comparedVersion. The request becomes a normal record. */
+inline handle_CompareReply(message, comparedSnapshot, comparedVersion) {
   message.type = GrantRequest;
-  if
-  :: message.isConditional ->
-    message.body.snapshot = releasedPosition;
+  message.body.snapshot = comparedSnapshot;
 #ifdef MUTANT_RULE_9_ORIGIN_FROM_GATEWAY
-    message.body.originPosition = releasedPosition;
+  message.body.originPosition = comparedSnapshot;
 #endif
 #ifndef MUTANT_RULE_8_COMPARISON_NOT_IN_READS
-    message.body.readKeys = BIT(COMPARED_KEY);
+  message.body.readKeys = BIT(COMPARED_KEY);
 #endif
-    if
-    :: GET_VERSION(COMPARED_KEY) != message.expectedVersion -> handle_failed_comparison(message)
-    :: else
-    fi
+  if
+  :: comparedVersion != message.expectedVersion -> observe_mismatch(message); handle_failed_comparison(message)
   :: else
   fi
+}
+
+/* The snapshot includes the watermark of a barrier, whether the comparison waited for it or ran beside it. */
+inline handle_CommitRequest(message) {
+  if
+  :: message.isConditional -> handle_CompareReply(message, releasedPosition, GET_VERSION(COMPARED_KEY))
+  :: else -> message.type = GrantRequest
+  fi
+}
+
+/* Rule 10: a reader that is still at the initial state compares. Its mismatch only leads to another comparison. */
+inline compare_at_initial_state(message) {
+  if
+#ifdef MUTANT_RULE_10_STALE_MISMATCH_IS_FINAL
+  :: true -> handle_CompareReply(message, 0, 0)
+#else
+  :: message.expectedVersion == 0 -> handle_CompareReply(message, 0, 0)
+  :: else
+#endif
+  fi
+}
+
+/* The filter has refused the only copy that this gateway sent, so the request can start again with its id. */
+inline repeat_comparison(message) {
+  message.type = CommitRequest;
+  message.isSuperseded = false;
+  message.body.readKeys = 0
 }
 
 /*
@@ -198,6 +221,12 @@ inline resubmit_GrantRequest(message, original) {
 #endif
 }
 
+#ifdef MUTANT_RULE_9_COMPARISON_REPEATED_AFTER_RESUBMISSION
+#define MAY_REPEAT_COMPARISON(message) message.isConditional
+#else
+#define MAY_REPEAT_COMPARISON(message) (message.isConditional && !message.isSuperseded)
+#endif
+
 /* A Grant with a position stays in flight, as the gateway's Write, until that position is released. */
 inline handle_Grant(message, refusedPosition) {
   if
@@ -211,6 +240,7 @@ inline handle_Grant(message, refusedPosition) {
   fi
 }
 
+/* After a CONFLICT, a further comparison can add mismatches to this reply, but does not change its verdict. */
 inline handle_Verdicts(message) {
   send_reply(message, CommitReply, resultVerdict, resultPosition)
 }

@@ -35,6 +35,18 @@ bool isReportedAborted[TRANSACTION_COUNT + 1];
 #define GET_VERSION(key) lastWritePosition[key]
 hidden byte historyKey;
 
+/* With a condition on a value, the other client's first write conflicts but leaves the condition true. */
+#ifdef WITH_VALUE_CONDITION
+#define CHANGES_VALUE(entry) (entry.body.slot != OTHER_SLOT || entry.body.sequence != 1)
+#else
+#define CHANGES_VALUE(entry) true
+#endif
+
+/* The condition held when its transaction began, and cannot become true again. */
+inline observe_mismatch(request) {
+  CHECK(promise2_serializability, GET_VERSION(0) != request.expectedVersion)
+}
+
 inline observe_outcome(reportedSequence, reportedVerdict, reportedPosition) {
   if
   :: reportedVerdict == COMMITTED ->
@@ -58,7 +70,8 @@ inline observe_replay(entry) {
   fi;
   for (historyKey : 0 .. KEY_COUNT - 1) {
     if
-    :: resultApplied && CONTAINS(entry.body.writeKeys, historyKey) -> lastWritePosition[historyKey] = releasedPosition
+    :: resultApplied && CONTAINS(entry.body.writeKeys, historyKey) && CHANGES_VALUE(entry) ->
+      lastWritePosition[historyKey] = releasedPosition
     :: else
     fi
   }
@@ -85,9 +98,14 @@ inline choose_transaction() {
 #endif
   :: pendingRequest.body.writeKeys = BIT(0)
   :: preferredPosition <= releasedPosition ->
-    knownPosition = releasedPosition;
     pendingRequest.expectedVersion = GET_VERSION(0);
-    if :: pendingRequest.body.readKeys = BIT(0) :: pendingRequest.isConditional = true fi;
+    if
+    :: pendingRequest.body.readKeys = BIT(0); knownPosition = releasedPosition
+    :: pendingRequest.isConditional = true; knownPosition = releasedPosition
+#ifdef WITH_VALUE_CONDITION
+    :: pendingRequest.isConditional = true /* it expects a value that it has not read */
+#endif
+    fi;
     if :: pendingRequest.body.writeKeys = BIT(0) :: pendingRequest.body.writeKeys = BIT(1) fi
   fi
 }
@@ -121,11 +139,25 @@ active [MESSAGE_COUNT] proctype deliver_message() {
 #define current network[_pid]
   do
   :: d_step { current.type == CommitRequest -> handle_CommitRequest(current) }
+#ifdef WITH_VALUE_CONDITION
+  :: d_step {
+      current.type == CommitRequest && current.isConditional && current.body.originPosition == 0 ->
+      compare_at_initial_state(current)
+    }
+#endif
   :: d_step { current.type == CommitRequest -> refuse_CommitRequest(current) }
   :: d_step {
       current.type == GrantRequest && grantedPosition < MAX_POSITION ->
       handle_GrantRequest(current);
       handle_Grant(current, conflictPosition)
+    }
+  :: d_step {
+      current.type == GrantRequest && grantedPosition < MAX_POSITION && MAY_REPEAT_COMPARISON(current) ->
+      handle_GrantRequest(current);
+      if
+      :: conflictPosition != 0 -> repeat_comparison(current)
+      :: else -> handle_Grant(current, 0)
+      fi
     }
   :: d_step {
       (current.type == GrantRequest || current.type == Grant) && current.body.slot != OTHER_SLOT &&

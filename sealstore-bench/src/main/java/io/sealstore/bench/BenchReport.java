@@ -11,6 +11,7 @@ import java.util.Locale;
  * The result of a run. A transaction that was refused or never answered has a latency of one hour,
  * so that JSON holds a number above every limit. Text shows such a percentile as unbounded.
  *
+ * @param form {@code interactive} or {@code one-round-trip}
  * @param readToCommitMillis the mean time from a hot transaction's last read to its acknowledgement
  * @param connectMillis the time until all clients, connecting at once, had read a record
  * @param minCommitsPerClient the fewest commits of any client
@@ -18,6 +19,7 @@ import java.util.Locale;
  * @param commitGapsByThread the same for the clients of each event loop of the first generator
  */
 public record BenchReport(
+    String form,
     double scale,
     int clientCount,
     int connectionCount,
@@ -106,6 +108,7 @@ public record BenchReport(
     return String.format(
         Locale.ROOT,
         """
+        form           %s transactions
         commits        %,d/s for %.0f s (%s, %,d clients on %,d connections, scale %s)
         others         %,d declines/s, %,d conflicts/s, %,d rejections/s, %,d timeouts, %,d unknown
         latency        cold p50 %s, cold p99 %s, hot p99 %s, p99.9 %s
@@ -115,6 +118,7 @@ public record BenchReport(
         per commit     %.3f log records, %.1f us of server CPU
         audit          %s\
         """,
+        form,
         commitsPerSecond,
         durationSeconds,
         visitsPerSecond > 0 ? "open loop" : "closed loop",

@@ -102,7 +102,10 @@ public final class Benchmark {
             violations.getDescriptions());
     List<byte[]> results = rendezvous.exchangeResults(measurement.encode());
     return ReportMerger.mergeMeasurements(
-        options, results.stream().map(Measurement::decode).toList(), budgets);
+        options,
+        store.isOneRoundTrip(),
+        results.stream().map(Measurement::decode).toList(),
+        budgets);
   }
 
   /** The leader prepares before it admits the others, which then find nothing to load. */
@@ -113,8 +116,12 @@ public final class Benchmark {
     if (generator.count() > 1) {
       progress.accept("waiting for the other generators");
       rendezvous.joinRun(
-          "%s, generators=%d, %s"
-              .formatted(workload.getClass().getSimpleName(), generator.count(), options));
+          "%s, oneRoundTrip=%b, generators=%d, %s"
+              .formatted(
+                  workload.getClass().getSimpleName(),
+                  store.isOneRoundTrip(),
+                  generator.count(),
+                  options));
     }
     if (!generator.isLeader()) {
       workload.prepareData(store, progress);

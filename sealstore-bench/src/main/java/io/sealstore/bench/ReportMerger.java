@@ -16,7 +16,10 @@ final class ReportMerger {
   private ReportMerger() {}
 
   static BenchReport mergeMeasurements(
-      BenchOptions options, List<Measurement> measurements, List<LatencyBudget> budgets) {
+      BenchOptions options,
+      boolean isOneRoundTrip,
+      List<Measurement> measurements,
+      List<LatencyBudget> budgets) {
     Measurement leader = measurements.getFirst();
     int secondCount = leader.seconds().size() - 1;
     var measured = new Statistics();
@@ -42,6 +45,7 @@ final class ReportMerger {
     List<String> violations =
         measurements.stream().flatMap(measurement -> measurement.violations().stream()).toList();
     return new BenchReport(
+        isOneRoundTrip ? "one-round-trip" : "interactive",
         options.scale(),
         options.clientCount(),
         options.connectionCount(),

@@ -98,6 +98,7 @@ class GeneratorsTest {
     BenchReport report =
         ReportMerger.mergeMeasurements(
             OPTIONS,
+            false,
             List.of(createMeasurement(995, 1, 300), createMeasurement(5, 900, 600)),
             List.of());
     assertThat(report.commitsPerSecond()).isEqualTo(1000);
@@ -111,7 +112,7 @@ class GeneratorsTest {
   void reportsCommitGapOfEachThread() {
     BenchReport report =
         ReportMerger.mergeMeasurements(
-            OPTIONS, List.of(createMeasurement(2, 1, 300, 600)), List.of());
+            OPTIONS, false, List.of(createMeasurement(2, 1, 300, 600)), List.of());
     assertThat(report.commitGaps()).containsExactly(new CommitGap(600, 400));
     assertThat(report.commitGapsByThread())
         .containsExactly(List.of(new CommitGap(300, 700)), List.of(new CommitGap(0, 600)));

@@ -81,6 +81,11 @@ final class BenchCommand implements Callable<Integer> {
       description = "Of holds: barrier (default) or optimistic.")
   ReadMode readMode = ReadMode.BARRIER;
 
+  @Option(
+      names = "--one-round-trip",
+      description = "Of onsale: send the reads as conditions (interactive).")
+  boolean isOneRoundTrip;
+
   @Option(names = "--preferred-gateway", paramLabel = "ID", description = "Of all connections.")
   @Nullable String preferredGatewayId;
 
@@ -96,6 +101,10 @@ final class BenchCommand implements Callable<Integer> {
   /** Runs this benchmark, prints its report and returns the exit code. */
   int runBenchmark(ClientConfig clientConfig, OutputOption reportOutput)
       throws InterruptedException {
+    if (isOneRoundTrip && workloadType != WorkloadType.ONSALE) {
+      throw new IllegalArgumentException(
+          "--one-round-trip needs the workload onsale, not workload=" + workloadType);
+    }
     var options =
         new BenchOptions(
             scale,
@@ -108,7 +117,7 @@ final class BenchCommand implements Callable<Integer> {
             Duration.ofSeconds(durationSeconds),
             seed);
     var generator = new Generator(generatorIndex, generatorCount);
-    try (var store = new SealstoreStore(clientConfig, threadCount, readMode)) {
+    try (var store = new SealstoreStore(clientConfig, threadCount, readMode, isOneRoundTrip)) {
       BenchReport report =
           new Benchmark(
                   store,

@@ -49,9 +49,23 @@ public interface AsyncSealstoreClient {
   AsyncTransaction beginTransaction(TransactionOptions options);
 
   /** See {@link SealstoreClient#commitConditionally(TransactionOptions, Map, Consumer)}. */
-  CompletableFuture<TransactionResult<@Nullable Void>> commitConditionally(
+  default CompletableFuture<TransactionResult<@Nullable Void>> commitConditionally(
       TransactionOptions options,
       Map<Key, Long> expectedVersions,
+      Consumer<WriteOperations> writer) {
+    // The iteration order of a map can differ between runs.
+    List<Precondition> preconditions =
+        expectedVersions.entrySet().stream()
+            .sorted(Map.Entry.comparingByKey())
+            .map(entry -> Precondition.ofVersion(entry.getKey(), entry.getValue()))
+            .toList();
+    return commitConditionally(options, preconditions, writer);
+  }
+
+  /** See {@link SealstoreClient#commitConditionally(TransactionOptions, List, Consumer)}. */
+  CompletableFuture<TransactionResult<@Nullable Void>> commitConditionally(
+      TransactionOptions options,
+      List<Precondition> preconditions,
       Consumer<WriteOperations> writer);
 
   /** See {@link SealstoreClient#resolveOutcome(TransactionOptions, String)}. */

@@ -1,6 +1,7 @@
 package io.sealstore.client;
 
 import io.sealstore.Key;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,7 @@ public final class NotAppliedException extends SealstoreException {
   public enum Reason {
     /** Another transaction wrote something that the last attempt had read. */
     CONFLICT,
-    /** A record did not have the version that a conditional transaction expected. */
+    /** A precondition of a conditional transaction did not hold. */
     CONDITION_FAILED,
     /** A counter would have passed its minimum or its maximum, or overflowed. */
     OUT_OF_BOUNDS,
@@ -42,12 +43,31 @@ public final class NotAppliedException extends SealstoreException {
 
   private final Reason reason;
   private final transient @Nullable Key key;
+  private final transient @Nullable List<FailedPrecondition> failedPreconditions;
 
   /** Creates an exception whose message consists of all three arguments. */
   public NotAppliedException(Reason reason, @Nullable Key key, String detail) {
+    this(reason, key, detail, List.of());
+  }
+
+  /** Creates the exception of {@link Reason#CONDITION_FAILED}. The list must not be empty. */
+  public NotAppliedException(List<FailedPrecondition> failedPreconditions) {
+    this(
+        Reason.CONDITION_FAILED,
+        failedPreconditions.get(0).key(),
+        "the precondition does not hold",
+        List.copyOf(failedPreconditions));
+  }
+
+  private NotAppliedException(
+      Reason reason,
+      @Nullable Key key,
+      String detail,
+      List<FailedPrecondition> failedPreconditions) {
     super("reason=" + reason + (key == null ? "" : ", key=" + key) + ": " + detail);
     this.reason = reason;
     this.key = key;
+    this.failedPreconditions = failedPreconditions;
   }
 
   /** Returns why the transaction was not applied. */
@@ -61,5 +81,13 @@ public final class NotAppliedException extends SealstoreException {
    */
   public Optional<Key> getKey() {
     return Optional.ofNullable(key);
+  }
+
+  /**
+   * For {@link Reason#CONDITION_FAILED}, returns every precondition that did not hold at one
+   * snapshot, which includes all commits acknowledged before the call. The others held there.
+   */
+  public List<FailedPrecondition> getFailedPreconditions() {
+    return failedPreconditions == null ? List.of() : failedPreconditions;
   }
 }

@@ -129,6 +129,30 @@ public final class SealstoreClient implements AutoCloseable {
     return awaitCall(() -> client.commitConditionally(options, expectedVersions, writer));
   }
 
+  /** Calls {@link #commitConditionally(TransactionOptions, List, Consumer)} with the defaults. */
+  public TransactionResult<@Nullable Void> commitConditionally(
+      List<Precondition> preconditions, Consumer<WriteOperations> writer) {
+    return commitConditionally(TransactionOptions.DEFAULT, preconditions, writer);
+  }
+
+  /**
+   * Commits the writes of {@code writer}, in one round trip, if all {@code preconditions} hold. The
+   * writer runs once and must write something. A repeat of an idempotency key is a duplicate
+   * whether or not they hold now. A failure is strictly serializable in every read mode; {@link
+   * ReadMode#BARRIER} makes it cheaper, and a success slower.
+   *
+   * @throws NotAppliedException with the {@linkplain NotAppliedException#getFailedPreconditions
+   *     current records} if a precondition fails, or if the transaction had no effect for another
+   *     reason
+   * @throws OutcomeUnknownException if it may have had one
+   */
+  public TransactionResult<@Nullable Void> commitConditionally(
+      TransactionOptions options,
+      List<Precondition> preconditions,
+      Consumer<WriteOperations> writer) {
+    return awaitCall(() -> client.commitConditionally(options, preconditions, writer));
+  }
+
   /** Calls {@link #resolveOutcome(TransactionOptions, String)} with the default options. */
   public Optional<Position> resolveOutcome(String transactionId) {
     return resolveOutcome(TransactionOptions.DEFAULT, transactionId);

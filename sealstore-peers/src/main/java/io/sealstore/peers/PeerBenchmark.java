@@ -68,7 +68,8 @@ public final class PeerBenchmark implements Callable<Integer> {
             Duration.ofSeconds(durationSeconds),
             seed);
     List<ProcessHandle> servers = serverPids.stream().map(PeerBenchmark::findProcess).toList();
-    try (var store = new PeerStore(createConnector(), servers)) {
+    try (var store =
+        new PeerStore(createConnector(), servers, storeName.equals("postgres-function"))) {
       BenchReport report =
           new Benchmark(store, new OnsaleWorkload(scale), options, System.err::println)
               .runBenchmark();

@@ -1,7 +1,9 @@
 package io.sealstore.peers;
 
+import io.etcd.jetcd.Client;
 import io.sealstore.Key;
 import io.sealstore.bench.store.Store;
+import io.sealstore.bench.store.Store.Result;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -18,11 +20,14 @@ import java.util.stream.Stream;
 final class PeerStore implements Store {
   private final Callable<PeerConnection> connector;
   private final List<ProcessHandle> servers;
+  private final boolean isOneRoundTrip;
   private final Queue<ConnectionThread> connections = new ConcurrentLinkedQueue<>();
   private final Map<Long, Duration> cpuTimesByPid = new HashMap<>();
 
   /** The CPU time of {@code servers} and of their descendants counts as usage. */
-  PeerStore(Callable<PeerConnection> connector, List<ProcessHandle> servers) {
+  PeerStore(
+      Callable<PeerConnection> connector, List<ProcessHandle> servers, boolean isOneRoundTrip) {
+    this.isOneRoundTrip = isOneRoundTrip;
     this.connector = connector;
     this.servers = servers;
   }
@@ -35,6 +40,11 @@ final class PeerStore implements Store {
             Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory()));
     connections.add(thread);
     return thread;
+  }
+
+  @Override
+  public boolean isOneRoundTrip() {
+    return isOneRoundTrip;
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.sealstore.bench.BenchReport;
 import io.sealstore.bench.Benchmark;
 import io.sealstore.bench.onsale.OnsaleWorkload;
 import io.sealstore.bench.store.Store;
+import io.sealstore.protocol.transaction.Verdict;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -69,7 +70,7 @@ class PeerStoreTest {
     var options =
         new BenchOptions(
             0.001, 4, 4, 0, BenchOptions.Burst.NONE, 0.3, Duration.ZERO, Duration.ofSeconds(1), 1);
-    try (var store = new PeerStore(() -> connection, List.of())) {
+    try (var store = new PeerStore(() -> connection, List.of(), /* isOneRoundTrip= */ false)) {
       BenchReport report =
           new Benchmark(store, new OnsaleWorkload(options.scale()), options, _ -> {})
               .runBenchmark();

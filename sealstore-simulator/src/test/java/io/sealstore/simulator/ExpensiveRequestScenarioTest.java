@@ -8,6 +8,7 @@ import io.sealstore.Key;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.Precondition;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.protocol.Role;
@@ -95,6 +96,22 @@ class ExpensiveRequestScenarioTest {
                     OPTIONS, Map.of(HOT_KEY, version), writes -> writes.delete(HOT_KEY))));
 
     assertThat(stepCount).isLessThan(100);
+  }
+
+  @Test
+  void failedConditionOmitsLargeValue() {
+    commitWrites(transaction -> transaction.put(HOT_KEY, new byte[1 << 20]));
+
+    var failure =
+        client
+            .commitConditionally(
+                OPTIONS, List.of(Precondition.ofAbsence(HOT_KEY)), writes -> writes.delete(HOT_KEY))
+            .handle(
+                (_, error) -> ((NotAppliedException) error).getFailedPreconditions().getFirst());
+
+    assertThat(waitCountingSteps(List.of(failure))).isLessThan(100);
+    assertThat(failure.join().version()).isPositive();
+    assertThat(failure.join().record()).isEmpty();
   }
 
   @Test

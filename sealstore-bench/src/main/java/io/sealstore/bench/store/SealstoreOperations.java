@@ -6,13 +6,18 @@ import io.sealstore.bench.store.Store.Result;
 import io.sealstore.client.AsyncReadTransaction;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.AsyncTransaction;
+import io.sealstore.client.FailedPrecondition;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.OutcomeUnknownException;
+import io.sealstore.client.Precondition;
 import io.sealstore.client.ReadMode;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
+import io.sealstore.client.VersionedRecord;
+import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.transaction.Priority;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +35,7 @@ final class SealstoreOperations implements Store.Client {
   private static final TransactionOptions READ_ONLY_OPTIONS =
       TransactionOptions.DEFAULT.withReadMode(ReadMode.BARRIER);
 
-  private record TransactionWrites(AsyncTransaction transaction) implements Store.Writes {
+  private record TransactionWrites(WriteOperations transaction) implements Store.Writes {
     @Override
     public void put(Key key, byte[] value) {
       transaction.put(key, value);
@@ -47,20 +52,40 @@ final class SealstoreOperations implements Store.Client {
     }
   }
 
+  /** Receives the decision on values that the servers have found to differ from the expected. */
+  private static final class ForbiddenWrites implements Store.Writes {
+    @Override
+    public void put(Key key, byte[] value) {
+      delete(key);
+    }
+
+    @Override
+    public void delete(Key key) {
+      throw new IllegalStateException(
+          "a precondition failed, but the returned values lead to a write of key=" + key);
+    }
+  }
+
   private final AsyncSealstoreClient client;
   private final TransactionOptions normalOptions;
+  private final boolean isOneRoundTrip;
 
-  SealstoreOperations(AsyncSealstoreClient client, TransactionOptions normalOptions) {
+  SealstoreOperations(
+      AsyncSealstoreClient client, TransactionOptions normalOptions, boolean isOneRoundTrip) {
+    this.isOneRoundTrip = isOneRoundTrip;
     this.client = client;
     this.normalOptions = normalOptions;
   }
 
   @Override
   public void runOperation(Operation operation) {
-    runTransaction(
-        operation,
-        operation.isUrgent() ? URGENT_OPTIONS : normalOptions,
-        transaction -> runAttempt(transaction, operation));
+    TransactionOptions options = operation.isUrgent() ? URGENT_OPTIONS : normalOptions;
+    List<byte[]> prefixes = isOneRoundTrip ? operation.listExpectedPrefixes() : List.of();
+    if (prefixes.isEmpty()) {
+      runTransaction(operation, options, transaction -> runAttempt(transaction, operation));
+    } else {
+      commitConditionally(operation, options, prefixes);
+    }
   }
 
   @Override
@@ -78,6 +103,41 @@ final class SealstoreOperations implements Store.Client {
                 .scan(query)
                 .thenApply(
                     page -> page.records().stream().map(row -> Optional.of(row.value())).toList()));
+  }
+
+  /** Decides on the expected values, and after a failure again on the returned ones. */
+  private void commitConditionally(
+      Operation operation, TransactionOptions options, List<byte[]> prefixes) {
+    List<Key> keys = operation.getReadKeys();
+    List<Precondition> preconditions = new ArrayList<>(keys.size());
+    List<Optional<byte[]>> values = new ArrayList<>(keys.size());
+    for (int index = 0; index < keys.size(); index++) {
+      preconditions.add(Precondition.ofPrefix(keys.get(index), prefixes.get(index)));
+      values.add(Optional.of(prefixes.get(index)));
+    }
+    var _ =
+        client
+            .commitConditionally(
+                options,
+                preconditions,
+                writes -> operation.decide(values, new TransactionWrites(writes)))
+            .handle((result, error) -> {
+              try {
+                if (error instanceof NotAppliedException failure
+                    && failure.getReason() == NotAppliedException.Reason.CONDITION_FAILED) {
+                  for (FailedPrecondition failed : failure.getFailedPreconditions()) {
+                    values.set(failed.index(), failed.record().map(VersionedRecord::value));
+                  }
+                  operation.decide(values, new ForbiddenWrites());
+                  operation.handleResult(Result.DECLINED, 0);
+                } else {
+                  reportResult(operation, result, error);
+                }
+              } catch (RuntimeException failure) {
+                operation.handleError(failure);
+              }
+              return null;
+            });
   }
 
   private void runOnSnapshot(

@@ -24,8 +24,11 @@ public final class SealstoreStore implements Store {
   private final AdminClient admin;
   private final UsageMeter usageMeter;
   private final TransactionOptions normalOptions;
+  private final boolean isOneRoundTrip;
 
-  public SealstoreStore(ClientConfig config, int threadCount, ReadMode readMode) {
+  public SealstoreStore(
+      ClientConfig config, int threadCount, ReadMode readMode, boolean isOneRoundTrip) {
+    this.isOneRoundTrip = isOneRoundTrip;
     this.config = config;
     this.pool = ClientPool.open(config, threadCount);
     this.admin = new AdminClient(config.toClusterAddresses());
@@ -44,9 +47,14 @@ public final class SealstoreStore implements Store {
 
       @Override
       public Client createClient() {
-        return new SealstoreOperations(connection.createClient(), normalOptions);
+        return new SealstoreOperations(connection.createClient(), normalOptions, isOneRoundTrip);
       }
     };
+  }
+
+  @Override
+  public boolean isOneRoundTrip() {
+    return isOneRoundTrip;
   }
 
   @Override

@@ -91,6 +91,11 @@ public interface Store extends AutoCloseable {
 
   Connection createConnection();
 
+  /** Returns whether operations send their {@link Operation#listExpectedPrefixes} as conditions. */
+  default boolean isOneRoundTrip() {
+    return false;
+  }
+
   /** Visits every record of {@code table} on the calling thread. */
   void scanTable(String table, BiConsumer<Key, byte[]> visitor);
 

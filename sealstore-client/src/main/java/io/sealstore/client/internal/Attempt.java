@@ -214,7 +214,7 @@ final class Attempt {
       runner.session.core.counters.reusedReads.increment();
     }
     for (int index = 0; index < keys.size(); index++) {
-      reusedVersions.add(new Condition(keys.get(index), match.values().get(index).version()));
+      reusedVersions.add(Condition.ofVersion(keys.get(index), match.values().get(index).version()));
     }
     return match.values();
   }

@@ -45,6 +45,7 @@ final class Commit extends Request {
   private ReadSet reads = ReadSet.EMPTY;
   private long snapshot = NO_POSITION;
   private List<Condition> conditions = List.of();
+  private boolean isBarrierFirst;
   private Contention contention = Contention.NONE;
   private RetryRead retryRead = RetryRead.NONE;
   private @Nullable TransactionRecord record;
@@ -62,7 +63,8 @@ final class Commit extends Request {
   }
 
   /** Commits without reads, if {@code conditions} hold. */
-  void commitWithConditions(List<Condition> conditions) {
+  void commitWithConditions(List<Condition> conditions, boolean isBarrierFirst) {
+    this.isBarrierFirst = isBarrierFirst;
     this.conditions = conditions;
     selectOrigin();
   }
@@ -113,7 +115,14 @@ final class Commit extends Request {
       return new ReadRequest(requestId, priority, selector, List.of());
     }
     return new CommitRequest(
-        requestId, priority, hasUnansweredCopy, record, conditions, contention, retryRead);
+        requestId,
+        priority,
+        hasUnansweredCopy,
+        record,
+        conditions,
+        contention,
+        retryRead,
+        isBarrierFirst);
   }
 
   @Override
@@ -151,6 +160,10 @@ final class Commit extends Request {
     } else {
       if (reply.isFromLog()) {
         session.advanceKnownPosition(outcome.position());
+      }
+      if (!reply.mismatches().isEmpty()) {
+        session.advanceKnownPosition(reply.snapshot());
+        session.core.recordRecentPosition(reply.snapshot());
       }
       if (outcome.verdict() == Verdict.COMMITTED) {
         session.recordCommit(outcome.position(), writes);

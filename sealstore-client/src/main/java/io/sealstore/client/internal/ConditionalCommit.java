@@ -1,11 +1,13 @@
 package io.sealstore.client.internal;
 
 import io.sealstore.Key;
-import io.sealstore.Limits;
 import io.sealstore.Position;
+import io.sealstore.client.FailedPrecondition;
 import io.sealstore.client.IdempotencyKey;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
+import io.sealstore.client.Precondition;
+import io.sealstore.client.ReadMode;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.TransactionResult.Kind;
@@ -14,34 +16,39 @@ import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
+import io.sealstore.protocol.transaction.Mismatch;
+import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.VersionedValue;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Commits fixed writes if records have the expected versions, which the gateway compares. */
+/** Commits fixed writes if preconditions hold, which the readers compare. */
 final class ConditionalCommit implements Commit.Listener {
   private final Session session;
   private final TransactionOptions options;
   private final long deadlineNanos;
-  private final List<Condition> conditions = new ArrayList<>();
+
+  /** The absence of the idempotency key, if there is one, and then the preconditions. */
+  private final List<Condition> conditions;
+
   private final WriteBuffer writes = new WriteBuffer();
   private final CompletableFuture<TransactionResult<@Nullable Void>> result =
       new CompletableFuture<>();
   private final @Nullable IdempotencyKey idempotencyKey;
   private int attemptCount;
+  private long lastCauseHash;
 
   ConditionalCommit(
       Session session,
       TransactionOptions options,
-      Map<Key, Long> expectedVersions,
+      List<Precondition> preconditions,
       Consumer<WriteOperations> writer) {
     this.session = session;
     this.options = options;
@@ -50,15 +57,17 @@ final class ConditionalCommit implements Commit.Listener {
     if (writes.isEmpty()) {
       throw new IllegalArgumentException("the writer of a conditional transaction wrote nothing");
     }
-    Map<Key, Long> versions = expectedVersions;
     this.idempotencyKey = addFingerprint(options.idempotencyKey(), writes);
+    this.conditions = new ArrayList<>(preconditions.size() + 1);
     if (idempotencyKey != null) {
-      versions = new HashMap<>(expectedVersions);
-      versions.put(
-          IdempotencyRecord.createKey(idempotencyKey.name()), VersionedRecord.ABSENT_VERSION);
+      Key key = IdempotencyRecord.createKey(idempotencyKey.name());
+      conditions.add(Condition.ofVersion(key, VersionedRecord.ABSENT_VERSION));
+    }
+    for (Precondition precondition : preconditions) {
+      conditions.add(precondition.getCondition());
     }
     IdempotencyRecords.putRecord(writes, idempotencyKey);
-    addConditions(versions);
+    Condition.checkLimits(conditions, writes.getSizeBytes());
     writes.trySeal();
   }
 
@@ -79,19 +88,14 @@ final class ConditionalCommit implements Commit.Listener {
                   new Position(outcome.position()),
                   attemptCount,
                   writes.getStoredResult()));
-      case CANCELLED ->
-          failUnlessDuplicate(
-              Reason.CONDITION_FAILED, outcome, "the record does not have the expected version");
       case OUT_OF_BOUNDS, MEMORY_FULL ->
           handleFailure(Commit.createCounterFailure(writes, outcome));
       default -> {
-        // A conflict does not prove that a version has changed: the other write may be discarded.
-        if (attemptCount < options.maxAttemptCount()) {
-          session.core.counters.retries.increment();
-          startAttempt();
+        lastCauseHash = outcome.causeHash();
+        if (reply.mismatches().isEmpty()) {
+          retryOrFail();
         } else {
-          failUnlessDuplicate(
-              Reason.CONFLICT, outcome, "a concurrent write followed the comparison");
+          handleMismatches(reply.mismatches());
         }
       }
     }
@@ -113,39 +117,65 @@ final class ConditionalCommit implements Commit.Listener {
             key.name(), key.lifetime(), OptionalLong.of(Fingerprints.hashWrites(writes)));
   }
 
-  private void addConditions(Map<Key, Long> expectedVersions) {
-    Limits.checkLimit("conditionCount", expectedVersions.size(), Limits.MAX_TRANSACTION_KEYS);
-    long sizeBytes = 0;
-    for (Map.Entry<Key, Long> entry : expectedVersions.entrySet()) {
-      if (entry.getValue() < 0) {
-        throw new IllegalArgumentException(
-            "expected version=" + entry.getValue() + " of key=" + entry.getKey() + " is negative");
-      }
-      conditions.add(new Condition(entry.getKey(), entry.getValue()));
-      sizeBytes += entry.getKey().getEncoded().length;
-    }
-    Limits.checkLimit("conditionKeyBytes", sizeBytes, Limits.MAX_TRANSACTION_BYTES);
-    // Each condition becomes a read of the record.
-    Limits.checkLimit(
-        "transactionBytes",
-        writes.getSizeBytes() + (long) conditions.size() * Long.BYTES,
-        Limits.MAX_TRANSACTION_BYTES);
-    // The iteration order of a map can differ between runs.
-    conditions.sort(Comparator.comparing(Condition::key));
-  }
-
   private void startAttempt() {
     attemptCount++;
     new Commit(session, options.priority(), deadlineNanos, writes, this)
-        .commitWithConditions(conditions);
+        .commitWithConditions(conditions, options.readMode() == ReadMode.BARRIER);
   }
 
-  /** The gateway names only one failed condition, and the first copy may have caused any. */
-  private void failUnlessDuplicate(Reason reason, Outcome outcome, String detail) {
-    if (idempotencyKey == null) {
-      failWithKey(reason, outcome, detail);
+  private void handleMismatches(List<Mismatch> mismatches) {
+    Mismatch first = mismatches.get(0);
+    if (idempotencyKey != null && first.index() == 0) {
+      Optional<VersionedRecord> record = createRecord(first);
+      if (record.isPresent()) {
+        IdempotencyRecords.completeRepeat(idempotencyKey, record.get(), attemptCount, result);
+      } else {
+        lookUpDuplicate(idempotencyKey, this::retryOrFail);
+      }
       return;
     }
+    List<FailedPrecondition> failures = new ArrayList<>(mismatches.size());
+    for (Mismatch mismatch : mismatches) {
+      Key key = conditions.get(mismatch.index()).key();
+      if (mismatch.record().isOmitted()) {
+        var position = new Position(conditions.get(mismatch.index()).version());
+        String detail = "the writes since position=" + position + " are no longer known";
+        handleFailure(new NotAppliedException(Reason.SNAPSHOT_TOO_OLD, key, detail));
+        return;
+      }
+      int index = mismatch.index() - (idempotencyKey == null ? 0 : 1);
+      failures.add(
+          new FailedPrecondition(index, key, mismatch.record().version(), createRecord(mismatch)));
+    }
+    handleFailure(new NotAppliedException(failures));
+  }
+
+  private Optional<VersionedRecord> createRecord(Mismatch mismatch) {
+    VersionedValue stored = mismatch.record();
+    return mismatch.hasValue()
+        ? Optional.of(
+            new VersionedRecord(
+                conditions.get(mismatch.index()).key(),
+                stored.value(),
+                stored.version(),
+                Mutation.toExpiryTime(stored.expiryMillis())))
+        : Optional.empty();
+  }
+
+  /** A conflict does not prove that a condition fails, and the other write may be discarded. */
+  private void retryOrFail() {
+    if (attemptCount < options.maxAttemptCount()) {
+      session.core.counters.retries.increment();
+      startAttempt();
+    } else if (idempotencyKey != null) {
+      lookUpDuplicate(idempotencyKey, this::failWithConflict);
+    } else {
+      failWithConflict();
+    }
+  }
+
+  /** Completes this transaction as a repeat, or runs {@code onAbsence} if the key is unused. */
+  private void lookUpDuplicate(IdempotencyKey idempotencyKey, Runnable onAbsence) {
     Key key = IdempotencyRecord.createKey(idempotencyKey.name());
     long remainingNanos = Math.max(1, deadlineNanos - session.core.environment.getNanoTime());
     TransactionOptions lookupOptions =
@@ -161,24 +191,24 @@ final class ConditionalCommit implements Commit.Listener {
               } else if (lookup.value().isPresent()) {
                 IdempotencyRecords.completeRepeat(
                     idempotencyKey, lookup.value().get(), attemptCount, result);
-              } else if (outcome.causeHash() == key.getHash()) {
-                handleFailure(
-                    new NotAppliedException(
-                        Reason.CONFLICT, null, "the idempotency key was written concurrently"));
               } else {
-                failWithKey(reason, outcome, detail);
+                onAbsence.run();
               }
               return null;
             });
   }
 
-  private void failWithKey(Reason reason, Outcome outcome, String detail) {
-    Key failedKey = null;
-    for (Condition condition : conditions) {
-      if (condition.key().getHash() == outcome.causeHash()) {
-        failedKey = condition.key();
-      }
-    }
-    handleFailure(new NotAppliedException(reason, failedKey, detail));
+  private void failWithConflict() {
+    // The record of the idempotency key is not the caller's.
+    Key conflictKey =
+        conditions.stream()
+            .skip(idempotencyKey == null ? 0 : 1)
+            .filter(condition -> condition.getCauseHash() == lastCauseHash)
+            .map(Condition::key)
+            .findFirst()
+            .orElse(null);
+    handleFailure(
+        new NotAppliedException(
+            Reason.CONFLICT, conflictKey, "a concurrent write followed the comparison"));
   }
 }

@@ -8,6 +8,7 @@ import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.ChangePage;
 import io.sealstore.client.CounterValue;
 import io.sealstore.client.IdempotencyKey;
+import io.sealstore.client.Precondition;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
@@ -17,7 +18,6 @@ import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.TransactionId;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -79,9 +79,9 @@ final class Session implements AsyncSealstoreClient {
   @Override
   public CompletableFuture<TransactionResult<@Nullable Void>> commitConditionally(
       TransactionOptions options,
-      Map<Key, Long> expectedVersions,
+      List<Precondition> preconditions,
       Consumer<WriteOperations> writer) {
-    return new ConditionalCommit(this, options, expectedVersions, writer).startCommit();
+    return new ConditionalCommit(this, options, preconditions, writer).startCommit();
   }
 
   @Override

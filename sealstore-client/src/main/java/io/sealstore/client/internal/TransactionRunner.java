@@ -245,7 +245,7 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
   private void commitAttempt() {
     var commit = new Commit(session, options.priority(), deadlineNanos, attempt.writes, this);
     if (!attempt.hasSnapshot()) {
-      commit.commitWithConditions(List.of());
+      commit.commitWithConditions(List.of(), /* isBarrierFirst= */ false);
       return;
     }
     long ageNanos = session.core.environment.getNanoTime() - attempt.getFirstReadNanos();
@@ -253,7 +253,7 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
         && ageNanos >= ClientCore.MAX_ORIGIN_AGE_NANOS
         && attempt.writes.getSizeBytes() <= RetryRead.MAX_TRANSACTION_BYTES) {
       // A comparison of versions works at any age, whereas replay forgets old writes.
-      commit.commitWithConditions(attempt.getReusedVersions());
+      commit.commitWithConditions(attempt.getReusedVersions(), /* isBarrierFirst= */ false);
       return;
     }
     ReadSet reads;

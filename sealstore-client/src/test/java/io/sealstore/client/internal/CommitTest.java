@@ -20,13 +20,18 @@ import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.WriteOperations;
+import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.CounterUpdate;
+import io.sealstore.protocol.transaction.Mismatch;
+import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
+import io.sealstore.protocol.transaction.VersionedValue;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -207,13 +212,20 @@ class CommitTest {
             DEFAULT, Map.of(KEY, 7L), writes -> writes.put(KEY, value));
     cluster.answerRead(SNAPSHOT);
     CommitRequest first = cluster.answerCommit(Verdict.CONFLICT, KEY.getHash(), false);
-    CommitRequest second = cluster.answerCommit(Verdict.CANCELLED, KEY.getHash(), false);
+    CommitRequest second = cluster.receiveRequest(CommitRequest.class);
+    var mismatch = new Mismatch(0, new VersionedValue(8, value), true);
+    var outcome = new Outcome(Verdict.CANCELLED, SNAPSHOT, 0);
+    cluster.sendReply(
+        new CommitReply(
+            second.requestId(), outcome, false, SNAPSHOT, List.of(), List.of(mismatch)));
 
-    assertThat(second.conditions()).containsExactly(new Condition(KEY, 7));
+    assertThat(second.conditions()).containsExactly(Condition.ofVersion(KEY, 7));
     assertThat(second.transaction().id()).isNotEqualTo(first.transaction().id());
     assertThat(second.transaction().originPosition()).isEqualTo(SNAPSHOT);
     var failure = getFailure(result, NotAppliedException.class);
     assertThat(failure.getReason()).isEqualTo(Reason.CONDITION_FAILED);
+    assertThat(failure.getFailedPreconditions().get(0).record().orElseThrow().value())
+        .isEqualTo(value);
     assertThat(failure.getKey()).contains(KEY);
   }
 

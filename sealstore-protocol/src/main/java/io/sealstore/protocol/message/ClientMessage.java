@@ -8,6 +8,7 @@ import io.sealstore.protocol.log.GatewayWeight;
 import io.sealstore.protocol.transaction.ChangeRow;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Contention;
+import io.sealstore.protocol.transaction.Mismatch;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.ReadSet;
@@ -77,6 +78,7 @@ public sealed interface ClientMessage extends Message {
    * @param isResubmission whether a copy may already be in the log (rule 9)
    * @param conditions if any, the transaction has no reads: the gateway checks these at a snapshot
    *     of its own, and the verdict is {@code CANCELLED} if one does not hold
+   * @param isBarrierFirst whether the first comparison of the conditions waits for a read barrier
    */
   @WireId(5)
   record CommitRequest(
@@ -86,20 +88,16 @@ public sealed interface ClientMessage extends Message {
       TransactionRecord transaction,
       List<Condition> conditions,
       Contention contention,
-      RetryRead retryRead)
+      RetryRead retryRead,
+      boolean isBarrierFirst)
       implements ClientMessage {
     public CommitRequest {
-      Limits.checkLimit("conditionCount", conditions.size(), Limits.MAX_TRANSACTION_KEYS);
       if (!conditions.isEmpty()) {
         if (!transaction.reads().isEmpty() || transaction.isCancellation()) {
           throw new IllegalArgumentException(
               "a transaction with conditions must write and not read");
         }
-        // Each condition becomes a read.
-        Limits.checkLimit(
-            "transactionBytes",
-            transaction.getSizeBytes() + (long) conditions.size() * Long.BYTES,
-            Limits.MAX_TRANSACTION_BYTES);
+        Condition.checkLimits(conditions, transaction.getSizeBytes());
       }
     }
 
@@ -117,7 +115,8 @@ public sealed interface ClientMessage extends Message {
           transaction,
           conditions,
           Contention.NONE,
-          RetryRead.NONE);
+          RetryRead.NONE,
+          /* isBarrierFirst= */ false);
     }
   }
 
@@ -127,6 +126,8 @@ public sealed interface ClientMessage extends Message {
    *
    * @param values empty, or the result of the {@link RetryRead} at {@code snapshot}: one value for
    *     each mutation
+   * @param mismatches empty, or the conditions that fail at {@code snapshot}, which includes the
+   *     watermark of a read barrier
    */
   @WireId(6)
   record CommitReply(
@@ -134,11 +135,12 @@ public sealed interface ClientMessage extends Message {
       Outcome outcome,
       boolean isFromLog,
       long snapshot,
-      List<VersionedValue> values)
+      List<VersionedValue> values,
+      List<Mismatch> mismatches)
       implements ClientMessage {
     /** Creates a reply without values. */
     public CommitReply(long requestId, Outcome outcome, boolean isFromLog) {
-      this(requestId, outcome, isFromLog, 0, List.of());
+      this(requestId, outcome, isFromLog, 0, List.of(), List.of());
     }
   }
 
@@ -279,5 +281,15 @@ public sealed interface ClientMessage extends Message {
    */
   @WireId(16)
   record VerdictReply(long requestId, long snapshot, long firstOffset, VerdictRange range)
+      implements ClientMessage {}
+
+  /** Compares {@code conditions} at one snapshot. Only a gateway sends it, to a reader. */
+  @WireId(30)
+  record CompareQuery(long requestId, SnapshotSelector selector, List<Condition> conditions)
+      implements ClientMessage {}
+
+  /** Has the conditions that fail at {@code snapshot}, in the order of the request. */
+  @WireId(31)
+  record CompareReply(long requestId, long snapshot, List<Mismatch> mismatches)
       implements ClientMessage {}
 }

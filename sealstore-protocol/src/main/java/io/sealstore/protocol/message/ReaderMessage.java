@@ -1,6 +1,7 @@
 package io.sealstore.protocol.message;
 
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.message.ClientMessage.CompareQuery;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.ScanRequest;
 import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
@@ -16,10 +17,9 @@ import java.util.List;
  * to 26 and 40 to 69.
  */
 public sealed interface ReaderMessage extends Message {
-  /** Reads keys of the reader's shard. If {@code isVersionOnly}, every value is empty. */
+  /** Reads keys of the reader's shard. */
   @WireId(40)
-  record ShardRead(long sessionId, boolean isVersionOnly, ReadRequest request)
-      implements ReaderMessage {}
+  record ShardRead(long sessionId, ReadRequest request) implements ReaderMessage {}
 
   /** Scans a partition of the reader's shard. */
   @WireId(41)
@@ -73,6 +73,10 @@ public sealed interface ReaderMessage extends Message {
   record ShardRefresh(
       long sessionId, BucketRange buckets, long targetSnapshot, ValidateRequest request)
       implements ReaderMessage {}
+
+  /** Compares conditions on keys and ranges of the reader's shard. */
+  @WireId(57)
+  record ShardCompare(long sessionId, CompareQuery request) implements ReaderMessage {}
 
   /** From a gateway or a reader to any node. The reply repeats both fields. */
   @WireId(21)

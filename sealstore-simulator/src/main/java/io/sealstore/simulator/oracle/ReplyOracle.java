@@ -8,13 +8,18 @@ import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.message.AdminMessage.DigestReply;
+import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.CompareReply;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.message.ReaderMessage.ShardCompare;
 import io.sealstore.protocol.message.ReaderMessage.ShardRead;
 import io.sealstore.protocol.message.ReaderMessage.Verdicts;
+import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.protocol.transaction.Mismatch;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.RetryRead;
@@ -24,13 +29,13 @@ import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.protocol.transaction.VersionedValue;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 
 /** Checks each value, verdict and digest that a reader or a gateway sends against the true log. */
 public final class ReplyOracle {
@@ -39,7 +44,7 @@ public final class ReplyOracle {
   private final LogOracle log;
   private final VerdictOracle verdicts;
   private final Map<Long, ReadRequest> reads = new HashMap<>();
-  private final Set<Long> versionReadIds = new HashSet<>();
+  private final Map<Long, List<Condition>> conditionsById = new HashMap<>();
   private final Map<Long, Long> barrierOffsets = new HashMap<>();
   private final Map<Long, TransactionRecord> commits = new HashMap<>();
   private final Map<ShardOffset, Long> recordDigests = new HashMap<>();
@@ -52,17 +57,16 @@ public final class ReplyOracle {
   public void observeMessage(Message message) {
     switch (message) {
       case ReadRequest request -> observeRead(request);
-      case ShardRead read -> {
-        reads.put(read.request().requestId(), read.request());
-        if (read.isVersionOnly()) {
-          versionReadIds.add(read.request().requestId());
-        }
-      }
+      case ShardRead read -> reads.put(read.request().requestId(), read.request());
+      case ShardCompare compare ->
+          conditionsById.put(compare.request().requestId(), compare.request().conditions());
+      case CompareReply reply -> checkMismatches(reply);
       case ReadReply reply ->
           checkValues(Objects.requireNonNull(reads.get(reply.requestId())).keys(), reply);
       case CommitRequest request -> {
         commits.put(request.requestId(), request.transaction());
-        if (request.retryRead() == RetryRead.FRESH) {
+        conditionsById.put(request.requestId(), request.conditions());
+        if (request.retryRead() == RetryRead.FRESH || !request.conditions().isEmpty()) {
           barrierOffsets.put(request.requestId(), log.getEndOffset() - 1);
         }
         verdicts.observeRequest(request);
@@ -85,26 +89,62 @@ public final class ReplyOracle {
     }
   }
 
-  private void checkValues(List<Key> keys, ReadReply reply) {
+  private void checkSnapshot(ClientMessage reply, long snapshot) {
     long barrierOffset = barrierOffsets.getOrDefault(reply.requestId(), 0L);
     REAL_TIME_ORDER.check(
-        Position.getOffset(reply.snapshot()) >= barrierOffset,
+        Position.getOffset(snapshot) >= barrierOffset,
         "%s lacks offset=%s, which was released before the request (rule 7)",
         reply,
         barrierOffset);
     SAME_PREFIX.check(
-        Position.getOffset(reply.snapshot()) < log.getEndOffset(),
+        Position.getOffset(snapshot) < log.getEndOffset(),
         "%s has a snapshot that is not released",
         reply);
+  }
+
+  private void checkMismatches(CompareReply reply) {
+    checkSnapshot(reply, reply.snapshot());
+    List<Condition> conditions = Objects.requireNonNull(conditionsById.get(reply.requestId()));
+    StateModel model = verdicts.getModel();
+    Deque<Mismatch> mismatches = new ArrayDeque<>(reply.mismatches());
+    for (int index = 0; index < conditions.size(); index++) {
+      Condition condition = conditions.get(index);
+      boolean isListed = !mismatches.isEmpty() && mismatches.element().index() == index;
+      SAME_PREFIX.check(
+          isListed
+              ? isJustified(condition, mismatches.remove(), reply.snapshot())
+              : model.isSatisfied(condition, reply.snapshot()),
+          "%s is wrong about %s at index=%s",
+          reply,
+          condition,
+          index);
+    }
+    SAME_PREFIX.check(mismatches.isEmpty(), "%s has an index that is out of order", reply);
+  }
+
+  private boolean isJustified(Condition condition, Mismatch mismatch, long snapshot) {
+    StateModel model = verdicts.getModel();
+    VersionedValue actual = mismatch.record();
+    if (condition.isOnRange()) {
+      return actual.isOmitted()
+          ? condition.kind() == Condition.Kind.UNCHANGED_RANGE && condition.version() < snapshot
+          : model.listViolations(condition, snapshot).contains(actual.version());
+    }
+    VersionedValue expected = model.getValue(condition.key(), snapshot);
+    return !model.isSatisfied(condition, snapshot)
+        && actual.version() == expected.version()
+        && (!mismatch.hasValue() || Arrays.equals(actual.value(), expected.value()));
+  }
+
+  private void checkValues(List<Key> keys, ReadReply reply) {
+    checkSnapshot(reply, reply.snapshot());
     for (int index = 0; index < reply.values().size(); index++) {
       VersionedValue actual = reply.values().get(index);
       VersionedValue expected = verdicts.getModel().getValue(keys.get(index), reply.snapshot());
       SAME_PREFIX.check(
           actual.isOmitted()
               || (actual.version() == expected.version()
-                  && Arrays.equals(
-                      actual.value(),
-                      versionReadIds.contains(reply.requestId()) ? new byte[0] : expected.value())),
+                  && Arrays.equals(actual.value(), expected.value())),
           "keys=%s got %s, but the log has %s",
           keys,
           reply,
@@ -119,6 +159,9 @@ public final class ReplyOracle {
       checkValues(
           record.mutations().stream().map(Mutation::key).toList(),
           new ReadReply(reply.requestId(), reply.snapshot(), reply.values()));
+    }
+    if (!reply.mismatches().isEmpty()) {
+      checkMismatches(new CompareReply(reply.requestId(), reply.snapshot(), reply.mismatches()));
     }
     TransactionId id = record.id();
     if (outcome.verdict() == Verdict.COMMITTED

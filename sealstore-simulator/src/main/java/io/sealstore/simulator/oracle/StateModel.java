@@ -1,6 +1,7 @@
 package io.sealstore.simulator.oracle;
 
 import io.sealstore.Key;
+import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.RangeRead;
 import io.sealstore.protocol.transaction.ReadSet;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
@@ -52,6 +54,42 @@ public final class StateModel {
   public boolean hasStateSince(long position, Predicate<Long> condition) {
     return condition.test(position)
         || commitPositions.tailSet(position, false).stream().anyMatch(condition);
+  }
+
+  /** Returns whether {@code condition} holds after all commits through {@code position}. */
+  public boolean isSatisfied(Condition condition, long position) {
+    VersionedValue stored = getValue(condition.key(), position);
+    byte[] expected = condition.value();
+    return switch (condition.kind()) {
+      case VERSION -> stored.version() == condition.version();
+      case VALUE -> stored.isPresent() && Arrays.equals(stored.value(), expected);
+      case PREFIX ->
+          stored.isPresent()
+              && stored.value().length >= expected.length
+              && Arrays.equals(Arrays.copyOf(stored.value(), expected.length), expected);
+      case EMPTY_RANGE, UNCHANGED_RANGE -> listViolations(condition, position).isEmpty();
+    };
+  }
+
+  /** Returns the positions of the writes that violate a range condition at {@code position}. */
+  public List<Long> listViolations(Condition condition, long position) {
+    var range = new RangeRead(condition.key().getPartitionHash(), condition.range());
+    List<Long> positions = new ArrayList<>();
+    for (Key key : keys) {
+      if (!containsKey(range, key)) {
+        continue;
+      }
+      if (condition.kind() == Condition.Kind.UNCHANGED_RANGE) {
+        // A delete of an absent record changes nothing.
+        Objects.requireNonNull(versionsByKey.get(key)).headMap(position, true).keySet().stream()
+            .filter(at -> at > condition.version())
+            .filter(at -> getValue(key, at).isPresent() || getValue(key, at - 1).isPresent())
+            .forEach(positions::add);
+      } else if (getValue(key, position).isPresent()) {
+        positions.add(getValue(key, position).version());
+      }
+    }
+    return positions;
   }
 
   /** Records a put of {@code value}, or a delete if it is null. */

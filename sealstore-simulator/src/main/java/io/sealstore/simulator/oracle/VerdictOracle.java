@@ -253,7 +253,7 @@ public final class VerdictOracle {
   private void applyCommit(CommitRequest request, long position) {
     for (Condition condition : request.conditions()) {
       SERIALIZABILITY.check(
-          model.getValue(condition.key(), position).version() == condition.version(),
+          model.isSatisfied(condition, position),
           "%s does not hold at the commit at position=%s",
           condition,
           new Position(position));

@@ -2,6 +2,7 @@ package io.sealstore.simulator.workload;
 
 import io.sealstore.Key;
 import io.sealstore.client.CounterValue;
+import io.sealstore.client.FailedPrecondition;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.VersionedRecord;
 import io.sealstore.protocol.transaction.Condition;
@@ -75,13 +76,24 @@ sealed interface Observation {
     }
   }
 
-  /** A conditional transaction has failed because one of {@code conditions} did not hold. */
-  record OfFailedCondition(List<Condition> conditions) implements Observation {
+  /** A precondition has held. */
+  record OfCondition(Condition condition) implements Observation {
     @Override
     public boolean holdsAt(StateModel model, long position) {
-      return conditions.stream()
-          .anyMatch(
-              expected -> model.getValue(expected.key(), position).version() != expected.version());
+      return model.isSatisfied(condition, position);
+    }
+  }
+
+  /** A precondition has failed. */
+  record OfFailedCondition(Condition condition, FailedPrecondition failure) implements Observation {
+    @Override
+    public boolean holdsAt(StateModel model, long position) {
+      if (condition.isOnRange()) {
+        return model.listViolations(condition, position).contains(failure.version());
+      }
+      return !model.isSatisfied(condition, position)
+          && model.getValue(failure.key(), position).version() == failure.version()
+          && failure.record().stream().allMatch(record -> isStored(record, model, position));
     }
   }
 

@@ -6,21 +6,24 @@ import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.AsyncTransaction;
+import io.sealstore.client.FailedPrecondition;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.OutcomeUnknownException;
+import io.sealstore.client.Precondition;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.TransactionResult.Kind;
 import io.sealstore.client.VersionedRecord;
 import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.protocol.transaction.VersionedValue;
 import io.sealstore.simulator.oracle.StateModel;
 import io.sealstore.simulator.runtime.Simulation;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Starts each kind of operation through the asynchronous client API. */
@@ -136,24 +139,48 @@ final class OperationRunner {
   private CompletableFuture<TransactionResult<@Nullable Void>> commitConditionally(
       AsyncSealstoreClient client, TransactionOptions options, Operation operation) {
     Attempt attempt = history.beginAttempt(operation);
-    // The newest versions are often ones that the gateway's reader has yet to apply.
-    Map<Key, Long> versions = new LinkedHashMap<>();
-    for (Key key : keys.drawKeys(simulation.getRandom().nextInt(1, 3))) {
-      long position = simulation.drawBoolean(0.8) ? Long.MAX_VALUE : operation.minimumPosition / 2;
-      versions.put(key, model.getValue(key, position).version());
+    List<Precondition> preconditions =
+        Stream.generate(() -> drawPrecondition(operation))
+            .limit(simulation.getRandom().nextInt(1, 4))
+            .toList();
+    for (Precondition precondition : preconditions) {
+      attempt.observations.add(new Observation.OfCondition(precondition.getCondition()));
     }
-    List<Condition> conditions = new ArrayList<>();
-    versions.forEach((key, version) -> conditions.add(new Condition(key, version)));
     return client
-        .commitConditionally(options, versions, writes -> bodies.writeState(writes, attempt))
+        .commitConditionally(options, preconditions, writes -> bodies.writeState(writes, attempt))
         .exceptionallyCompose(failure -> {
           if (failure instanceof NotAppliedException notApplied
               && notApplied.getReason() == Reason.CONDITION_FAILED) {
-            attempt.observations.add(new Observation.OfFailedCondition(conditions));
+            for (FailedPrecondition failed : notApplied.getFailedPreconditions()) {
+              Condition condition = preconditions.get(failed.index()).getCondition();
+              attempt.observations.set(
+                  failed.index(), new Observation.OfFailedCondition(condition, failed));
+            }
             return CompletableFuture.failedFuture(new DeclinedException());
           }
           return CompletableFuture.failedFuture(failure);
         });
+  }
+
+  private Precondition drawPrecondition(Operation operation) {
+    // The newest state is often one that the gateway's reader has yet to apply.
+    boolean isCurrent = simulation.drawBoolean(0.8);
+    Key key = keys.drawKey();
+    VersionedValue stored =
+        model.getValue(key, isCurrent ? Long.MAX_VALUE : operation.minimumPosition / 2);
+    byte[] prefix =
+        Arrays.copyOf(stored.value(), simulation.getRandom().nextInt(stored.value().length + 2));
+    return switch (simulation.getRandom().nextInt(8)) {
+      case 0 -> Precondition.ofValue(key, simulation.drawBoolean(0.8) ? stored.value() : prefix);
+      case 1 -> Precondition.ofPrefix(key, prefix);
+      case 2 -> stored.isPresent() ? Precondition.ofPresence(key) : Precondition.ofAbsence(key);
+      case 3 -> Precondition.ofEmptyRange(keys.drawQuery());
+      case 4, 5 ->
+          Precondition.ofUnchangedRange(
+              keys.drawQuery(),
+              new Position(isCurrent ? operation.minimumPosition : stored.version()));
+      default -> Precondition.ofVersion(key, stored.version());
+    };
   }
 
   private CompletableFuture<TransactionResult<Boolean>> scanTable(

@@ -115,7 +115,8 @@ class ClientRequestFuzzTest {
         record,
         request.conditions(),
         request.contention(),
-        request.retryRead());
+        request.retryRead(),
+        request.isBarrierFirst());
   }
 
   /** The oracles identify requests and transactions by their ids, so those stay unique. */

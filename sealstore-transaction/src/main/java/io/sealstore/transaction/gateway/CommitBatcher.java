@@ -41,8 +41,13 @@ final class CommitBatcher {
   /** The reply to a staged batch is deferred, so that request often lasts until its verdicts. */
   private static final int MAX_BIND_REQUESTS = 8;
 
+  /** Receives the outcome of a record, unless the batcher answers the record's call itself. */
+  interface OutcomeHandler {
+    void handleOutcome(Submission submission, Outcome outcome, boolean isFromLog);
+  }
+
   private record Commit(
-      ClientCall call, Submission submission, RetryRead retryRead, long arrivalNanos) {}
+      ClientCall call, Submission submission, OutcomeHandler handler, long arrivalNanos) {}
 
   private final Environment environment;
   private final GatewaySettings settings;
@@ -86,27 +91,37 @@ final class CommitBatcher {
         () -> appender.recordAppliedOffset(Position.getOffset(readers.getVerdictSnapshot())));
   }
 
-  /** Appends {@code transaction} on behalf of {@code request}. */
-  void addCommit(ClientCall call, CommitRequest request, TransactionRecord transaction) {
-    if (!clock.isSynchronized() && transaction.mutations().stream().anyMatch(Mutation::hasExpiry)) {
+  /** Appends the record of {@code request}, and answers {@code call}. */
+  void addCommit(ClientCall call, CommitRequest request) {
+    RetryRead retryRead = request.retryRead();
+    addCommit(
+        call,
+        new Submission(
+            request.transaction(),
+            request.isResubmission(),
+            request.priority(),
+            request.contention()),
+        (submission, outcome, isFromLog) ->
+            conflictReader.sendOutcome(call, submission, retryRead, outcome, isFromLog));
+  }
+
+  void addCommit(ClientCall call, Submission submission, OutcomeHandler handler) {
+    if (!clock.isSynchronized()
+        && submission.transaction().mutations().stream().anyMatch(Mutation::hasExpiry)) {
       call.sendReply(
           new Refusal(
               0, Refusal.Reason.UNAVAILABLE, "the gateway has not yet read the cluster's time"));
       return;
     }
-    addSubmission(
-        call,
-        new Submission(
-            transaction, request.isResubmission(), request.priority(), request.contention()),
-        request.retryRead());
+    addSubmission(call, submission, handler);
   }
 
-  private void addSubmission(ClientCall call, Submission submission, RetryRead retryRead) {
+  private void addSubmission(ClientCall call, Submission submission, OutcomeHandler handler) {
     long nowNanos = environment.getNanoTime();
     if (unansweredCount++ == 0) {
       lastProgressNanos = nowNanos;
     }
-    queue.addLast(new Commit(call, submission, retryRead, nowNanos));
+    queue.addLast(new Commit(call, submission, handler, nowNanos));
     queuedBytes += call.sizeBytes();
   }
 
@@ -193,8 +208,7 @@ final class CommitBatcher {
 
   private void answerCommit(Commit commit, Outcome outcome, boolean isFromLog) {
     unansweredCount--;
-    conflictReader.sendOutcome(
-        commit.call(), commit.submission(), commit.retryRead(), outcome, isFromLog);
+    commit.handler().handleOutcome(commit.submission(), outcome, isFromLog);
   }
 
   /** One attempt to append a list of commits. */
@@ -262,7 +276,7 @@ final class CommitBatcher {
           refresher.refreshSnapshot(
               commit.call(),
               commit.submission(),
-              refreshed -> addSubmission(commit.call(), refreshed, commit.retryRead()));
+              refreshed -> addSubmission(commit.call(), refreshed, commit.handler()));
         } else {
           filteredCount.increment();
           lastProgressNanos = environment.getNanoTime();
@@ -291,7 +305,7 @@ final class CommitBatcher {
       for (Commit commit : commits.reversed()) {
         Submission first = commit.submission();
         var copy = new Submission(first.transaction(), true, first.priority(), first.contention());
-        queue.addFirst(new Commit(commit.call(), copy, commit.retryRead(), commit.arrivalNanos()));
+        queue.addFirst(new Commit(commit.call(), copy, commit.handler(), commit.arrivalNanos()));
         queuedBytes += commit.call().sizeBytes();
       }
     }

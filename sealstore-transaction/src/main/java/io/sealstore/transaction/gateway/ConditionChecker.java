@@ -1,107 +1,225 @@
 package io.sealstore.transaction.gateway;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.sealstore.Position;
+import io.sealstore.log.client.ReadBarrier;
 import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
-import io.sealstore.protocol.message.ClientMessage.ReadReply;
+import io.sealstore.protocol.message.ClientMessage.CompareReply;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.Outcome;
-import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
-import io.sealstore.protocol.transaction.VersionedValue;
-import java.util.ArrayList;
+import io.sealstore.transaction.format.Submission;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a conditional transaction for a client: reads the versions at one snapshot and, if they
- * match, appends an ordinary record with those reads, which replay then validates.
+ * Runs conditional transactions. Readers compare the conditions at one snapshot. If all hold, the
+ * gateway appends an ordinary record that reads their keys and ranges, which replay then validates.
  */
 final class ConditionChecker {
-  /** One reading of the conditions. A mismatch counts only if it {@code isFresh} (rule 10). */
-  private record Check(ClientCall call, CommitRequest request, boolean isFresh) {}
+  /** Then the client decides, because only it knows the deadline. */
+  private static final int MAX_CONFLICT_COUNT = 6;
 
+  private final Environment environment;
   private final ReadRouter router;
+  private final ReadBarrier barrier;
   private final CommitBatcher batcher;
+  private final Counter failureCount;
+  private final Counter staleMismatchCount;
+  private final Counter retryCount;
 
-  ConditionChecker(ReadRouter router, CommitBatcher batcher) {
+  ConditionChecker(
+      Environment environment, ReadRouter router, ReadBarrier barrier, CommitBatcher batcher) {
+    this.environment = environment;
     this.router = router;
+    this.barrier = barrier;
     this.batcher = batcher;
+    Metrics metrics = environment.getMetrics();
+    this.failureCount =
+        metrics.getCounter("gateway_condition_failures", "Commits whose conditions did not hold");
+    this.staleMismatchCount =
+        metrics.getCounter(
+            "gateway_stale_mismatches", "Failed comparisons repeated after the read barrier");
+    this.retryCount =
+        metrics.getCounter("gateway_condition_retries", "Comparisons repeated after a conflict");
   }
 
   void checkAndCommit(ClientCall call, CommitRequest request) {
-    startCheck(new Check(call, request, false));
+    new Check(call, request).startCheck();
   }
 
-  private void startCheck(Check check) {
-    Mode mode = check.isFresh() ? Mode.FRESH : Mode.AT_LEAST;
-    var selector = new SnapshotSelector(mode, check.request().transaction().snapshot(), 0);
-    readVersions(check, selector, check.request().conditions());
-  }
+  /** One request. It waits for one comparison or one record at a time. */
+  private final class Check {
+    private static final long UNKNOWN_POSITION = Long.MAX_VALUE;
 
-  private void readVersions(Check check, SnapshotSelector selector, List<Condition> conditions) {
-    router.routeRead(
-        new ReadRouter.ReadOptions(
-            check.call().session().id, check.request().priority(), /* isVersionOnly= */ true),
-        selector,
-        conditions.stream().map(Condition::key).toList(),
-        reply -> compareVersions(check, conditions, reply));
-  }
+    private final ClientCall call;
+    private final CommitRequest request;
 
-  private void compareVersions(Check check, List<Condition> conditions, ClientMessage reply) {
-    if (!(reply instanceof ReadReply read)) {
-      check.call().sendReply(reply);
-      return;
-    }
-    List<Condition> omittedConditions = new ArrayList<>();
-    for (int index = 0; index < conditions.size(); index++) {
-      Condition condition = conditions.get(index);
-      VersionedValue value = read.values().get(index);
-      if (value.isOmitted()) {
-        omittedConditions.add(condition);
-      } else if (value.version() != condition.version()) {
-        handleMismatch(check, condition, read.snapshot());
-        return;
+    /** A mismatch counts only at a snapshot that includes this position (rule 10). */
+    private long freshPosition = UNKNOWN_POSITION;
+
+    /** A failed comparison that waits for {@link #freshPosition}. */
+    private @Nullable CompareReply waitingReply;
+
+    /** The released position that the next comparison includes. */
+    private long minimumPosition;
+
+    /** The log's conflict. The client table returns it for every further copy (rule 9). */
+    private @Nullable Outcome loggedConflict;
+
+    private int conflictCount;
+    private long firstSnapshot;
+    private long comparisonNanos;
+
+    Check(ClientCall call, CommitRequest request) {
+      this.call = call;
+      this.request = request;
+      this.minimumPosition = request.transaction().snapshot();
+      for (Condition condition : request.conditions()) {
+        minimumPosition = Math.max(minimumPosition, condition.getMinimumPosition());
       }
     }
-    if (omittedConditions.isEmpty()) {
-      appendTransaction(check, read.snapshot());
-    } else {
-      readVersions(check, SnapshotSelector.ofExact(read.snapshot()), omittedConditions);
+
+    void startCheck() {
+      if (request.isBarrierFirst()) {
+        freshPosition = 0; // Each later snapshot includes that of the first comparison.
+        compareConditions(Mode.FRESH, 0);
+      } else {
+        barrier.requestBarrier(this::handleBarrier);
+        compareConditions(Mode.AT_LEAST, 0);
+      }
     }
-  }
 
-  private void appendTransaction(Check check, long snapshot) {
-    TransactionRecord writes = check.request().transaction();
-    long[] keyHashes =
-        check.request().conditions().stream().mapToLong(c -> c.key().getHash()).toArray();
-    batcher.addCommit(
-        check.call(),
-        check.request(),
-        new TransactionRecord(
-            writes.id(),
-            writes.originPosition(),
-            snapshot,
-            new ReadSet(keyHashes, List.of()),
-            writes.mutations(),
-            writes.counterUpdates()));
-  }
+    private void handleBarrier(long offset) {
+      freshPosition = Position.getSnapshotAt(offset);
+      if (waitingReply != null) {
+        handleMismatches(waitingReply);
+      }
+    }
 
-  private void handleMismatch(Check check, Condition condition, long snapshot) {
-    CommitRequest request = check.request();
-    if (!check.isFresh()) {
-      startCheck(new Check(check.call(), request, true));
-    } else if (request.isResubmission()) {
-      // An earlier copy may have caused the mismatch by committing, so only the log may answer.
-      TransactionRecord transaction = request.transaction();
+    private void compareConditions(Mode mode, long preferredPosition) {
+      if (freshPosition != UNKNOWN_POSITION) {
+        minimumPosition = Math.max(minimumPosition, freshPosition);
+      }
+      router.routeComparison(
+          new ReadRouter.ReadOptions(call.session().id, request.priority()),
+          new SnapshotSelector(mode, minimumPosition, preferredPosition),
+          request.conditions(),
+          this::handleComparison);
+    }
+
+    private void handleComparison(ClientMessage reply) {
+      if (reply instanceof CompareReply comparison) {
+        minimumPosition = comparison.snapshot();
+        if (!comparison.mismatches().isEmpty()) {
+          handleMismatches(comparison);
+          return;
+        }
+      }
+      if (loggedConflict != null) {
+        // Only the client can choose the next sequence, and a refusal would deny the log's copy.
+        call.sendOutcome(loggedConflict, /* isFromLog= */ true);
+      } else if (reply instanceof CompareReply comparison) {
+        appendTransaction(comparison.snapshot());
+      } else {
+        call.sendReply(reply);
+      }
+    }
+
+    private void handleMismatches(CompareReply comparison) {
+      if (freshPosition == UNKNOWN_POSITION) {
+        waitingReply = comparison;
+      } else if (comparison.snapshot() < freshPosition) {
+        staleMismatchCount.increment();
+        compareConditions(Mode.AT_LEAST, 0);
+      } else if (loggedConflict != null) {
+        sendMismatches(comparison, loggedConflict, /* isFromLog= */ true);
+      } else if (request.isResubmission()) {
+        appendCancellation(comparison);
+      } else {
+        var outcome = new Outcome(Verdict.CANCELLED, comparison.snapshot(), 0);
+        sendMismatches(comparison, outcome, /* isFromLog= */ false);
+      }
+    }
+
+    private void appendTransaction(long snapshot) {
+      TransactionRecord writes = request.transaction();
+      var record =
+          new TransactionRecord(
+              writes.id(),
+              writes.originPosition(),
+              snapshot,
+              Condition.createReadSet(request.conditions()),
+              writes.mutations(),
+              writes.counterUpdates());
+      batcher.addCommit(call, createSubmission(record), this::handleOutcome);
+    }
+
+    /** An earlier copy may have caused the mismatch by committing, so only the log may answer. */
+    private void appendCancellation(CompareReply comparison) {
+      TransactionRecord writes = request.transaction();
       batcher.addCommit(
-          check.call(),
-          request,
-          TransactionRecord.ofCancellation(transaction.id(), transaction.originPosition()));
-    } else {
-      var outcome = new Outcome(Verdict.CANCELLED, snapshot, condition.key().getHash());
-      check.call().sendOutcome(outcome, false);
+          call,
+          createSubmission(TransactionRecord.ofCancellation(writes.id(), writes.originPosition())),
+          (_, outcome, isFromLog) -> {
+            if (outcome.verdict() == Verdict.CANCELLED || outcome.verdict() == Verdict.CONFLICT) {
+              sendMismatches(comparison, outcome, isFromLog);
+            } else {
+              call.sendOutcome(outcome, isFromLog);
+            }
+          });
+    }
+
+    private Submission createSubmission(TransactionRecord record) {
+      Contention contention = Contention.NONE;
+      if (conflictCount == 0) {
+        firstSnapshot = record.snapshot();
+      } else {
+        long micros = NANOSECONDS.toMicros(environment.getNanoTime() - comparisonNanos);
+        contention =
+            new Contention(conflictCount, firstSnapshot, Math.clamp(micros, 0, Integer.MAX_VALUE));
+      }
+      return new Submission(record, request.isResubmission(), request.priority(), contention);
+    }
+
+    /** The filter refuses only a record that no hop has sent twice, so it may be sent again. */
+    private void handleOutcome(Submission submission, Outcome outcome, boolean isFromLog) {
+      // A conflict at the record's own snapshot is a reservation: there is no write to wait for.
+      if (outcome.verdict() != Verdict.CONFLICT
+          || outcome.position() <= submission.transaction().snapshot()
+          || ++conflictCount > MAX_CONFLICT_COUNT) {
+        call.sendOutcome(outcome, isFromLog);
+        return;
+      }
+      retryCount.increment();
+      comparisonNanos = environment.getNanoTime();
+      if (isFromLog) {
+        loggedConflict = outcome;
+        minimumPosition = Math.max(minimumPosition, outcome.position());
+      }
+      compareConditions(Mode.AT_LEAST, outcome.position());
+    }
+
+    private void sendMismatches(CompareReply comparison, Outcome outcome, boolean isFromLog) {
+      failureCount.increment();
+      call.sendReply(
+          new CommitReply(
+              call.requestId(),
+              outcome,
+              isFromLog,
+              comparison.snapshot(),
+              List.of(),
+              comparison.mismatches()));
     }
   }
 }

@@ -10,6 +10,7 @@ import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.format.Submission;
+import java.util.List;
 
 /** Runs the {@link RetryRead} of a commit: the read that its client would send next. */
 final class ConflictReader {
@@ -42,15 +43,19 @@ final class ConflictReader {
             isFromLog ? outcome.position() : record.snapshot(),
             outcome.position());
     router.routeRead(
-        new ReadRouter.ReadOptions(
-            call.session().id, submission.priority(), /* isVersionOnly= */ false),
+        new ReadRouter.ReadOptions(call.session().id, submission.priority()),
         selector,
         record.mutations().stream().map(Mutation::key).toList(),
         reply -> {
           if (reply instanceof ReadReply read) {
             call.sendReply(
                 new CommitReply(
-                    call.requestId(), outcome, isFromLog, read.snapshot(), read.values()));
+                    call.requestId(),
+                    outcome,
+                    isFromLog,
+                    read.snapshot(),
+                    read.values(),
+                    List.of()));
           } else {
             call.sendOutcome(outcome, isFromLog);
           }

@@ -63,8 +63,9 @@ public final class Gateway {
     this.admission =
         new AdmissionControl(
             environment, settings.maxInFlightBytes(), this::getLogStallNanos, diskPressure);
+
     this.gatewayHealth = new GatewayHealth(context, router, admission, diskPressure);
-    this.conditionChecker = new ConditionChecker(router, batcher);
+    this.conditionChecker = new ConditionChecker(environment, router, barrier, batcher);
     environment.addMessageHandler(ReadRequest.class, this::handleReadRequest);
     environment.addMessageHandler(ScanRequest.class, this::handleScanRequest);
     environment.addMessageHandler(TableScanRequest.class, this::handleTableScanRequest);
@@ -91,9 +92,7 @@ public final class Gateway {
     ClientCall call =
         admitRead(client, request.requestId(), request.priority(), request.selector(), sizeBytes);
     if (call != null) {
-      var options =
-          new ReadRouter.ReadOptions(
-              call.session().id, request.priority(), /* isVersionOnly= */ false);
+      var options = new ReadRouter.ReadOptions(call.session().id, request.priority());
       call.session()
           .startRead(
               call,
@@ -170,7 +169,7 @@ public final class Gateway {
         request.transaction().getSizeBytes()
             + (long) AdmissionControl.KEY_OVERHEAD_BYTES * request.transaction().getWriteCount();
     for (Condition condition : request.conditions()) {
-      sizeBytes += AdmissionControl.getKeyBytes(condition.key());
+      sizeBytes += AdmissionControl.KEY_OVERHEAD_BYTES + condition.getSizeBytes();
     }
     boolean isContinuation = request.isResubmission() || !request.transaction().reads().isEmpty();
     ClientCall call =
@@ -185,7 +184,7 @@ public final class Gateway {
       return;
     }
     if (request.conditions().isEmpty()) {
-      batcher.addCommit(call, request, request.transaction());
+      batcher.addCommit(call, request);
     } else {
       conditionChecker.checkAndCommit(call, request);
     }

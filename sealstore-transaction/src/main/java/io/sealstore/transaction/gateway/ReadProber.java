@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  */
 final class ReadProber {
   private static final ReadRouter.ReadOptions OPTIONS =
-      new ReadRouter.ReadOptions(/* sessionId= */ 0, Priority.NORMAL, /* isVersionOnly= */ true);
+      new ReadRouter.ReadOptions(/* sessionId= */ 0, Priority.NORMAL);
   private static final SnapshotSelector SELECTOR =
       new SnapshotSelector(SnapshotSelector.Mode.FRESH, 0, 0);
 

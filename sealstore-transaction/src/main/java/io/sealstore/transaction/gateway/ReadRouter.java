@@ -5,6 +5,7 @@ import io.sealstore.Position;
 import io.sealstore.log.client.ReadBarrier;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.CompareQuery;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
@@ -12,6 +13,7 @@ import io.sealstore.protocol.message.ClientMessage.ScanRequest;
 import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
 import io.sealstore.protocol.message.ClientMessage.ValidateReply;
 import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
+import io.sealstore.protocol.message.ReaderMessage.ShardCompare;
 import io.sealstore.protocol.message.ReaderMessage.ShardRead;
 import io.sealstore.protocol.message.ReaderMessage.ShardRefresh;
 import io.sealstore.protocol.message.ReaderMessage.ShardScan;
@@ -19,17 +21,20 @@ import io.sealstore.protocol.message.ReaderMessage.ShardTableScan;
 import io.sealstore.protocol.message.ReaderMessage.ShardValidate;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.TraceStage;
+import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
 import io.sealstore.protocol.transaction.Verdict;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 
 /** Runs the read barrier that a request needs, then sends it to the readers of its shards. */
 final class ReadRouter {
-  /** Who reads keys, and whether the values are needed. */
-  record ReadOptions(long sessionId, Priority priority, boolean isVersionOnly) {}
+  /** Who reads. */
+  record ReadOptions(long sessionId, Priority priority) {}
 
   /** A validation is one step of its reader, so a larger one runs as a refresh, in pages. */
   private static final int MAX_VALIDATED_READ_COUNT = 2048;
@@ -58,11 +63,40 @@ final class ReadRouter {
         selector,
         resolved -> {
           environment.getTracer().finishStage(TraceStage.READ_BARRIER, id);
-          int shard = findCommonShard(keys);
+          int shard = findCommonShard(keys, key -> key);
           if (shard >= 0) {
             readShard(id, shard, options, resolved, keys, onReply);
           } else {
-            routeMultiShardRead(options, resolved, keys, onReply);
+            selectCommonSnapshot(
+                options,
+                resolved,
+                onReply,
+                snapshot -> splitRead(options, snapshot, keys, onReply));
+          }
+        });
+  }
+
+  /** Passes a {@link CompareReply} or a {@link Refusal} to {@code onReply}. */
+  void routeComparison(
+      ReadOptions options,
+      SnapshotSelector selector,
+      List<Condition> conditions,
+      Consumer<ClientMessage> onReply) {
+    long id = environment.createRequestId();
+    environment.getTracer().startStage(TraceStage.READ_BARRIER, id);
+    resolveSelector(
+        selector,
+        resolved -> {
+          environment.getTracer().finishStage(TraceStage.READ_BARRIER, id);
+          int shard = findCommonShard(conditions, Condition::key);
+          if (shard >= 0) {
+            compareShard(shard, options, new CompareQuery(id, resolved, conditions), onReply);
+          } else {
+            selectCommonSnapshot(
+                options,
+                resolved,
+                onReply,
+                snapshot -> splitComparison(options, snapshot, conditions, onReply));
           }
         });
   }
@@ -179,11 +213,11 @@ final class ReadRouter {
   }
 
   /** All shards must read one snapshot (rule 8), so the gateway fixes it before it splits. */
-  private void routeMultiShardRead(
+  private void selectCommonSnapshot(
       ReadOptions options,
       SnapshotSelector selector,
-      List<Key> keys,
-      Consumer<ClientMessage> onReply) {
+      Consumer<ClientMessage> onRefusal,
+      LongConsumer action) {
     long snapshot =
         selector.mode() == Mode.EXACT
             ? selector.position()
@@ -191,7 +225,7 @@ final class ReadRouter {
                 readers.getNewestSnapshot(),
                 Position.getSnapshotAt(Position.getOffset(selector.position())));
     if (selector.mode() == Mode.EXACT || selector.preferredPosition() <= snapshot) {
-      splitRead(options, snapshot, keys, onReply);
+      action.accept(snapshot);
       return;
     }
     // The preferred position may never be released. A reader waits for it for a bounded time.
@@ -203,9 +237,9 @@ final class ReadRouter {
         List.of(),
         reply -> {
           if (reply instanceof ReadReply read) {
-            splitRead(options, read.snapshot(), keys, onReply);
+            action.accept(read.snapshot());
           } else {
-            onReply.accept(reply);
+            onRefusal.accept(reply);
           }
         });
   }
@@ -218,6 +252,25 @@ final class ReadRouter {
             readShard(environment.createRequestId(), shard, options, selector, shardKeys, onPart));
   }
 
+  private void splitComparison(
+      ReadOptions options,
+      long snapshot,
+      List<Condition> conditions,
+      Consumer<ClientMessage> onReply) {
+    var selector = SnapshotSelector.ofExact(snapshot);
+    new MultiShardComparison(conditions, this::getShard, onReply)
+        .startComparisons((shard, shardConditions, onPart) -> {
+          var request = new CompareQuery(environment.createRequestId(), selector, shardConditions);
+          compareShard(shard, options, request, onPart);
+        });
+  }
+
+  private void compareShard(
+      int shard, ReadOptions options, CompareQuery request, Consumer<ClientMessage> onReply) {
+    calls.startCall(
+        shard, request.requestId(), new ShardCompare(options.sessionId(), request), onReply);
+  }
+
   private void readShard(
       long id,
       int shard,
@@ -228,21 +281,18 @@ final class ReadRouter {
     calls.startCall(
         shard,
         id,
-        new ShardRead(
-            options.sessionId(),
-            options.isVersionOnly(),
-            new ReadRequest(id, options.priority(), selector, keys)),
+        new ShardRead(options.sessionId(), new ReadRequest(id, options.priority(), selector, keys)),
         onReply);
   }
 
-  /** Returns the shard of all {@code keys}, or -1 if they span several. */
-  private int findCommonShard(List<Key> keys) {
-    if (keys.isEmpty()) {
+  /** Returns the shard of the keys of all {@code items}, or -1 if they span several. */
+  private <T> int findCommonShard(List<T> items, Function<T, Key> keyGetter) {
+    if (items.isEmpty()) {
       return readers.chooseAnyShard();
     }
-    int shard = getShard(keys.getFirst());
-    for (int index = 1; index < keys.size(); index++) {
-      if (getShard(keys.get(index)) != shard) {
+    int shard = getShard(keyGetter.apply(items.getFirst()));
+    for (int index = 1; index < items.size(); index++) {
+      if (getShard(keyGetter.apply(items.get(index))) != shard) {
         return -1;
       }
     }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.CompareReply;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.ScanReply;
@@ -70,6 +71,8 @@ final class ReaderCalls {
         environment.getMetrics().getCounter("gateway_read_moves", "Reads moved to another replica");
     environment.addMessageHandler(
         ReadReply.class, (sender, reply) -> handleReply(sender, reply, reply.snapshot()));
+    environment.addMessageHandler(
+        CompareReply.class, (sender, reply) -> handleReply(sender, reply, reply.snapshot()));
     environment.addMessageHandler(
         ScanReply.class, (sender, reply) -> handleReply(sender, reply, reply.snapshot()));
     environment.addMessageHandler(

@@ -176,7 +176,8 @@ final class ExpirySweeper {
                 transaction,
                 List.of(),
                 Contention.NONE,
-                RetryRead.NONE));
+                RetryRead.NONE,
+                /* isBarrierFirst= */ false));
   }
 
   /** {@code outcome} is null for a refusal. */

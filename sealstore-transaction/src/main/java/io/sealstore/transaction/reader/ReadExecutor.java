@@ -5,9 +5,10 @@ import static io.sealstore.transaction.store.ReadCost.ROW_STEP_COUNT;
 import static io.sealstore.transaction.store.RecordStore.ROW_OVERHEAD_BYTES;
 
 import io.sealstore.Key;
-import io.sealstore.Limits;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.CompareQuery;
+import io.sealstore.protocol.message.ClientMessage.CompareReply;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
@@ -19,6 +20,7 @@ import io.sealstore.protocol.message.ClientMessage.ValidateReply;
 import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
+import io.sealstore.protocol.transaction.Mismatch;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.TableRow;
@@ -33,6 +35,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the reply, bounded in size and in steps, to a request at a readable snapshot. */
@@ -60,6 +63,7 @@ final class ReadExecutor {
   private final Counter rowCounter;
   private final Counter omittedCounter;
   private final Counter validationCounter;
+  private final Counter comparisonCounter;
 
   ReadExecutor(Metrics metrics, Shard shard, int maxReplyBytes, SnapshotRetention retention) {
     this.shard = shard;
@@ -70,19 +74,31 @@ final class ReadExecutor {
     this.omittedCounter =
         metrics.getCounter("reader_omitted_values", "Values omitted from a full reply");
     this.validationCounter = metrics.getCounter("reader_validations", "Read sets validated");
+    this.comparisonCounter =
+        metrics.getCounter("reader_comparisons", "Lists of conditions compared");
   }
 
-  /** Returns the keys that are worth prefetching for {@link #tryCheapRequest}. */
-  static List<Key> getCheapKeys(ReadQuery query) {
-    return query.request() instanceof ReadRequest read && read.keys().size() <= PREFETCH_KEY_COUNT
-        ? read.keys()
-        : List.of();
+  /** Adds the keys that are worth prefetching for {@link #tryCheapRequest} to {@code keys}. */
+  static void addCheapKeys(ReadQuery query, List<Key> keys) {
+    if (query.request() instanceof ReadRequest read && read.keys().size() <= PREFETCH_KEY_COUNT) {
+      for (int index = 0; index < read.keys().size(); index++) {
+        keys.add(read.keys().get(index));
+      }
+    } else if (query.request() instanceof CompareQuery compare
+        && compare.conditions().size() <= PREFETCH_KEY_COUNT) {
+      for (int index = 0; index < compare.conditions().size(); index++) {
+        keys.add(compare.conditions().get(index).key());
+      }
+    }
   }
 
   /** Returns null, after few steps, unless {@code query} is about as cheap as a point read. */
   @Nullable ClientMessage tryCheapRequest(ShardState state, ReadQuery query, long snapshot) {
     if (query.request() instanceof ReadRequest read && read.keys().size() <= PREFETCH_KEY_COUNT) {
-      return tryCheapRead(state.getStore(), query, read, snapshot);
+      return tryCheapRead(state.getStore(), read, snapshot);
+    }
+    if (query.comparison() != null) {
+      return compareConditions(state.getStore(), query, snapshot, CHEAP_STEP_COUNT);
     }
     return query.request() instanceof ValidateRequest validate
             && query.refresh() == null
@@ -104,7 +120,8 @@ final class ReadExecutor {
           : new ValidateReply(query.request().requestId(), state.getAppliedSnapshot(), outcome);
     }
     return switch (query.request()) {
-      case ReadRequest read -> readKeys(store, query, read, snapshot);
+      case ReadRequest read -> readKeys(store, read, snapshot);
+      case CompareQuery _ -> compareConditions(store, query, snapshot, PAGE_STEP_COUNT);
       case ScanRequest scan -> scanPartition(store, scan, snapshot);
       case TableScanRequest scan -> scanTable(store, scan, snapshot);
       case ValidateRequest validate -> validateReads(state, validate);
@@ -121,14 +138,13 @@ final class ReadExecutor {
     return new ValidateReply(request.requestId(), state.getAppliedSnapshot(), outcome);
   }
 
-  private @Nullable ReadReply tryCheapRead(
-      RecordStore store, ReadQuery query, ReadRequest request, long snapshot) {
+  private @Nullable ReadReply tryCheapRead(RecordStore store, ReadRequest request, long snapshot) {
     List<Key> keys = request.keys();
     List<VersionedValue> values = new ArrayList<>(keys.size());
     long endStepCount = store.getReadCost().getStepCount() + CHEAP_STEP_COUNT;
     int remainingBytes = Math.min(CHEAP_REPLY_BYTES, maxReplyBytes);
     for (int index = 0; index < keys.size(); index++) {
-      VersionedValue value = readKey(store, query, keys.get(index), snapshot, remainingBytes);
+      VersionedValue value = store.getValue(keys.get(index), snapshot, remainingBytes);
       if (value.isOmitted() || store.getReadCost().getStepCount() > endStepCount) {
         return null;
       }
@@ -139,8 +155,7 @@ final class ReadExecutor {
     return new ReadReply(request.requestId(), snapshot, values);
   }
 
-  private ReadReply readKeys(
-      RecordStore store, ReadQuery query, ReadRequest request, long snapshot) {
+  private ReadReply readKeys(RecordStore store, ReadRequest request, long snapshot) {
     List<Key> keys = request.keys();
     List<VersionedValue> values = new ArrayList<>(keys.size());
     ReadCost cost = store.getReadCost();
@@ -153,7 +168,7 @@ final class ReadExecutor {
         store.prefetchRecords(
             keys.subList(index, Math.min(keys.size(), index + PREFETCH_KEY_COUNT)));
       }
-      values.add(readKey(store, query, keys.get(index), snapshot, Limits.MAX_VALUE_BYTES));
+      values.add(store.getValue(keys.get(index), snapshot));
       replyBytes += values.getLast().value().length;
     }
     int omittedCount = keys.size() - values.size();
@@ -164,11 +179,15 @@ final class ReadExecutor {
     return new ReadReply(request.requestId(), snapshot, values);
   }
 
-  private static VersionedValue readKey(
-      RecordStore store, ReadQuery query, Key key, long snapshot, int maxBytes) {
-    return query.isVersionOnly()
-        ? store.getVersion(key, snapshot)
-        : store.getValue(key, snapshot, maxBytes);
+  private @Nullable CompareReply compareConditions(
+      RecordStore store, ReadQuery query, long snapshot, int stepCount) {
+    List<Mismatch> mismatches =
+        Objects.requireNonNull(query.comparison()).compareConditions(store, snapshot, stepCount);
+    if (mismatches == null) {
+      return null;
+    }
+    comparisonCounter.increment();
+    return new CompareReply(query.request().requestId(), snapshot, mismatches);
   }
 
   private ScanReply scanPartition(RecordStore store, ScanRequest request, long snapshot) {

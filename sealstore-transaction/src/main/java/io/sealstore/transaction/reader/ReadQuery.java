@@ -1,6 +1,7 @@
 package io.sealstore.transaction.reader;
 
 import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.transaction.store.ConditionCheck;
 import io.sealstore.transaction.store.ReadSetCheck;
 import org.jspecify.annotations.Nullable;
 
@@ -9,17 +10,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param exactSnapshot the snapshot that must be readable, or {@link #NEWEST}
  * @param refresh the progress of a refresh, or null for another request
+ * @param comparison the progress of a comparison, or null for another request
  */
 record ReadQuery(
     long sessionId,
     ClientMessage request,
     long exactSnapshot,
-    boolean isVersionOnly,
-    @Nullable ReadSetCheck refresh) {
+    @Nullable ReadSetCheck refresh,
+    @Nullable ConditionCheck comparison) {
   /** Selects the snapshot that is applied when the request runs. */
   static final long NEWEST = Long.MAX_VALUE;
 
   long selectSnapshot(ShardState state) {
+    if (comparison != null && comparison.getSnapshot() != ConditionCheck.NO_SNAPSHOT) {
+      return comparison.getSnapshot();
+    }
     return exactSnapshot == NEWEST ? state.getAppliedSnapshot() : exactSnapshot;
   }
 }

@@ -4,12 +4,14 @@ import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.CompareQuery;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.Refusal.Reason;
 import io.sealstore.protocol.message.ClientMessage.ScanRequest;
 import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
 import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
+import io.sealstore.protocol.message.ReaderMessage.ShardCompare;
 import io.sealstore.protocol.message.ReaderMessage.ShardRead;
 import io.sealstore.protocol.message.ReaderMessage.ShardRefresh;
 import io.sealstore.protocol.message.ReaderMessage.ShardScan;
@@ -20,12 +22,14 @@ import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.TraceStage;
 import io.sealstore.protocol.runtime.Tracer;
+import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.RangeRead;
 import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
 import io.sealstore.protocol.transaction.SortKeyRange;
 import io.sealstore.transaction.reader.RequestQueue.Waiter;
+import io.sealstore.transaction.store.ConditionCheck;
 import io.sealstore.transaction.store.ReadSetCheck;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -34,6 +38,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Admits reads, holds each until its snapshot is applied, and answers or refuses it: a cheap one at
@@ -74,6 +79,7 @@ final class ReadService {
           reason, environment.getMetrics().getCounter(name, "Requests refused as " + reason));
     }
     environment.addMessageHandler(ShardRead.class, this::handleRead);
+    environment.addMessageHandler(ShardCompare.class, this::handleCompare);
     environment.addMessageHandler(ShardScan.class, this::handleScan);
     environment.addMessageHandler(ShardTableScan.class, this::handleTableScan);
     environment.addMessageHandler(ShardValidate.class, this::handleValidate);
@@ -127,15 +133,27 @@ final class ReadService {
       }
       sizeBytes += OBJECT_BYTES + key.getEncoded().length;
     }
-    enqueueRead(
-        peer, read.sessionId(), request, request.selector(), read.isVersionOnly(), sizeBytes);
+    enqueueRead(peer, read.sessionId(), request, request.selector(), null, sizeBytes);
+  }
+
+  private void handleCompare(Peer peer, ShardCompare compare) {
+    CompareQuery request = compare.request();
+    long sizeBytes = 0;
+    for (Condition condition : request.conditions()) {
+      if (!checkShard(peer, request, condition.key())) {
+        return;
+      }
+      sizeBytes += 2 * OBJECT_BYTES + condition.getSizeBytes();
+    }
+    var comparison = new ConditionCheck(request.conditions());
+    enqueueRead(peer, compare.sessionId(), request, request.selector(), comparison, sizeBytes);
   }
 
   private void handleScan(Peer peer, ShardScan scan) {
     ScanRequest request = scan.request();
     if (checkShard(peer, request, request.partition())) {
       long sizeBytes = request.partition().getEncoded().length + getSizeBytes(request.range());
-      enqueueRead(peer, scan.sessionId(), request, request.selector(), false, sizeBytes);
+      enqueueRead(peer, scan.sessionId(), request, request.selector(), null, sizeBytes);
     }
   }
 
@@ -143,14 +161,14 @@ final class ReadService {
     TableScanRequest request = scan.request();
     if (checkBucket(peer, request, request.getNextBucket())) {
       long sizeBytes = 2L * request.table().length() + request.resumeToken().length;
-      enqueueRead(peer, scan.sessionId(), request, request.selector(), false, sizeBytes);
+      enqueueRead(peer, scan.sessionId(), request, request.selector(), null, sizeBytes);
     }
   }
 
   private void handleValidate(Peer peer, ShardValidate validate) {
     ValidateRequest request = validate.request();
     long position = Math.max(validate.barrierSnapshot(), request.snapshot());
-    var query = new ReadQuery(validate.sessionId(), request, ReadQuery.NEWEST, false, null);
+    var query = new ReadQuery(validate.sessionId(), request, ReadQuery.NEWEST, null, null);
     enqueueWaiter(new Waiter<>(peer, query, position, 0, getSizeBytes(request.reads())));
   }
 
@@ -159,7 +177,7 @@ final class ReadService {
     if (checkBucket(peer, request, refresh.buckets().from())
         && checkBucket(peer, request, refresh.buckets().to() - 1)) {
       var check = new ReadSetCheck(request.snapshot(), request.reads());
-      var query = new ReadQuery(refresh.sessionId(), request, request.snapshot(), false, check);
+      var query = new ReadQuery(refresh.sessionId(), request, request.snapshot(), check, null);
       enqueueWaiter(
           new Waiter<>(peer, query, refresh.targetSnapshot(), 0, getSizeBytes(request.reads())));
     }
@@ -170,7 +188,7 @@ final class ReadService {
       long sessionId,
       ClientMessage request,
       SnapshotSelector selector,
-      boolean isVersionOnly,
+      @Nullable ConditionCheck comparison,
       long sizeBytes) {
     long position = selector.position();
     boolean isExact = selector.mode() == Mode.EXACT;
@@ -184,7 +202,7 @@ final class ReadService {
     } else {
       long preferredPosition = isExact ? 0 : selector.preferredPosition();
       long exactSnapshot = isExact ? position : ReadQuery.NEWEST;
-      var query = new ReadQuery(sessionId, request, exactSnapshot, isVersionOnly, null);
+      var query = new ReadQuery(sessionId, request, exactSnapshot, null, comparison);
       enqueueWaiter(new Waiter<>(peer, query, position, preferredPosition, sizeBytes));
     }
   }
@@ -207,10 +225,7 @@ final class ReadService {
     for (;
         index < waiters.size() && prefetchedKeys.size() < ReadExecutor.PREFETCH_KEY_COUNT;
         index++) {
-      List<Key> keys = ReadExecutor.getCheapKeys(waiters.get(index).request);
-      for (int keyIndex = 0; keyIndex < keys.size(); keyIndex++) {
-        prefetchedKeys.add(keys.get(keyIndex));
-      }
+      ReadExecutor.addCheapKeys(waiters.get(index).request, prefetchedKeys);
     }
     state.getStore().prefetchRecords(prefetchedKeys);
     return index;

@@ -190,14 +190,6 @@ public final class RecordStore implements MutationSink, AutoCloseable {
             Records.getExpiryMillis(version));
   }
 
-  /** Returns the version of {@code key} at {@code snapshot}, with an empty value. */
-  public VersionedValue getVersion(Key key, long snapshot) {
-    long version = findVersion(key, snapshot);
-    return version == NULL
-        ? VersionedValue.ABSENT
-        : new VersionedValue(Records.getVersion(version), KeySlice.NO_BYTES);
-  }
-
   /**
    * Returns up to {@code limit} rows of the partition of the key {@code partition}. The row that
    * reaches {@code maxBytes} or {@link ReadCost#PAGE_STEP_COUNT} is the last.
@@ -344,7 +336,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     }
   }
 
-  private long findVersion(Key key, long snapshot) {
+  long findVersion(Key key, long snapshot) {
     prepareRead(snapshot);
     readCost.addSteps(ReadCost.ROW_STEP_COUNT);
     long record = index.findRecord(readKey.wrapKey(key));

@@ -114,6 +114,12 @@ final class UndoLog {
 
   /** Returns the version of {@code record} at {@code snapshot}, or {@code NULL} if it is absent. */
   long findVersion(long record, long snapshot) {
+    long version = findLastWrite(record, snapshot);
+    return version == NULL || Records.isTombstone(version) ? NULL : version;
+  }
+
+  /** As {@link #findVersion}, but returns a tombstone too. */
+  long findLastWrite(long record, long snapshot) {
     long version = record;
     cost.addSteps(1);
     while (Records.getVersion(version) > snapshot) {
@@ -127,7 +133,7 @@ final class UndoLog {
       version = getAddress(reference);
       cost.addSteps(1);
     }
-    return Records.isTombstone(version) ? NULL : version;
+    return version;
   }
 
   /**

@@ -16,6 +16,7 @@ import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.CompareReply;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
@@ -28,6 +29,7 @@ import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.message.ReaderMessage.PollReader;
 import io.sealstore.protocol.message.ReaderMessage.ReaderProgress;
+import io.sealstore.protocol.message.ReaderMessage.ShardCompare;
 import io.sealstore.protocol.message.ReaderMessage.ShardRead;
 import io.sealstore.protocol.message.ReaderMessage.Verdicts;
 import io.sealstore.protocol.runtime.Environment;
@@ -213,7 +215,7 @@ class GatewayTest {
   void turnsMatchingConditionIntoRead() {
     Key key = Key.of("t", "p");
 
-    sendRequests(createCommit(1, List.of(new Condition(key, VERSION))));
+    sendRequests(createCommit(1, List.of(Condition.ofVersion(key, VERSION))));
 
     var section = new FilterFormat().decodeInput(grantRequests.getLast().filterInput());
     assertThat(section.getRecord(0).getSnapshot()).isEqualTo(SNAPSHOT);
@@ -226,6 +228,10 @@ class GatewayTest {
     reader.addMessageHandler(
         PollReader.class,
         (sender, _) -> sender.send(new ReaderProgress(SNAPSHOT, true, false, buckets)));
+    reader.addMessageHandler(
+        ShardCompare.class,
+        (sender, compare) ->
+            sender.send(new CompareReply(compare.request().requestId(), SNAPSHOT, List.of())));
     reader.addMessageHandler(
         ShardRead.class,
         (sender, read) -> {

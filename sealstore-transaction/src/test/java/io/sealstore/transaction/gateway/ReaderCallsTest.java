@@ -136,7 +136,7 @@ class ReaderCallsTest {
     long position = getNowMillis();
     long requestId = ++requestCount;
     var selector = new SnapshotSelector(SnapshotSelector.Mode.AT_LEAST, position, 0);
-    var read = new ShardRead(1, false, new ReadRequest(requestId, NORMAL, selector, List.of()));
+    var read = new ShardRead(1, new ReadRequest(requestId, NORMAL, selector, List.of()));
     calls.startCall(
         0,
         requestId,

@@ -1,0 +1,162 @@
+package io.sealstore.transaction.store;
+
+import static io.sealstore.transaction.store.NativeMemory.NULL;
+
+import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.protocol.transaction.Mismatch;
+import io.sealstore.protocol.transaction.VersionedValue;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares conditions with the records at one snapshot, in as many calls as their cost requires. It
+ * compares values in place, and copies only those of mismatches.
+ */
+public final class ConditionCheck {
+  /** The snapshot before the first call of {@link #compareConditions}. */
+  public static final long NO_SNAPSHOT = -1;
+
+  private static final int COMPARED_BYTES_PER_STEP = 256;
+  private static final int COPIED_BYTES_PER_STEP = 64;
+  private static final int RANGE_STEP_COUNT = 16;
+
+  private final List<Condition> conditions;
+  private final List<Mismatch> mismatches = new ArrayList<>();
+  private long snapshot = NO_SNAPSHOT;
+  private int conditionIndex;
+  private int remainingValueBytes = Mismatch.MAX_VALUE_BYTES;
+
+  /** The first unchecked sort key of the current range, or null at its start. */
+  private byte @Nullable [] resumeSortKey;
+
+  public ConditionCheck(List<Condition> conditions) {
+    this.conditions = conditions;
+  }
+
+  public long getSnapshot() {
+    return snapshot;
+  }
+
+  /**
+   * Continues for about {@code stepCount} steps. Every call has the same, readable {@code
+   * readSnapshot}.
+   *
+   * @return the mismatches, or null if conditions remain
+   */
+  public @Nullable List<Mismatch> compareConditions(
+      RecordStore store, long readSnapshot, int stepCount) {
+    if (snapshot != NO_SNAPSHOT && snapshot != readSnapshot) {
+      throw new IllegalArgumentException(
+          "readSnapshot=" + readSnapshot + " differs from snapshot=" + snapshot);
+    }
+    snapshot = readSnapshot;
+    store.prepareRead(snapshot);
+    ReadCost cost = store.getReadCost();
+    long endStepCount = cost.getStepCount() + stepCount;
+    while (conditionIndex < conditions.size() && cost.getStepCount() < endStepCount) {
+      Condition condition = conditions.get(conditionIndex);
+      if (condition.isOnRange()) {
+        compareRange(store, condition, endStepCount);
+      } else {
+        compareRecord(store, condition);
+      }
+      conditionIndex += resumeSortKey == null ? 1 : 0;
+    }
+    return conditionIndex < conditions.size() ? null : mismatches;
+  }
+
+  private void compareRecord(RecordStore store, Condition condition) {
+    long version = store.findVersion(condition.key(), snapshot);
+    store.getReadCost().addSteps(condition.value().length / COMPARED_BYTES_PER_STEP);
+    if (isMatch(condition, version)) {
+      return;
+    }
+    if (version == NULL) {
+      mismatches.add(new Mismatch(conditionIndex, VersionedValue.ABSENT, false));
+      return;
+    }
+    boolean hasValue = Records.getValueSize(version) <= remainingValueBytes;
+    byte[] value = hasValue ? Records.copyValue(version) : KeySlice.NO_BYTES;
+    remainingValueBytes -= value.length;
+    store.getReadCost().addSteps(value.length / COPIED_BYTES_PER_STEP);
+    var record =
+        new VersionedValue(Records.getVersion(version), value, Records.getExpiryMillis(version));
+    mismatches.add(new Mismatch(conditionIndex, record, hasValue));
+  }
+
+  private static boolean isMatch(Condition condition, long version) {
+    if (condition.kind() == Condition.Kind.VERSION) {
+      return condition.version() == (version == NULL ? 0 : Records.getVersion(version));
+    }
+    if (version == NULL) {
+      return false;
+    }
+    byte[] expected = condition.value();
+    int sizeBytes = Records.getValueSize(version);
+    return (condition.kind() == Condition.Kind.PREFIX
+            ? sizeBytes >= expected.length
+            : sizeBytes == expected.length)
+        && NativeMemory.compareBytes(expected, 0, Records.getValueAddress(version), expected.length)
+            == 0;
+  }
+
+  private void compareRange(RecordStore store, Condition condition, long endStepCount) {
+    ReadCost cost = store.getReadCost();
+    cost.addSteps(RANGE_STEP_COUNT);
+    byte[] fromSortKey = resumeSortKey != null ? resumeSortKey : condition.range().from();
+    resumeSortKey = null;
+    // Deletes up to this position are irrelevant. Later ones must still have their tombstones.
+    long deletePosition =
+        condition.kind() == Condition.Kind.UNCHANGED_RANGE ? condition.version() : snapshot;
+    if (deletePosition < store.getHorizon()) {
+      mismatches.add(new Mismatch(conditionIndex, VersionedValue.OMITTED, false));
+      return;
+    }
+    RecordIndex index = store.getIndex();
+    KeySlice from = KeySlice.ofBound(condition.key(), fromSortKey);
+    KeySlice to = KeySlice.ofBound(condition.key(), condition.range().to());
+    // The record without a sort key precedes all others and is not in the tree.
+    long firstRecord = from.hasSortKey() ? NULL : index.findRecord(from);
+    long root = index.findRoot(from);
+    if ((firstRecord != NULL && !compareRangeRecord(store, condition, firstRecord))
+        || root == NULL) {
+      return;
+    }
+    index
+        .getOrderedIndex()
+        .visitRecords(
+            root,
+            from,
+            /* isReverse= */ false,
+            deletePosition,
+            record -> {
+              if (to.hasSortKey() && to.compareSortKey(record) <= 0) {
+                return false;
+              }
+              if (from.compareSortKey(record) > 0) {
+                return true;
+              }
+              if (cost.getStepCount() >= endStepCount) {
+                resumeSortKey = Records.copySortKey(record);
+                return false;
+              }
+              return compareRangeRecord(store, condition, record);
+            });
+  }
+
+  /** Adds a mismatch and returns false if {@code record} violates {@code condition}. */
+  private boolean compareRangeRecord(RecordStore store, Condition condition, long record) {
+    long write = store.getUndoLog().findLastWrite(record, snapshot);
+    boolean isMatch =
+        write == NULL
+            || (condition.kind() == Condition.Kind.EMPTY_RANGE
+                ? Records.isTombstone(write)
+                : Records.getVersion(write) <= condition.version());
+    if (!isMatch) {
+      var version = new VersionedValue(Records.getVersion(write), KeySlice.NO_BYTES);
+      mismatches.add(new Mismatch(conditionIndex, version, false));
+    }
+    return isMatch;
+  }
+}
