@@ -39,3 +39,22 @@ Old versions may now take whatever the records leave of the reader's memory limi
 384 MiB they stay for 60 s as before. Keeping them only on demand is impossible, because a reader does not know which
 transactions are open. The periodic discard used to free 20 MB/s at most, and relied on the size bound for the rest; it now continues in
 steps until it is done.
+
+## Outcomes
+
+The client table had 80 generations of 32,768 slots. With more active slots than one generation holds, nearly every attempt
+added a row, so an outcome lasted for 2.6 million attempts: 10 s. But only a slot's last row matters, and a client never reuses
+the slot of an unknown outcome.
+
+| Option | Cost |
+|---|---|
+| Six times as many generations | 500 MB in every reader and checkpoint |
+| At eviction, move the rows that no newer one hides into an archive | About three more probes of cold generations per attempt (reasoned) |
+| **Generations of 524,288 slots, updated in place** | Chosen |
+
+With 240,000 active slots a generation never fills, so the table is 8 MB instead of 84, and `OutcomeRetentionTest` resolves an
+outcome after 18 million attempts. Clients that each commit once still get 2.5 million attempts, in about the old memory. Entries of
+version 1 keep the small generations; one eviction rule, by rows, gives their old verdicts.
+
+With cold caches (see [reader state](reader-state.md#fourth-round-cold-caches)) the first version changed the time of replay by -2 to +4%,
+because a probe read the rows of other keys, which were not prefetched. With tags in the index it is 4% faster than before.

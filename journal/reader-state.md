@@ -197,6 +197,42 @@ append rate instead of 3 when the cluster runs at its peak, and the process is 1
 with two, instead of 1.5. By these two runs, about 1.4 GB per reader do not depend on the data: undo log, tombstones, replay tables, young
 generation and JVM. Not tried: skipping the undo log while a reader is far behind, and a smaller undo log for small shards.
 
+## Fourth round: cold caches
+
+On separate machines at 227,000 commits/s, a write cost 0.8 us and a point read 1.3 us, several times the figures above. A
+busy reader applies a few hundred writes and then serves sockets, so even its small tables have left the cache.
+`ColdStoreBenchmark` reproduces that: a third of 40M records, entries of 250 commits, and 30,000 random accesses between them. Builds
+alternated every ten entries in one process, at a load average of 25 to 50. The table has the median ratio of 150 pairs; two copies of one
+build differ by up to 3%.
+
+| Change, by itself | Write | Read | Kept |
+|---|---|---|---|
+| Totals per bucket in one array, updated 256 changes at a time | -12% | 0 | Yes |
+| One directory for both indexes, and each stage of the prefetch as a loop of loads alone | -14% | -22% | Yes |
+| Hash tables at most 5/8 full instead of 3/4, for about 2.5 bytes more per record | -4% | -5% | Yes |
+| The searches for 32 jumps of the undo log in lockstep | -7% | 0 | Yes |
+| Locators of reads straight from the key | 0 | -3% | Yes |
+| Masking addresses, so that the compiler could drop bounds checks | -1% | +1% | |
+| No reference stores into old objects, whose G1 barrier has a fence: by comparing first, or by allocating | -1%, 0 | not changed, +4 to +9% | |
+| Merging a bucket's consecutive changes | +1% | +2% | |
+| Prefetching 32 bytes of slots instead of 64 | +2% | +5% | |
+| Prefetching a table's entry count for an insertion | 0 | +5% | |
+| Batches of 256 writes | +1% | -2% | |
+| **All that were kept** | **-29%** | **-25%** | |
+
+The old prefetch loops looked like independent loads, but each had an unpredictable choice of index and two dozen
+instructions, so few misses overlapped. The fence was a wrong guess. The goal was half, and **it is missed**: the three stages of misses are
+now 29% of a write and 53% of a read, the digest is 8%, the jumps are 7%, and the rest is spread thinly. Guessing that the next sort key's record is the next block would
+save about half of the slots' misses, an estimated 10% of a read, and was not built.
+
+The same harness around `Replayer` alone, with snapshots 15,000 transactions old:
+
+| Change, by itself | Time per record | Kept |
+|---|---|---|
+| [Large generations of slots](old-snapshots.md#outcomes) | -4% | Yes |
+| Prefetching the chain heads of the sort keys | -7 to -11% | Yes |
+| Interleaving the chain heads of 2 or 4 generations, so that they share cache lines | +2%, -3% | |
+
 ## A parallel apply, against two shards
 
 A throw-away benchmark decided each entry of 128 transactions on one thread, split its mutations by partition hash between

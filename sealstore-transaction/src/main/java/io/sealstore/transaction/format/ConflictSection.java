@@ -93,6 +93,10 @@ public final class ConflictSection {
     return bytes;
   }
 
+  public int getListCount() {
+    return listCount;
+  }
+
   /** Returns the offset of a non-empty list, whose sort keys are not validated. */
   public int getListOffset(int listIndex) {
     return listOffsets[listIndex];

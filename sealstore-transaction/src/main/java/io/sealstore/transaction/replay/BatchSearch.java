@@ -11,7 +11,7 @@ final class BatchSearch {
   static final long NO_VALUE = Long.MIN_VALUE;
 
   private final Generations<HashGeneration> generations;
-  private final int column;
+
   private long addedGenerationCount = -1;
 
   /** Per key, the position at or below which no generation is of interest. Not negative. */
@@ -27,9 +27,8 @@ final class BatchSearch {
   @SuppressWarnings("UnusedVariable")
   private long prefetchSum;
 
-  BatchSearch(Generations<HashGeneration> generations, int column) {
+  BatchSearch(Generations<HashGeneration> generations) {
     this.generations = generations;
-    this.column = column;
   }
 
   /** Starts a search among {@code newKeys[0, keyCount)}, and prefetches their newest rows. */
@@ -80,7 +79,7 @@ final class BatchSearch {
     return addedGenerationCount == generations.getAddedCount();
   }
 
-  /** Returns the column of the row that was found for a key, or {@link #NO_VALUE}. */
+  /** Returns the position of the row that was found for a key, or {@link #NO_VALUE}. */
   long getValue(int keyIndex) {
     return values[keyIndex];
   }
@@ -95,9 +94,9 @@ final class BatchSearch {
     prefetchCandidates(generation, candidateCount);
     for (int index = 0; index != candidateCount; index++) {
       int keyIndex = candidateIndexes[index];
-      int row = generation.findRow(keys[keyIndex]);
+      int row = generation.findRow(keys[keyIndex], Long.MIN_VALUE);
       if (row != HashGeneration.NO_ROW) {
-        values[keyIndex] = generation.getValue(row, column);
+        values[keyIndex] = generation.getPosition(row);
         bounds[keyIndex] = Long.MAX_VALUE;
       }
     }

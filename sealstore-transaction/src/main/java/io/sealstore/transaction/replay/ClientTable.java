@@ -6,30 +6,36 @@ import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.format.ConflictSection;
 import io.sealstore.transaction.format.RecordView;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The last sequence and outcome of each recently used {@code (clientId, slot)} (rule 9). */
+/**
+ * The last sequence and outcome of each recently used {@code (clientId, slot)} (rule 9). Clients
+ * reuse their slots, so a generation that holds all active ones rarely becomes full, and an outcome
+ * lasts however many commits follow. In version 1 of the log, generations are too small for that.
+ */
 final class ClientTable {
   private static final int OUTCOME_COLUMN = 1;
   private static final int SEQUENCE_COLUMN = 2;
   private static final int CAUSE_HASH_COLUMN = 3;
-  private static final int ROW_WIDTH = 4;
+
   private static final int VERDICT_BITS = 3;
   private static final Verdict[] VERDICTS = Verdict.values();
 
   /** Odd, so the slots of one client have distinct keys. Client ids are random. */
   private static final long SLOT_MULTIPLIER = 0xD6E8FEB86659FD93L;
 
-  private final Generations<HashGeneration> rows;
-  private final BatchSearch olderSequences;
+  private final Generations<SlotGeneration> rows;
+  private final ReplayFormat format;
   private final long[] sectionKeys = new long[Position.MAX_RECORDS_PER_ENTRY];
+  private final int[] prefetchScratch = new int[Position.MAX_RECORDS_PER_ENTRY];
+  private int slotsPerGeneration;
 
   ClientTable(ReplayFormat format) {
+    this.format = format;
     this.rows =
         new Generations<>(
-            format.generationCount(),
-            () -> new HashGeneration(ROW_WIDTH, format.clientsPerGeneration()));
-    this.olderSequences = new BatchSearch(rows, SEQUENCE_COLUMN);
+            format.generationCount(), () -> new SlotGeneration(() -> slotsPerGeneration));
   }
 
   /** Returns the generations, for checkpoints. */
@@ -37,18 +43,18 @@ final class ClientTable {
     return rows;
   }
 
-  /** Looks up the slots of a whole section, before any of its records is decided. */
-  void searchSection(ConflictSection section) {
+  /** Prefetches the slots of a whole section, before any of its records is decided. */
+  void searchSection(ConflictSection section, int formatVersion) {
+    slotsPerGeneration = format.getSlotsPerGeneration(formatVersion);
     int recordCount = section.getRecordCount();
     for (int index = 0; index < recordCount; index++) {
       RecordView record = section.getRecord(index);
       sectionKeys[index] = getKey(record.getClientId(), record.getSlot());
     }
-    olderSequences.startSearch(sectionKeys, recordCount);
-    for (int index = 0; index < recordCount; index++) {
-      olderSequences.addKeys(index, index + 1, section.getRecord(index).getOriginPosition());
+    SlotGeneration newest = rows.getNewest();
+    if (newest != null) {
+      newest.prefetchRows(sectionKeys, recordCount, prefetchScratch);
     }
-    olderSequences.searchOlderGenerations();
   }
 
   /**
@@ -65,23 +71,11 @@ final class ClientTable {
       return createUnknownOutcome(position);
     }
     long key = sectionKeys[index];
-    HashGeneration generation = rows.getNewest();
-    int row =
-        generation == null || generation.highestPosition <= originPosition
-            ? HashGeneration.NO_ROW
-            : generation.findRow(key);
-    if (row == HashGeneration.NO_ROW && originPosition < rows.getOlderPosition()) {
-      if (olderSequences.getValue(index) < record.getSequence()
-          && olderSequences.isCurrent()
-          && originPosition >= rows.getEvictedPosition()) {
-        return null;
-      }
-      generation = findGeneration(key, originPosition);
-      row = generation == null ? HashGeneration.NO_ROW : generation.findRow(key);
-    }
-    if (generation == null || row == HashGeneration.NO_ROW) {
+    SlotGeneration generation = findGeneration(key, originPosition);
+    if (generation == null) {
       return originPosition < rows.getEvictedPosition() ? createUnknownOutcome(position) : null;
     }
+    int row = generation.findRow(key);
     long sequence = generation.getValue(row, SEQUENCE_COLUMN);
     if (sequence < record.getSequence()) {
       return null;
@@ -94,7 +88,7 @@ final class ClientTable {
   /** Returns the outcome of {@code id} if it is the last of its slot and is not evicted. */
   @Nullable Outcome findOutcome(TransactionId id) {
     long key = getKey(id.clientId(), id.slot());
-    HashGeneration generation = findGeneration(key, 0);
+    SlotGeneration generation = findGeneration(key, 0);
     if (generation == null) {
       return null;
     }
@@ -107,28 +101,39 @@ final class ClientTable {
   @SuppressWarnings("EnumOrdinal") // The order of the constants is part of the log format.
   void insertRow(
       RecordView record, long position, Verdict verdict, long outcomePosition, long causeHash) {
-    HashGeneration generation = rows.prepareInsert(position);
-    long key = getKey(record.getClientId(), record.getSlot());
-    int row = generation.findRow(key);
-    if (row == HashGeneration.NO_ROW) {
-      row = generation.addRow(key);
+    SlotGeneration newest = rows.getNewest();
+    if (newest != null && newest.isFull()) {
+      evictGenerations();
     }
+    SlotGeneration generation = rows.prepareInsert(position);
+    int row = generation.findOrAddRow(getKey(record.getClientId(), record.getSlot()));
     generation.setValue(row, OUTCOME_COLUMN, outcomePosition << VERDICT_BITS | verdict.ordinal());
     generation.setValue(row, SEQUENCE_COLUMN, record.getSequence());
     generation.setValue(row, CAUSE_HASH_COLUMN, causeHash);
   }
 
-  private @Nullable HashGeneration findGeneration(long key, long originPosition) {
+  /** Keeps the fewest generations that have the rows of {@code generationCount - 1} small ones. */
+  private void evictGenerations() {
+    List<SlotGeneration> generations = rows.getGenerations();
+    long minRowCount = (format.generationCount() - 1L) * format.clientsPerGeneration();
+    long rowCount = generations.stream().mapToLong(SlotGeneration::getRowCount).sum();
+    while (rowCount - generations.getLast().getRowCount() >= minRowCount) {
+      rowCount -= generations.getLast().getRowCount();
+      rows.discardOldest();
+    }
+  }
+
+  private @Nullable SlotGeneration findGeneration(long key, long originPosition) {
     for (int age = 0; rows.hasRowsAbove(age, originPosition); age++) {
-      HashGeneration generation = rows.getGeneration(age);
-      if (generation.findRow(key) != HashGeneration.NO_ROW) {
+      SlotGeneration generation = rows.getGeneration(age);
+      if (generation.findRow(key) != SlotGeneration.NO_ROW) {
         return generation;
       }
     }
     return null;
   }
 
-  private static Outcome readOutcome(HashGeneration generation, int row) {
+  private static Outcome readOutcome(SlotGeneration generation, int row) {
     long packedOutcome = generation.getValue(row, OUTCOME_COLUMN);
     return new Outcome(
         VERDICTS[(int) packedOutcome & ((1 << VERDICT_BITS) - 1)],

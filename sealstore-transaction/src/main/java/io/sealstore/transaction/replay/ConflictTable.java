@@ -13,8 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The recent writes, against which replay and the sequencer's filter check reads (rule 8). */
 final class ConflictTable {
-  private static final int POSITION_COLUMN = 1;
-  private static final int ROW_WIDTH = 2;
+
   private static final long NO_WRITE = 0;
   private static final byte[] EMPTY_SORT_KEY = {};
 
@@ -29,9 +28,8 @@ final class ConflictTable {
 
   ConflictTable(ReplayFormat format, int generationCount, int maxRangeSteps) {
     this.writes =
-        new Generations<>(
-            generationCount, () -> new HashGeneration(ROW_WIDTH, format.writesPerGeneration()));
-    this.olderWrites = new BatchSearch(writes, POSITION_COLUMN);
+        new Generations<>(generationCount, () -> new HashGeneration(format.writesPerGeneration()));
+    this.olderWrites = new BatchSearch(writes);
     this.sortKeys =
         new Generations<>(
             generationCount, () -> new SortKeyGeneration(format.sortKeyBytesPerGeneration()));
@@ -51,6 +49,10 @@ final class ConflictTable {
       olderWrites.addKeys(record.getReadStart(), record.getReadEnd(), record.getSnapshot());
     }
     olderWrites.searchOlderGenerations();
+    SortKeyGeneration newestSortKeys = sortKeys.getNewest();
+    if (newestSortKeys != null) {
+      newestSortKeys.prefetchChains(section);
+    }
   }
 
   /** Returns the position of the last write of any key, or 0. */
@@ -162,7 +164,7 @@ final class ConflictTable {
 
   private static long findPosition(HashGeneration generation, long hash, long snapshot) {
     int row = generation.findRow(hash, snapshot);
-    return row == HashGeneration.NO_ROW ? NO_WRITE : generation.getValue(row, POSITION_COLUMN);
+    return row == HashGeneration.NO_ROW ? NO_WRITE : generation.getPosition(row);
   }
 
   private long findRangeWrite(RangeRead read, long snapshot) {

@@ -2,7 +2,7 @@ package io.sealstore.transaction.replay;
 
 import java.nio.ByteBuffer;
 
-/** The rows that a table received during one interval of the log. It is immutable once full. */
+/** The rows that a table received during one interval of the log. Only the newest one changes. */
 abstract class Generation {
   /** The highest position of any row, or 0. */
   long highestPosition;
@@ -30,4 +30,14 @@ abstract class Generation {
 
   /** Returns the total size of the exported rows. */
   abstract int getExportBytes();
+
+  /** Implements {@link #exportRows} for rows of {@code rowWidth} consecutive cells. */
+  static int exportCells(
+      long[] cells, int rowWidth, int rowCount, int cursor, int maxBytes, ByteBuffer output) {
+    int endRow = Math.min(rowCount, cursor + Math.ceilDiv(maxBytes, rowWidth * Long.BYTES));
+    int cellCount = (endRow - cursor) * rowWidth;
+    output.asLongBuffer().put(cells, cursor * rowWidth, cellCount);
+    output.position(output.position() + cellCount * Long.BYTES);
+    return endRow == rowCount ? -1 : endRow;
+  }
 }

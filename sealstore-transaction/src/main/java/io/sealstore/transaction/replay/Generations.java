@@ -70,12 +70,22 @@ final class Generations<G extends Generation> {
     return generation;
   }
 
+  /** Returns the generations from the newest to the oldest. */
+  List<G> getGenerations() {
+    return newestFirst;
+  }
+
+  /** Evicts the oldest generation, which must not be the newest, before the count requires it. */
+  void discardOldest() {
+    raiseEvictedPosition(newestFirst.removeLast().highestPosition);
+  }
+
   /** Returns the current rows, oldest generation first. Only the newest generation is copied. */
   List<Generation> takeSnapshot() {
     List<Generation> oldestFirst = new ArrayList<>();
     for (G generation : newestFirst.reversed()) {
       generation.isShared = true;
-      oldestFirst.add(generation.isFull() ? generation : generation.takeSnapshot());
+      oldestFirst.add(generation.equals(newest) ? generation.takeSnapshot() : generation);
     }
     return oldestFirst;
   }

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /**
- * An exact table of rows that consist of a key and further values. Rows are stored in the order of
+ * An exact table of rows that consist of a key and a position. Rows are stored in the order of
  * their insertion, and chained by hash from the newest to the oldest. The head of a chain includes
  * a Bloom filter of its keys, so neither adding a row nor looking up an absent key usually takes an
  * unpredictable branch or more than one random access.
@@ -13,6 +13,8 @@ import java.util.stream.IntStream;
 final class HashGeneration extends Generation {
   static final int NO_ROW = -1;
   static final int MAX_ROW_COUNT = 1 << Character.SIZE;
+
+  private static final int ROW_WIDTH = 2;
 
   private static final long KEY_MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final int ROW_NUMBER_MASK = MAX_ROW_COUNT - 1;
@@ -26,7 +28,6 @@ final class HashGeneration extends Generation {
           .map(bits -> bits << Character.SIZE)
           .toArray();
 
-  private final int rowWidth;
   private final long[] cells;
 
   /** Per chain, its filter in the upper half and the number of its newest row in the lower. */
@@ -37,25 +38,20 @@ final class HashGeneration extends Generation {
 
   private int rowCount;
 
-  HashGeneration(int rowWidth, int maxRowCount) {
-    this(rowWidth, new long[maxRowCount * rowWidth], maxRowCount);
+  HashGeneration(int maxRowCount) {
+    this(new long[maxRowCount * ROW_WIDTH], maxRowCount);
   }
 
-  private HashGeneration(int rowWidth, long[] cells, int indexedRowCount) {
-    this.rowWidth = rowWidth;
+  private HashGeneration(long[] cells, int indexedRowCount) {
+
     this.cells = cells;
     this.heads = new int[Integer.highestOneBit(indexedRowCount)];
     this.links = new char[indexedRowCount];
   }
 
-  /** Returns the newest row of {@code key}, or {@link #NO_ROW}. */
-  int findRow(long key) {
-    return findRow(key, Long.MIN_VALUE);
-  }
-
   /**
-   * As {@link #findRow(long)}, among the rows whose first value exceeds {@code bound}. That value
-   * must not decrease from one row to the next.
+   * Returns the newest row of {@code key} if its position exceeds {@code bound}, or {@link
+   * #NO_ROW}. Positions must not decrease from one row to the next.
    */
   int findRow(long key, long bound) {
     int head = heads[getChain(key)];
@@ -63,7 +59,7 @@ final class HashGeneration extends Generation {
       return NO_ROW;
     }
     for (int number = head & ROW_NUMBER_MASK; ; number = links[number]) {
-      int row = number * rowWidth;
+      int row = number * ROW_WIDTH;
       if (cells[row + 1] <= bound) {
         return NO_ROW;
       }
@@ -76,40 +72,21 @@ final class HashGeneration extends Generation {
     }
   }
 
-  /** Adds a row, which hides any older row of {@code key}, and returns it. */
-  int addRow(long key) {
-    linkRow(key, rowCount);
-    int row = rowCount++ * rowWidth;
-    cells[row] = key;
-    return row;
-  }
-
   /**
-   * Adds rows for as many of {@code keys[start, end)} as fit, with the first value {@code value}.
+   * Adds rows for as many of {@code keys[start, end)} as fit, at {@code position}.
    *
    * @return the index of the first key that was not added
    */
-  int addRows(long[] keys, int start, int end, long value) {
+  int addRows(long[] keys, int start, int end, long position) {
     int addedEnd = Math.min(end, start + links.length - rowCount);
-    int number = rowCount;
     for (int index = start; index != addedEnd; index++) {
-      long key = keys[index];
-      linkRow(key, number);
-      int row = number++ * rowWidth;
-      cells[row] = key;
-      cells[row + 1] = value;
+      addRow(keys[index], position);
     }
-    rowCount = number;
     return addedEnd;
   }
 
-  /** Returns the value at {@code column} of {@code row}. The first value is at column 1. */
-  long getValue(int row, int column) {
-    return cells[row + column];
-  }
-
-  void setValue(int row, int column, long value) {
-    cells[row + column] = value;
+  long getPosition(int row) {
+    return cells[row + 1];
   }
 
   /** Returns 1 if the filter of its chain admits {@code key} and otherwise 0, without a branch. */
@@ -121,8 +98,8 @@ final class HashGeneration extends Generation {
   /** Loads the two newest rows of the chain of {@code key}, without a branch. */
   long loadRows(long key) {
     int number = heads[getChain(key)] & ROW_NUMBER_MASK;
-    int row = number * rowWidth;
-    return cells[row] + cells[row + rowWidth - 1] + cells[links[number] * rowWidth];
+    int row = number * ROW_WIDTH;
+    return cells[row] + cells[links[number] * ROW_WIDTH];
   }
 
   @Override
@@ -139,7 +116,7 @@ final class HashGeneration extends Generation {
   @Override
   HashGeneration takeSnapshot() {
     // An export needs no index.
-    var copy = new HashGeneration(rowWidth, Arrays.copyOf(cells, rowCount * rowWidth), 0);
+    var copy = new HashGeneration(Arrays.copyOf(cells, rowCount * ROW_WIDTH), 0);
     copy.rowCount = rowCount;
     copy.highestPosition = highestPosition;
     return copy;
@@ -147,29 +124,26 @@ final class HashGeneration extends Generation {
 
   @Override
   int exportRows(int cursor, int maxBytes, ByteBuffer output) {
-    int endRow = Math.min(rowCount, cursor + Math.ceilDiv(maxBytes, rowWidth * Long.BYTES));
-    int cellCount = (endRow - cursor) * rowWidth;
-    output.asLongBuffer().put(cells, cursor * rowWidth, cellCount);
-    output.position(output.position() + cellCount * Long.BYTES);
-    return endRow == rowCount ? -1 : endRow;
+    return exportCells(cells, ROW_WIDTH, rowCount, cursor, maxBytes, output);
   }
 
   @Override
   void importRows(ByteBuffer input) {
     while (input.hasRemaining()) {
-      int row = addRow(input.getLong());
-      for (int column = 1; column < rowWidth; column++) {
-        cells[row + column] = input.getLong();
-      }
+      addRow(input.getLong(), input.getLong());
     }
   }
 
   @Override
   int getExportBytes() {
-    return rowCount * rowWidth * Long.BYTES;
+    return rowCount * ROW_WIDTH * Long.BYTES;
   }
 
-  private void linkRow(long key, int number) {
+  /** The row hides any older one of {@code key}. */
+  private void addRow(long key, long position) {
+    int number = rowCount++;
+    cells[number * ROW_WIDTH] = key;
+    cells[number * ROW_WIDTH + 1] = position;
     int chain = getChain(key);
     int head = heads[chain];
     links[number] = (char) head;

@@ -91,7 +91,7 @@ public final class Replayer {
     batchOffset = offset;
     logBytes += batch.getFullSizeBytes();
     conflicts.searchSection(section);
-    clients.searchSection(section);
+    clients.searchSection(section, batch.getFormatVersion());
     fence.loadCounter();
     outcomes.clear();
     counterValues.clear();

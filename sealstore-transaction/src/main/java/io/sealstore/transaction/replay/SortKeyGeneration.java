@@ -2,6 +2,7 @@ package io.sealstore.transaction.replay;
 
 import io.sealstore.protocol.transaction.RangeRead;
 import io.sealstore.transaction.format.Bytes;
+import io.sealstore.transaction.format.ConflictSection;
 import io.sealstore.transaction.format.SortKeyLists;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -32,6 +33,10 @@ final class SortKeyGeneration extends Generation {
   private final int[] chainHeads;
   private int endOffset = FIRST_NODE;
 
+  /** Keeps the JIT compiler from eliminating the prefetching loads. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchSum;
+
   SortKeyGeneration(int maxBytes) {
     this(
         maxBytes,
@@ -54,6 +59,17 @@ final class SortKeyGeneration extends Generation {
     System.arraycopy(bytes, listOffset, nodes, node + LIST_OFFSET, listBytes);
     chainHeads[chain] = node;
     endOffset = node + LIST_OFFSET + listBytes;
+  }
+
+  /** Loads the chain head of each list of {@code section}, which {@link #appendList} needs. */
+  void prefetchChains(ConflictSection section) {
+    int sum = 0;
+    for (int index = 0; index < section.getListCount(); index++) {
+      sum +=
+          getNewestNode(
+              SortKeyLists.getPartitionHash(section.getBytes(), section.getListOffset(index)));
+    }
+    prefetchSum = sum;
   }
 
   int getNewestNode(long partitionHash) {

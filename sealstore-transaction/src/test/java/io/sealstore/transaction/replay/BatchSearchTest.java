@@ -9,8 +9,8 @@ import org.junit.jupiter.api.Test;
 /** Each generation has one row. */
 class BatchSearchTest {
   private final Generations<HashGeneration> generations =
-      new Generations<>(/* maxGenerationCount= */ 10, () -> new HashGeneration(2, 1));
-  private final BatchSearch search = new BatchSearch(generations, /* column= */ 1);
+      new Generations<>(/* maxGenerationCount= */ 10, () -> new HashGeneration(1));
+  private final BatchSearch search = new BatchSearch(generations);
 
   @Test
   void findsTheNewestRowOfEachKeyInTheOlderGenerationsAboveItsBound() {
@@ -34,7 +34,7 @@ class BatchSearchTest {
     search.startSearch(new long[] {6}, 1);
     assertThat(search.isCurrent()).isTrue();
 
-    generations.prepareInsert(3).addRow(7);
+    generations.prepareInsert(3).addRows(new long[] {7}, 0, 1, 3);
     assertThat(search.isCurrent()).isFalse();
   }
 
