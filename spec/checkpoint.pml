@@ -184,6 +184,14 @@ inline start_restore(reader) {
 #define SOURCE_OF(key) checkpoints[sourceIndexes[key]]
 #define IS_CHUNK_READABLE(key) (SOURCE_OF(key).startPosition >= trimPosition)
 
+/* A slice includes every write through its start, so replay stores only the later ones. */
+#ifdef MUTANT_RULE_11_SKIP_WRITES_TO_MANIFEST
+#define INCLUDED_POSITION(key) SOURCE_OF(key).manifestPosition
+#else
+#define INCLUDED_POSITION(key) SOURCE_OF(key).startPosition
+#endif
+#define STORED_KEY(key, position) (position > INCLUDED_POSITION(key) -> BIT(key) : 0)
+
 inline load_chunk(reader, key) {
   reader.versions[key] = (SOURCE_OF(key).chunkValues[key] == 0 -> 0 : BIT(SOURCE_OF(key).chunkValues[key]));
   missingKeys = missingKeys & ~BIT(key)

@@ -28,6 +28,7 @@
 
 Reader writers[CHECKPOINT_COUNT];
 Reader follower;
+bool hasRestored;
 hidden byte checkedKey, checkedSnapshot, hasBase;
 
 /* Every shard can be rebuilt from what is left of the log. */
@@ -88,13 +89,16 @@ active proctype follow_log() {
   do
   :: d_step {
       missingKeys == 0 && follower.appliedPosition >= trimPosition && follower.appliedPosition < releasedPosition ->
+      follower.shardKeys = (hasRestored ->
+        STORED_KEY(0, follower.appliedPosition + 1) | STORED_KEY(1, follower.appliedPosition + 1) : ALL_KEYS);
       handle_Release(follower);
+      follower.shardKeys = ALL_KEYS;
       check_reads_of_follower()
     }
 #ifdef MUTANT_RULE_11_SKIP_TRIMMED_ENTRIES
   :: d_step { follower.appliedPosition < trimPosition -> follower.appliedPosition = trimPosition }
 #else
-  :: d_step { follower.appliedPosition < trimPosition -> start_restore(follower) }
+  :: d_step { follower.appliedPosition < trimPosition -> start_restore(follower); hasRestored = true }
 #endif
   :: d_step { missingKeys == ALL_KEYS && IS_CHUNK_READABLE(0) -> load_chunk(follower, 0) }
   :: d_step { missingKeys == BIT(1) && IS_CHUNK_READABLE(1) -> load_chunk(follower, 1); check_reads_of_follower() }

@@ -2,6 +2,7 @@ package io.sealstore.transaction.checkpoint;
 
 import static io.sealstore.transaction.checkpoint.CheckpointEntries.METADATA_TAGS;
 
+import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.log.TagRange;
@@ -46,6 +47,9 @@ final class CheckpointLoader {
   }
 
   private void loadRecords(Source source, ChunkList chunks) {
+    state
+        .store()
+        .skipMutationsThrough(source.buckets(), Position.getSnapshotAt(source.getStartOffset()));
     TagRange tags = CheckpointEntries.getRecordTags(source.buckets());
     Consumer<byte[]> consumer = chunk -> RecordChunks.restoreRecords(chunk, state.store());
     for (int index = chunks.tableChunkCount(); index < chunks.offsets().length; index++) {

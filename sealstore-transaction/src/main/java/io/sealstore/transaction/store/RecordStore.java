@@ -118,6 +118,14 @@ public final class RecordStore implements MutationSink, AutoCloseable {
         version);
   }
 
+  /**
+   * Ignores mutations of {@code buckets} through {@code snapshot}, because the restored records
+   * include them.
+   */
+  public void skipMutationsThrough(BucketRange buckets, long snapshot) {
+    writer.skipWritesThrough(buckets, snapshot);
+  }
+
   /** Applies the buffered writes. */
   public void flushWrites() {
     checkOpen();

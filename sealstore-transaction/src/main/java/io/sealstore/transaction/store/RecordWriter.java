@@ -5,6 +5,7 @@ import static io.sealstore.transaction.store.NativeMemory.NULL;
 
 import io.sealstore.Key;
 import io.sealstore.Limits;
+import io.sealstore.protocol.BucketRange;
 import java.util.Arrays;
 import java.util.Objects;
 
@@ -40,6 +41,11 @@ final class RecordWriter {
 
   /** One per buffered write. */
   private final LongList locators = new LongList();
+
+  /** Per bucket, the position through which its restored records include every write. */
+  private final long[] restoredSnapshots = new long[BucketRange.BUCKET_COUNT];
+
+  private long maxRestoredSnapshot;
 
   RecordWriter(
       SlabAllocator allocator,
@@ -78,6 +84,13 @@ final class RecordWriter {
       Objects.checkFromIndexSize(prefixOffset, prefixSize, source.length);
       write.key.wrapPrefix(source, prefixOffset);
     }
+    if (position <= maxRestoredSnapshot
+        && operation != Operation.RESTORE
+        && position <= restoredSnapshots[BucketRange.getBucket(write.key.partitionHash)]) {
+      // Like an applied write, this one must not lend its prefix to a later entry.
+      write.key.bytes = KeySlice.NO_BYTES;
+      return;
+    }
     write.key.setSortKey(sortKeyOffset, sortKeySize);
     write.operation = operation;
     write.valueOffset = valueOffset;
@@ -88,6 +101,11 @@ final class RecordWriter {
     if (locators.size == BATCH_SIZE) {
       flushWrites();
     }
+  }
+
+  void skipWritesThrough(BucketRange buckets, long snapshot) {
+    Arrays.fill(restoredSnapshots, buckets.from(), buckets.to(), snapshot);
+    maxRestoredSnapshot = Math.max(maxRestoredSnapshot, snapshot);
   }
 
   void flushWrites() {
