@@ -9,12 +9,17 @@ import io.sealstore.transaction.checkpoint.CheckpointCatalog.Checkpoint;
  * batches or their disk space reach their limit. See journal/rolling-checkpoints.md.
  *
  * @param checkpointBytes the size of one cycle's checkpoints
+ * @param storedBytes the same after compression
  * @param cycleLogBytes the batches of a cycle, limited by the time of a restart
  * @param cycleDiskBytes the disk space of those batches, limited by the disks' capacity
  * @param entryOverheadBytes the most disk space that an entry takes beyond its size
  */
 record CheckpointPace(
-    long checkpointBytes, double cycleLogBytes, double cycleDiskBytes, int entryOverheadBytes) {
+    long checkpointBytes,
+    double storedBytes,
+    double cycleLogBytes,
+    double cycleDiskBytes,
+    int entryOverheadBytes) {
   static final int TABLE_CHECKPOINTS_PER_CYCLE = 2;
 
   /** Replay starts at the last tables before the oldest slice, at most this many cycles ago. */
@@ -31,19 +36,24 @@ record CheckpointPace(
 
   /** Returns the pace with the longest cycle that the disks and the time of a restart allow. */
   static CheckpointPace create(
-      CheckpointSettings settings, long checkpointBytes, DiskBudget budget) {
+      CheckpointSettings settings,
+      long checkpointBytes,
+      double compressionRatio,
+      DiskBudget budget) {
+    double storedBytes = compressionRatio * checkpointBytes;
     double replayBytes =
         Math.clamp(settings.maxReplayBytes(), checkpointBytes, 3 * checkpointBytes);
     // Just before a trim, the log holds those batches and the chunks of as many cycles. At the end
-    // of a first cycle it holds one cycle's batches, and two copies of every record.
+    // of a first cycle it holds one cycle's batches, the bulk load, and its own chunks.
     double plannedBytes = PLANNED_CAPACITY_SHARE * budget.capacityBytes();
     double fittingBytes =
         Math.min(
-            plannedBytes / MAX_REPLAYED_CYCLES - checkpointBytes,
-            plannedBytes - 2.0 * checkpointBytes);
+            plannedBytes / MAX_REPLAYED_CYCLES - storedBytes,
+            plannedBytes - checkpointBytes - storedBytes);
     double minFittingBytes = (double) Math.max(checkpointBytes / 3, settings.minLogBytes() / 16);
     return new CheckpointPace(
         checkpointBytes,
+        storedBytes,
         Math.max(replayBytes / MAX_REPLAYED_CYCLES, (double) settings.minLogBytes()),
         Math.max(fittingBytes, minFittingBytes),
         budget.entryOverheadBytes());
@@ -62,7 +72,8 @@ record CheckpointPace(
    */
   double computeFirstCycleLead() {
     return Math.min(
-        MAX_FIRST_CYCLE_LEAD, (2 - MAX_REPLAYED_CYCLES) * checkpointBytes / cycleDiskBytes);
+        MAX_FIRST_CYCLE_LEAD,
+        (checkpointBytes - (MAX_REPLAYED_CYCLES - 1) * storedBytes) / cycleDiskBytes);
   }
 
   /**

@@ -88,7 +88,7 @@ final class CheckpointScheduler {
     this.currentState = currentState;
     this.appender = new LogAppender(context);
     this.stepTimer = new OnDemandTimer(context.environment(), this::runStep);
-    this.pace = CheckpointPace.create(settings, 0, diskPressure.getBudget());
+    this.pace = CheckpointPace.create(settings, 0, 1, diskPressure.getBudget());
     Metrics metrics = context.environment().getMetrics();
     metrics.setGauge(
         "checkpoint_bytes",
@@ -133,7 +133,9 @@ final class CheckpointScheduler {
     // A reader that is catching up would report the size of an old state.
     context.health().checkpointBytes = context.health().isReaderServing ? 1 + shardBytes : 0;
     long checkpointBytes = Math.max(shardBytes, diskPressure.getBudget().checkpointBytes());
-    pace = CheckpointPace.create(settings, checkpointBytes, diskPressure.getBudget());
+    pace =
+        CheckpointPace.create(
+            settings, checkpointBytes, getCompressionRatio(), diskPressure.getBudget());
     long baseStartOffset = catalog.getBase(BucketRange.ALL).getStartOffset();
     lastChunkOffsets.values().removeIf(offset -> offset <= baseStartOffset);
     boolean isUrgent = requestOffset > baseStartOffset || diskPressure.needsCheckpoint();
@@ -233,6 +235,15 @@ final class CheckpointScheduler {
   /** If no checkpoint would end a full disk, its remaining space is left to deletes. */
   private boolean isPaced() {
     return !diskPressure.isFull();
+  }
+
+  /** A slice is a range of hashes, so the last ones that this reader wrote are a fair sample. */
+  private double getCompressionRatio() {
+    return streams.stream()
+        .filter(stream -> !stream.holdsTables())
+        .flatMapToDouble(stream -> stream.getCompressionRatio().stream())
+        .max()
+        .orElse(1);
   }
 
   private static double computeSpeedup(double replayedCycles) {

@@ -5,6 +5,7 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkHeader;
 import io.sealstore.transaction.checkpoint.CheckpointPace.LogPoint;
+import java.util.OptionalDouble;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,7 @@ final class CheckpointStream {
   private final Metrics.Counter writtenBytesCounter;
   private @Nullable CheckpointWriter writer;
   private Rate rate = new Rate(0, 0, false, false);
+  private OptionalDouble compressionRatio = OptionalDouble.empty();
   private double creditBytes;
   private long creditedNanos;
   private long chunkNanos;
@@ -103,6 +105,11 @@ final class CheckpointStream {
     return appender.getPendingCount();
   }
 
+  /** Returns the size of this reader's last checkpoint as a share of its estimate. */
+  OptionalDouble getCompressionRatio() {
+    return compressionRatio;
+  }
+
   void setRate(Rate rate) {
     this.rate = rate;
   }
@@ -136,7 +143,8 @@ final class CheckpointStream {
     isLastWriter = appender.handleEntry(epoch, offset);
     dueNanos = environment.getNanoTime();
     otherDeadlineNanos = dueNanos;
-    if (isLastWriter) {
+    if (isLastWriter && writer != null) {
+      compressionRatio = OptionalDouble.of(writer.computeCompressionRatio());
       writer = null;
     } else if (writer != null && catalog.supersedes(writer.getHeader())) {
       stopWriting();

@@ -46,6 +46,10 @@ final class CheckpointWriter {
     return source.getCopiedBytes();
   }
 
+  double computeCompressionRatio() {
+    return Math.min(1, (writtenBytes + 1.0) / (source.getCopiedBytes() + 1.0));
+  }
+
   boolean hasMoreChunks() {
     return source.hasMoreChunks();
   }
