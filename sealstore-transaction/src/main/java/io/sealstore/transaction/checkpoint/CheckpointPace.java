@@ -26,7 +26,7 @@ record CheckpointPace(
   static final double MAX_REPLAYED_CYCLES = 1 + 1.0 / TABLE_CHECKPOINTS_PER_CYCLE;
 
   /** The rest of the capacity covers late checkpoints and the granularity of the trim. */
-  private static final double PLANNED_CAPACITY_SHARE = 0.88;
+  private static final double PLANNED_CAPACITY_SHARE = 0.89;
 
   /** With the whole period of the tables, checkpoints would start during a bulk load. */
   private static final double MAX_FIRST_CYCLE_LEAD = 0.35;

@@ -44,8 +44,9 @@ final class CheckpointScheduler {
   private static final double COPY_SPEEDUP = 1.15;
 
   /** A stream that is behind gets faster with its delay, and counts as late above the minimum. */
-  private static final double MIN_LATE_SPEEDUP = 1.04;
+  private static final double MIN_LATE_SPEEDUP = 1.025;
 
+  private static final double SPEEDUP_PER_LATE_CYCLE = 0.2;
   private static final double MAX_SPEEDUP = 4;
 
   private final NodeContext context;
@@ -247,7 +248,8 @@ final class CheckpointScheduler {
   }
 
   private static double computeSpeedup(double replayedCycles) {
-    return Math.clamp((1 + replayedCycles / MAX_REPLAYED_CYCLES) / 2, 1, MAX_SPEEDUP);
+    return Math.clamp(
+        1 + (replayedCycles - MAX_REPLAYED_CYCLES) * SPEEDUP_PER_LATE_CYCLE, 1, MAX_SPEEDUP);
   }
 
   private Rate createRate(double bytesPerCycle, double speedup, boolean isUrgent) {
