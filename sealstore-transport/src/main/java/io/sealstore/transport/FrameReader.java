@@ -1,6 +1,7 @@
 package io.sealstore.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.sealstore.Limits;
@@ -31,6 +32,22 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
     return partialFrame == null ? 0 : partialFrame.capacity();
   }
 
+  static EOFException createEndOfInput() {
+    return new EOFException("connection closed by the other end");
+  }
+
+  /** Keeps no reference to {@code input}. */
+  void readFrames(Channel source, ByteBuf input) {
+    // A handler can close the channel, after which its peer may already use the next one.
+    while (input.isReadable() && peer.usesChannel(source)) {
+      if (partialFrame == null && getMissingBytes(input) <= 0) {
+        peer.receiveMessage(readFrame(input));
+      } else {
+        extendPartialFrame(input);
+      }
+    }
+  }
+
   @Override
   public void channelActive(ChannelHandlerContext context) {
     peer.handleConnect(context.channel());
@@ -40,14 +57,7 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object bytes) {
     ByteBuf input = (ByteBuf) bytes;
     try {
-      // A handler can close the channel, after which its peer may already use the next one.
-      while (input.isReadable() && peer.usesChannel(context.channel())) {
-        if (partialFrame == null && getMissingBytes(input) <= 0) {
-          peer.receiveMessage(readFrame(input));
-        } else {
-          extendPartialFrame(input);
-        }
-      }
+      readFrames(context.channel(), input);
     } finally {
       input.release();
     }
@@ -55,7 +65,7 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    peer.handleFailure(context.channel(), new EOFException("connection closed by the other end"));
+    peer.handleFailure(context.channel(), createEndOfInput());
   }
 
   @Override

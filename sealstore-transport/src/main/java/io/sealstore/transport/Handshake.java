@@ -122,6 +122,7 @@ final class Handshake extends ByteToMessageDecoder {
     peer.setClientConnection(
         remoteNodeId.equals(NetworkHost.CLIENT_NODE_ID)
             || localNodeId.equals(NetworkHost.CLIENT_NODE_ID));
+    peer.finishHandshakes();
     return true;
   }
 

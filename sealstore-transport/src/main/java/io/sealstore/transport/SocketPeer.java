@@ -14,6 +14,7 @@ import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.transport.security.Access;
 import io.sealstore.transport.security.AccessPolicy;
 import io.sealstore.transport.security.Credentials;
 import io.sealstore.transport.security.Identity;
@@ -45,8 +46,16 @@ abstract class SocketPeer implements Peer {
   private boolean isClientConnection;
   private @Nullable FrameReader frameReader;
 
+  /** Replaces the channel's pipeline after the handshakes, where the platform allows that. */
+  private @Nullable TlsSocket tlsSocket;
+
+  private boolean isTakeoverDue;
+
   /** Who the other end is; null before it is known, and on a connection without TLS. */
   private @Nullable Identity identity;
+
+  /** A copy of the identity's, which saves a cache miss per message. */
+  private @Nullable Access access;
 
   SocketPeer(NetworkHost host) {
     this.host = host;
@@ -75,7 +84,10 @@ abstract class SocketPeer implements Peer {
       return;
     }
     if (output == null) {
-      output = Sockets.ALLOCATOR.directBuffer(nextBufferBytes);
+      output =
+          tlsSocket == null
+              ? Sockets.ALLOCATOR.directBuffer(nextBufferBytes)
+              : LoopBuffers.getInstance().allocateBuffer(nextBufferBytes);
     }
     int frameBytes = writeFrame(output, message);
     host.counters.sentMessages.increment();
@@ -85,12 +97,9 @@ abstract class SocketPeer implements Peer {
     if (frameBytes > Limits.MAX_FRAME_BYTES) {
       closeForLimit("frameBytes", frameBytes, Limits.MAX_FRAME_BYTES);
     } else if (output.writerIndex() >= FULL_BUFFER_BYTES) {
-      writeOutput();
+      queueOutput();
     }
-    if (!isFlushRequested) {
-      isFlushRequested = true;
-      host.batcher.requestPeerFlush(this);
-    }
+    requestFlush();
   }
 
   @Override
@@ -113,6 +122,7 @@ abstract class SocketPeer implements Peer {
   final void attachChannel(Channel newChannel) {
     channel = newChannel;
     identity = null;
+    access = null;
     Sockets.configureChannel(newChannel);
     Credentials credentials = host.getCredentials();
     if (credentials != null) {
@@ -122,8 +132,9 @@ abstract class SocketPeer implements Peer {
     newChannel.pipeline().addLast(host.createHandshake(this), frameReader);
   }
 
+  @SuppressWarnings("ReferenceEquality") // A call of equals would load the channel from memory.
   final boolean usesChannel(Channel candidate) {
-    return candidate.equals(channel);
+    return candidate == channel;
   }
 
   final void setClientConnection(boolean isClientConnection) {
@@ -143,12 +154,21 @@ abstract class SocketPeer implements Peer {
     checkCertificate(remoteIdentity);
     requireNonNull(host.trustMonitor).addPeer(this, certificate);
     identity = remoteIdentity;
+    access = remoteIdentity.access();
+  }
+
+  /** Called once the other end's preamble has been accepted. */
+  final void finishHandshakes() {
+    if (identity != null) {
+      isTakeoverDue = true;
+      requestFlush();
+    }
   }
 
   /** Every message from the network, request or reply, is authorized here. */
   final void receiveMessage(Message message) {
     if (host.getCredentials() == null
-        || (identity != null && AccessPolicy.isAllowed(identity.access(), message.getClass()))) {
+        || (access != null && AccessPolicy.isAllowed(access, message.getClass()))) {
       host.deliverMessage(this, message);
       host.batcher.flushIfBatchIsFull();
     } else {
@@ -177,11 +197,25 @@ abstract class SocketPeer implements Peer {
 
   final void flushOutput() {
     isFlushRequested = false;
-    writeOutput();
-    if (isConnected && channel != null) {
-      pacerWindowEndNanos = host.batcher.loopPacer.recordWrite(pacerWindowEndNanos);
+    ByteBuf frames = takeOutput();
+    if (!isConnected || channel == null) {
+      return;
+    }
+    pacerWindowEndNanos = host.batcher.loopPacer.recordWrite(pacerWindowEndNanos);
+    int sizeBytes = frames == null ? 0 : frames.writerIndex();
+    if (tlsSocket != null) {
+      tlsSocket.flushFrames(frames);
+    } else if (frames != null) {
+      var unused = channel.writeAndFlush(frames, channel.voidPromise());
+    } else {
       channel.flush();
-      mayHaveUnsentBytes = getUnsentBytes() > 0;
+    }
+    mayHaveUnsentBytes = getUnsentBytes() > 0;
+    if (mayHaveUnsentBytes) {
+      recordBufferGrowth(sizeBytes);
+    } else if (isTakeoverDue && channel != null) {
+      isTakeoverDue = false;
+      tlsSocket = TlsSocket.takeOverChannel(channel, this, requireNonNull(frameReader));
     }
   }
 
@@ -196,6 +230,11 @@ abstract class SocketPeer implements Peer {
       output.release();
       output = null;
     }
+    isTakeoverDue = false;
+    if (tlsSocket != null) {
+      tlsSocket.releaseResources();
+      tlsSocket = null;
+    }
     if (closedChannel != null) {
       Sockets.abortChannel(closedChannel);
     }
@@ -206,7 +245,17 @@ abstract class SocketPeer implements Peer {
     host.reportDisconnect(this);
   }
 
+  private void requestFlush() {
+    if (!isFlushRequested) {
+      isFlushRequested = true;
+      host.batcher.requestPeerFlush(this);
+    }
+  }
+
   private long getUnsentBytes() {
+    if (tlsSocket != null) {
+      return tlsSocket.getUnsentBytes();
+    }
     return isConnected && channel != null && channel.isActive()
         ? Sockets.getUnsentBytes(channel)
         : 0;
@@ -231,24 +280,37 @@ abstract class SocketPeer implements Peer {
     }
   }
 
-  private void writeOutput() {
-    if (output == null) {
+  private void queueOutput() {
+    ByteBuf frames = takeOutput();
+    if (frames == null) {
       return;
     }
-    long queuedBytes = getQueuedBytes();
-    if (queuedBytes > Sockets.MAX_QUEUED_BYTES) {
-      closeForLimit("queuedBytes", queuedBytes, Sockets.MAX_QUEUED_BYTES);
-    } else if (isConnected && channel != null) {
-      ByteBuf buffer = output;
-      output = null;
-      int sizeBytes = buffer.writerIndex();
-      nextBufferBytes = MIN_BUFFER_BYTES + 2 * Math.min(sizeBytes, FULL_BUFFER_BYTES);
-      host.counters.sentBytes.add(sizeBytes);
-      host.counters.socketWrites.increment();
-      mayHaveUnsentBytes = true;
-      var unused = channel.write(buffer, channel.voidPromise());
-      recordBufferGrowth(sizeBytes);
+    int sizeBytes = frames.writerIndex();
+    mayHaveUnsentBytes = true;
+    if (tlsSocket != null) {
+      tlsSocket.queueFrames(frames);
+    } else {
+      var unused = requireNonNull(channel).write(frames, channel.voidPromise());
     }
+    recordBufferGrowth(sizeBytes);
+  }
+
+  /** Returns null if there is no output or no connection for it. It can close the connection. */
+  private @Nullable ByteBuf takeOutput() {
+    long queuedBytes = getQueuedBytes();
+    if (output != null && queuedBytes > Sockets.MAX_QUEUED_BYTES) {
+      closeForLimit("queuedBytes", queuedBytes, Sockets.MAX_QUEUED_BYTES);
+    }
+    ByteBuf frames = output;
+    if (frames == null || !isConnected) {
+      return null;
+    }
+    output = null;
+    int sizeBytes = frames.writerIndex();
+    nextBufferBytes = MIN_BUFFER_BYTES + 2 * Math.min(sizeBytes, FULL_BUFFER_BYTES);
+    host.counters.sentBytes.add(sizeBytes);
+    host.counters.socketWrites.increment();
+    return frames;
   }
 
   private void closeForLimit(String name, long value, long limit) {

@@ -41,8 +41,11 @@ public final class Sockets {
   private static final int KEEPALIVE_IDLE_SECONDS = 10;
 
   /** Reading at most 1 MiB from a connection per iteration bounds the delay of all others. */
+  static final int MAX_READS_PER_ITERATION = 4;
+
   private static final RecvByteBufAllocator READ_SIZES =
-      new AdaptiveRecvByteBufAllocator(1024, 2048, 256 << 10).maxMessagesPerRead(4);
+      new AdaptiveRecvByteBufAllocator(1024, 2048, LoopBuffers.TRANSFER_BYTES)
+          .maxMessagesPerRead(MAX_READS_PER_ITERATION);
 
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(MAX_QUEUED_BYTES, MAX_QUEUED_BYTES);

@@ -41,6 +41,10 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
     pipeline.addLast(new PlaintextDetector(), sslHandler, new TlsHandshake(sslHandler, peer));
   }
 
+  static HandshakeException createFailure(Throwable cause) {
+    return new HandshakeException("TLS failed: " + describeCauses(cause));
+  }
+
   @Override
   public void channelActive(ChannelHandlerContext context) {}
 
@@ -63,7 +67,7 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
     if (cause instanceof NotSslRecordException) {
       cause = new HandshakeException("the other end does not use TLS");
     } else if (cause instanceof SSLException && !(cause instanceof SslHandshakeTimeoutException)) {
-      cause = new HandshakeException("TLS failed: " + describeCauses(cause));
+      cause = createFailure(cause);
     } else if (cause instanceof IOException && cause.getMessage() == null) {
       cause = new IOException("connection closed during the TLS handshake", cause);
     }

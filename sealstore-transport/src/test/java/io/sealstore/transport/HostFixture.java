@@ -62,8 +62,8 @@ final class HostFixture implements AutoCloseable {
   }
 
   /** Returns a host, not yet listening, that limits the buffers of all accepted connections. */
-  RecordingHost createBoundedServer(long maxInboundBufferBytes) {
-    var cluster = new ClusterAddresses(CLUSTER_ID, Map.of(), null);
+  RecordingHost createBoundedServer(long maxInboundBufferBytes, Credentials credentials) {
+    var cluster = new ClusterAddresses(CLUSTER_ID, Map.of(), credentials);
     return new RecordingHost(
         new NetworkHost(eventLoops.next(), SERVER_ID, cluster, maxInboundBufferBytes));
   }

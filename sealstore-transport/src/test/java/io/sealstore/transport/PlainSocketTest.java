@@ -158,7 +158,7 @@ class PlainSocketTest {
 
   @Test
   void closesLargestPartialFrameAtLimitOfAllConnections() throws Exception {
-    RecordingHost boundedServer = fixture.createBoundedServer(1 << 20);
+    RecordingHost boundedServer = fixture.createBoundedServer(1 << 20, null);
     address = boundedServer.host.listen(ANY_PORT);
     ByteBuf smallInput = createPreamble().writeBytes(createFrame(createWrite(1, 1000)));
     Socket smallSocket = sendBytes(smallInput.readSlice(500));
@@ -176,7 +176,7 @@ class PlainSocketTest {
 
   @Test
   void closesUnreadOutputAtLimitOfAllConnectionsButIgnoresSentOutput() throws Exception {
-    RecordingHost boundedServer = fixture.createBoundedServer(16 << 20);
+    RecordingHost boundedServer = fixture.createBoundedServer(16 << 20, null);
     var reply = createWrite(1, 1 << 20);
     boundedServer
         .host
@@ -230,7 +230,7 @@ class PlainSocketTest {
     return socket;
   }
 
-  private static ByteBuf createPreamble() {
+  static ByteBuf createPreamble() {
     return Unpooled.buffer()
         .writeBytes("SEAL".getBytes(UTF_8))
         .writeIntLE(MessageCodec.WIRE_VERSION)
@@ -239,7 +239,7 @@ class PlainSocketTest {
         .writeBytes((CLUSTER_ID + "client").getBytes(UTF_8));
   }
 
-  private static ByteBuf createFrame(Message message) {
+  static ByteBuf createFrame(Message message) {
     ByteBuf frame = Unpooled.buffer().writeIntLE(0);
     MessageCodec.writeMessage(frame, message);
     return frame.setIntLE(0, frame.readableBytes() - Integer.BYTES);

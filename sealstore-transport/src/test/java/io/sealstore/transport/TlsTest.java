@@ -237,11 +237,11 @@ class TlsTest {
         bundle.getCertificatePEM() + bundle.getPrivateKeyPEM());
   }
 
-  private static X509Bundle createAuthority(String subject) throws Exception {
+  static X509Bundle createAuthority(String subject) throws Exception {
     return createBuilder().subject(subject).setIsCertificateAuthority(true).buildSelfSigned();
   }
 
-  private static CertificateBuilder createBuilder() {
+  static CertificateBuilder createBuilder() {
     return new CertificateBuilder().notBefore(Instant.now().minus(2, DAYS));
   }
 }

@@ -1,0 +1,219 @@
+package io.sealstore.transport;
+
+import static io.sealstore.transport.HostFixture.ANY_PORT;
+import static io.sealstore.transport.HostFixture.SERVER_ID;
+import static io.sealstore.transport.HostFixture.TIMEOUT_SECONDS;
+import static io.sealstore.transport.HostFixture.createWrite;
+import static io.sealstore.transport.HostFixture.takeNext;
+import static io.sealstore.transport.PlainSocketTest.createFrame;
+import static io.sealstore.transport.PlainSocketTest.createPreamble;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.pkitesting.X509Bundle;
+import io.sealstore.protocol.message.LogMessage.Filled;
+import io.sealstore.protocol.message.LogMessage.Write;
+import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.transport.HostFixture.RecordingHost;
+import io.sealstore.transport.security.Access;
+import io.sealstore.transport.security.Credentials;
+import io.sealstore.transport.security.Identity;
+import java.io.DataInputStream;
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocket;
+import javax.net.ssl.TrustManager;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Drives an established TLS connection with the JDK's blocking client. */
+class TlsSocketTest {
+  private static final int MAX_BUFFERED_BYTES = 16 << 20;
+
+  private final HostFixture fixture = new HostFixture();
+  private RecordingHost server;
+  private Socket tcpSocket;
+  private SSLSocket socket;
+  private boolean isSplittingRecords;
+
+  @BeforeEach
+  void openConnection(@TempDir Path directory) throws Exception {
+    X509Bundle authority = TlsTest.createAuthority("CN=authority");
+    X509Bundle bundle =
+        TlsTest.createBuilder()
+            .subject(new Identity(SERVER_ID, Access.NODE).toSubject())
+            .buildIssuedBy(authority);
+    Files.writeString(directory.resolve("ca.crt"), authority.getCertificatePEM());
+    Files.writeString(
+        directory.resolve(SERVER_ID + ".pem"),
+        bundle.getCertificatePEM() + bundle.getPrivateKeyPEM());
+    server = fixture.createBoundedServer(MAX_BUFFERED_BYTES, new Credentials(directory, SERVER_ID));
+    var environment = server.host.getEnvironment();
+    environment.addMessageHandler(Write.class, Peer::send);
+    environment.addMessageHandler(
+        Filled.class, (sender, request) -> sender.send(createWrite(1, 100_000)));
+    InetSocketAddress address = server.host.listen(ANY_PORT);
+
+    var context = SSLContext.getInstance("TLSv1.3");
+    context.init(
+        bundle.toKeyManagerFactory().getKeyManagers(),
+        new TrustManager[] {authority.toTrustManager()},
+        null);
+    tcpSocket = createSplittingSocket();
+    tcpSocket.setReceiveBufferSize(64 << 10);
+    tcpSocket.setTcpNoDelay(true);
+    tcpSocket.setSoTimeout(TIMEOUT_SECONDS * 1000);
+    tcpSocket.connect(address);
+    socket = (SSLSocket) context.getSocketFactory().createSocket(tcpSocket, SERVER_ID, 0, true);
+    sendBytes(createPreamble());
+    socket.getInputStream().skipNBytes(createPreamble().readableBytes());
+    // The first echo still passes through the channel's pipeline.
+    assertEcho(createWrite(0, 0));
+    assertEcho(createWrite(0, 0));
+    server.writes.clear();
+  }
+
+  @AfterEach
+  void closeConnection() throws IOException {
+    tcpSocket.close();
+    fixture.close();
+  }
+
+  @Test
+  void keepsOrderOfOutputThatTheClientReadsLate() throws Exception {
+    var random = new SplittableRandom(/* seed= */ 1);
+    for (int round = 0; round < 5; round++) {
+      ByteBuf frames = Unpooled.buffer();
+      while (frames.readableBytes() < MAX_BUFFERED_BYTES / 2) {
+        var write = createWrite(frames.readableBytes(), random.nextInt(1 << random.nextInt(21)));
+        sendBytes(createFrame(write));
+        frames.writeBytes(createFrame(write));
+      }
+
+      assertReceived(frames);
+      server.writes.clear();
+    }
+    assertThat(server.disconnects).isEmpty();
+  }
+
+  @Test
+  void decryptsRecordsThatArriveByteByByte() throws Exception {
+    isSplittingRecords = true;
+
+    assertEcho(createWrite(1, 100));
+    assertEcho(createWrite(2, 0));
+  }
+
+  @Test
+  void continuesAfterKeyUpdates() throws Exception {
+    for (int index = 0; index < 3; index++) {
+      // On an established connection, this updates the key and asks the server to do so too.
+      socket.startHandshake();
+      assertEcho(createWrite(index, 50_000 * index));
+    }
+  }
+
+  @Test
+  void deliversLastMessageBeforeCloseNotification() throws Exception {
+    sendBytes(createFrame(createWrite(1, 10)));
+    socket.shutdownOutput();
+
+    takeNext(server.disconnects);
+    assertThat(takeNext(server.writes).offset()).isEqualTo(1);
+    assertThat(server.getMetric("transport_protocol_errors_total")).isZero();
+  }
+
+  @Test
+  void reportsResetConnection() throws Exception {
+    tcpSocket.setSoLinger(true, 0);
+    tcpSocket.close();
+
+    takeNext(server.disconnects);
+    assertThat(server.getMetric("transport_inbound_connections")).isZero();
+  }
+
+  @Test
+  void closesConnectionWithDamagedRecord() throws Exception {
+    byte[] header = {23, 3, 3, 0, 40};
+    tcpSocket
+        .getOutputStream()
+        .write(ByteBufUtil.getBytes(Unpooled.buffer().writeBytes(header).writeZero(40)));
+
+    takeNext(server.disconnects);
+    assertThat(server.getMetric("transport_protocol_errors_total")).isEqualTo(1);
+    assertThatExceptionOfType(SSLException.class)
+        .isThrownBy(() -> socket.getInputStream().read())
+        .withMessageContaining("bad_record_mac");
+  }
+
+  @Test
+  void closesConnectionWithMalformedFrame() throws Exception {
+    sendBytes(Unpooled.buffer().writeIntLE(-1));
+
+    takeNext(server.disconnects);
+    assertThat(server.getMetric("transport_protocol_errors_total")).isEqualTo(1);
+  }
+
+  @Test
+  void closesConnectionThatDoesNotRead() throws Exception {
+    ByteBuf requests = Unpooled.buffer();
+    for (int index = 0; index < 400; index++) {
+      requests.writeBytes(createFrame(new Filled(1, index)));
+    }
+
+    sendBytes(requests);
+
+    assertThat(takeNext(server.disconnects).getQueuedBytes()).isZero();
+    assertThat(server.getMetric("transport_evicted_connections_total")).isEqualTo(1);
+  }
+
+  private Socket createSplittingSocket() {
+    return new Socket() {
+      @Override
+      public OutputStream getOutputStream() throws IOException {
+        return new FilterOutputStream(super.getOutputStream()) {
+          @Override
+          public void write(byte[] bytes, int offset, int length) throws IOException {
+            if (!isSplittingRecords) {
+              out.write(bytes, offset, length);
+              return;
+            }
+            for (int index = offset; index < offset + length; index++) {
+              out.write(bytes[index]);
+              // A round trip through the event loop lets it read the byte by itself.
+              assertThat(server.getMetric("transport_protocol_errors_total")).isZero();
+            }
+          }
+        };
+      }
+    };
+  }
+
+  private void assertEcho(Write write) throws IOException {
+    sendBytes(createFrame(write));
+    assertReceived(createFrame(write));
+  }
+
+  private void assertReceived(ByteBuf expectedBytes) throws IOException {
+    byte[] bytes = new byte[expectedBytes.readableBytes()];
+    new DataInputStream(socket.getInputStream()).readFully(bytes);
+    assertThat(Unpooled.wrappedBuffer(bytes)).isEqualTo(expectedBytes);
+  }
+
+  private void sendBytes(ByteBuf bytes) throws IOException {
+    socket.getOutputStream().write(ByteBufUtil.getBytes(bytes));
+  }
+}
