@@ -210,7 +210,8 @@ final class Binder {
   private void sendReply(QueuedRequest queued, long offset, byte[] filterOutput) {
     long requestId = queued.request().batch().requestId();
     replies.addReply(queued.sender(), new Bound(layout.epoch(), requestId, offset, filterOutput));
-    if (filterOutput.length > 0) {
+    if (filterOutput.length > 0
+        || queued.request().recordCount() == Position.MAX_RECORDS_PER_ENTRY) {
       replies.sendReplies(queued.sender());
     }
   }
