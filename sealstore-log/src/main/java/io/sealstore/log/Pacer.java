@@ -47,7 +47,7 @@ public final class Pacer {
   public boolean tryStartBatch(int itemCount) {
     long nowNanos = environment.getNanoTime();
     if (nowNanos < nextBatchNanos) {
-      wakeUpTimer.arm(nextBatchNanos - nowNanos);
+      requestNextBatch();
       return false;
     }
     long delayNanos =
@@ -55,6 +55,11 @@ public final class Pacer {
     long nextSlotNanos = slotNanos == 0 ? 0 : (nowNanos / slotNanos + 1) * slotNanos;
     nextBatchNanos = Math.max(nowNanos + delayNanos, nextSlotNanos);
     return true;
+  }
+
+  /** Runs the flush handlers again when the next batch may start. */
+  public void requestNextBatch() {
+    wakeUpTimer.arm(Math.max(0, nextBatchNanos - environment.getNanoTime()));
   }
 
   private void updateSlot(NodeContext context) {

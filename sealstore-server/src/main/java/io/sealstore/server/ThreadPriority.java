@@ -8,8 +8,8 @@ import java.lang.invoke.MethodHandle;
 
 /**
  * Lets the machine's network stack preempt a busy event loop. Where packets pass through ordinary
- * threads, as with a tunnel or a proxy, those otherwise wait for the loop's time slice, and the loop
- * for their packets. See journal/latency-budget.md.
+ * threads, as with a tunnel or a proxy, those otherwise wait for the loop's time slice, and the
+ * loop for their packets. See journal/latency-budget.md.
  */
 final class ThreadPriority {
   private static final int NICENESS = 15;

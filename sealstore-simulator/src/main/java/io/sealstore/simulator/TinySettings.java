@@ -3,8 +3,8 @@ package io.sealstore.simulator;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.sealstore.log.layout.cluster.LayoutSettings;
 import io.sealstore.log.StagingSettings;
+import io.sealstore.log.layout.cluster.LayoutSettings;
 import io.sealstore.log.storage.StorageSettings;
 import io.sealstore.log.storage.file.FileSettings;
 import io.sealstore.server.NodeSettings;

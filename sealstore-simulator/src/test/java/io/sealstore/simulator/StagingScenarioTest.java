@@ -33,6 +33,26 @@ class StagingScenarioTest extends LoadedScenario {
   }
 
   @Test
+  void assignsNoOffsetToCheckpointEntryInTransfer() {
+    MessageRule transfers =
+        cluster
+            .getNetwork()
+            .holdMessages(sent ->
+                sent.senderId().startsWith("reader-") && sent.receiverId().startsWith("storage-"));
+    cluster.waitUntil(
+        () ->
+            transfers.getHeldMessages().stream().anyMatch(sent -> sent.message() instanceof Stage),
+        SimulatedCluster.RECOVERY_TIMEOUT);
+    long offset = cluster.getLogOracle().getEndOffset();
+
+    cluster.runFor(Duration.ofMillis(150));
+
+    assertThat(cluster.getSequencer().getCounter("sequencer_holes")).isZero();
+    assertThat(cluster.getLogOracle().getEndOffset()).isGreaterThan(offset + 5);
+    transfers.releaseMessages();
+  }
+
+  @Test
   void answersCommitsWhoseVerdictsOvertakeTheirBound() {
     MessageRule slowReplies = cluster.holdMessages(Bound.class);
     slowReplies.setDelay(MILLISECONDS.toNanos(15));

@@ -129,8 +129,9 @@ public final class LogAppender {
     StagingSettings staging = context.staging();
     // An exclusive entry has no transactions, so nobody waits for its extra round trip.
     boolean awaitsTransfer =
-        append.getEntryBytes() >= staging.transferBytes()
-            || (staging.isEnabled() && append.getRecordCount() == Append.EXCLUSIVE);
+        append.getRecordCount() == Append.EXCLUSIVE
+            ? staging.isEnabled()
+            : append.getEntryBytes() >= staging.transferBytes();
     if (staging.isEnabled() || awaitsTransfer || !probe.reachesAllStripes()) {
       return tryStage(append, awaitsTransfer);
     }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.Position;
 import io.sealstore.log.Pacer;
+import io.sealstore.log.sequencer.BindQueues.QueuedRequest;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.LogMessage.Bind;
 import io.sealstore.protocol.message.LogMessage.BindRequest;
@@ -17,7 +18,6 @@ import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.TraceStage;
 import io.sealstore.protocol.runtime.Tracer.Span;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
@@ -35,9 +35,6 @@ final class Binder {
   /** A hole discards the batches of many gateways, and a paused gateway causes none. */
   private static final long MIN_HOLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(50);
 
-  private record QueuedRequest(
-      Peer sender, StagingGateway gateway, BindRequest request, long arrivalNanos) {}
-
   private final Environment environment;
   private final Layout layout;
   private final GrantWindow window;
@@ -52,13 +49,12 @@ final class Binder {
   /** By incarnation, because a duplicate can outlive the connection of its original. */
   private final Long2ObjectHashMap<StagingGateway> gateways = new Long2ObjectHashMap<>();
 
-  private final List<Queue<QueuedRequest>> queuesByStripe = new ArrayList<>();
+  private final BindQueues queues;
   private final Counter batchCount;
   private final Counter entryCount;
   private final Counter emptyEntryCount;
   private final Counter excludedCount;
   private final Counter dropCount;
-  private int queuedCount;
   private int queuedInputBytes;
   private int queuedRecordCount;
 
@@ -75,10 +71,10 @@ final class Binder {
     this.holeFiller = holeFiller;
     this.filter = filter;
     this.pacer = new Pacer(environment, intervalNanos);
+    this.queues = new BindQueues(layout.stripes().size());
     this.replies = new DeferredReplies(environment);
     for (int index = 0; index < layout.stripes().size(); index++) {
       int stripeIndex = index;
-      queuesByStripe.add(new ArrayDeque<>());
       granteesByStripe.add(new Grantee(MIN_HOLE_TIMEOUT_NANOS, () -> probeStripe(stripeIndex)));
     }
     Metrics metrics = environment.getMetrics();
@@ -98,17 +94,14 @@ final class Binder {
     StagingGateway gateway =
         gateways.computeIfAbsent(request.batch().incarnation(), (long _) -> new StagingGateway());
     boolean isKnownStripe =
-        request.stripeIndex() >= 0 && request.stripeIndex() < queuesByStripe.size();
+        request.stripeIndex() >= 0 && request.stripeIndex() < layout.stripes().size();
     if (!isKnownStripe || !gateway.tryAcceptRequest(request.batch().requestId())) {
       dropCount.increment();
     } else if (isExcluded(gateway, request.stripeIndex())) {
       excludedCount.increment();
       grantHandler.accept(sender, request.batch());
     } else {
-      queuesByStripe
-          .get(request.stripeIndex())
-          .add(new QueuedRequest(sender, gateway, request, environment.getNanoTime()));
-      queuedCount++;
+      queues.addRequest(new QueuedRequest(sender, gateway, request, environment.getNanoTime()));
       queuedRecordCount += request.recordCount();
       queuedInputBytes += request.batch().filterInput().length;
       if (queuedInputBytes >= MAX_QUEUED_INPUT_BYTES) {
@@ -123,7 +116,7 @@ final class Binder {
   }
 
   void bindIfDue() {
-    if (queuedCount > 0 && pacer.tryStartBatch(queuedRecordCount)) {
+    if (!queues.isEmpty() && pacer.tryStartBatch(queuedRecordCount)) {
       bindAllRequests();
     }
   }
@@ -150,24 +143,29 @@ final class Binder {
   }
 
   private int getStripeIndex(long offset) {
-    return Layout.getStripeIndex(offset, queuesByStripe.size());
+    return Layout.getStripeIndex(offset, layout.stripes().size());
   }
 
   private void bindAllRequests() {
-    while (queuedCount > 0 && !window.isFull()) {
+    queues.promoteExclusiveRequests(environment.getNanoTime());
+    while (!window.isFull()
+        && (queues.hasDueRequests()
+            || !queues.selectQueue(getStripeIndex(window.getNextOffset())).isEmpty())) {
       bindNextOffset();
     }
     // A gateway submits the records of a dropped request again after a timeout.
-    dropCount.add(queuedCount);
-    queuesByStripe.forEach(Queue::clear);
-    queuedCount = 0;
+    dropCount.add(queues.dropDueRequests());
     queuedInputBytes = 0;
     queuedRecordCount = 0;
+    // An exclusive request is bound in the next round, even if no event starts one.
+    if (!queues.isEmpty()) {
+      pacer.requestNextBatch();
+    }
   }
 
   private void bindNextOffset() {
     long offset = window.getNextOffset();
-    Queue<QueuedRequest> queue = queuesByStripe.get(getStripeIndex(offset));
+    Queue<QueuedRequest> queue = queues.selectQueue(getStripeIndex(offset));
     List<QueuedRequest> boundRequests = new ArrayList<>();
     List<Bind.Part> parts = new ArrayList<>();
     int recordCount = 0;
@@ -178,23 +176,11 @@ final class Binder {
             || recordCount + queue.element().request().recordCount()
                 <= Position.MAX_RECORDS_PER_ENTRY)) {
       QueuedRequest queued = queue.remove();
-      queuedCount--;
       GrantRequest batch = queued.request().batch();
       GrantFilter.Decision decision = filter.filterUnlessEmpty(offset, batch.filterInput());
       if (decision.needsOffset()) {
         boundRequests.add(queued);
-        if (TraceStage.SEQUENCER_BATCHING.isSampled(offset)) {
-          environment
-              .getTracer()
-              .recordSpan(
-                  new Span(
-                      TraceStage.SEQUENCER_BATCHING,
-                      offset,
-                      batch.incarnation(),
-                      queued.request().recordCount(),
-                      queued.arrivalNanos(),
-                      environment.getNanoTime()));
-        }
+        traceRequest(queued, offset);
         parts.add(new Bind.Part(batch.incarnation(), batch.requestId(), decision.output()));
         recordCount += queued.request().recordCount();
         entryBytes += batch.entryBytes();
@@ -202,16 +188,30 @@ final class Binder {
       sendReply(queued, decision.needsOffset() ? offset : Grant.NO_OFFSET, decision.output());
     }
     // Offsets are dense, so an empty entry is the only way to reach another stripe.
-    if (!parts.isEmpty() || queuedCount > 0) {
+    if (!parts.isEmpty() || queues.hasDueRequests()) {
       sendBind(boundRequests, parts, entryBytes);
+    }
+  }
+
+  private void traceRequest(QueuedRequest queued, long offset) {
+    if (TraceStage.SEQUENCER_BATCHING.isSampled(offset) && !queued.isExclusive()) {
+      BindRequest request = queued.request();
+      var span =
+          new Span(
+              TraceStage.SEQUENCER_BATCHING,
+              offset,
+              request.batch().incarnation(),
+              request.recordCount(),
+              queued.arrivalNanos(),
+              environment.getNanoTime());
+      environment.getTracer().recordSpan(span);
     }
   }
 
   private void sendReply(QueuedRequest queued, long offset, byte[] filterOutput) {
     long requestId = queued.request().batch().requestId();
     replies.addReply(queued.sender(), new Bound(layout.epoch(), requestId, offset, filterOutput));
-    if (filterOutput.length > 0
-        || queued.request().recordCount() == Position.MAX_RECORDS_PER_ENTRY) {
+    if (filterOutput.length > 0 || queued.isExclusive()) {
       replies.sendReplies(queued.sender());
     }
   }
