@@ -35,6 +35,7 @@ overwriting and 220-291 with `O_DIRECT`.
 
 ## Decision
 
+This was the first decision; [the write path](storage-write-path.md) has since changed.
 Buffered, padded overwrites. The next file is a renamed trimmed one if there is any, and is otherwise filled with zeros.
 The following points were reasoned, not measured by themselves:
 
@@ -64,8 +65,8 @@ shorter runs with trims), so a catching-up reader should pipeline. Reads from a 
 ## Zeros under load
 
 With two clusters on one disk, both often slowed down at the same moment, with idle CPUs and a p99 of 70-280 ms. The
-guess is the disk's bandwidth, half of which went to zeros until the first trim; the device itself was not measured. Now
-a file is not filled while the log grows faster than 16 MiB/s. One cluster on 14 CPUs, `onsale` at scale 0.1, alternating:
+guess is the disk's bandwidth, half of which went to zeros until the first trim; the device itself was not measured. For a while,
+a file was not filled while the log grew faster than 16 MiB/s. One cluster on 14 CPUs, `onsale` at scale 0.1, alternating:
 
 | | Commits/s | Server CPU per commit, us | Load of 4M records, s |
 |---|---|---|---|
