@@ -1,5 +1,6 @@
 package io.sealstore.simulator;
 
+import io.sealstore.Position;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -112,6 +113,22 @@ class ExpensiveRequestScenarioTest {
     assertThat(waitCountingSteps(List.of(failure))).isLessThan(100);
     assertThat(failure.join().version()).isPositive();
     assertThat(failure.join().record()).isEmpty();
+  }
+
+  @Test
+  void unchangedRangeIsUndecidedAfterItsSnapshotIsDiscarded() {
+    commitWrites(transaction -> transaction.put(HOT_KEY, new byte[1]));
+    Position position = cluster.waitForResult(client.fetchLatestPosition(OPTIONS));
+    commitWrites(transaction -> transaction.delete(HOT_KEY));
+    cluster.runFor(Duration.ofSeconds(90));
+    var unchanged = Precondition.ofUnchangedRange(ScanQuery.ofPartition(HOT_KEY), position);
+
+    var reason =
+        client
+            .commitConditionally(OPTIONS, List.of(unchanged), writes -> writes.delete(HOT_KEY))
+            .handle((_, error) -> ((NotAppliedException) error).getReason());
+
+    assertThat(cluster.waitForResult(reason)).isEqualTo(NotAppliedException.Reason.SNAPSHOT_TOO_OLD);
   }
 
   @Test

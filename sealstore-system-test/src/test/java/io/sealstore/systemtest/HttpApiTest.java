@@ -72,6 +72,35 @@ class HttpApiTest {
   }
 
   @Test
+  void commitsIfConditionsHoldAndOtherwiseReturnsCurrentValues() throws Exception {
+    Map<String, Object> seat = createKey("seat");
+    long position = commitPut(seat, "free:row 1");
+    var holds = Map.of("table", table, "partitionKey", "p", "prefix", "hold");
+    var body =
+        Map.of(
+            "conditions",
+            List.of(
+                Map.of("key", seat, "exists", true),
+                Map.of("key", seat, "value", "free:row 1"),
+                Map.of("key", seat, "valuePrefix", "free:"),
+                Map.of("key", createKey("hold-1"), "exists", false),
+                Map.of("range", holds, "exists", false),
+                Map.of("range", holds, "unchangedSince", position)),
+            "puts",
+            List.of(Map.of("key", seat, "value", "held"), Map.of("key", createKey("hold-1"), "value", "mine")),
+            "options",
+            Map.of("barrier", true));
+
+    JsonNode commit = gateway.postJson("/v1/commit", body).parseJson(200);
+    JsonNode failures =
+        gateway.postJson("/v1/commit", body).assertError(409, "condition_failed", "not_applied").get("failedConditions");
+
+    assertThat(failures.findValuesAsString("index")).containsExactly("1", "2", "3", "4", "5");
+    assertThat(failures.findValuesAsString("value")).containsExactly("held", "held", "mine");
+    assertThat(failures.findValues("version")).hasSize(5).containsOnly(commit.get("position"));
+  }
+
+  @Test
   void commitsOneOfConcurrentRequestsWithSameIdempotencyKey() throws Exception {
     Map<String, Object> key = createKey("seat");
     var body =
@@ -128,6 +157,10 @@ class HttpApiTest {
           commit  | {"deletes": [KEY, KEY]}                     | occurs twice
           commit  | {"deletes": [KEY], "idempotencyKey": ""}    | idempotencyKey
           commit  | {"deletes": [KEY], "condition": []}         | body.condition: unknown field
+          commit  | {"deletes": [KEY], "conditions": [{"key": KEY}]} | a condition needs
+          commit  | {"deletes": [KEY], "conditions": [{"key": KEY, "version": 0, "value": "a"}]} | a condition needs
+          commit  | {"deletes": [KEY], "conditions": [{"range": KEY, "exists": true}]} | a condition needs
+          commit  | {"deletes": [KEY], "conditions": [{"key": KEY, "unchangedSince": 1}]} | a condition needs
           read    | {"keys": []}                                | keyCount=0
           read    | {"keys": [KEY], "options": {"priority": "x"}} | priority=x
           scan    | {"table": "$idempotency", "partitionKey": ""} | reserved

@@ -43,7 +43,22 @@ interface Bodies {
   record CounterScanResponse(
       long position, List<CounterValue> counters, @Nullable ScanRequest next) {}
 
-  record Condition(@Required Key key, @Required Long version) {}
+  /** Has a key or a range, and one requirement on it. */
+  record Condition(
+      @Nullable Key key,
+      @Nullable Long version,
+      byte @Nullable [] value,
+      byte @Nullable [] valuePrefix,
+      @Nullable Range range,
+      @Nullable Long unchangedSince,
+      @Nullable Boolean exists) {}
+
+  record Range(
+      @Required String table,
+      @Required byte[] partitionKey,
+      byte @Nullable [] prefix,
+      byte @Nullable [] from,
+      byte @Nullable [] to) {}
 
   record Put(
       @Required Key key,
@@ -90,7 +105,7 @@ interface Bodies {
   record Options(
       @Nullable Integer timeoutMillis,
       @Nullable String priority,
-      @Nullable Boolean stale,
+      @Nullable Boolean stale, @Nullable Boolean barrier,
       @Nullable Long minimumPosition) {
     /** A request holds its connection and its memory for this long. */
     private static final int MAX_TIMEOUT_MILLIS = 60_000;
@@ -110,9 +125,14 @@ interface Bodies {
       if (options.minimumPosition != null) {
         result = result.withMinimumPosition(new Position(options.minimumPosition));
       }
-      return requireNonNullElse(options.stale, false)
-          ? result.withReadMode(ReadMode.STALE)
-          : result;
+      boolean isStale = requireNonNullElse(options.stale, false);
+      if (requireNonNullElse(options.barrier, false)) {
+        if (isStale) {
+          throw new IllegalArgumentException("stale=true cannot be combined with barrier=true");
+        }
+        return result.withReadMode(ReadMode.BARRIER);
+      }
+      return isStale ? result.withReadMode(ReadMode.STALE) : result;
     }
 
     private static Priority parsePriority(String text) {

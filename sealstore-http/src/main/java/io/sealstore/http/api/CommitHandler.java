@@ -1,5 +1,9 @@
 package io.sealstore.http.api;
 
+import java.util.stream.Stream;
+import java.util.ArrayList;
+import io.sealstore.client.Precondition;
+import java.util.Objects;
 import static java.util.Objects.requireNonNullElse;
 
 import io.sealstore.Key;
@@ -46,7 +50,7 @@ final class CommitHandler {
 
   CompletionStage<CommitResponse> commitWrites(CommitRequest request) {
     TransactionOptions options = createOptions(request.options());
-    Map<Key, Long> expectedVersions = collectVersions(request);
+    List<Precondition> preconditions = requireNonNullElse(request.conditions(), List.<Condition>of()).stream().map(CommitHandler::createPrecondition).toList();
     Consumer<WriteOperations> writer = createWriter(request);
     if (request.idempotencyKey() != null) {
       options = options.withIdempotencyKey(createIdempotencyKey(request.idempotencyKey(), request));
@@ -57,7 +61,7 @@ final class CommitHandler {
           "idempotencyLifetimeMillis, idempotencyFingerprint and storedResult need an idempotencyKey");
     }
     return client
-        .commitConditionally(options, expectedVersions, writer)
+        .commitConditionally(options, preconditions, writer)
         .thenApply(result ->
             new CommitResponse(
                 result.position().value(),
@@ -118,14 +122,39 @@ final class CommitHandler {
         : key.withFingerprint(request.idempotencyFingerprint());
   }
 
-  private static Map<Key, Long> collectVersions(CommitRequest request) {
-    Map<Key, Long> versions = new HashMap<>();
-    for (Condition condition : requireNonNullElse(request.conditions(), List.<Condition>of())) {
-      if (versions.put(condition.key(), condition.version()) != null) {
-        throw new IllegalArgumentException("key=" + condition.key() + " has two conditions");
+  private static Precondition createPrecondition(Condition condition) {
+    List<Precondition> candidates = new ArrayList<>(1);
+    Key key = condition.key();
+    if (key != null && condition.range() == null && condition.unchangedSince() == null) {
+      if (condition.version() != null) {
+        candidates.add(Precondition.ofVersion(key, condition.version()));
+      }
+      if (condition.value() != null) {
+        candidates.add(Precondition.ofValue(key, condition.value()));
+      }
+      if (condition.valuePrefix() != null) {
+        candidates.add(Precondition.ofPrefix(key, condition.valuePrefix()));
+      }
+      if (condition.exists() != null) {
+        candidates.add(condition.exists() ? Precondition.ofPresence(key) : Precondition.ofAbsence(key));
+      }
+    } else if (condition.range() != null
+        && Stream.of(key, condition.version(), condition.value(), condition.valuePrefix()).allMatch(Objects::isNull)
+        && !requireNonNullElse(condition.exists(), false)) {
+      ScanQuery query = ScanRequests.createQuery(condition.range());
+      if (condition.unchangedSince() != null) {
+        candidates.add(Precondition.ofUnchangedRange(query, new Position(condition.unchangedSince())));
+      }
+      if (condition.exists() != null) {
+        candidates.add(Precondition.ofEmptyRange(query));
       }
     }
-    return versions;
+    if (candidates.size() != 1) {
+      throw new IllegalArgumentException(
+          "a condition needs either key and one of version, value, valuePrefix and exists,"
+              + " or range and one of unchangedSince and exists=false");
+    }
+    return candidates.getFirst();
   }
 
   private static Consumer<WriteOperations> createWriter(CommitRequest request) {

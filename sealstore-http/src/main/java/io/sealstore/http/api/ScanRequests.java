@@ -1,5 +1,6 @@
 package io.sealstore.http.api;
 
+import io.sealstore.http.api.Bodies.Range;
 import static java.util.Objects.requireNonNullElse;
 
 import io.sealstore.Key;
@@ -17,20 +18,22 @@ final class ScanRequests {
   static ScanQuery createQuery(ScanRequest request, int maxLimit, int defaultLimit) {
     int limit = requireNonNullElse(request.limit(), defaultLimit);
     checkCount("limit", limit, maxLimit);
-    ScanQuery query =
-        ScanQuery.ofPartition(Key.of(request.table(), request.partitionKey(), NO_BOUND))
-            .withLimit(limit);
-    if (requireNonNullElse(request.reverse(), false)) {
-      query = query.withReverseOrder();
-    }
-    if (request.prefix() == null) {
+    var range =
+        new Range(request.table(), request.partitionKey(), request.prefix(), request.from(), request.to());
+    ScanQuery query = createQuery(range).withLimit(limit);
+    return requireNonNullElse(request.reverse(), false) ? query.withReverseOrder() : query;
+  }
+
+  static ScanQuery createQuery(Range range) {
+    ScanQuery query = ScanQuery.ofPartition(Key.of(range.table(), range.partitionKey(), NO_BOUND));
+    if (range.prefix() == null) {
       return query.withRange(
-          requireNonNullElse(request.from(), NO_BOUND), requireNonNullElse(request.to(), NO_BOUND));
+          requireNonNullElse(range.from(), NO_BOUND), requireNonNullElse(range.to(), NO_BOUND));
     }
-    if (request.from() != null || request.to() != null) {
+    if (range.from() != null || range.to() != null) {
       throw new IllegalArgumentException("prefix cannot be combined with from or to");
     }
-    return query.withPrefix(request.prefix());
+    return query.withPrefix(range.prefix());
   }
 
   static @Nullable ScanRequest createNextRequest(

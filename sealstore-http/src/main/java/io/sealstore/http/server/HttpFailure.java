@@ -1,5 +1,9 @@
 package io.sealstore.http.server;
 
+import java.time.Instant;
+import java.util.List;
+import io.sealstore.client.FailedPrecondition;
+import io.sealstore.client.VersionedRecord;
 import io.sealstore.Key;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.OutcomeUnknownException;
@@ -24,25 +28,33 @@ public final class HttpFailure extends RuntimeException {
       ErrorCode error,
       String outcome,
       String message,
-      @Nullable Key key,
-      @Nullable String transactionId) {}
+      @Nullable Key key, @Nullable List<FailedCondition> failedConditions, @Nullable String transactionId) {}
+
+  /** The JSON form of a {@link FailedPrecondition}. */
+  public record FailedCondition(int index, long version, byte @Nullable [] value, @Nullable Long expiryTimeMillis) {
+    private static FailedCondition of(FailedPrecondition failure) {
+      return new FailedCondition(
+          failure.index(),
+          failure.version(),
+          failure.record().map(VersionedRecord::value).orElse(null),
+          failure.record().flatMap(VersionedRecord::expiryTime).map(Instant::toEpochMilli).orElse(null));
+    }
+  }
 
   private final transient ErrorBody body;
 
   public HttpFailure(ErrorCode code, String message) {
-    this(code, message, null, null);
+    this(code, message, null, List.of(), null);
   }
 
   private HttpFailure(
-      ErrorCode code, String message, @Nullable Key key, @Nullable String transactionId) {
-    super(message, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+      ErrorCode code, String message, @Nullable Key key, List<FailedPrecondition> failures, @Nullable String transactionId) { super(message, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
     this.body =
         new ErrorBody(
             code,
             code.isNotApplied() ? "not_applied" : "unknown",
             truncateMessage(message),
-            key,
-            transactionId);
+            key, failures.isEmpty() ? null : failures.stream().map(FailedCondition::of).toList(), transactionId);
   }
 
   /** Classifies {@code error}. The client library reports a bad argument before it sends. */
@@ -56,10 +68,9 @@ public final class HttpFailure extends RuntimeException {
           new HttpFailure(
               ErrorCode.fromReason(failure.getReason()),
               message,
-              failure.getKey().orElse(null),
-              null);
+              failure.getKey().orElse(null), failure.getFailedPreconditions(), null);
       case OutcomeUnknownException failure ->
-          new HttpFailure(ErrorCode.OUTCOME_UNKNOWN, message, null, failure.getTransactionId());
+          new HttpFailure(ErrorCode.OUTCOME_UNKNOWN, message, null, List.of(), failure.getTransactionId());
       case PartialDeletionException _ -> new HttpFailure(ErrorCode.OUTCOME_UNKNOWN, message);
       case IllegalArgumentException _ -> new HttpFailure(ErrorCode.INVALID_REQUEST, message);
       case IOException _ -> new HttpFailure(ErrorCode.UNAVAILABLE, message);

@@ -3,7 +3,7 @@ package io.sealstore.http.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.http.server.ErrorCode;
-import io.sealstore.http.server.HttpFailure.ErrorBody;
+import io.sealstore.http.server.HttpFailure;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -40,7 +40,7 @@ class OpenApiTest {
   }
 
   static Stream<Class<?>> listBodyTypes() {
-    return Stream.concat(Stream.of(Bodies.class.getDeclaredClasses()), Stream.of(ErrorBody.class));
+    return Stream.concat(Stream.of(Bodies.class.getDeclaredClasses()), Stream.of(HttpFailure.class.getDeclaredClasses()));
   }
 
   @ParameterizedTest

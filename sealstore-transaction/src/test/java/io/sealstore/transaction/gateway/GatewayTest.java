@@ -222,6 +222,19 @@ class GatewayTest {
     assertThat(section.getHashes()).startsWith(key.getHash());
   }
 
+  @Test
+  void comparesAgainAfterConflictInFilter() {
+    sendRequests(createCommit(1, List.of(Condition.ofPrefix(Key.of("t", "p"), new byte[1]))));
+
+    sendGrant(0, new FilterFormat.Refusal(0, new Outcome(Verdict.CONFLICT, SNAPSHOT + 1, 3)));
+    runMillis(10);
+    sendGrant(OFFSET);
+    sendVerdicts();
+
+    assertThat(network.getMetric("gateway", "gateway_condition_retries_total")).isOne();
+    assertThat(client.messages).containsExactly(createCommitReply(1, OFFSET));
+  }
+
   /** The value of each key is the key itself. */
   private void startReader(Environment reader) {
     var buckets = BucketRange.ofShard(reader.getSelf().nodeId().charAt(0) - '0', 2);
