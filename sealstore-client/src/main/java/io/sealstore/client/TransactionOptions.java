@@ -125,7 +125,9 @@ public record TransactionOptions(
    * Returns a copy for a transaction of which at most one with {@code idempotencyKey} commits
    * writes, in any process, within the key's lifetime. A repeat returns a {@linkplain
    * TransactionResult#isDuplicate duplicate} result. A transaction that writes nothing does not use
-   * up its key. The key costs one more round trip and one more record.
+   * up its key. The key costs one more record, which is read together with the function's first
+   * read, or after a function without reads. In a repeat that read fails, and the function's
+   * outcome is ignored.
    */
   public TransactionOptions withIdempotencyKey(IdempotencyKey idempotencyKey) {
     return new TransactionOptions(

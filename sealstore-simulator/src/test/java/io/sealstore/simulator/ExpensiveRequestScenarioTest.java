@@ -1,11 +1,11 @@
 package io.sealstore.simulator;
 
-import io.sealstore.Position;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
+import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.NotAppliedException;
@@ -128,7 +128,8 @@ class ExpensiveRequestScenarioTest {
             .commitConditionally(OPTIONS, List.of(unchanged), writes -> writes.delete(HOT_KEY))
             .handle((_, error) -> ((NotAppliedException) error).getReason());
 
-    assertThat(cluster.waitForResult(reason)).isEqualTo(NotAppliedException.Reason.SNAPSHOT_TOO_OLD);
+    assertThat(cluster.waitForResult(reason))
+        .isEqualTo(NotAppliedException.Reason.SNAPSHOT_TOO_OLD);
   }
 
   @Test

@@ -87,13 +87,18 @@ class HttpApiTest {
                 Map.of("range", holds, "exists", false),
                 Map.of("range", holds, "unchangedSince", position)),
             "puts",
-            List.of(Map.of("key", seat, "value", "held"), Map.of("key", createKey("hold-1"), "value", "mine")),
+            List.of(
+                Map.of("key", seat, "value", "held"),
+                Map.of("key", createKey("hold-1"), "value", "mine")),
             "options",
             Map.of("barrier", true));
 
     JsonNode commit = gateway.postJson("/v1/commit", body).parseJson(200);
     JsonNode failures =
-        gateway.postJson("/v1/commit", body).assertError(409, "condition_failed", "not_applied").get("failedConditions");
+        gateway
+            .postJson("/v1/commit", body)
+            .assertError(409, "condition_failed", "not_applied")
+            .get("failedConditions");
 
     assertThat(failures.findValuesAsString("index")).containsExactly("1", "2", "3", "4", "5");
     assertThat(failures.findValuesAsString("value")).containsExactly("held", "held", "mine");

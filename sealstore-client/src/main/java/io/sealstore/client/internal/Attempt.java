@@ -36,6 +36,13 @@ final class Attempt {
 
   private boolean isSelectingSnapshot;
   private @Nullable List<AttemptRead<?>> waitingReads;
+
+  /** The number of calls of {@link #holdReads} that have not been released. */
+  private int holdCount;
+
+  /** A read that is sent together with the function's first. */
+  private @Nullable AttemptRead<?> deferredRead;
+
   private boolean hasUntrackedReads;
   private @Nullable NotAppliedException failure;
   private boolean hasEnded;
@@ -111,14 +118,57 @@ final class Attempt {
     return values;
   }
 
-  /** Sends {@code read}, or holds it back until the first read has selected the snapshot. */
+  /** Collects the reads until {@link #releaseReads}, so that those of keys share a request. */
+  void holdReads() {
+    holdCount++;
+  }
+
+  void releaseReads() {
+    holdCount--;
+    if (!mustReadsWait()) {
+      restartWaitingReads();
+    }
+  }
+
+  /** Runs {@code read} just before the next other read, or in {@link #runDeferredRead}. */
+  void deferRead(AttemptRead<?> read) {
+    deferredRead = read;
+  }
+
+  void runDeferredRead() {
+    AttemptRead<?> read = deferredRead;
+    deferredRead = null;
+    if (read != null) {
+      read.run();
+    }
+  }
+
+  /** Runs a read of the function. */
+  void runRead(AttemptRead<?> read) {
+    holdReads();
+    try {
+      runDeferredRead();
+      read.run();
+    } finally {
+      releaseReads();
+    }
+  }
+
+  /** Sends {@code read}, unless reads are held or the first has yet to select the snapshot. */
   void startRead(AttemptRead<?> read) {
     if (rejectRead(read)) {
       return;
     }
     hasUntrackedReads |= !read.isTracked;
+    if (mustReadsWait()) {
+      if (waitingReads == null) {
+        waitingReads = new ArrayList<>(1);
+      }
+      waitingReads.add(read);
+      return;
+    }
     RequestDispatcher dispatcher = runner.session.core.dispatcher;
-    if (!reusedVersions.isEmpty() && !isSelectingSnapshot) {
+    if (!reusedVersions.isEmpty()) {
       if (!read.isTracked) {
         runner.snapshotPolicy.avoidValidation();
       }
@@ -127,11 +177,6 @@ final class Attempt {
       startRead(read);
     } else if (hasServedSnapshot()) {
       dispatcher.submitRequest(read);
-    } else if (isSelectingSnapshot) {
-      if (waitingReads == null) {
-        waitingReads = new ArrayList<>();
-      }
-      waitingReads.add(read);
     } else {
       isSelectingSnapshot = true;
       if (!read.isTracked) {
@@ -155,7 +200,6 @@ final class Attempt {
     }
     if (!hasServedSnapshot()) {
       selectSnapshot(replySnapshot);
-      restartWaitingReads();
     } else if (replySnapshot != snapshot) {
       throw new IllegalStateException(
           "a read at snapshot=" + snapshot + " was served at " + replySnapshot);
@@ -177,6 +221,10 @@ final class Attempt {
     restartWaitingReads();
   }
 
+  private boolean mustReadsWait() {
+    return holdCount > 0 || (isSelectingSnapshot && !hasServedSnapshot());
+  }
+
   private boolean hasServedSnapshot() {
     return hasSnapshot() && reusedVersions.isEmpty();
   }
@@ -196,6 +244,7 @@ final class Attempt {
     if (recentWrites == null
         || reusedVersions.size() + keys.size() > RecentWrites.CAPACITY_KEYS
         || isSelectingSnapshot
+        || waitingReads != null
         || hasServedSnapshot()
         || !runner.mayReuseWrites()) {
       return null;
@@ -232,7 +281,7 @@ final class Attempt {
     List<AttemptRead<?>> restartedReads = waitingReads;
     waitingReads = null;
     if (restartedReads != null) {
-      restartedReads.forEach(this::startRead);
+      KeyReadGroup.mergeReads(restartedReads).forEach(this::startRead);
     }
   }
 }

@@ -2,6 +2,7 @@ package io.sealstore.client.internal;
 
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
+import io.sealstore.protocol.message.ClientMessage;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -22,9 +23,22 @@ abstract class AttemptRead<T> extends Request implements Runnable {
   }
 
   final CompletableFuture<T> startRead() {
-    session.core.dispatchTask(this, result);
+    session.core.dispatchTask(() -> attempt.runRead(this), result);
     return result;
   }
+
+  /** The reads that dependent stages start are sent together. */
+  @Override
+  final void handleReply(ClientMessage reply) {
+    attempt.holdReads();
+    try {
+      processReply(reply);
+    } finally {
+      attempt.releaseReads();
+    }
+  }
+
+  abstract void processReply(ClientMessage reply);
 
   @Override
   final void handleFailure(Reason reason, String detail) {

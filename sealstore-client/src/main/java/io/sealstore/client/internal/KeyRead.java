@@ -21,7 +21,7 @@ final class KeyRead<T> extends AttemptRead<T> {
   }
 
   /** Keeps a request with keys of the maximum size below {@link Limits#MAX_TRANSACTION_BYTES}. */
-  private static final int MAX_KEYS_PER_REQUEST = 2048;
+  static final int MAX_KEYS_PER_REQUEST = 2048;
 
   private final List<Key> keys;
   private final Converter<T> converter;
@@ -74,7 +74,7 @@ final class KeyRead<T> extends AttemptRead<T> {
   }
 
   @Override
-  void handleReply(ClientMessage message) {
+  void processReply(ClientMessage message) {
     var reply = (ReadReply) message;
     if (attempt.acceptReply(this, reply.snapshot())) {
       acceptValues(reply.values());
@@ -107,7 +107,8 @@ final class KeyRead<T> extends AttemptRead<T> {
     }
   }
 
-  private List<Key> collectMissingKeys() {
+  /** Returns the keys of this read's next request. */
+  List<Key> collectMissingKeys() {
     if (missingCount == values.length && missingCount <= MAX_KEYS_PER_REQUEST) {
       return keys;
     }

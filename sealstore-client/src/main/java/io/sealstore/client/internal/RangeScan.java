@@ -65,7 +65,7 @@ final class RangeScan extends AttemptRead<ScanPage> {
   }
 
   @Override
-  void handleReply(ClientMessage message) {
+  void processReply(ClientMessage message) {
     var reply = (ScanReply) message;
     if (!attempt.acceptReply(this, reply.snapshot())) {
       return;

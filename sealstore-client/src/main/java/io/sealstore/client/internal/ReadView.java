@@ -77,8 +77,7 @@ class ReadView implements AsyncReadTransaction {
     return result;
   }
 
-  private static List<Optional<VersionedRecord>> convertRecords(
-      List<Key> keys, VersionedValue[] values) {
+  static List<Optional<VersionedRecord>> convertRecords(List<Key> keys, VersionedValue[] values) {
     List<Optional<VersionedRecord>> result = new ArrayList<>(keys.size());
     for (int index = 0; index < values.length; index++) {
       Key key = keys.get(index);

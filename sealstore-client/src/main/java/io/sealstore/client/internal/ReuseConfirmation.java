@@ -34,7 +34,7 @@ final class ReuseConfirmation extends AttemptRead<Void> {
   }
 
   @Override
-  void handleReply(ClientMessage message) {
+  void processReply(ClientMessage message) {
     var reply = (ReadReply) message;
     for (int index = 0; index < conditions.size(); index++) {
       if (reply.values().get(index).version() != conditions.get(index).version()) {

@@ -24,6 +24,7 @@ import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.RetryRead;
 import io.sealstore.protocol.transaction.Verdict;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CompletionStage;
@@ -51,6 +52,7 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
   private int conflictCount;
   private long firstSnapshot = NO_POSITION;
   private @Nullable Key lastConflictKey;
+  private @Nullable CompletableFuture<Optional<VersionedRecord>> idempotencyLookup;
   private @Nullable VersionedRecord idempotencyRecord;
   private @Nullable CommitReply conflictReply;
   private @Nullable T functionValue;
@@ -163,45 +165,48 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
   }
 
   private void startAttempt() {
-    var transaction = new ReadWriteView(attempt);
+    Attempt started = attempt;
     idempotencyRecord = null;
-    IdempotencyKey idempotencyKey = options.idempotencyKey();
-    if (idempotencyKey == null) {
-      runFunction(transaction);
-      return;
+    if (options.idempotencyKey() != null) {
+      idempotencyLookup = deferIdempotencyRead(started, options.idempotencyKey());
     }
-    var unused =
-        transaction
-            .getRecord(IdempotencyRecord.createKey(idempotencyKey.name()))
-            .handle((record, error) -> {
-              if (error != null) {
-                handleFunctionResult(null, error);
-              } else if (record
-                  .isPresent()) { // The key may have been deleted since the snapshot, so this read
-                // is validated too.
-                idempotencyRecord = record.get();
-                handleFunctionResult(null, null);
-              } else {
-                runFunction(transaction);
-              }
-              return null;
-            });
-  }
-
-  private void runFunction(AsyncTransaction transaction) {
+    started.holdReads();
     try {
       // Unlike whenComplete, handle creates no exception with a stack trace for a failed stage.
-      var unused = requireNonNull(function).apply(transaction).handle(this::handleFunctionResult);
+      var unused =
+          requireNonNull(function)
+              .apply(new ReadWriteView(started))
+              .handle(this::handleFunctionResult);
     } catch (Throwable error) {
       handleFunctionResult(null, error);
+    } finally {
+      started.releaseReads();
     }
+  }
+
+  /**
+   * The function of a repeat sees no value, because the attempt ends before its first read does.
+   */
+  private static CompletableFuture<Optional<VersionedRecord>> deferIdempotencyRead(
+      Attempt attempt, IdempotencyKey key) {
+    var read =
+        new KeyRead<>(
+            attempt,
+            /* isTracked= */ true,
+            List.of(IdempotencyRecord.createKey(key.name())),
+            (keys, values) -> ReadView.convertRecords(keys, values).get(0));
+    attempt.deferRead(read);
+    return read.result.whenComplete((record, error) -> {
+      if (error != null || record.isPresent()) {
+        attempt.endAttempt();
+      }
+    });
   }
 
   /** Runs on the thread that completed the function's stage. */
   private @Nullable Void handleFunctionResult(@Nullable T value, @Nullable Throwable error) {
     functionValue = value;
-    functionError =
-        error instanceof CompletionException && error.getCause() != null ? error.getCause() : error;
+    functionError = unwrapError(error);
     if (error == null) {
       try {
         IdempotencyRecords.putRecord(attempt.writes, options.idempotencyKey());
@@ -210,8 +215,33 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
       }
     }
     attempt.writes.trySeal();
-    session.core.dispatchTask(this::finishAttempt, result);
+    session.core.dispatchTask(this::awaitIdempotencyLookup, result);
     return null;
+  }
+
+  private static @Nullable Throwable unwrapError(@Nullable Throwable error) {
+    return error instanceof CompletionException && error.getCause() != null
+        ? error.getCause()
+        : error;
+  }
+
+  private void awaitIdempotencyLookup() {
+    CompletableFuture<Optional<VersionedRecord>> lookup = idempotencyLookup;
+    if (lookup == null) {
+      finishAttempt();
+      return;
+    }
+    attempt.runDeferredRead();
+    var unused =
+        lookup.handle((record, error) -> {
+          if (error != null || record.isPresent()) {
+            // The key may have been deleted since the snapshot, so its read is validated too.
+            idempotencyRecord = error == null ? record.get() : null;
+            functionError = unwrapError(error);
+          }
+          finishAttempt();
+          return null;
+        });
   }
 
   private void finishAttempt() {
@@ -222,7 +252,7 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
     }
     if (readFailure != null) {
       handleFailure(readFailure);
-    } else if (functionError == null && !attempt.writes.isEmpty()) {
+    } else if (functionError == null && idempotencyRecord == null && !attempt.writes.isEmpty()) {
       commitAttempt();
     } else if (!attempt.hasSnapshot()) {
       returnWithoutWrites(session.getKnownPosition());

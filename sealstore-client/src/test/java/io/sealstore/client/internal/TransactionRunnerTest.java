@@ -210,11 +210,10 @@ class TransactionRunnerTest {
     var result =
         cluster.client.runTransaction(
             DEFAULT.withIdempotencyKey("order-1"), TransactionRunnerTest::holdSeat);
-    cluster.answerRead(SNAPSHOT, VersionedValue.ABSENT);
-    cluster.answerRead(SNAPSHOT, FREE);
+    cluster.answerRead(SNAPSHOT, VersionedValue.ABSENT, FREE);
     var record = cluster.answerCommit(Verdict.CONFLICT, recordKey.getHash(), true).transaction();
     cluster.answerRead(
-        LATER_SNAPSHOT, new VersionedValue(POSITION, new byte[] {1, 0, 0, 0, 0, 0, 0, 0, 0}));
+        LATER_SNAPSHOT, new VersionedValue(POSITION, new byte[] {1, 0, 0, 0, 0, 0, 0, 0, 0}), FREE);
 
     assertThat(record.reads().keyHashes()).contains(recordKey.getHash());
     assertThat(record.mutations()).map(Mutation::key).containsExactly(SEAT, recordKey);

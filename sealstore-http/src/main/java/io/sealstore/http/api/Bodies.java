@@ -105,7 +105,8 @@ interface Bodies {
   record Options(
       @Nullable Integer timeoutMillis,
       @Nullable String priority,
-      @Nullable Boolean stale, @Nullable Boolean barrier,
+      @Nullable Boolean stale,
+      @Nullable Boolean barrier,
       @Nullable Long minimumPosition) {
     /** A request holds its connection and its memory for this long. */
     private static final int MAX_TIMEOUT_MILLIS = 60_000;

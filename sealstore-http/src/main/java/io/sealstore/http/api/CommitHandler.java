@@ -1,9 +1,5 @@
 package io.sealstore.http.api;
 
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import io.sealstore.client.Precondition;
-import java.util.Objects;
 import static java.util.Objects.requireNonNullElse;
 
 import io.sealstore.Key;
@@ -11,6 +7,7 @@ import io.sealstore.Limits;
 import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.IdempotencyKey;
+import io.sealstore.client.Precondition;
 import io.sealstore.client.ReadMode;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
@@ -29,13 +26,14 @@ import io.sealstore.http.api.Bodies.Put;
 import io.sealstore.http.api.Bodies.ScanRequest;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Commits conditional transactions and deletions, and looks up outcomes. */
@@ -50,7 +48,10 @@ final class CommitHandler {
 
   CompletionStage<CommitResponse> commitWrites(CommitRequest request) {
     TransactionOptions options = createOptions(request.options());
-    List<Precondition> preconditions = requireNonNullElse(request.conditions(), List.<Condition>of()).stream().map(CommitHandler::createPrecondition).toList();
+    List<Precondition> preconditions =
+        requireNonNullElse(request.conditions(), List.<Condition>of()).stream()
+            .map(CommitHandler::createPrecondition)
+            .toList();
     Consumer<WriteOperations> writer = createWriter(request);
     if (request.idempotencyKey() != null) {
       options = options.withIdempotencyKey(createIdempotencyKey(request.idempotencyKey(), request));
@@ -136,14 +137,17 @@ final class CommitHandler {
         candidates.add(Precondition.ofPrefix(key, condition.valuePrefix()));
       }
       if (condition.exists() != null) {
-        candidates.add(condition.exists() ? Precondition.ofPresence(key) : Precondition.ofAbsence(key));
+        candidates.add(
+            condition.exists() ? Precondition.ofPresence(key) : Precondition.ofAbsence(key));
       }
     } else if (condition.range() != null
-        && Stream.of(key, condition.version(), condition.value(), condition.valuePrefix()).allMatch(Objects::isNull)
+        && Stream.of(key, condition.version(), condition.value(), condition.valuePrefix())
+            .allMatch(Objects::isNull)
         && !requireNonNullElse(condition.exists(), false)) {
       ScanQuery query = ScanRequests.createQuery(condition.range());
       if (condition.unchangedSince() != null) {
-        candidates.add(Precondition.ofUnchangedRange(query, new Position(condition.unchangedSince())));
+        candidates.add(
+            Precondition.ofUnchangedRange(query, new Position(condition.unchangedSince())));
       }
       if (condition.exists() != null) {
         candidates.add(Precondition.ofEmptyRange(query));

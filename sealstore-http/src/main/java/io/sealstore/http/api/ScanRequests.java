@@ -1,10 +1,10 @@
 package io.sealstore.http.api;
 
-import io.sealstore.http.api.Bodies.Range;
 import static java.util.Objects.requireNonNullElse;
 
 import io.sealstore.Key;
 import io.sealstore.client.ScanQuery;
+import io.sealstore.http.api.Bodies.Range;
 import io.sealstore.http.api.Bodies.ScanRequest;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +19,12 @@ final class ScanRequests {
     int limit = requireNonNullElse(request.limit(), defaultLimit);
     checkCount("limit", limit, maxLimit);
     var range =
-        new Range(request.table(), request.partitionKey(), request.prefix(), request.from(), request.to());
+        new Range(
+            request.table(),
+            request.partitionKey(),
+            request.prefix(),
+            request.from(),
+            request.to());
     ScanQuery query = createQuery(range).withLimit(limit);
     return requireNonNullElse(request.reverse(), false) ? query.withReverseOrder() : query;
   }

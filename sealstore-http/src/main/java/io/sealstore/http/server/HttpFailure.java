@@ -1,14 +1,14 @@
 package io.sealstore.http.server;
 
-import java.time.Instant;
-import java.util.List;
-import io.sealstore.client.FailedPrecondition;
-import io.sealstore.client.VersionedRecord;
 import io.sealstore.Key;
+import io.sealstore.client.FailedPrecondition;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.client.PartialDeletionException;
+import io.sealstore.client.VersionedRecord;
 import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
@@ -28,16 +28,23 @@ public final class HttpFailure extends RuntimeException {
       ErrorCode error,
       String outcome,
       String message,
-      @Nullable Key key, @Nullable List<FailedCondition> failedConditions, @Nullable String transactionId) {}
+      @Nullable Key key,
+      @Nullable List<FailedCondition> failedConditions,
+      @Nullable String transactionId) {}
 
   /** The JSON form of a {@link FailedPrecondition}. */
-  public record FailedCondition(int index, long version, byte @Nullable [] value, @Nullable Long expiryTimeMillis) {
+  public record FailedCondition(
+      int index, long version, byte @Nullable [] value, @Nullable Long expiryTimeMillis) {
     private static FailedCondition of(FailedPrecondition failure) {
       return new FailedCondition(
           failure.index(),
           failure.version(),
           failure.record().map(VersionedRecord::value).orElse(null),
-          failure.record().flatMap(VersionedRecord::expiryTime).map(Instant::toEpochMilli).orElse(null));
+          failure
+              .record()
+              .flatMap(VersionedRecord::expiryTime)
+              .map(Instant::toEpochMilli)
+              .orElse(null));
     }
   }
 
@@ -48,13 +55,20 @@ public final class HttpFailure extends RuntimeException {
   }
 
   private HttpFailure(
-      ErrorCode code, String message, @Nullable Key key, List<FailedPrecondition> failures, @Nullable String transactionId) { super(message, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
+      ErrorCode code,
+      String message,
+      @Nullable Key key,
+      List<FailedPrecondition> failures,
+      @Nullable String transactionId) {
+    super(message, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
     this.body =
         new ErrorBody(
             code,
             code.isNotApplied() ? "not_applied" : "unknown",
             truncateMessage(message),
-            key, failures.isEmpty() ? null : failures.stream().map(FailedCondition::of).toList(), transactionId);
+            key,
+            failures.isEmpty() ? null : failures.stream().map(FailedCondition::of).toList(),
+            transactionId);
   }
 
   /** Classifies {@code error}. The client library reports a bad argument before it sends. */
@@ -68,9 +82,12 @@ public final class HttpFailure extends RuntimeException {
           new HttpFailure(
               ErrorCode.fromReason(failure.getReason()),
               message,
-              failure.getKey().orElse(null), failure.getFailedPreconditions(), null);
+              failure.getKey().orElse(null),
+              failure.getFailedPreconditions(),
+              null);
       case OutcomeUnknownException failure ->
-          new HttpFailure(ErrorCode.OUTCOME_UNKNOWN, message, null, List.of(), failure.getTransactionId());
+          new HttpFailure(
+              ErrorCode.OUTCOME_UNKNOWN, message, null, List.of(), failure.getTransactionId());
       case PartialDeletionException _ -> new HttpFailure(ErrorCode.OUTCOME_UNKNOWN, message);
       case IllegalArgumentException _ -> new HttpFailure(ErrorCode.INVALID_REQUEST, message);
       case IOException _ -> new HttpFailure(ErrorCode.UNAVAILABLE, message);

@@ -40,7 +40,9 @@ class OpenApiTest {
   }
 
   static Stream<Class<?>> listBodyTypes() {
-    return Stream.concat(Stream.of(Bodies.class.getDeclaredClasses()), Stream.of(HttpFailure.class.getDeclaredClasses()));
+    return Stream.concat(
+        Stream.of(Bodies.class.getDeclaredClasses()),
+        Stream.of(HttpFailure.class.getDeclaredClasses()));
   }
 
   @ParameterizedTest
