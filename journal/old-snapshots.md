@@ -40,6 +40,10 @@ Old versions may now take whatever the records leave of the reader's memory limi
 transactions are open. The periodic discard used to free 20 MB/s at most, and relied on the size bound for the rest; it now continues in
 steps until it is done.
 
+Beside `onsale` at 47,000 commits/s on one shard, a read and a commit at a snapshot of 31 s both failed on 8954518 and both succeed now.
+The undo log held 435 MiB. The two builds ran at the same time and differed by 2% in commits and in CPU per commit. The full rate was not run: it needs
+about 2.6 GB per cluster and replica, whose first use costs page faults on the populating thread.
+
 ## Outcomes
 
 The client table had 80 generations of 32,768 slots. With more active slots than one generation holds, nearly every attempt

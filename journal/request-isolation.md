@@ -72,3 +72,34 @@ machine with a load average of 13 to 20, so small differences mean nothing. Alon
 | `queue-head` | p99 6,455 ms | 36 ms | 4,999 of 5,000 failed | p50 1.4 ms |
 | `large-conditions` | 4,262 failed | 10 ms | 489 of 500 failed | p99 11 ms |
 | `large-scans` | p99 227 ms | 92 ms | p50 205 ms | 380 ms |
+| `old-scans` | p99 23 ms | 20 ms | 5 of 5 too old | All commit |
+| `large-values` | p99 479 ms | 369 ms | p50 239 ms | 55 ms |
+| `large-commits` | p99 203 ms | 236 ms | p50 216 ms | 205 ms |
+
+Each row is a cluster's first run of that kind, so it includes the JIT compiler's work. `value-sizes` for 30 s under a limit of 128 MiB
+left 824 MiB held for 28 MiB of records on 8954518 and 172 MiB now, of which 368 and 97 were old versions.
+
+The goal was an unrelated p99 within twice its value alone. Scans are near it, and the page size trades that against their own
+speed. Two builds ran side by side at a load average of 45; the cells have the p99 alone and disturbed, and the scans' p50, in ms:
+
+| Round | 16,384 steps (kept) | 4,608 steps |
+|---|---|---|
+| `large-scans`, first | 11, 62; 289 | 13, 46; 568 |
+| Second | 27, 11; 74 | 30, 10; 114 |
+| Third | 4, 16; 49 | 4, 5; 69 |
+| Fourth | 11, 13; 95 | 9, 13; 141 |
+| `queue-head`, first | 11, 34 | 11, 16 |
+| Second | 8, 11 | 8, 10 |
+
+The smaller page makes large scans take 40 to 100% longer, for a gain that this noise does not establish.
+
+## Large commits: not solved
+
+**The goal is missed by ten times or more.** A commit is one entry, and every later offset waits until it has been encoded, sent,
+synced and applied. For 20,000 records and 7 MB, a profile showed roughly 60 ms on the gateway's loop and 20 ms on a reader's. Two
+of them per second block the log for more than a hundredth of the time, so the p99 is the duration of one.
+
+The small entries behind a large one also exceed their hole timeout, and are appended again. Letting an offset inherit the transfer
+allowance of its predecessor cut the holes from 40 to 6 in 40 commits, but the p99 of four runs went only from 110, 166, 327 and 292 ms to 95, 169, 321 and
+222, so it was not kept. The remedy is to append a large commit as paced parts that readers stage, followed by a small record that decides
+them, and to apply it in steps while reads stay at the snapshot before it. That changes the log format, checkpoints, the change feed and backups, and was not built.
