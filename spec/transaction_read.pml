@@ -75,28 +75,26 @@ inline read_key(keyToRead) {
   fi
 }
 
-#ifdef MUTANT_RULE_10_REUSE_ACROSS_COMMITS
-#define IS_SAME_COMMIT(key) true
+#ifdef MUTANT_RULE_10_REUSE_OF_EARLIER_COMMIT
+#define IS_REUSABLE(key) (ownWritePositions[key] != 0)
 #else
-#define IS_SAME_COMMIT(key) (ownWritePositions[key] == attempt.snapshot)
+#define IS_REUSABLE(key) (ownWritePositions[key] != 0 && ownWritePositions[key] >= minimumSnapshot)
 #endif
 
-/* The writes of one of the client's commits are part of the state at its position, which is the snapshot. */
+/* The writes of the client's last commit are part of the state at its position, which is the snapshot. */
 inline reuse_write(keyToRead) {
-  phase == READING && !hasBarrier && !allowsStaleReads && ownWritePositions[keyToRead] != 0 &&
-  !CONTAINS(attempt.readKeys, keyToRead) && (attempt.readKeys == 0 || (isReused && IS_SAME_COMMIT(keyToRead))) ->
+  phase == READING && !hasBarrier && !allowsStaleReads && IS_REUSABLE(keyToRead) &&
+  !CONTAINS(attempt.readKeys, keyToRead) && (attempt.readKeys == 0 || isReused) ->
   isReused = true;
   attempt.snapshot = ownWritePositions[keyToRead];
+  CHECK(promise3_consistent_prefix, attempt.snapshot >= ownCommitPosition);
   attempt.readKeys = attempt.readKeys | BIT(keyToRead);
   values[keyToRead] = ownWritePositions[keyToRead];
   serialPosition = attempt.snapshot;
   check_values()
 }
 
-/*
- * The reused versions are compared at a newer snapshot, which replaces the attempt's: by the client before any
- * other read, or by the gateway as the conditions of the commit.
- */
+/* Before any other read, the reused versions are compared at a newer snapshot, which replaces the attempt's. */
 inline confirm_reuse(readerIndex) {
   phase == READING && isReused && HAS_APPLIED(readers[readerIndex], minimumSnapshot) ->
   isReused = false;

@@ -18,8 +18,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactions that get values without a read: from their own writes, or with a conflict. */
 class RoundTripScenarioTest {
@@ -39,12 +37,19 @@ class RoundTripScenarioTest {
     cluster.close();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 120})
-  void commitsOnOwnWriteWithoutReadingIt(int ageSeconds) {
+  @Test
+  void readsOwnWriteAgainOnceItIsOld() {
     putValue(client, 1, FIRST_KEY);
-    cluster.runFor(Duration.ofSeconds(ageSeconds));
-    putValue(client, 1, SECOND_KEY);
+    cluster.runFor(Duration.ofMinutes(2));
+
+    var result = cluster.waitForResult(client.runTransaction(this::incrementValue));
+
+    assertThat(result.attemptCount()).isEqualTo(1);
+  }
+
+  @Test
+  void commitsOnOwnWriteWithoutReadingIt() {
+    putValue(client, 1, FIRST_KEY);
     cluster.holdMessages(ReadRequest.class);
 
     var result = cluster.waitForResult(client.runTransaction(this::incrementValue));
@@ -53,17 +58,40 @@ class RoundTripScenarioTest {
     assertThat(seenValues).containsExactly(1);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, 120})
-  void retriesIfAnotherClientHasOverwrittenIt(int ageSeconds) {
+  @Test
+  void retriesIfAnotherClientHasOverwrittenIt() {
     putValue(client, 1, FIRST_KEY);
     putValue(otherClient, 5, FIRST_KEY);
-    cluster.runFor(Duration.ofSeconds(ageSeconds));
 
     var result = cluster.waitForResult(client.runTransaction(this::incrementValue));
 
     assertThat(seenValues).containsExactly(1, 5);
     assertThat(result.value()).isEqualTo(6);
+  }
+
+  @Test
+  void readsSnapshotThatIncludesLaterOwnCommit() {
+    putValue(client, 1, FIRST_KEY);
+    putValue(otherClient, 5, FIRST_KEY);
+    putValue(client, 1, SECOND_KEY);
+
+    cluster.waitForResult(client.runTransaction(this::incrementValue));
+
+    assertThat(seenValues).containsExactly(5);
+  }
+
+  @Test
+  void neverReturnsToOwnWriteAfterReadingNewerValue() {
+    putValue(client, 1, FIRST_KEY);
+    putValue(otherClient, 5, FIRST_KEY);
+    cluster.waitForResult(
+        client.runTransaction(
+            TransactionOptions.DEFAULT.withReadMode(ReadMode.BARRIER),
+            tx -> readValue(tx, FIRST_KEY)));
+
+    cluster.waitForResult(client.runTransaction(this::incrementValue));
+
+    assertThat(seenValues).containsExactly(5);
   }
 
   @Test

@@ -26,7 +26,7 @@ final class Attempt {
   private long snapshot = NO_POSITION;
   private long firstReadNanos;
 
-  /** The versions that were taken from {@link RecentWrites}, until a reader confirms them. */
+  /** The versions that were taken from {@link LastCommit}, until a reader confirms them. */
   private List<Condition> reusedVersions = List.of();
 
   private boolean hasReusedWrites;
@@ -74,15 +74,14 @@ final class Attempt {
     return failure;
   }
 
-  /** Returns the versions of all reads if no reader has served any, and otherwise nothing. */
-  List<Condition> getReusedVersions() {
-    return reusedVersions;
+  boolean hasUnconfirmedReads() {
+    return !reusedVersions.isEmpty();
   }
 
-  /** Tells {@link RecentWrites} whether this attempt was successful, if it has used them. */
+  /** Tells {@link LastCommit} whether this attempt was successful, if it has used it. */
   void recordResult(boolean isSuccessful) {
     if (hasReusedWrites) {
-      requireNonNull(runner.session.getRecentWrites()).recordResult(isSuccessful);
+      runner.session.lastCommit.recordResult(isSuccessful);
     }
   }
 
@@ -238,34 +237,42 @@ final class Attempt {
     runner.snapshotPolicy.acceptSnapshot(servedSnapshot);
   }
 
-  /** All reused values come from one commit, whose position is then the snapshot (rule 8). */
+  /**
+   * All reused values come from one commit, whose position is then the snapshot (rule 8). Like any
+   * snapshot, it must include everything that the client has seen, and be recent enough for replay
+   * to validate it.
+   */
   private @Nullable List<VersionedValue> reuseWrites(List<Key> keys) {
-    RecentWrites recentWrites = runner.session.getRecentWrites();
-    if (recentWrites == null
-        || reusedVersions.size() + keys.size() > RecentWrites.CAPACITY_KEYS
+    LastCommit lastCommit = runner.session.lastCommit;
+    long position = lastCommit.getPosition();
+    long minimumPosition =
+        Math.max(runner.session.getKnownPosition(), runner.options.minimumPosition().value());
+    long ageNanos =
+        runner.session.core.environment.getNanoTime() - lastCommit.getAcknowledgeNanos();
+    if (ageNanos >= ClientCore.MAX_ORIGIN_AGE_NANOS
         || isSelectingSnapshot
         || waitingReads != null
         || hasServedSnapshot()
-        || !runner.mayReuseWrites()) {
+        || !runner.mayReuseWrites()
+        || reusedVersions.size() + keys.size() > LastCommit.MAX_KEY_COUNT
+        || (hasSnapshot() ? position != snapshot : position < minimumPosition)) {
       return null;
     }
-    RecentWrites.Match match = recentWrites.findMatch(keys);
-    if (match == null
-        || match.position() < runner.options.minimumPosition().value()
-        || (hasSnapshot() && match.position() != snapshot)) {
+    List<VersionedValue> values = lastCommit.findValues(keys);
+    if (values == null || values.isEmpty()) {
       return null;
     }
     if (!hasReusedWrites) {
       hasReusedWrites = true;
       reusedVersions = new ArrayList<>(keys.size());
-      snapshot = match.position();
-      firstReadNanos = match.acknowledgeNanos();
+      snapshot = position;
+      firstReadNanos = lastCommit.getAcknowledgeNanos();
       runner.session.core.counters.reusedReads.increment();
     }
     for (int index = 0; index < keys.size(); index++) {
-      reusedVersions.add(Condition.ofVersion(keys.get(index), match.values().get(index).version()));
+      reusedVersions.add(Condition.ofVersion(keys.get(index), values.get(index).version()));
     }
-    return match.values();
+    return values;
   }
 
   private boolean rejectRead(AttemptRead<?> read) {

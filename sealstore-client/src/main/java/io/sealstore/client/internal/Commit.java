@@ -166,7 +166,8 @@ final class Commit extends Request {
         session.core.recordRecentPosition(reply.snapshot());
       }
       if (outcome.verdict() == Verdict.COMMITTED) {
-        session.recordCommit(outcome.position(), writes);
+        session.lastCommit.replaceCommit(
+            outcome.position(), session.core.dispatcher.getRecentNanos(), writes);
       }
       // A resubmission can return the position of a much earlier copy.
       if (outcome.verdict() == Verdict.COMMITTED && !hasUnansweredCopy) {

@@ -8,8 +8,8 @@ import io.sealstore.protocol.transaction.Condition;
 import java.util.List;
 
 /**
- * Selects the snapshot of an attempt that has reused {@link RecentWrites} and now needs a reader.
- * The values that its function has seen must have the same versions there (rule 8).
+ * Selects the snapshot of an attempt that has reused {@link LastCommit} and now needs a reader. The
+ * values that its function has seen must have the same versions there (rule 8).
  */
 final class ReuseConfirmation extends AttemptRead<Void> {
   private final List<Condition> conditions;

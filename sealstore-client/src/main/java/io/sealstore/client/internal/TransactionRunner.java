@@ -102,7 +102,7 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
       case OUT_OF_BOUNDS, MEMORY_FULL ->
           handleFailure(Commit.createCounterFailure(attempt.writes, outcome));
       case CANCELLED -> {
-        if (attempt.getReusedVersions().isEmpty()) {
+        if (!attempt.hasUnconfirmedReads()) {
           handleFailure(
               new NotAppliedException(Reason.CANCELLED, null, "the log cancelled the record"));
         } else {
@@ -279,13 +279,6 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
       return;
     }
     long ageNanos = session.core.environment.getNanoTime() - attempt.getFirstReadNanos();
-    if (!attempt.getReusedVersions().isEmpty()
-        && ageNanos >= ClientCore.MAX_ORIGIN_AGE_NANOS
-        && attempt.writes.getSizeBytes() <= RetryRead.MAX_TRANSACTION_BYTES) {
-      // A comparison of versions works at any age, whereas replay forgets old writes.
-      commit.commitWithConditions(attempt.getReusedVersions(), /* isBarrierFirst= */ false);
-      return;
-    }
     ReadSet reads;
     try {
       reads = attempt.reads.createReadSet();
