@@ -35,6 +35,7 @@ final class OutboundPeer extends SocketPeer {
   private boolean isEstablished;
   private long backoffNanos;
   private long nextAttemptNanos;
+  private long lastWriteNanos;
   private @Nullable Throwable lastFailure;
 
   OutboundPeer(NetworkHost host, String nodeId) {
@@ -85,6 +86,18 @@ final class OutboundPeer extends SocketPeer {
     isEstablished = false;
     nextAttemptNanos = host.getNanoTime() + backoffNanos;
     backoffNanos = Math.min(MAX_BACKOFF_NANOS, Math.max(MIN_BACKOFF_NANOS, 2 * backoffNanos));
+  }
+
+  /** After an idle period, Linux would acknowledge a reply just before the next request does. */
+  @Override
+  void prepareWrite(Channel source) {
+    if (isClientConnection()) {
+      long nowNanos = host.getNanoTime();
+      if (nowNanos - lastWriteNanos >= Sockets.ACKNOWLEDGEMENT_DELAY_NANOS) {
+        Sockets.delayAcknowledgements(source);
+      }
+      lastWriteNanos = nowNanos;
+    }
   }
 
   @Override

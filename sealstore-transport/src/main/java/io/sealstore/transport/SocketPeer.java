@@ -78,6 +78,9 @@ abstract class SocketPeer implements Peer {
   /** Called after {@link #getBufferedBytes} has grown. It can close the connection. */
   void recordBufferGrowth(int sizeBytes) {}
 
+  /** Called before each write to the socket of {@code source}. */
+  void prepareWrite(Channel source) {}
+
   @Override
   public final void send(Message message) {
     if (!isConnected && !(host.isRunning() && requestConnection())) {
@@ -202,6 +205,7 @@ abstract class SocketPeer implements Peer {
       return;
     }
     pacerWindowEndNanos = host.batcher.loopPacer.recordWrite(pacerWindowEndNanos);
+    prepareWrite(channel);
     int sizeBytes = frames == null ? 0 : frames.writerIndex();
     if (tlsSocket != null) {
       tlsSocket.flushFrames(frames);

@@ -1,5 +1,7 @@
 package io.sealstore.transport;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -28,6 +30,9 @@ public final class Sockets {
 
   /** A peer with more unsent bytes than this is disconnected. It exceeds two maximal frames. */
   static final int MAX_QUEUED_BYTES = 64 << 20;
+
+  /** Linux's shortest. Once it has expired, a socket acknowledges the next segments at once. */
+  static final long ACKNOWLEDGEMENT_DELAY_NANOS = MILLISECONDS.toNanos(40);
 
   /** A new attempt replaces TCP's exponentially spaced retransmissions of the SYN. */
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
@@ -97,6 +102,13 @@ public final class Sockets {
       config.setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS);
       config.setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
       config.setOption(EpollChannelOption.TCP_KEEPINTVL, 1);
+    }
+  }
+
+  /** Lets acknowledgements wait for outgoing data, until one of them has waited in vain. */
+  static void delayAcknowledgements(Channel channel) {
+    if (channel instanceof EpollSocketChannel epollChannel && channel.isOpen()) {
+      epollChannel.config().setTcpQuickAck(false);
     }
   }
 
