@@ -14,6 +14,7 @@ import io.sealstore.log.NodeContext;
 import io.sealstore.log.StopRecorder;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.IncompatibleDiskException;
+import io.sealstore.protocol.Role;
 import io.sealstore.protocol.codec.MessageCodec;
 import io.sealstore.protocol.codec.RecordCodec;
 import io.sealstore.protocol.message.AdminMessage.AdminSuccess;
@@ -48,6 +49,7 @@ public final class NodeServer {
   private static final Duration MIN_BACKOFF = Duration.ofMillis(50);
   private static final Duration MAX_BACKOFF = Duration.ofSeconds(10);
   private static final int RESERVED_DESCRIPTOR_COUNT = 512;
+  private static final int MIN_IO_THREAD_CPU_COUNT = 4;
 
   private final ClusterAddresses addresses;
   private final NodeConfig node;
@@ -99,15 +101,20 @@ public final class NodeServer {
     // time.
     MessageCodec.getMessageTypes().forEach(RecordCodec::prepareCodec);
     EventLoopGroup eventLoops = EventLoops.createGroup(node.id(), 1);
+    // The thread starts with its first task.
+    EventLoopGroup ioLoops = EventLoops.createGroup("io", 1);
     // On one host no packet leaves the kernel, and the nodes compete with their clients.
     if (!reloader.getCluster().usesOneHost()) {
       eventLoops.execute(ThreadPriority::lowerPriority);
+    }
+    if (usesIoThread()) {
+      ioLoops.execute(ThreadPriority::lowerPriority);
     }
     try (var _ = startHttpService()) {
       Duration backoff = MIN_BACKOFF;
       while (true) {
         long startNanos = System.nanoTime();
-        Throwable failure = runIncarnation(eventLoops.next());
+        Throwable failure = runIncarnation(eventLoops.next(), ioLoops.next());
         if (failure == null) {
           LOG.info("Stopped");
           return;
@@ -127,6 +134,7 @@ public final class NodeServer {
         backoff = Duration.ofMillis(Math.min(2 * backoff.toMillis(), MAX_BACKOFF.toMillis()));
       }
     } finally {
+      EventLoops.shutDownGroup(ioLoops).awaitUninterruptibly();
       EventLoops.shutDownGroup(eventLoops).awaitUninterruptibly();
     }
   }
@@ -140,10 +148,13 @@ public final class NodeServer {
   /**
    * Returns the failure that ended the incarnation, or null after a stop, once its disk is idle.
    */
-  private @Nullable Throwable runIncarnation(EventLoop eventLoop)
+  private @Nullable Throwable runIncarnation(EventLoop eventLoop, EventLoop ioLoop)
       throws IOException, InterruptedException {
     try (var host = new NetworkHost(eventLoop, node.id(), addresses);
         var disk = new FileDisk(dataDirectory, host, host::abort)) {
+      if (usesIoThread()) {
+        host.offloadSockets(ioLoop);
+      }
       host.listen(listenAddress, getMaxConnectionCount());
       host.execute(() -> startRoles(host, disk));
       host.getTermination().get();
@@ -151,6 +162,13 @@ public final class NodeServer {
     } catch (ExecutionException e) {
       return e.getCause() == null ? e : e.getCause();
     }
+  }
+
+  /** These roles saturate one thread, and gain from a spare CPU. See journal/socket-io.md. */
+  private boolean usesIoThread() {
+    return (node.roles().contains(Role.READER) || node.roles().contains(Role.SEQUENCER))
+        && !reloader.getCluster().usesOneHost()
+        && Runtime.getRuntime().availableProcessors() >= MIN_IO_THREAD_CPU_COUNT;
   }
 
   private @Nullable HttpService startHttpService() throws IOException {

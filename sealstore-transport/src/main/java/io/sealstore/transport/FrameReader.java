@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Passes the messages and state changes of one channel to its peer. Frames are decoded in the read
  * buffer; only a frame that spans reads is copied.
  */
-final class FrameReader extends ChannelInboundHandlerAdapter {
+final class FrameReader extends ChannelInboundHandlerAdapter implements TlsSocket.Listener {
   /** A frame starts with the size of its message. */
   static final int HEADER_BYTES = Integer.BYTES;
 
@@ -36,8 +36,13 @@ final class FrameReader extends ChannelInboundHandlerAdapter {
     return new EOFException("connection closed by the other end");
   }
 
-  /** Keeps no reference to {@code input}. */
-  void readFrames(Channel source, ByteBuf input) {
+  @Override
+  public void handleFailure(Channel source, Throwable cause) {
+    peer.handleFailure(source, cause);
+  }
+
+  @Override
+  public void readFrames(Channel source, ByteBuf input) {
     // A handler can close the channel, after which its peer may already use the next one.
     while (input.isReadable() && peer.usesChannel(source)) {
       if (partialFrame == null && getMissingBytes(input) <= 0) {

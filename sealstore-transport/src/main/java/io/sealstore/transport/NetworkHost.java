@@ -58,6 +58,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   private final Map<String, Peer> peersByNodeId = new HashMap<>();
   private final ConnectionListener listener = new ConnectionListener(this);
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
+  private @Nullable IoThread ioThread;
   private boolean isRunning = true;
   private long nextWarningNanos;
 
@@ -83,6 +84,15 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     Credentials credentials = cluster.credentials();
     this.trustMonitor = credentials == null ? null : new TrustMonitor(this, credentials);
     peersByNodeId.put(nodeId, new LocalPeer(this));
+  }
+
+  /**
+   * Moves the system calls and the encryption of TLS connections with other nodes to {@code
+   * ioLoop}, which must run until this host has terminated, and stop before the host's event loop.
+   * Call this before the first event.
+   */
+  public void offloadSockets(EventLoop ioLoop) {
+    ioThread = new IoThread(ioLoop, eventLoop);
   }
 
   public Environment getEnvironment() {
@@ -207,6 +217,10 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     return eventLoop;
   }
 
+  @Nullable IoThread getIoThread() {
+    return ioThread;
+  }
+
   boolean isRunning() {
     return isRunning;
   }
@@ -264,6 +278,14 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     } catch (RuntimeException e) {
       LOG.error("A shutdown handler failed", e);
     }
+    if (ioThread == null) {
+      completeTermination(failure);
+    } else {
+      ioThread.runAfterPendingTasks(() -> completeTermination(failure));
+    }
+  }
+
+  private void completeTermination(@Nullable Throwable failure) {
     if (failure == null) {
       termination.complete(null);
     } else {

@@ -47,7 +47,7 @@ abstract class SocketPeer implements Peer {
   private @Nullable FrameReader frameReader;
 
   /** Replaces the channel's pipeline after the handshakes, where the platform allows that. */
-  private @Nullable TlsSocket tlsSocket;
+  private @Nullable EstablishedSocket socket;
 
   private boolean isTakeoverDue;
 
@@ -88,7 +88,7 @@ abstract class SocketPeer implements Peer {
     }
     if (output == null) {
       output =
-          tlsSocket == null
+          socket == null
               ? Sockets.ALLOCATOR.directBuffer(nextBufferBytes)
               : LoopBuffers.getInstance().allocateBuffer(nextBufferBytes);
     }
@@ -207,8 +207,8 @@ abstract class SocketPeer implements Peer {
     pacerWindowEndNanos = host.batcher.loopPacer.recordWrite(pacerWindowEndNanos);
     prepareWrite(channel);
     int sizeBytes = frames == null ? 0 : frames.writerIndex();
-    if (tlsSocket != null) {
-      tlsSocket.flushFrames(frames);
+    if (socket != null) {
+      socket.flushFrames(frames);
     } else if (frames != null) {
       var unused = channel.writeAndFlush(frames, channel.voidPromise());
     } else {
@@ -219,7 +219,7 @@ abstract class SocketPeer implements Peer {
       recordBufferGrowth(sizeBytes);
     } else if (isTakeoverDue && channel != null) {
       isTakeoverDue = false;
-      tlsSocket = TlsSocket.takeOverChannel(channel, this, requireNonNull(frameReader));
+      socket = takeOverChannel(channel, requireNonNull(frameReader));
     }
   }
 
@@ -235,11 +235,10 @@ abstract class SocketPeer implements Peer {
       output = null;
     }
     isTakeoverDue = false;
-    if (tlsSocket != null) {
-      tlsSocket.releaseResources();
-      tlsSocket = null;
-    }
-    if (closedChannel != null) {
+    if (socket != null) {
+      socket.abortConnection();
+      socket = null;
+    } else if (closedChannel != null) {
       Sockets.abortChannel(closedChannel);
     }
     if (host.trustMonitor != null) {
@@ -247,6 +246,22 @@ abstract class SocketPeer implements Peer {
     }
     recordDisconnect(cause);
     host.reportDisconnect(this);
+  }
+
+  /** Only the number of nodes bounds the memory of offloaded sockets, so clients get none. */
+  private @Nullable EstablishedSocket takeOverChannel(Channel source, FrameReader reader) {
+    if (!TlsSocket.supportsChannel(source)) {
+      return null;
+    }
+    IoThread ioThread = host.getIoThread();
+    if (ioThread != null && access == Access.NODE) {
+      var offloadedSocket = new OffloadedSocket(source, reader, ioThread);
+      offloadedSocket.takeOverChannel(source);
+      return offloadedSocket;
+    }
+    var tlsSocket = new TlsSocket(source, reader);
+    tlsSocket.takeOverChannel();
+    return tlsSocket;
   }
 
   private void requestFlush() {
@@ -257,8 +272,8 @@ abstract class SocketPeer implements Peer {
   }
 
   private long getUnsentBytes() {
-    if (tlsSocket != null) {
-      return tlsSocket.getUnsentBytes();
+    if (socket != null) {
+      return socket.getUnsentBytes();
     }
     return isConnected && channel != null && channel.isActive()
         ? Sockets.getUnsentBytes(channel)
@@ -291,8 +306,8 @@ abstract class SocketPeer implements Peer {
     }
     int sizeBytes = frames.writerIndex();
     mayHaveUnsentBytes = true;
-    if (tlsSocket != null) {
-      tlsSocket.queueFrames(frames);
+    if (socket != null) {
+      socket.queueFrames(frames);
     } else {
       var unused = requireNonNull(channel).write(frames, channel.voidPromise());
     }

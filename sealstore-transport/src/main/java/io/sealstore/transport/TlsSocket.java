@@ -6,6 +6,7 @@ import static javax.net.ssl.SSLEngineResult.Status.CLOSED;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import io.netty.channel.IoEvent;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoRegistration;
@@ -30,7 +31,15 @@ import org.jspecify.annotations.Nullable;
  * channel's pipeline does the same, but touches dozens of objects per message, each of which is a
  * cache miss on a host with thousands of connections. See journal/socket-io.md.
  */
-final class TlsSocket implements EpollIoHandle {
+final class TlsSocket implements EstablishedSocket, EpollIoHandle {
+  /** Receives the input of a socket, and the cause of its end. */
+  interface Listener {
+    /** Keeps no reference to {@code input}. */
+    void readFrames(Channel source, ByteBuf input);
+
+    void handleFailure(Channel source, Throwable cause);
+  }
+
   /** The memory of a queued buffer apart from its content. */
   private static final int BUFFER_OVERHEAD_BYTES = 96;
 
@@ -39,98 +48,108 @@ final class TlsSocket implements EpollIoHandle {
   /** Includes a key update or session tickets, which the engine puts before a record. */
   private static final int MAX_RECORD_BYTES = 2 * MAX_RECORD_PLAINTEXT_BYTES;
 
-  private static final EpollIoOps READ_EVENTS = EpollIoOps.EPOLLIN.with(EpollIoOps.EPOLLERR);
-  private static final EpollIoOps READ_AND_WRITE_EVENTS = READ_EVENTS.with(EpollIoOps.EPOLLOUT);
-
-  private final LoopBuffers buffers = LoopBuffers.getInstance();
-  private final SocketPeer peer;
-  private final FrameReader frameReader;
-  private final EpollSocketChannel channel;
+  private final Listener listener;
+  private final Channel channel;
   private final Socket socket;
   private final ReferenceCountedOpenSslEngine engine;
   private @Nullable IoRegistration registration;
+  private boolean isInputPaused;
+  private boolean isStopped;
 
   /** Ciphertext that the socket did not take. It precedes {@link #queuedFrames}. */
   private @Nullable ByteBuf blockedOutput;
 
   private final Queue<ByteBuf> queuedFrames = new ArrayDeque<>(0);
   private long queuedFrameBytes;
+  private volatile long unsentBytes;
 
-  private TlsSocket(
-      SocketPeer peer,
-      FrameReader frameReader,
-      EpollSocketChannel channel,
-      ReferenceCountedOpenSslEngine engine) {
-    this.peer = peer;
-    this.frameReader = frameReader;
+  /** {@code channel} has finished both handshakes and has no unsent output. */
+  TlsSocket(Channel channel, Listener listener) {
+    this.listener = listener;
     this.channel = channel;
-    this.socket = (Socket) channel.fd();
-    this.engine = engine;
+    this.socket = (Socket) ((EpollSocketChannel) channel).fd();
+    this.engine = (ReferenceCountedOpenSslEngine) channel.pipeline().get(SslHandler.class).engine();
   }
 
-  /**
-   * Takes over the I/O of {@code channel}, which has finished both handshakes and has no unsent
-   * output. Returns null unless it uses epoll and BoringSSL, whose engine keeps partial records
-   * itself and so leaves no input in the pipeline.
-   */
-  static @Nullable TlsSocket takeOverChannel(
-      Channel channel, SocketPeer peer, FrameReader frameReader) {
+  /** BoringSSL's engine keeps partial records itself, so it leaves no input in the pipeline. */
+  static boolean supportsChannel(Channel channel) {
     SslHandler sslHandler = channel.pipeline().get(SslHandler.class);
-    if (sslHandler != null
-        && sslHandler.engine() instanceof ReferenceCountedOpenSslEngine engine
-        && channel instanceof EpollSocketChannel epollChannel) {
-      var tlsSocket = new TlsSocket(peer, frameReader, epollChannel, engine);
-      channel.deregister().addListener(unused -> tlsSocket.registerSocket());
-      return tlsSocket;
-    }
-    return null;
+    return sslHandler != null
+        && sslHandler.engine() instanceof ReferenceCountedOpenSslEngine
+        && channel instanceof EpollSocketChannel;
   }
 
-  long getUnsentBytes() {
-    return queuedFrameBytes + (blockedOutput == null ? 0 : blockedOutput.capacity());
+  /** Continues on the channel's own event loop, where output may be flushed at once. */
+  void takeOverChannel() {
+    channel.deregister().addListener(unused -> registerWith(channel.eventLoop()));
   }
 
-  /** Takes ownership of {@code frames}, and sends nothing before the next flush. */
-  void queueFrames(ByteBuf frames) {
-    queuedFrames.add(frames);
-    queuedFrameBytes += frames.writerIndex() + BUFFER_OVERHEAD_BYTES;
-  }
-
-  /** Takes ownership of {@code frames}, and sends them after the queued ones. */
-  void flushFrames(@Nullable ByteBuf frames) {
-    try {
-      sendQueuedFrames();
-      if (frames != null && sendFrames(frames)) {
-        buffers.recycleBuffer(frames);
-        return;
-      }
-    } catch (IOException | RuntimeException | Error e) {
-      if (frames != null) {
-        frames.release();
-      }
-      reportFailure(e);
+  /** Called on {@code eventLoop}, after the channel has been deregistered. */
+  void registerWith(EventLoop eventLoop) {
+    if (!isUsable()) {
+      reportFailure(FrameReader.createEndOfInput());
       return;
     }
-    if (frames != null) {
-      // The limits count content, which can be a small part of a recycled buffer.
-      queueFrames(frames.capacity(frames.writerIndex()));
+    var result = ((IoEventLoop) eventLoop).register(this);
+    result.addListener(unused -> {
+      if (result.isSuccess()) {
+        registration = result.getNow();
+        updateEvents();
+      } else {
+        reportFailure(new IOException("cannot register the socket", result.cause()));
+      }
+    });
+  }
+
+  void setInputPaused(boolean isPaused) {
+    if (isPaused != isInputPaused) {
+      isInputPaused = isPaused;
+      updateEvents();
     }
   }
 
-  /** Drops the unsent output. The caller then closes the channel. */
-  void releaseResources() {
-    if (registration != null) {
-      registration.cancel();
+  /** Any thread may call this. */
+  @Override
+  public long getUnsentBytes() {
+    return unsentBytes;
+  }
+
+  @Override
+  public void queueFrames(ByteBuf frames) {
+    if (isStopped) {
+      frames.release();
+      return;
     }
-    if (blockedOutput != null) {
-      blockedOutput.release();
-      blockedOutput = null;
+    queuedFrames.add(frames);
+    queuedFrameBytes += frames.writerIndex() + BUFFER_OVERHEAD_BYTES;
+    updateUnsentBytes();
+  }
+
+  @Override
+  public void flushFrames(@Nullable ByteBuf frames) {
+    boolean isConsumed = true;
+    try {
+      sendQueuedFrames();
+      if (frames != null && !sendFrames(frames)) {
+        // The limits count content, which can be a small part of a recycled buffer.
+        queueFrames(frames.capacity(frames.writerIndex()));
+        isConsumed = false;
+      }
+      updateUnsentBytes();
+    } catch (IOException | RuntimeException | Error e) {
+      reportFailure(e);
     }
-    queuedFrames.forEach(ByteBuf::release);
-    queuedFrames.clear();
-    queuedFrameBytes = 0;
+    if (frames != null && isConsumed) {
+      LoopBuffers.getInstance().recycleBuffer(frames);
+    }
+  }
+
+  @Override
+  public void abortConnection() {
+    stopTransfers();
     // A deregistered channel does not remove its handlers, which own the engine and a buffer.
     channel.closeFuture().addListener(unused -> removeHandlers());
+    Sockets.abortChannel(channel);
   }
 
   @Override
@@ -145,7 +164,7 @@ final class TlsSocket implements EpollIoHandle {
         resumeOutput(blockedOutput);
       }
       if (!((EpollIoEvent) event).ops().equals(EpollIoOps.EPOLLOUT)) {
-        readInput();
+        readInput(LoopBuffers.getInstance());
       }
     } catch (IOException | RuntimeException | Error e) {
       reportFailure(e);
@@ -156,28 +175,43 @@ final class TlsSocket implements EpollIoHandle {
   @Override
   public void close() {
     reportFailure(new IOException("the event loop has stopped"));
+    abortConnection();
   }
 
-  private void registerSocket() {
-    if (!socket.isOpen()) {
-      reportFailure(FrameReader.createEndOfInput());
-      return;
-    }
-    var result = ((IoEventLoop) channel.eventLoop()).register(this);
-    result.addListener(unused -> {
-      if (result.isSuccess()) {
-        registration = result.getNow();
-        updateEvents();
-      } else {
-        reportFailure(new IOException("cannot register the socket", result.cause()));
-      }
-    });
+  /** The descriptor of a closed socket may already be another file's. */
+  private boolean isUsable() {
+    return !isStopped && socket.isOpen();
   }
 
   private void updateEvents() {
     if (registration != null) {
-      registration.submit(blockedOutput == null ? READ_EVENTS : READ_AND_WRITE_EVENTS);
+      EpollIoOps events = EpollIoOps.EPOLLERR;
+      events = isInputPaused ? events : events.with(EpollIoOps.EPOLLIN);
+      registration.submit(blockedOutput == null ? events : events.with(EpollIoOps.EPOLLOUT));
     }
+  }
+
+  private void updateUnsentBytes() {
+    long sizeBytes = queuedFrameBytes + (blockedOutput == null ? 0 : blockedOutput.capacity());
+    if (sizeBytes != unsentBytes) {
+      unsentBytes = sizeBytes;
+    }
+  }
+
+  private void stopTransfers() {
+    isStopped = true;
+    if (registration != null) {
+      registration.cancel();
+      registration = null;
+    }
+    if (blockedOutput != null) {
+      blockedOutput.release();
+      blockedOutput = null;
+    }
+    queuedFrames.forEach(ByteBuf::release);
+    queuedFrames.clear();
+    queuedFrameBytes = 0;
+    updateUnsentBytes();
   }
 
   private void removeHandlers() {
@@ -191,39 +225,36 @@ final class TlsSocket implements EpollIoHandle {
         });
   }
 
-  private void readInput() throws IOException {
-    // A message handler can close the socket, after which its descriptor may be another one's.
-    for (int count = 0; count < Sockets.MAX_READS_PER_ITERATION && socket.isOpen(); count++) {
+  private void readInput(LoopBuffers buffers) throws IOException {
+    for (int count = 0; count < Sockets.MAX_READS_PER_ITERATION && isUsable(); count++) {
       int sizeBytes = socket.recvAddress(buffers.inputAddress, 0, LoopBuffers.TRANSFER_BYTES);
       if (sizeBytes < 0) {
         throw FrameReader.createEndOfInput();
       }
-      decryptInput(buffers.input.clear().limit(sizeBytes));
-      if (sizeBytes < LoopBuffers.TRANSFER_BYTES) {
+      decryptInput(buffers.input.clear().limit(sizeBytes), buffers.plaintext);
+      if (sizeBytes < LoopBuffers.TRANSFER_BYTES || isInputPaused) {
         return;
       }
     }
   }
 
-  private void decryptInput(ByteBuffer input) throws IOException {
-    ByteBuf plaintext = buffers.plaintext;
+  private void decryptInput(ByteBuffer input, ByteBuf plaintext) throws IOException {
     boolean hasInput = input.hasRemaining();
     while (hasInput) {
       ByteBuffer destination = plaintext.internalNioBuffer(0, plaintext.capacity());
       SSLEngineResult result =
           engine.unwrap(new ByteBuffer[] {input}, new ByteBuffer[] {destination});
-      frameReader.readFrames(channel, plaintext.setIndex(0, result.bytesProduced()));
-      if (!socket.isOpen()) {
-        return;
+      if (result.bytesProduced() > 0) {
+        listener.readFrames(channel, plaintext.setIndex(0, result.bytesProduced()));
       }
       if (result.getStatus() == CLOSED) {
         throw FrameReader.createEndOfInput();
       }
       if (result.getHandshakeStatus() == NEED_WRAP) {
         // The engine has a message of its own. After an alert, it throws the alert's cause.
-        flushFrames(buffers.allocateBuffer(0));
+        flushFrames(LoopBuffers.getInstance().allocateBuffer(0));
       }
-      hasInput = socket.isOpen() && (input.hasRemaining() || result.getStatus() == BUFFER_OVERFLOW);
+      hasInput = isUsable() && (input.hasRemaining() || result.getStatus() == BUFFER_OVERFLOW);
       if (hasInput) {
         checkProgress(result);
       }
@@ -238,6 +269,7 @@ final class TlsSocket implements EpollIoHandle {
       output.release();
       updateEvents();
       sendQueuedFrames();
+      updateUnsentBytes();
     }
   }
 
@@ -251,9 +283,13 @@ final class TlsSocket implements EpollIoHandle {
 
   /** Returns whether all of {@code frames} has been consumed; if not, the output is blocked. */
   private boolean sendFrames(ByteBuf frames) throws IOException {
+    if (!isUsable()) {
+      throw FrameReader.createEndOfInput();
+    }
+    LoopBuffers buffers = LoopBuffers.getInstance();
     while (blockedOutput == null) {
       boolean isComplete = encryptFrames(frames, buffers.output.clear());
-      sendOutput(buffers.output.flip());
+      sendOutput(buffers.output.flip(), buffers.outputAddress);
       if (isComplete) {
         return true;
       }
@@ -280,11 +316,8 @@ final class TlsSocket implements EpollIoHandle {
     return false;
   }
 
-  private void sendOutput(ByteBuffer output) throws IOException {
-    if (!socket.isOpen()) {
-      throw FrameReader.createEndOfInput();
-    }
-    output.position(socket.sendAddress(buffers.outputAddress, 0, output.limit()));
+  private void sendOutput(ByteBuffer output, long address) throws IOException {
+    output.position(socket.sendAddress(address, 0, output.limit()));
     if (output.hasRemaining()) {
       blockedOutput = Sockets.ALLOCATOR.directBuffer(output.remaining()).writeBytes(output);
       updateEvents();
@@ -292,8 +325,11 @@ final class TlsSocket implements EpollIoHandle {
   }
 
   private void reportFailure(Throwable cause) {
-    peer.handleFailure(
-        channel, cause instanceof SSLException ? TlsHandshake.createFailure(cause) : cause);
+    if (!isStopped) {
+      stopTransfers();
+      listener.handleFailure(
+          channel, cause instanceof SSLException ? TlsHandshake.createFailure(cause) : cause);
+    }
   }
 
   private static void checkProgress(SSLEngineResult result) throws SSLException {

@@ -55,6 +55,11 @@ final class HostFixture implements AutoCloseable {
   }
 
   private final EventLoopGroup eventLoops = EventLoops.createGroup("test", 2);
+  private final EventLoopGroup ioLoops = EventLoops.createGroup("test-io", 1);
+
+  void offloadSockets(NetworkHost host) {
+    host.offloadSockets(ioLoops.next());
+  }
 
   RecordingHost createHost(String nodeId, String clusterId, InetSocketAddress serverAddress) {
     var cluster = new ClusterAddresses(clusterId, Map.of(SERVER_ID, serverAddress), null);
@@ -105,6 +110,7 @@ final class HostFixture implements AutoCloseable {
 
   @Override
   public void close() {
+    EventLoops.shutDownGroup(ioLoops).awaitUninterruptibly();
     EventLoops.shutDownGroup(eventLoops).awaitUninterruptibly();
   }
 }

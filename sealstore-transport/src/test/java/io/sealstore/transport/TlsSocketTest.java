@@ -30,6 +30,10 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
@@ -38,15 +42,24 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Drives an established TLS connection with the JDK's blocking client. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class TlsSocketTest {
   private static final int MAX_BUFFERED_BYTES = 16 << 20;
+
+  @Parameter boolean isOffloaded;
 
   private final HostFixture fixture = new HostFixture();
   private RecordingHost server;
   private Socket tcpSocket;
   private SSLSocket socket;
+  private final CompletableFuture<Peer> client = new CompletableFuture<>();
+  private volatile boolean isEchoing = true;
   private boolean isSplittingRecords;
 
   @BeforeEach
@@ -61,8 +74,18 @@ class TlsSocketTest {
         directory.resolve(SERVER_ID + ".pem"),
         bundle.getCertificatePEM() + bundle.getPrivateKeyPEM());
     server = fixture.createBoundedServer(MAX_BUFFERED_BYTES, new Credentials(directory, SERVER_ID));
+    if (isOffloaded) {
+      fixture.offloadSockets(server.host);
+    }
     var environment = server.host.getEnvironment();
-    environment.addMessageHandler(Write.class, Peer::send);
+    environment.addMessageHandler(
+        Write.class,
+        (sender, write) -> {
+          client.complete(sender);
+          if (isEchoing) {
+            sender.send(write);
+          }
+        });
     environment.addMessageHandler(
         Filled.class, (sender, request) -> sender.send(createWrite(1, 100_000)));
     InetSocketAddress address = server.host.listen(ANY_PORT);
@@ -178,6 +201,51 @@ class TlsSocketTest {
 
     assertThat(takeNext(server.disconnects).getQueuedBytes()).isZero();
     assertThat(server.getMetric("transport_evicted_connections_total")).isEqualTo(1);
+  }
+
+  @Test
+  void stopsReadingWhileTheHostIsBlocked() throws Exception {
+    isEchoing = false;
+    var isHostReleased = new CompletableFuture<Boolean>();
+    server.host.execute(isHostReleased::join);
+    ByteBuf frames = Unpooled.buffer();
+    // Several times what the buffers of both sockets hold.
+    for (int index = 0; index < 48; index++) {
+      frames.writeBytes(createFrame(createWrite(index, 1 << 20)));
+    }
+    var sending =
+        new FutureTask<Void>(() -> {
+          sendBytes(frames);
+          return null;
+        });
+    new Thread(sending).start();
+
+    try {
+      assertThatExceptionOfType(TimeoutException.class)
+          .isThrownBy(() -> sending.get(1, TimeUnit.SECONDS));
+    } finally {
+      isHostReleased.complete(true);
+    }
+
+    sending.get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    for (int index = 0; index < 48; index++) {
+      assertThat(takeNext(server.writes).offset()).isEqualTo(index);
+    }
+  }
+
+  @Test
+  void sendsFlushedOutputBeforeTermination() throws Exception {
+    Peer peer = client.join();
+    server.host.execute(() -> {
+      peer.send(createWrite(5, 10));
+      // A timer runs after the flush of the current batch.
+      server.host.schedule(0, server.host::close);
+    });
+
+    server.host.getTermination().get(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+
+    assertReceived(createFrame(createWrite(5, 10)));
+    assertThat(socket.getInputStream().read()).isEqualTo(-1);
   }
 
   private Socket createSplittingSocket() {

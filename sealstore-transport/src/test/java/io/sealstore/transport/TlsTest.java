@@ -26,11 +26,17 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class TlsTest {
+  @Parameter boolean isOffloaded;
   @TempDir Path directory;
   private final HostFixture fixture = new HostFixture();
   private X509Bundle authority;
@@ -211,14 +217,21 @@ class TlsTest {
   }
 
   private void startServerAs(Identity identity) throws Exception {
-    server =
-        fixture.createTlsHost(SERVER_ID, ANY_PORT, loadCredentials("server", identity, authority));
+    server = createTlsHost(SERVER_ID, ANY_PORT, loadCredentials("server", identity, authority));
     address = server.host.listen(ANY_PORT);
   }
 
   private RecordingHost createClient(Identity identity, X509Bundle issuer) throws Exception {
-    return fixture.createTlsHost(
-        identity.name(), address, loadCredentials("client", identity, issuer));
+    return createTlsHost(identity.name(), address, loadCredentials("client", identity, issuer));
+  }
+
+  private RecordingHost createTlsHost(
+      String nodeId, InetSocketAddress serverAddress, Credentials credentials) {
+    RecordingHost result = fixture.createTlsHost(nodeId, serverAddress, credentials);
+    if (isOffloaded) {
+      fixture.offloadSockets(result.host);
+    }
+    return result;
   }
 
   private Credentials loadCredentials(String machine, Identity identity, X509Bundle issuer)
