@@ -74,10 +74,6 @@ final class Attempt {
     return failure;
   }
 
-  boolean hasUnconfirmedReads() {
-    return !reusedVersions.isEmpty();
-  }
-
   /** Tells {@link LastCommit} whether this attempt was successful, if it has used it. */
   void recordResult(boolean isSuccessful) {
     if (hasReusedWrites) {

@@ -101,18 +101,9 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
       case COMMITTED -> completeTransaction(Kind.COMMITTED, outcome.position());
       case OUT_OF_BOUNDS, MEMORY_FULL ->
           handleFailure(Commit.createCounterFailure(attempt.writes, outcome));
-      case CANCELLED -> {
-        if (!attempt.hasUnconfirmedReads()) {
+      case CANCELLED ->
           handleFailure(
               new NotAppliedException(Reason.CANCELLED, null, "the log cancelled the record"));
-        } else {
-          handleFailure(
-              new NotAppliedException(
-                  Reason.SNAPSHOT_TOO_OLD,
-                  null,
-                  "a record has changed since this client wrote it"));
-        }
-      }
       default -> {
         // A position from the log is already the session's known position.
         if (!reply.isFromLog() && outcome.verdict() == Verdict.CONFLICT) {
