@@ -79,6 +79,10 @@ machine with a load average of 13 to 20, so small differences mean nothing. Alon
 Each row is a cluster's first run of that kind, so it includes the JIT compiler's work. `value-sizes` for 30 s under a limit of 128 MiB
 left 824 MiB held for 28 MiB of records on 8954518 and 172 MiB now, of which 368 and 97 were old versions.
 
+At `--scale 0.1` and a load average of 70, the unrelated p99 was, on 8954518 and now: `old-versions` 134 and 11 ms, `queue-head` 1,898
+failures and 172 ms (147 alone), `large-conditions` 3,342 failures and 47 ms, `large-scans` 27 and 22 ms, `large-values` 48 and 59 ms,
+`large-commits` 27 and 20 ms, and `old-scans` 53 and 117 ms.
+
 The goal was an unrelated p99 within twice its value alone. Scans are near it, and the page size trades that against their own
 speed. Two builds ran side by side at a load average of 45; the cells have the p99 alone and disturbed, and the scans' p50, in ms:
 
