@@ -67,3 +67,51 @@ reports too made the capacity a sawtooth, so there it extrapolates the reported 
 checkpoints, the first a power loss of all nodes. All eight of its cases stay full on 8954518.
 
 The number of failures that one reserve survives is finite. Only a trim frees abandoned chunks, and it needs a complete cycle.
+
+## Fewer bytes
+
+At 40M records, `onsale` has 4.4 GB of records, and tables of about 0.26 GB. With a cycle of 4.3 GB that is 1.14 checkpoint bytes
+per batch byte, or 91 MB/s at 250,000 commits/s. The ratios below are those of the `zstd` command on a real checkpoint of 4M
+records, in blocks of 64 KiB, on a busy machine. Most of each value is random padding, so they are a lower bound for other data.
+
+| Option | Records | Conflict table | Sort keys | Speed | Bytes per batch byte |
+|---|--:|--:|--:|--:|--:|
+| **Chosen:** Zstandard, level -1 | 1.46 | 1.88 | 2.55 | 340 MB/s | 0.76 |
+| Zstandard, level 1 | 1.45 | 1.88 | 2.87 | 200 MB/s | 0.76 |
+| Varints and shared key prefixes (arithmetic) | 1.25 | | | | 0.94 |
+| Only changed records, all of them every fifth cycle, compressed (arithmetic) | | | | | about 0.3 |
+
+Writing only what changed wins on bytes: 6 to 12M seat writes per cycle touch 4 to 7M of 30M seats. It was not built because of what
+it costs elsewhere. The log can be trimmed only below the last full copy, so it would hold five cycles of batches, 22 GB, where
+three stripes of 8 GiB have a capacity of 16 GB. A restore would load up to 1.7 times as much, the store would have to keep
+deleted keys for a cycle, and a writer would still visit every record.
+
+Chained replication and a stream outside the log were not built either. Spreading the work already takes a writer's traffic
+from three copies of everything to three copies of a sixth or less: by arithmetic 28 MB/s on each of six readers, and 14 MB/s
+more on the one with the tables, instead of 211 MB/s on one. Compression then costs each of them about 4% of its loop.
+
+On one host (10M records, two shards of two replicas, 18.5M commits), three readers wrote 338 to 344 MB each and the one with
+the tables 633 MB, without a takeover or an abandoned slice.
+
+The cycle is planned with the compression ratio of the reader's last slice. With the plain size, three stripes of 8 GiB would
+have shortened it by a third. The reserve keeps the plain size, because the next records may not compress.
+
+A paced chunk has 128 KiB. Every entry costs every reader a message, so half that size would add 700 entries/s at the full rate.
+The size was not varied on separate machines.
+
+## Less to replay
+
+Replay starts at the tables, which are older than most slices. A slice includes every write through its start, so the store now
+ignores those. The cluster above restarted its four readers from the same log, 10.6M transactions after the base, with each
+build in turn. The machine had a load average of 40 to 55, so the CPU time of the busiest thread is the better figure.
+
+| Run | 1 | 2 | 3 |
+|---|--:|--:|--:|
+| Before: seconds until all serve; CPU seconds per reader | 41; 25-29 | 35; 24-27 | 40; 26-28 |
+| After | 32; 20-22 | 29; 20-23 | 38; 22-23 |
+
+## A miss on tight disks
+
+While data grows on a tight disk, the cycle shrinks, and the streams are suddenly late. Speeding up in proportion to the delay
+made the first cycle's peak 1.7 times the mean rate. A fifth per late cycle makes it 1.4. Planning the first cycle for 93% of the capacity
+also lowered the peak, but refused commits at 4.5 and 4.7 C.
