@@ -48,7 +48,7 @@ simulator, in samples of C / 10 (`CheckpointPaceScenarioTest`), and what went wr
 - **The smallest replica's capacity** fell by a whole checkpoint at each trim, because replicas on one file system keep
   different numbers of files for recycling. The first guess had been late writers.
 - **Planning for two copies of every record** cost 2.9 bytes per batch byte at 4.6 C. Only a first cycle holds two, so it
-  starts early instead. At 4.6 C the ratio is now 1.55, against 1.14 before: the larger reserve takes 0.3 C of a tight disk.
+  starts early instead.
 - **Trimming without delay only above 75%** was too late on a small disk, whose reported headroom is 0.3 s old.
 - **Each audit waited a second for a dead replica**, 16 times per cycle. Now only the first does.
 - **Padding** makes a small commit take 4 KiB, so on small disks a cycle also counts a block per offset. Both numbers are in
@@ -96,8 +96,9 @@ the tables 633 MB, without a takeover or an abandoned slice.
 The cycle is planned with the compression ratio of the reader's last slice. With the plain size, three stripes of 8 GiB would
 have shortened it by a third. The reserve keeps the plain size, because the next records may not compress.
 
-A paced chunk has 128 KiB. Every entry costs every reader a message, so half that size would add 700 entries/s at the full rate.
-The size was not varied on separate machines.
+With chunks of 128 KiB, separate machines at 205,000 commits/s and 20M records wrote 39 MB/s in 440 chunks/s. The readers' loops
+were the bottleneck, and every entry costs each reader a push and a release. So a chunk has 384 KiB, about 256 KiB compressed, and is
+copied in four steps. The gain was not measured by itself.
 
 ## Less to replay
 
@@ -114,4 +115,8 @@ build in turn. The machine had a load average of 40 to 55, so the CPU time of th
 
 While data grows on a tight disk, the cycle shrinks, and the streams are suddenly late. Speeding up in proportion to the delay
 made the first cycle's peak 1.7 times the mean rate. A fifth per late cycle makes it 1.4. Planning the first cycle for 93% of the capacity
-also lowered the peak, but refused commits at 4.5 and 4.7 C.
+also lowered the peak, but refused commits at 4.5 and 4.7 C. Planning later cycles for 89% filled a disk of 5.5 C once, because the
+base is up to a slice older than 1.5 cycles and files are trimmed whole. They are planned for 80%.
+
+So tight disks pay for the larger reserve in bytes. With values that do not compress, three shards write 1.0 checkpoint bytes per
+batch byte at 5.5 C (0.72 before), and 1.8 at 4.5 C (1.14 before, at 4.6 C).

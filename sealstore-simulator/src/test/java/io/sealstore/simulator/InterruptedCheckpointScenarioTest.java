@@ -18,6 +18,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -30,6 +31,11 @@ class InterruptedCheckpointScenarioTest {
   private static final int FAULT_COUNT = 3;
   private static final int MAX_ATTEMPT_COUNT = 600;
   private static final long DATA_BYTES = (long) RECORD_COUNT * RECORD_BYTES;
+  private static final int KEY_BYTES = 1000;
+  private static final List<Key> ABSENT_KEYS =
+      IntStream.range(0, 4)
+          .mapToObj(index -> Key.of(ScenarioClient.TABLE, String.valueOf(index).repeat(KEY_BYTES)))
+          .toList();
 
   private enum Fault {
     POWER_LOSS_OF_ALL_NODES,
@@ -73,10 +79,18 @@ class InterruptedCheckpointScenarioTest {
         cluster.runFor(Duration.ofSeconds(3));
       }
       int recordCount = liveIndexes.size();
+      // These free nothing, and would take the whole reserve unless checkpoints came in between.
+      for (long sizeBytes = 0;
+          sizeBytes < DATA_BYTES;
+          sizeBytes += ABSENT_KEYS.size() * KEY_BYTES) {
+        retryWhileFull(cluster, () -> deleteRecords(cluster, client, ABSENT_KEYS));
+        cluster.runFor(COMMIT_INTERVAL);
+      }
 
       for (int index = 0; index < recordCount / 2; index++) {
-        int deletedIndex = index;
-        retryWhileFull(cluster, () -> deleteRecord(cluster, client, deletedIndex));
+        List<Key> keys = List.of(createKey(index));
+        retryWhileFull(cluster, () -> deleteRecords(cluster, client, keys));
+        liveIndexes.remove(index);
         if (interruptionCount == 0 && isWritingChunks(cluster)) {
           injectFaults(cluster, random);
         }
@@ -162,15 +176,15 @@ class InterruptedCheckpointScenarioTest {
             });
   }
 
-  private void deleteRecord(SimulatedCluster cluster, ScenarioClient client, int index) {
+  private static void deleteRecords(
+      SimulatedCluster cluster, ScenarioClient client, List<Key> keys) {
     cluster.waitForResult(
         client
             .getApi()
             .runTransaction(transaction -> {
-              transaction.delete(createKey(index));
+              keys.forEach(transaction::delete);
               return CompletableFuture.completedFuture(true);
             }));
-    liveIndexes.remove(index);
   }
 
   private static void retryWhileFull(SimulatedCluster cluster, Runnable commit) {

@@ -70,7 +70,7 @@ final class SmallDiskClusters {
         new CheckpointSettings(
             minLogBytes,
             Long.MAX_VALUE,
-            16 << 10,
+            4 << 10,
             32 << 10,
             MILLISECONDS.toNanos(100),
             SECONDS.toNanos(5));

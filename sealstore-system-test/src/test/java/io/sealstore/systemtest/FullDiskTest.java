@@ -42,8 +42,7 @@ class FullDiskTest {
         commitWhenAccepted(client, 0, null);
       }
       assertThat(recordCount).isGreaterThan(400);
-      cluster.stopNodes().assertSuccess();
-      cluster.startNodes();
+      cluster.killAndLaunchNodes();
 
       try (var client = cluster.connectClient()) {
         for (int index = 0; index < recordCount / 2; index++) {

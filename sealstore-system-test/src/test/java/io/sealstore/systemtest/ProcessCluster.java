@@ -143,6 +143,14 @@ final class ProcessCluster implements AutoCloseable {
     localCluster.stopNode(nodeId);
   }
 
+  /** Sends SIGKILL to all nodes and starts them, without waiting until the cluster serves. */
+  void killAndLaunchNodes() throws Exception {
+    localCluster.stopNodes();
+    for (NodeConfig node : ClusterConfig.load(getClusterFile()).nodes()) {
+      localCluster.launchNode(node.id());
+    }
+  }
+
   @Override
   public void close() throws IOException, InterruptedException {
     if (Files.exists(getClusterFile())) {

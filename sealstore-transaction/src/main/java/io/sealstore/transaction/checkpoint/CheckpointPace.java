@@ -26,7 +26,10 @@ record CheckpointPace(
   static final double MAX_REPLAYED_CYCLES = 1 + 1.0 / TABLE_CHECKPOINTS_PER_CYCLE;
 
   /** The rest of the capacity covers late checkpoints and the granularity of the trim. */
-  private static final double PLANNED_CAPACITY_SHARE = 0.89;
+  private static final double PLANNED_CAPACITY_SHARE = 0.8;
+
+  /** A first cycle follows no earlier one whose delay it could inherit. */
+  private static final double FIRST_CYCLE_CAPACITY_SHARE = 0.89;
 
   /** With the whole period of the tables, checkpoints would start during a bulk load. */
   private static final double MAX_FIRST_CYCLE_LEAD = 0.35;
@@ -45,11 +48,10 @@ record CheckpointPace(
         Math.clamp(settings.maxReplayBytes(), checkpointBytes, 3 * checkpointBytes);
     // Just before a trim, the log holds those batches and the chunks of as many cycles. At the end
     // of a first cycle it holds one cycle's batches, the bulk load, and its own chunks.
-    double plannedBytes = PLANNED_CAPACITY_SHARE * budget.capacityBytes();
     double fittingBytes =
         Math.min(
-            plannedBytes / MAX_REPLAYED_CYCLES - storedBytes,
-            plannedBytes - checkpointBytes - storedBytes);
+            PLANNED_CAPACITY_SHARE * budget.capacityBytes() / MAX_REPLAYED_CYCLES - storedBytes,
+            FIRST_CYCLE_CAPACITY_SHARE * budget.capacityBytes() - checkpointBytes - storedBytes);
     double minFittingBytes = (double) Math.max(checkpointBytes / 3, settings.minLogBytes() / 16);
     return new CheckpointPace(
         checkpointBytes,

@@ -205,8 +205,7 @@ final class CheckpointScheduler {
   }
 
   private BucketRange selectSlice(int from, BucketRange range, long rangeBytes, long targetOffset) {
-    long remainingBytes =
-        Math.max(rangeBytes / SLICES_PER_STREAM, (long) settings.getPacedChunkBytes());
+    long remainingBytes = Math.max(rangeBytes / SLICES_PER_STREAM, (long) settings.getStepBytes());
     int to = from;
     while (remainingBytes > 0 && to < range.to() && catalog.getStartOffset(to) < targetOffset) {
       remainingBytes -= currentState.get().estimateBucketBytes(to++);

@@ -9,7 +9,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  *     are too small for it
  * @param maxReplayBytes the most log that a restart replays, unless the checkpoints themselves are
  *     larger
- * @param chunkBytes the size of an unpaced chunk before compression
+ * @param chunkBytes the size of a chunk before compression. Each costs every reader two messages.
  * @param minBytesPerSecond the pace of all started checkpoints together while the log is idle
  * @param takeoverDelayNanos how long each replica waits for chunks of the one before it
  * @param minTrimDelayNanos how long the log below a new checkpoint is kept for lagging readers
@@ -31,13 +31,13 @@ public record CheckpointSettings(
   public static final CheckpointSettings SEPARATE_HOSTS =
       createDefault(/* maxReplayBytes= */ 6_500_000_000L);
 
-  /** A paced chunk takes the loop about 1 ms. Smaller ones would cost every reader more entries. */
-  int getPacedChunkBytes() {
+  /** Returns how much one step copies. A chunk is built in several, between which reads run. */
+  int getStepBytes() {
     return chunkBytes / 4;
   }
 
   private static CheckpointSettings createDefault(long maxReplayBytes) {
     return new CheckpointSettings(
-        256 << 20, maxReplayBytes, 512 << 10, 1 << 20, SECONDS.toNanos(2), SECONDS.toNanos(5));
+        256 << 20, maxReplayBytes, 384 << 10, 1 << 20, SECONDS.toNanos(2), SECONDS.toNanos(5));
   }
 }

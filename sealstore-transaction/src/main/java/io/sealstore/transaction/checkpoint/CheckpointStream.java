@@ -15,12 +15,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class CheckpointStream {
   /** Slow disks release these later, which throttles the checkpoint instead of the commits. */
-  private static final int MAX_PENDING_CHUNKS = 16;
+  private static final int MAX_PENDING_CHUNKS = 8;
 
   private static final int MAX_UNPACED_PENDING_CHUNKS = 2;
 
   /** An overloaded reader has few, long steps, and replays its chunks late. */
-  private static final int LATE_CHUNKS_PER_STEP = 16;
+  private static final int LATE_WORK_FACTOR = 16;
 
   /** A reader that has taken over leaves the owner this part of the delay to resume its stream. */
   private static final int HANDBACK_DELAY_DIVISOR = 8;
@@ -173,8 +173,9 @@ final class CheckpointStream {
     creditedNanos = environment.getNanoTime();
     chunkNanos = creditedNanos;
     creditedPoint = start;
-    // The first chunk tells the other readers at once that the checkpoint has a writer.
-    creditBytes = settings.getPacedChunkBytes();
+    creditBytes = settings.getStepBytes();
+    // This tells the other readers at once that the checkpoint has a writer.
+    writer.writeKeepAlive();
     startCounter.increment();
     takeoverCounter.add(rank > 0 ? 1 : 0);
   }
@@ -192,12 +193,11 @@ final class CheckpointStream {
     if (writer == null) {
       return;
     }
-    int maxChunkCount = rate.isLate() ? LATE_CHUNKS_PER_STEP : 1;
-    int chunkBytes = rate.isUnpaced() ? settings.chunkBytes() : settings.getPacedChunkBytes();
-    addCredit(now, pace, maxChunkCount);
-    for (int count = 0; count < maxChunkCount && canWriteChunk(writer, maxChunkCount); count++) {
+    int workFactor = rate.isLate() ? LATE_WORK_FACTOR : 1;
+    addCredit(now, pace, workFactor);
+    for (int count = 0; count < workFactor && canWriteChunk(writer, workFactor); count++) {
       long copiedBytes = writer.getCopiedBytes();
-      writtenBytesCounter.add(writer.writeChunk(chunkBytes));
+      writtenBytesCounter.add(writer.writeChunk(settings.chunkBytes()));
       creditBytes -= writer.getCopiedBytes() - copiedBytes;
     }
     if (appender.getPendingCount() > 0) {
@@ -209,23 +209,23 @@ final class CheckpointStream {
     writer.appendManifestIfReady();
   }
 
-  private void addCredit(LogPoint now, CheckpointPace pace, int maxChunkCount) {
+  private void addCredit(LogPoint now, CheckpointPace pace, int workFactor) {
     long nowNanos = environment.getNanoTime();
     double idleBytes = (nowNanos - creditedNanos) / 1e9 * rate.minBytesPerSecond();
     creditBytes += Math.max(idleBytes, rate.bytesPerCycle() * pace.countCycles(creditedPoint, now));
     if (rate.isUnpaced() && appender.getPendingCount() < MAX_UNPACED_PENDING_CHUNKS) {
-      creditBytes = Math.max(creditBytes, settings.chunkBytes());
+      creditBytes = Math.max(creditBytes, settings.getStepBytes());
     }
     // Bounds the burst after a stall.
-    creditBytes = Math.min(creditBytes, (double) maxChunkCount * settings.chunkBytes());
+    creditBytes = Math.min(creditBytes, (double) workFactor * settings.chunkBytes());
     creditedNanos = nowNanos;
     creditedPoint = now;
   }
 
-  private boolean canWriteChunk(CheckpointWriter current, int maxChunkCount) {
+  private boolean canWriteChunk(CheckpointWriter current, int workFactor) {
     return current.hasMoreChunks()
-        && creditBytes >= settings.getPacedChunkBytes()
-        && appender.getPendingCount() < maxChunkCount * MAX_PENDING_CHUNKS;
+        && creditBytes >= settings.getStepBytes()
+        && appender.getPendingCount() < workFactor * MAX_PENDING_CHUNKS;
   }
 
   private boolean contains(BucketRange other) {

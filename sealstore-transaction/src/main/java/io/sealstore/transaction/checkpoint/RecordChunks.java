@@ -32,8 +32,8 @@ final class RecordChunks implements ChunkSource {
   private static final int NO_BUCKET = -1;
   private static final int NO_PREFIX = -1;
 
-  /** Bounds the time of a step among tiny or deleted records. */
-  private static final int BYTES_PER_VISIT = 96;
+  /** Bounds the time of a step: small records take about four steps per chunk. */
+  private static final int BYTES_PER_VISIT = 384;
 
   private final VerifyingCursor cursor;
 
