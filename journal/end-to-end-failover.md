@@ -40,6 +40,9 @@ The first version passed 3,351 sampled sets of up to three links, and failed 10 
    placement puts those two roles in one process, so a paused sequencer could have moved every client. A summary now lasts 200 ms.
 4. **An isolated layout server suspects nobody**, so its status named no link. It now names its own silent links.
 
+The request fuzzer found one more. Commits were timed from their admission, but one whose conditions name a future position
+waits for a reader. On quiet gateways such requests were a stall, and ended the epoch. Only the wait for the log counts now.
+
 ## What was removed with the old rules
 
 - The gradual return to a restarted gateway. It had [prevented 7,000 to 14,000 refusals](failure-detection.md#returning-to-a-restarted-gateway)

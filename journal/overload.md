@@ -189,3 +189,31 @@ alternating runs on a shared, busy machine.
 So an overload starts with up to 200 ms more latency. One of a few percent is now refused only from time to time, and its
 queue grows in between; `limitsDelayOfSlightOverload` bounds that at 250 ms. Both were accepted, because a failover is more
 frequent than an overload in a cluster of the right size, and a refusal costs its user more than 200 ms do.
+
+## One detector
+
+The client and the gateway each had an `OverloadDetector` and their own limits, and in one test the client refused 117,000
+transactions that no gateway saw or counted. The client needed a detector because its window hides the queue from the gateway.
+
+| Option | Result |
+|---|---|
+| The gateway advertises only a window per connection | Not built. The queue behind the window stays invisible, and 60,000 connections with one request each need a share below one. |
+| No queue in the client | Not built: a failover's backlog would be refused, or lie in sockets, which had [collapsed](#what-failed) |
+| The client reports its queue and its refusals, and the gateway decides | Chosen |
+
+A report goes out at most every 25 ms, and only if something was held back. The gateway's notice names the share to send,
+which `AdmissionRate` used to compute. Only a connection that is refused or at its window gets one, so a flood throttles no
+other client. The size of the window under overload is still computed by the client, which alone knows its round trip.
+
+At first a notice simply expired. A client that sent too little was refused nothing, so it got no new notice, and stayed at
+56% of the capacity in the unit test's model. The share now grows in the client at the rate at which it grows in the gateway.
+
+`load-benchmark overload --server-cpus 3`, in the order new, old, old, new, on eight CPUs of a machine with nearly twice as
+many runnable threads as cores. The noise exceeds any difference, so this shows only that nothing collapses.
+
+| | Two detectors | One |
+|---|---|---|
+| Commits in the burst, of a capacity of 32,000 to 49,000/s | 133%, 90% | 109%, 179% |
+| First seconds with a commit p99 above 400 ms | 3, 5 | 4, 2 |
+| Commit p99 afterwards | 118-207, 97-150 ms | 77-108, 86-132 ms |
+| Refusal p99 afterwards | 13-98, 28-60 ms | 16-35, 14-56 ms |

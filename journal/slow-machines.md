@@ -34,3 +34,18 @@ At 97% the gateways keep exchanging up to 2.5 of 160 clients a second. The test'
 
 With 24 gateways whose delays are redrawn from 2 to 30 ms every 500 ms, a threshold of 40 gave one needless step in 2 of 12
 runs of 75 s, so it is 50. A step moves a tenth of one gateway's clients and loses no request.
+
+## The sequencer
+
+A slow sequencer raises every gateway's latency alike, and so does a slow reader, so the probes cannot blame it. Each layout
+server instead times an echo to every candidate, ten times a second, and uses the same controller: the first step down is the
+verdict, and f+1 verdicts start a planned hand-over.
+
+| Difficulty | Answer |
+|---|---|
+| A standby is idle, so it always looks faster | The reference is twice its latency plus 3 ms. Below about 6 ms a move is not worth an epoch. |
+| If the load is the cause, the delay follows the role | A node keeps its latency as sequencer for ten minutes. With a delay that follows the role, 120 s had at most two moves. |
+| A round trip includes the observer's own delay | It is in the reference too, so a slow observer sees no difference, and the other two decide. With two slow candidates of three, only one observer can tell, and nothing moves. |
+
+The slow node is often the controller too, and then cannot tell which standby is the faster: with delays of 60, 6 and 0 ms it
+chose the second in 4 of 12 seeds. That was left, because a choice that is slow enough to matter is corrected by the same rule.

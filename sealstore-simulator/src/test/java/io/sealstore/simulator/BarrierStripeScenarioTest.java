@@ -6,8 +6,11 @@ import io.sealstore.Key;
 import io.sealstore.protocol.message.LogMessage.Confirm;
 import io.sealstore.protocol.message.LogMessage.ConfirmRequest;
 import io.sealstore.protocol.message.LogMessage.WatermarkRequest;
+import io.sealstore.protocol.message.Message;
 import io.sealstore.simulator.runtime.MessageRule;
+import io.sealstore.simulator.runtime.Transmission;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
@@ -35,17 +38,26 @@ class BarrierStripeScenarioTest {
 
   @Test
   void leavesStripeThatAnswersOnlyTheProbe() {
-    MessageRule firstCut = cutStripe(0);
+    // Only a probe of the stripes goes to several of them.
+    List<String> otherReplicaIds = cluster.getLayout().stripes().get(1).getNodeIds();
+    List<Message> probes = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .observeSends(sent -> {
+          if (isConfirmRequest(sent, otherReplicaIds) && probes.isEmpty()) {
+            probes.add(sent.message());
+          }
+        });
+    List<String> replicaIds = cluster.getLayout().stripes().getFirst().getNodeIds();
+    cluster
+        .getNetwork()
+        .holdMessages(
+            sent -> isConfirmRequest(sent, replicaIds) && !probes.contains(sent.message()));
     CompletableFuture<?> read = startRead();
-    cluster.waitUntil(() -> !firstCut.getHeldMessages().isEmpty(), MOVE_TIMEOUT);
-    // The probe is sent after 100 ms, and the round's requests again after 110 ms.
-    cluster.runFor(Duration.ofMillis(95));
-    firstCut.dropMessages();
-    cluster.runFor(Duration.ofMillis(10));
+    cluster.waitUntil(() -> !probes.isEmpty(), MOVE_TIMEOUT);
+    cluster.runFor(Duration.ofMillis(5));
     assertThat(getCounter("stripe_probes")).isEqualTo(1);
     assertThat(read).isNotDone();
-
-    cutStripe(0);
 
     waitForReadAtNextStripe(read);
   }
@@ -86,12 +98,13 @@ class BarrierStripeScenarioTest {
   /** The requests are lost, as they are when a connection is reset. */
   private MessageRule cutStripe(int stripeIndex) {
     List<String> replicaIds = cluster.getLayout().stripes().get(stripeIndex).getNodeIds();
-    return cluster
-        .getNetwork()
-        .holdMessages(sent ->
-            sent.message() instanceof ConfirmRequest
-                && sent.senderId().equals(GATEWAY_ID)
-                && replicaIds.contains(sent.receiverId()));
+    return cluster.getNetwork().holdMessages(sent -> isConfirmRequest(sent, replicaIds));
+  }
+
+  private static boolean isConfirmRequest(Transmission sent, List<String> replicaIds) {
+    return sent.message() instanceof ConfirmRequest
+        && sent.senderId().equals(GATEWAY_ID)
+        && replicaIds.contains(sent.receiverId());
   }
 
   private CompletableFuture<?> startRead() {

@@ -113,8 +113,9 @@ class ReconfigurationScenarioTest extends LoadedScenario {
     lostMessages.dropMessages();
     workload.waitUntilCommitsResume();
 
-    assertThat(cluster.getLogOracle().getDecision(write.offset()).entry())
-        .isNotEqualTo(write.entry());
+    // Epoch 2 can give the offset to a copy of the same entry.
+    assertThat(cluster.getLogOracle().getDecision(write.offset()))
+        .matches(decision -> decision.epoch() > 1 || decision.entry() == null);
   }
 
   @Test

@@ -5,13 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealstore.Key;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.SealstoreClient;
-import io.sealstore.client.config.ClusterConfig;
-import io.sealstore.client.config.NodeConfig;
 import io.sealstore.tools.chaos.ProxyNetwork;
-import io.sealstore.tools.local.LocalCluster;
 import io.sealstore.tools.local.LocalTopology;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -26,9 +22,9 @@ class PartialPartitionTest {
 
   @Test
   void commitsWhereverPlacementExistsAndOtherwiseNamesLinks() throws Exception {
-    LocalTopology topology = LocalTopology.createDefault(1);
-    try (var cluster = new ProcessCluster(directory, topology);
-        var network = startProxiedCluster(cluster, topology)) {
+
+    try (var cluster = new ProcessCluster(directory, LocalTopology.createDefault(1));
+        var network = cluster.startNodesWithProxies()) {
       List<SealstoreClient> clients = new ArrayList<>();
       try {
         ClientConfig config = ClientConfig.load(cluster.getClusterFile());
@@ -43,9 +39,8 @@ class PartialPartitionTest {
                 gatewayId.equals("gateway-3")
                     ? otherId.startsWith("reader-")
                     : gatewayId.startsWith("gateway-") && otherId.equals(sequencerId));
-        long startNanos = System.nanoTime();
+
         clients.forEach(PartialPartitionTest::commitRecord);
-        System.out.println("Every client committed after " + getElapsedTime(startNanos));
 
         cluster.waitUntilStatus(status ->
             status.get("available").asBoolean()
@@ -66,20 +61,6 @@ class PartialPartitionTest {
         clients.forEach(SealstoreClient::close);
       }
     }
-  }
-
-  private ProxyNetwork startProxiedCluster(ProcessCluster cluster, LocalTopology topology)
-      throws Exception {
-    var localCluster = new LocalCluster(directory);
-    ClusterConfig config =
-        localCluster.prepareConfig(
-            topology.withBasePort(cluster.getBasePort()), /* isTlsRequired= */ false);
-    var network = new ProxyNetwork(config);
-    for (NodeConfig node : config.nodes()) {
-      network.createProxiedConfig(node.id()).save(localCluster.getOverrideFile(node.id()));
-    }
-    cluster.startNodes();
-    return network;
   }
 
   private static ProxyNetwork.Rule cutLinks(
@@ -103,9 +84,5 @@ class PartialPartitionTest {
           return true;
         });
     assertThat(result.value()).isTrue();
-  }
-
-  private static Duration getElapsedTime(long startNanos) {
-    return Duration.ofNanos(System.nanoTime() - startNanos);
   }
 }

@@ -7,6 +7,7 @@ import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.tools.admin.Polling;
+import io.sealstore.tools.chaos.ProxyNetwork;
 import io.sealstore.tools.local.LocalCluster;
 import io.sealstore.tools.local.LocalTopology;
 import io.sealstore.tools.local.NodeProcess;
@@ -94,6 +95,17 @@ final class ProcessCluster implements AutoCloseable {
     for (NodeConfig node : ClusterConfig.load(getClusterFile()).nodes()) {
       localCluster.launchNode(node.id());
     }
+  }
+
+  /** Starts a new cluster whose nodes reach each other through the returned proxies. */
+  ProxyNetwork startNodesWithProxies() throws Exception {
+    ClusterConfig config = localCluster.prepareConfig(topology, /* isTlsRequired= */ false);
+    var network = new ProxyNetwork(config);
+    for (NodeConfig node : config.nodes()) {
+      network.createProxiedConfig(node.id()).save(localCluster.getOverrideFile(node.id()));
+    }
+    startNodes();
+    return network;
   }
 
   CommandResult stopNodes() throws Exception {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
+import io.sealstore.protocol.message.ClientMessage.Overload;
 import io.sealstore.protocol.message.ClientMessage.Pong;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
@@ -31,7 +32,7 @@ public final class ClientCore {
   final ClientCounters counters;
   final RequestDispatcher dispatcher;
   final Map<Peer, GatewayConnection> connectionsByPeer = new LinkedHashMap<>();
-  private final Map<String, AdmissionRate> admissionRatesByGatewayId = new HashMap<>();
+  private final Map<String, Throttle.Notice> noticesByGatewayId = new HashMap<>();
   List<String> gatewayIds;
   private long recentPosition = NO_POSITION;
   private long recentPositionNanos;
@@ -45,6 +46,7 @@ public final class ClientCore {
     this.dispatcher = new RequestDispatcher(environment, counters);
     environment.addMessageHandler(Pong.class, this::handlePong);
 
+    environment.addMessageHandler(Overload.class, this::handleOverload);
     environment.addDisconnectHandler(this::handleDisconnect);
     environment.addShutdownHandler(this::closeConnections);
   }
@@ -74,8 +76,8 @@ public final class ClientCore {
     return peer;
   }
 
-  AdmissionRate getAdmissionRate(String gatewayId) {
-    return admissionRatesByGatewayId.computeIfAbsent(gatewayId, id -> new AdmissionRate());
+  Throttle.Notice getOverloadNotice(String gatewayId) {
+    return noticesByGatewayId.computeIfAbsent(gatewayId, id -> new Throttle.Notice());
   }
 
   /** Runs {@code task} on the environment's thread, or fails {@code result} if that has ended. */
@@ -105,6 +107,14 @@ public final class ClientCore {
     GatewayConnection connection = connectionsByPeer.get(sender);
     if (connection != null) {
       connection.handlePong(sender, pong);
+    }
+  }
+
+  private void handleOverload(Peer sender, Overload overload) {
+    GatewayConnection connection = connectionsByPeer.get(sender);
+    if (connection != null && connection.isCurrent(sender)) {
+      connection.throttle.getNotice().renew(overload, dispatcher.readClock());
+      dispatcher.sendWaitingRequests(connection.throttle);
     }
   }
 

@@ -181,7 +181,7 @@ public final class GatewayConnection {
     peer = null;
     candidate = null;
     isGatewayUnavailable = false;
-    throttle.changeGateway(new AdmissionRate());
+    throttle.changeGateway(new Throttle.Notice());
     lastFailure = cause;
     pingId = NO_PING;
     wasHandshakeSlow = false;
@@ -280,7 +280,7 @@ public final class GatewayConnection {
     pingId = NO_PING;
     connectTick = core.dispatcher.timer.getTick();
     connectNanos = nowNanos;
-    throttle.changeGateway(core.getAdmissionRate(gatewayId));
+    throttle.changeGateway(core.getOverloadNotice(gatewayId));
     scheduleMigration(nowNanos);
   }
 }

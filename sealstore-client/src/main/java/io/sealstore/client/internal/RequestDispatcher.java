@@ -112,7 +112,13 @@ final class RequestDispatcher {
     }
     GatewayConnection connection = request.session.connection;
     Peer peer = connection.getPeer(recentNanos);
-    if (request.isThrottleable && holdBackRequest(request, connection.throttle)) {
+    Throttle throttle = connection.throttle;
+    boolean isHeldBack = request.isThrottleable && holdBackRequest(request, throttle);
+    // A report shares the packet of a request, unless the window lets none through.
+    if (peer != null && (!isHeldBack || throttle.isWindowFull())) {
+      throttle.reportBacklog(environment, peer, recentNanos);
+    }
+    if (isHeldBack) {
       return;
     }
     if (peer == null || peer.getQueuedBytes() > MAX_QUEUED_BYTES) {
@@ -148,9 +154,9 @@ final class RequestDispatcher {
   }
 
   void sendWaitingRequests(Throttle throttle) {
-    for (Request request = throttle.findReadyRequest();
+    for (Request request = throttle.findReadyRequest(recentNanos);
         request != null;
-        request = throttle.findReadyRequest()) {
+        request = throttle.findReadyRequest(recentNanos)) {
       removeRequest(request);
       sendRequest(request);
     }
@@ -190,8 +196,7 @@ final class RequestDispatcher {
     }
     removeRequest(request);
     // After a move, the previous gateway's replies say nothing about the current one.
-    boolean isFromCurrentGateway = request.session.connection.isCurrent(sender);
-    if (isFromCurrentGateway) {
+    if (request.session.connection.isCurrent(sender)) {
       request.session.connection.recordReply(timer.getTick(), !(reply instanceof Refusal));
     }
 
@@ -199,11 +204,10 @@ final class RequestDispatcher {
       boolean isOverloaded =
           reply instanceof Refusal refusal && refusal.reason() == Refusal.Reason.OVERLOADED;
       Throttle throttle = request.session.connection.throttle;
-      if (isFromCurrentGateway) {
-        throttle.recordAnswer(!isOverloaded);
-      }
+
       if (!(reply instanceof Refusal)) {
-        throttle.recordDelay((timer.getTick() - request.sendTick) * RequestTimer.TICK_NANOS);
+        throttle.recordServedRequest(
+            (timer.getTick() - request.sendTick) * RequestTimer.TICK_NANOS);
       }
       request.isThrottleable = isOverloaded;
       sendWaitingRequests(throttle);

@@ -74,6 +74,7 @@ final class RequestTimer {
   private void checkRequest(Request request, long nowNanos) {
     if (request.isThrottled || (request.isWaitingForWindow && nowNanos < request.deadlineNanos)) {
       counters.throttledRequests.increment();
+      request.session.connection.throttle.recordLocalRefusal();
       dispatcher.withdrawRequest(request);
       request.handleFailure(Reason.OVERLOADED, "the gateway cannot take more new transactions");
       return;

@@ -2,22 +2,22 @@ package io.sealstore.client.internal;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.sealstore.protocol.runtime.OverloadDetector;
+import io.sealstore.protocol.message.ClientMessage.Backlog;
+import io.sealstore.protocol.message.ClientMessage.Overload;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Peer;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Limits the new transactions of one connection, by its gateway's {@link AdmissionRate} and by a
- * window.
- *
- * <p>Transactions beyond a window wait here in order, as during a failover. If that queue does not
- * drain although the gateway answers, they are refused instead. See journal/overload.md.
+ * Limits the new transactions of one connection as its gateway says. Those beyond a window wait
+ * here in order, and the gateway is told how many, so it alone decides whether that is an overload.
+ * Only then are they refused. See journal/overload.md.
  */
 final class Throttle {
-  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(50);
-  private static final int MIN_SAMPLE_COUNT = 16;
+  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(25);
 
   /** Bounds the queue in the socket, which the gateway can neither see nor refuse. */
   private static final int MAX_UNANSWERED_COUNT = 1024;
@@ -25,37 +25,69 @@ final class Throttle {
   private static final int MIN_WINDOW_COUNT = 256;
   private static final long TARGET_QUEUE_NANOS = MILLISECONDS.toNanos(20);
 
-  private static final long RECOVERY_NANOS = MILLISECONDS.toNanos(250);
+  /**
+   * The last overload notice of one gateway. All connections of a thread share it, because one with
+   * a single client gets too few answers.
+   */
+  static final class Notice {
+    private static final long VALIDITY_NANOS = MILLISECONDS.toNanos(250);
 
-  private final Set<Request> waitingRequests = new LinkedHashSet<>();
-  private OverloadDetector detector = new OverloadDetector(RECOVERY_NANOS);
-  private int windowCount = MAX_UNANSWERED_COUNT;
-  private long minDelayNanos = MILLISECONDS.toNanos(250);
-  private AdmissionRate admissionRate = new AdmissionRate();
-  private long intervalEndNanos;
-  private int unansweredCount;
-  private int answerCount;
-  private int admissionCount;
+    /** Null once it has grown to all transactions. */
+    private @Nullable Overload overload;
 
-  boolean allowsRequest(long nowNanos, RandomGenerator random) {
-    if (nowNanos >= intervalEndNanos
-        && (answerCount >= MIN_SAMPLE_COUNT || unansweredCount < MIN_SAMPLE_COUNT)) {
-      finishInterval(nowNanos);
+    private long receivedNanos;
+    private long expiryNanos = Long.MIN_VALUE;
+
+    void renew(Overload newOverload, long nowNanos) {
+      overload = newOverload;
+      receivedNanos = nowNanos;
+      expiryNanos = nowNanos + VALIDITY_NANOS;
     }
-    if (isWindowFull() && isOverloaded()) {
-      detector.recordRefusal();
-      return false;
+
+    boolean isValid(long nowNanos) {
+      return nowNanos < expiryNanos;
     }
-    return admissionRate.allowsRequest(nowNanos, random);
+
+    boolean drawPermission(long nowNanos, RandomGenerator random) {
+      double share = overload == null ? 1 : overload.getSendShare(nowNanos - receivedNanos);
+      overload = share == 1 ? null : overload;
+      return share == 1 || random.nextDouble() < share;
+    }
   }
 
-  /** Forgets what was learned about the connection's previous gateway. */
-  void changeGateway(AdmissionRate gatewayRate) {
-    admissionRate = gatewayRate;
-    detector = new OverloadDetector(RECOVERY_NANOS);
+  private final Set<Request> waitingRequests = new LinkedHashSet<>();
+  private Notice notice = new Notice();
+  private int windowCount = MAX_UNANSWERED_COUNT;
+  private long minDelayNanos = MILLISECONDS.toNanos(250);
+  private long intervalStartNanos;
+  private int unansweredCount;
+  private int servedCount;
+
+  private long nextReportNanos = Long.MIN_VALUE;
+  private boolean hasReportedQueue;
+  private boolean wasWindowFull;
+  private int unreportedRefusalCount;
+
+  boolean allowsRequest(long nowNanos, RandomGenerator random) {
+    boolean isOverloaded = notice.isValid(nowNanos);
+    if (nowNanos - intervalStartNanos >= 2 * INTERVAL_NANOS) {
+      windowCount = isOverloaded ? computeWindowCount(nowNanos) : MAX_UNANSWERED_COUNT;
+      intervalStartNanos = nowNanos;
+      servedCount = 0;
+    }
+    wasWindowFull |= isWindowFull();
+    return !(isOverloaded && isWindowFull()) && notice.drawPermission(nowNanos, random);
+  }
+
+  /** Forgets what the connection's previous gateway said. */
+  void changeGateway(Notice gatewayNotice) {
+    notice = gatewayNotice;
     windowCount = MAX_UNANSWERED_COUNT;
-    answerCount = 0;
-    admissionCount = 0;
+    servedCount = 0;
+  }
+
+  Notice getNotice() {
+    return notice;
   }
 
   /** Returns whether further requests must wait in the client. */
@@ -72,8 +104,8 @@ final class Throttle {
   }
 
   /** Returns the oldest waiting request if it can now be sent or must be refused. */
-  @Nullable Request findReadyRequest() {
-    return waitingRequests.isEmpty() || (isWindowFull() && !detector.isOverloaded())
+  @Nullable Request findReadyRequest(long nowNanos) {
+    return waitingRequests.isEmpty() || (isWindowFull() && !notice.isValid(nowNanos))
         ? null
         : waitingRequests.iterator().next();
   }
@@ -83,40 +115,38 @@ final class Throttle {
     unansweredCount += count;
   }
 
-  /** Records the gateway's answer to a request that {@link #allowsRequest} has let pass. */
-  void recordAnswer(boolean isAdmitted) {
-    admissionRate.recordAnswer(isAdmitted);
-    answerCount++;
-    admissionCount += isAdmitted ? 1 : 0;
-  }
-
   /** Records how long the gateway took to serve a request. */
-  void recordDelay(long delayNanos) {
+  void recordServedRequest(long delayNanos) {
+    servedCount++;
     minDelayNanos = Math.min(minDelayNanos, delayNanos);
   }
 
-  private boolean isOverloaded() {
-    return admissionRate.isThrottling() || detector.isOverloaded();
+  void recordLocalRefusal() {
+    unreportedRefusalCount++;
   }
 
-  private void finishInterval(long nowNanos) {
-    long elapsedNanos = nowNanos - intervalEndNanos + INTERVAL_NANOS;
-    if (elapsedNanos > 2 * INTERVAL_NANOS && !waitingRequests.isEmpty()) {
-      detector.recordStall();
-    } else {
-      // A queue that one interval's answers would empty is no overload.
-      int waitingCount = waitingRequests.size();
-      detector.addSample(elapsedNanos, answerCount, waitingCount > answerCount ? waitingCount : 0);
+  /** Tells {@code gateway} what it cannot see, if there is anything and a report is due. */
+  void reportBacklog(Environment environment, Peer gateway, long nowNanos) {
+    boolean hasQueueEnded = hasReportedQueue && waitingRequests.isEmpty();
+    boolean hasNews = wasWindowFull || unreportedRefusalCount > 0 || !waitingRequests.isEmpty();
+    if (hasQueueEnded || (hasNews && nowNanos >= nextReportNanos)) {
+      gateway.send(
+          new Backlog(
+              environment.createRequestId(),
+              wasWindowFull,
+              waitingRequests.size(),
+              unreportedRefusalCount));
+      nextReportNanos = nowNanos + INTERVAL_NANOS;
+      hasReportedQueue = !waitingRequests.isEmpty();
+      wasWindowFull = false;
+      unreportedRefusalCount = 0;
     }
-    windowCount = isOverloaded() ? computeWindowCount(elapsedNanos) : MAX_UNANSWERED_COUNT;
-    intervalEndNanos = nowNanos + INTERVAL_NANOS;
-    answerCount = 0;
-    admissionCount = 0;
   }
 
   /** Applies Little's law. If the window itself limits the rate, the result is a larger window. */
-  private int computeWindowCount(long elapsedNanos) {
-    long count = admissionCount * (2 * minDelayNanos + TARGET_QUEUE_NANOS) / elapsedNanos;
+  private int computeWindowCount(long nowNanos) {
+    long count =
+        servedCount * (2 * minDelayNanos + TARGET_QUEUE_NANOS) / (nowNanos - intervalStartNanos);
     return (int) Math.min(Math.max(count, MIN_WINDOW_COUNT), MAX_UNANSWERED_COUNT);
   }
 }

@@ -15,6 +15,7 @@ import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.protocol.log.GatewayWeight;
 import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.Overload;
 import io.sealstore.protocol.message.ClientMessage.Ping;
 import io.sealstore.protocol.message.ClientMessage.Pong;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
@@ -138,7 +139,7 @@ class FailoverTest {
   }
 
   @Test
-  void ignoresOverloadOfPreviousGatewayInAdmissionRate() {
+  void ignoresOverloadOfPreviousGateway() {
     List<ReadRequest> requests = new ArrayList<>();
     for (int count = 0; count < 20; count++) {
       var unused = startRead("a");
@@ -146,10 +147,12 @@ class FailoverTest {
     }
     Peer previousGateway = migrateConnection(createPong(0, "g0", 1));
 
+    cluster.environment.deliverMessage(previousGateway, new Overload(0, 2));
     requests.forEach(request -> refuseRequest(previousGateway, request, Refusal.Reason.OVERLOADED));
     var unused = startRead("b");
 
-    assertThat(cluster.connection.core.getAdmissionRate("g1").isThrottling()).isFalse();
+    assertThat(cluster.connection.core.getOverloadNotice("g1").isValid(cluster.getNanoTime()))
+        .isFalse();
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.Backlog;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
@@ -20,6 +21,7 @@ import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -50,7 +52,11 @@ final class ScriptedCluster implements Scheduler, ClientHost {
       var request = (ClientMessage) message;
       assertThat(request.requestId()).isGreaterThan(lastRequestId);
       lastRequestId = request.requestId();
-      deliveries.add(new Delivery(this, request));
+      if (request instanceof Backlog backlog) {
+        backlogs.add(backlog);
+      } else {
+        deliveries.add(new Delivery(this, request));
+      }
     }
 
     @Override
@@ -75,6 +81,7 @@ final class ScriptedCluster implements Scheduler, ClientHost {
   private GatewayPeer lastPeer = new GatewayPeer("none");
   private long nowNanos;
   boolean isHandshakePending;
+  final List<Backlog> backlogs = new ArrayList<>();
 
   static byte[] encodeText(String text) {
     return text.getBytes(UTF_8);

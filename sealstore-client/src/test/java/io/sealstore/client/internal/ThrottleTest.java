@@ -1,39 +1,34 @@
 package io.sealstore.client.internal;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
 import io.sealstore.client.ReadMode;
 import io.sealstore.client.TransactionOptions;
+import io.sealstore.protocol.message.ClientMessage.Backlog;
+import io.sealstore.protocol.message.ClientMessage.Overload;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class ThrottleTest {
   private static final int OFFERED_PER_MILLI = 100;
 
-  private final Throttle throttle = new Throttle();
-  private final SplittableRandom random = new SplittableRandom(1);
-  private long nowMillis;
   private int failureCount;
 
   @Test
-  void sendsLittleMoreThanGatewayAdmits() {
-    countSentRequests(1000, /* admittedPerMilli= */ 25);
+  void sendsGrowingShareAfterNoticeAndReportsEveryRefusal() {
+    var cluster = new ScriptedCluster();
+    runLoad(cluster, 1, OFFERED_PER_MILLI);
 
-    assertThat(countSentRequests(1000, 25)).isBetween(27_000, 40_000);
-  }
+    cluster.sendReply(new Overload(0, /* sendPercent= */ 25));
+    runLoad(cluster, 1000, OFFERED_PER_MILLI);
 
-  @Test
-  void sendsEverythingWithinOneSecondAfterTotalRefusal() {
-    assertThat(countSentRequests(2000, /* admittedPerMilli= */ 0)).isLessThan(30_000);
-    countSentRequests(1000, OFFERED_PER_MILLI);
-
-    assertThat(countSentRequests(100, OFFERED_PER_MILLI)).isEqualTo(100 * OFFERED_PER_MILLI);
+    assertThat(failureCount).isBetween(11_000, 13_000);
+    assertThat(cluster.backlogs.stream().mapToInt(Backlog::refusalCount).sum())
+        .isEqualTo(failureCount);
   }
 
   @Test
@@ -52,6 +47,7 @@ class ThrottleTest {
       }
       for (; cluster.hasRequests(); sentCount++) {
         long requestId = cluster.receiveRequest(ReadRequest.class).requestId();
+        cluster.sendReply(new Overload(0, /* sendPercent= */ 10));
         cluster.sendReply(new Refusal(requestId, Refusal.Reason.OVERLOADED, ""));
       }
       cluster.advanceTime(1);
@@ -104,10 +100,15 @@ class ThrottleTest {
   }
 
   @Test
-  void refusesPromptlyAndShrinksWindowWhileBacklogGrows() {
+  void reportsGrowingBacklogAndRefusesItOnlyWhenGatewaySaysSo() {
     var cluster = new ScriptedCluster();
+    runLoad(cluster, 300, /* answersPerMilli= */ 10);
+    assertThat(failureCount).isZero();
+    assertThat(cluster.backlogs.get(cluster.backlogs.size() - 1).waitingCount())
+        .isGreaterThan(23_000);
 
-    runLoad(cluster, 500, /* answersPerMilli= */ 10);
+    cluster.sendReply(new Overload(0, /* sendPercent= */ 100));
+    runLoad(cluster, 200, /* answersPerMilli= */ 10);
 
     assertThat(failureCount).isGreaterThan(40_000);
     int unansweredCount = 0;
@@ -132,19 +133,5 @@ class ThrottleTest {
       }
       cluster.advanceTime(1);
     }
-  }
-
-  private int countSentRequests(int durationMillis, int admittedPerMilli) {
-    int totalCount = 0;
-    for (int step = 0; step < durationMillis; step++, nowMillis++) {
-      int sentCount = 0;
-      for (int count = 0; count < OFFERED_PER_MILLI; count++) {
-        if (throttle.allowsRequest(MILLISECONDS.toNanos(nowMillis), random)) {
-          throttle.recordAnswer(++sentCount <= admittedPerMilli);
-        }
-      }
-      totalCount += sentCount;
-    }
-    return totalCount;
   }
 }

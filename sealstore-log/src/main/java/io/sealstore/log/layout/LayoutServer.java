@@ -9,6 +9,7 @@ import io.sealstore.log.layout.detection.LinkMonitor;
 import io.sealstore.log.layout.detection.NodeMonitor;
 import io.sealstore.log.layout.detection.ObserverClock;
 import io.sealstore.log.layout.detection.ProgressMonitor;
+import io.sealstore.log.layout.detection.SequencerLatencyMonitor;
 import io.sealstore.log.layout.paxos.Acceptor;
 import io.sealstore.log.layout.paxos.AcceptorStore;
 import io.sealstore.log.layout.paxos.RestartQuery;
@@ -43,10 +44,12 @@ public final class LayoutServer {
     var monitor = new NodeMonitor(environment, cluster, clock, settings);
     var links = new LinkMonitor(environment, cluster, monitor, clock, settings);
     var progress = new ProgressMonitor(context, cluster, monitor, links, clock, settings);
-    var detector = new FailureDetector(environment, cluster, monitor, progress, links, settings);
+    var latencies = new SequencerLatencyMonitor(context, cluster, monitor, settings);
+    var detector =
+        new FailureDetector(environment, cluster, monitor, progress, links, latencies, settings);
 
     var history = new MemberHistory(context, settings);
-    var selector = new CandidateSelector(cluster, monitor, detector, links, history);
+    var selector = new CandidateSelector(cluster, monitor, detector, links, latencies, history);
     var planner = new Planner(cluster, monitor, detector, selector);
     new DiskPressureReporter(environment, cluster, monitor, planner);
     new DiskBudgetReporter(environment, cluster, monitor);

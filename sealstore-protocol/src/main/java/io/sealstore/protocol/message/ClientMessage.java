@@ -283,6 +283,42 @@ public sealed interface ClientMessage extends Message {
   record VerdictReply(long requestId, long snapshot, long firstOffset, VerdictRange range)
       implements ClientMessage {}
 
+  /**
+   * What a connection holds back from its gateway. It gets no reply, except an {@link Overload}.
+   *
+   * @param wasWindowFull whether a new transaction has met a full window since the last report
+   * @param waitingCount the new transactions that wait in the client now
+   * @param refusalCount those that the client has refused since the last report
+   */
+  @WireId(27)
+  record Backlog(long requestId, boolean wasWindowFull, int waitingCount, int refusalCount)
+      implements ClientMessage {
+    public Backlog {
+      if (waitingCount < 0 || refusalCount < 0) {
+        throw new IllegalArgumentException(
+            "waitingCount=" + waitingCount + " or refusalCount=" + refusalCount + " is negative");
+      }
+    }
+  }
+
+  /**
+   * Tells a client that the gateway is overloaded. The client then sends only {@code sendPercent}
+   * of its new transactions, and for a short time queues none. It answers no request.
+   */
+  @WireId(28)
+  record Overload(long requestId, int sendPercent) implements ClientMessage {
+    /** While nothing is refused, both ends raise the share by this factor per interval. */
+    public static final double GROWTH_FACTOR = 1.3;
+
+    public static final long GROWTH_INTERVAL_NANOS = 50_000_000;
+
+    /** Returns the share to send if no further notice has come for {@code ageNanos}. */
+    public double getSendShare(long ageNanos) {
+      double growth = StrictMath.pow(GROWTH_FACTOR, (double) ageNanos / GROWTH_INTERVAL_NANOS);
+      return Math.min(1, Math.max(1, sendPercent) / 100.0 * growth);
+    }
+  }
+
   /** Compares {@code conditions} at one snapshot. Only a gateway sends it, to a reader. */
   @WireId(30)
   record CompareQuery(long requestId, SnapshotSelector selector, List<Condition> conditions)

@@ -81,6 +81,7 @@ public sealed interface LayoutMessage extends Message {
    * The nodes that one layout server suspects, sent to the others.
    *
    * @param isEpochStalled whether a stall of commits or reads calls for another sequencer
+   * @param isSequencerSlow whether a standby would be much faster
    * @param reconfigurationReason why its controller is ending {@code epoch}, or empty if it is idle
    * @param refusals the evidence of lost disks that it has found in {@code epoch}, if any
    */
@@ -90,6 +91,7 @@ public sealed interface LayoutMessage extends Message {
       long epoch,
       List<String> nodeIds,
       boolean isEpochStalled,
+      boolean isSequencerSlow,
       String reconfigurationReason,
       List<Problem> refusals)
       implements LayoutMessage {}

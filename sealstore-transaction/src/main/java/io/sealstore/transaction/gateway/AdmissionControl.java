@@ -3,6 +3,8 @@ package io.sealstore.transaction.gateway;
 import io.sealstore.Key;
 import io.sealstore.log.client.DiskPressureTracker;
 import io.sealstore.protocol.log.GatewayWeight;
+import io.sealstore.protocol.message.ClientMessage.Backlog;
+import io.sealstore.protocol.message.ClientMessage.Overload;
 import io.sealstore.protocol.message.ClientMessage.Pong;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.runtime.Environment;
@@ -11,8 +13,10 @@ import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.transaction.Priority;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +32,10 @@ final class AdmissionControl {
 
   private static final int REQUEST_OVERHEAD_BYTES = 512;
 
-  final CompletionTracker commits = new CompletionTracker();
-  final CompletionTracker reads = new CompletionTracker();
+  /** A client whose queue has ended in timeouts sends no further report. */
+  private static final int BACKLOG_VALIDITY_SAMPLES = 8;
+
+  final CompletionTracker requests = new CompletionTracker();
 
   private final Environment environment;
   private final long maxInFlightBytes;
@@ -39,6 +45,8 @@ final class AdmissionControl {
   private final Map<Peer, ClientSession> sessions = new LinkedHashMap<>();
   private final Counter refusalCount;
   private final Counter shedCount;
+  private final Counter clientRefusalCount;
+  private final Set<ClientSession> backloggedSessions = new LinkedHashSet<>();
   private final LatencySampler readLatency;
   private final LatencySampler commitLatency;
   private long lastSessionId;
@@ -47,6 +55,8 @@ final class AdmissionControl {
   private int activeSessionCount;
   private @Nullable String unavailableDetail;
   private long lastSampleNanos;
+  private long sampleIndex;
+  private long waitingCount;
   private List<GatewayWeight> weights = List.of();
 
   /** {@code stallNanos} returns how long the log has left requests without any answer. */
@@ -61,7 +71,10 @@ final class AdmissionControl {
     this.diskPressure = diskPressure;
     this.lastSampleNanos = environment.getNanoTime();
     Metrics metrics = environment.getMetrics();
-    this.refusalCount = metrics.getCounter("gateway_refusals", "Requests refused for overload");
+    this.refusalCount =
+        metrics.getCounter("gateway_refusals", "Requests refused for overload, here or in clients");
+    this.clientRefusalCount =
+        metrics.getCounter("gateway_client_refusals", "Refusals that clients made unsent");
     this.shedCount = metrics.getCounter("gateway_delay_refusals", "Refusals for queueing delay");
     this.readLatency =
         new LatencySampler(
@@ -76,6 +89,9 @@ final class AdmissionControl {
     metrics.setGauge("gateway_in_flight_bytes", "Size of admitted requests", () -> inFlightBytes);
     metrics.setGauge("gateway_in_flight_requests", "Admitted requests", () -> inFlightCount);
     metrics.setGauge("gateway_connections", "Client connections", sessions::size);
+    metrics.setGauge(
+        "gateway_client_waiting_requests", "Transactions that wait in clients", () -> waitingCount);
+    environment.addMessageHandler(Backlog.class, this::handleBacklog);
     environment.addDisconnectHandler(this::handleDisconnect);
     environment.scheduleRepeatedly(ConcurrencyLimit.SAMPLE_INTERVAL_NANOS, this::sampleLoad);
   }
@@ -150,7 +166,7 @@ final class AdmissionControl {
       return null;
     }
     if (exceedsCountLimit(session, priority, isContinuation)) {
-      concurrency.recordRefusal();
+      concurrency.recordRefusals(1);
       shedCount.increment();
     } else if (!exceedsByteLimit(session, priority, isContinuation) && session.acceptsReplies()) {
       var call =
@@ -160,12 +176,19 @@ final class AdmissionControl {
               kind,
               requestId,
               REQUEST_OVERHEAD_BYTES + requestBytes,
-              startTracking(kind),
+              kind == ClientCall.Kind.LONG_POLL ? null : requests.startRequest(),
               startMeasurement(kind));
       addLoad(call, 1);
+      if (!isContinuation) {
+        concurrency.recordNewTransaction(/* isAdmitted= */ true);
+      }
       return call;
     }
     refusalCount.increment();
+    if (!isContinuation) {
+      concurrency.recordNewTransaction(/* isAdmitted= */ false);
+    }
+    sendOverloadNotice(session);
     sendChangedWeights(session);
     // Commits that wait for disk space fill the limits, and the refusal must name that cause.
     boolean isDiskFull = kind != ClientCall.Kind.COMMIT && diskPressure.isFull();
@@ -181,19 +204,37 @@ final class AdmissionControl {
     }
   }
 
+  private void handleBacklog(Peer client, Backlog backlog) {
+    ClientSession session = getSession(client);
+    session.waitingCount = backlog.waitingCount();
+    session.reportAgeSamples = 0;
+    if (backlog.waitingCount() > 0) {
+      backloggedSessions.add(session);
+    }
+    refusalCount.add(backlog.refusalCount());
+    clientRefusalCount.add(backlog.refusalCount());
+    if (isOverloaded()) {
+      concurrency.recordRefusals(backlog.refusalCount());
+      if (backlog.wasWindowFull()) {
+        sendOverloadNotice(session);
+      }
+    }
+  }
+
+  /** A connection that is neither refused nor at its window gets none, so it is never throttled. */
+  private void sendOverloadNotice(ClientSession session) {
+    int sendPercent = concurrency.getSendPercent();
+    if (session.noticeSample != sampleIndex && (isOverloaded() || sendPercent < 100)) {
+      session.noticeSample = sampleIndex;
+      session.client.send(new Overload(0, sendPercent));
+    }
+  }
+
   private void sendChangedWeights(ClientSession session) {
     if (!session.weights.equals(weights)) {
       sendWeights(session, 0);
     }
     session.weights = weights; // The next comparison is then one of references.
-  }
-
-  private CompletionTracker.@Nullable Cohort startTracking(ClientCall.Kind kind) {
-    return switch (kind) {
-      case READ, VALIDATION -> reads.startRequest();
-      case COMMIT -> commits.startRequest();
-      case LONG_POLL -> null;
-    };
   }
 
   private LatencySampler.@Nullable Measurement startMeasurement(ClientCall.Kind kind) {
@@ -252,12 +293,20 @@ final class AdmissionControl {
     long nowNanos = environment.getNanoTime();
     long elapsedNanos = nowNanos - lastSampleNanos;
     lastSampleNanos = nowNanos;
-    concurrency.updateLimit(elapsedNanos, inFlightCount, stallNanos.getAsLong());
+    sampleIndex++;
+    long logStallNanos = stallNanos.getAsLong();
+    // In a stall, a client that waits for its replies has no occasion to report.
+    int ageIncrement = logStallNanos < elapsedNanos ? 1 : 0;
+    backloggedSessions.forEach(session -> session.reportAgeSamples += ageIncrement);
+    backloggedSessions.removeIf(session -> session.reportAgeSamples > BACKLOG_VALIDITY_SAMPLES);
+    waitingCount = backloggedSessions.stream().mapToLong(session -> session.waitingCount).sum();
+    concurrency.updateLimit(elapsedNanos, inFlightCount, waitingCount, logStallNanos);
   }
 
   private void handleDisconnect(Peer peer) {
     ClientSession session = sessions.remove(peer);
     if (session != null) {
+      backloggedSessions.remove(session);
       session.close();
     }
   }

@@ -67,7 +67,7 @@ record ClientCall(
       measurement.recordEnd();
     }
     if (cohort != null) {
-      cohort.finishRequest(reply instanceof CommitReply commit && commit.isFromLog());
+      cohort.finishRequest(!(reply instanceof Refusal));
     }
     admission.finishCall(this);
     if (kind == Kind.READ) {

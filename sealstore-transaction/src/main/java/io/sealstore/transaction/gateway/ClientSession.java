@@ -28,6 +28,14 @@ final class ClientSession {
   long inFlightBytes;
   int inFlightCount;
 
+  /** The new transactions that wait in the client, and the age of that report in samples. */
+  int waitingCount;
+
+  int reportAgeSamples;
+
+  /** The sample in which the client was last told of an overload. */
+  long noticeSample = -1;
+
   /** The weights that the client has been sent. */
   List<GatewayWeight> weights = List.of();
 

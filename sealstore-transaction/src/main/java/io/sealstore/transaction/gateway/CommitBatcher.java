@@ -46,7 +46,14 @@ final class CommitBatcher {
   }
 
   private record Commit(
-      ClientCall call, Submission submission, OutcomeHandler handler, long arrivalNanos) {}
+      ClientCall call,
+      Submission submission,
+      OutcomeHandler handler,
+      long arrivalNanos,
+      CompletionTracker.Cohort cohort) {}
+
+  /** Excludes the time that a commit waits for a reader, which its client can make long. */
+  final CompletionTracker appends = new CompletionTracker();
 
   private final Environment environment;
   private final GatewaySettings settings;
@@ -120,7 +127,7 @@ final class CommitBatcher {
     if (unansweredCount++ == 0) {
       lastProgressNanos = nowNanos;
     }
-    queue.addLast(new Commit(call, submission, handler, nowNanos));
+    queue.addLast(new Commit(call, submission, handler, nowNanos, appends.startRequest()));
     queuedBytes += call.sizeBytes();
   }
 
@@ -202,6 +209,7 @@ final class CommitBatcher {
 
   private void answerCommit(Commit commit, Outcome outcome, boolean isFromLog) {
     unansweredCount--;
+    commit.cohort().finishRequest(isFromLog);
     commit.handler().handleOutcome(commit.submission(), outcome, isFromLog);
   }
 
@@ -261,6 +269,7 @@ final class CommitBatcher {
           passedCommits.add(commit);
         } else if (refusal.verdict() == Verdict.SNAPSHOT_TOO_OLD) {
           unansweredCount--;
+          commit.cohort().finishRequest(/* isCompleted= */ false);
           refresher.refreshSnapshot(
               commit.call(),
               commit.submission(),
@@ -293,7 +302,9 @@ final class CommitBatcher {
       for (Commit commit : commits.reversed()) {
         Submission first = commit.submission();
         var copy = new Submission(first.transaction(), true, first.priority(), first.contention());
-        queue.addFirst(new Commit(commit.call(), copy, commit.handler(), commit.arrivalNanos()));
+        queue.addFirst(
+            new Commit(
+                commit.call(), copy, commit.handler(), commit.arrivalNanos(), commit.cohort()));
         queuedBytes += commit.call().sizeBytes();
       }
     }

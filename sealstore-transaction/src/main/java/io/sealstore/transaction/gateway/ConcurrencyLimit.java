@@ -2,7 +2,7 @@ package io.sealstore.transaction.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.sealstore.protocol.runtime.OverloadDetector;
+import io.sealstore.protocol.message.ClientMessage.Overload;
 
 /**
  * Computes how many requests may be in flight during an overload. By Little's law, the count in
@@ -22,9 +22,6 @@ final class ConcurrencyLimit {
   private static final long OVERLOAD_QUEUE_NANOS = 2 * TARGET_QUEUE_NANOS;
   private static final long MAX_BASE_DELAY_NANOS = MILLISECONDS.toNanos(250);
 
-  /** Outlasts the time for which throttled clients send too little to be refused. */
-  private static final long RECOVERY_NANOS = MILLISECONDS.toNanos(1000);
-
   private static final double SMOOTHING_NANOS = 4 * SAMPLE_INTERVAL_NANOS;
   private static final long BASE_WINDOW_NANOS = MILLISECONDS.toNanos(500);
 
@@ -37,7 +34,16 @@ final class ConcurrencyLimit {
   /** On a CPU-bound gateway, a sample is one loop iteration, and an answer takes up to three. */
   private static final int MIN_STALL_SAMPLES = 4;
 
-  private final OverloadDetector detector = new OverloadDetector(RECOVERY_NANOS);
+  private static final double MIN_SEND_SHARE = 0.02;
+
+  /** Bounds the reaction to a short interval in which nothing is admitted. */
+  private static final double MIN_SHARE_FACTOR = 0.7;
+
+  private final OverloadDetector detector = new OverloadDetector();
+  private double sendShare = 1;
+  private long shareAgeNanos;
+  private int newRequestCount;
+  private int admittedCount;
   private int limit = UNLIMITED;
   private double completionsPerNano;
   private double baseDelayNanos;
@@ -56,16 +62,28 @@ final class ConcurrencyLimit {
     windowCompletionCount++;
   }
 
-  void recordRefusal() {
-    detector.recordRefusal();
+  /** Returns the percentage of their new transactions that refused clients should still send. */
+  int getSendPercent() {
+    return (int) (100 * sendShare);
+  }
+
+  void recordRefusals(int count) {
+    detector.recordRefusals(count);
+  }
+
+  void recordNewTransaction(boolean isAdmitted) {
+    newRequestCount++;
+    admittedCount += isAdmitted ? 1 : 0;
   }
 
   /**
    * Ends a sample.
    *
+   * @param waitingCount the new transactions that wait in clients
    * @param stallNanos how long the log has left requests without any answer
    */
-  void updateLimit(long elapsedNanos, int inFlightCount, long stallNanos) {
+  void updateLimit(long elapsedNanos, int inFlightCount, long waitingCount, long stallNanos) {
+    updateSendShare(elapsedNanos);
     int sampleCount = completionCount;
     completionCount = 0;
     if (stallNanos >= MIN_STALL_SAMPLES * elapsedNanos) {
@@ -76,9 +94,23 @@ final class ConcurrencyLimit {
     completionsPerNano +=
         (sampleRate - completionsPerNano) * Math.min(1, elapsedNanos / SMOOTHING_NANOS);
     updateBaseDelay(elapsedNanos, inFlightCount);
-    boolean hasQueue = inFlightCount > computeCount(OVERLOAD_QUEUE_NANOS);
-    detector.addSample(elapsedNanos, sampleCount, hasQueue ? inFlightCount : 0);
+    long queueCount = inFlightCount + waitingCount;
+    boolean hasQueue = queueCount > computeCount(OVERLOAD_QUEUE_NANOS);
+    detector.addSample(elapsedNanos, sampleCount, hasQueue ? queueCount : 0);
     limit = detector.isOverloaded() ? computeCount(TARGET_QUEUE_NANOS) : UNLIMITED;
+  }
+
+  /** Even a refusal costs CPU, so clients are asked to send little more than is admitted. */
+  private void updateSendShare(long elapsedNanos) {
+    shareAgeNanos += elapsedNanos;
+    if (shareAgeNanos >= Overload.GROWTH_INTERVAL_NANOS) {
+      double admittedShare = (admittedCount + 1.0) / (newRequestCount + 1);
+      double factor = Math.max(Overload.GROWTH_FACTOR * admittedShare, MIN_SHARE_FACTOR);
+      sendShare = Math.clamp(sendShare * factor, MIN_SEND_SHARE, 1);
+      shareAgeNanos = 0;
+      newRequestCount = 0;
+      admittedCount = 0;
+    }
   }
 
   /** If the network becomes slower, the limit falls to its minimum, where this measures it anew. */

@@ -64,7 +64,8 @@ public final class Gateway {
         new AdmissionControl(
             environment, settings.maxInFlightBytes(), this::getLogStallNanos, diskPressure);
 
-    this.gatewayHealth = new GatewayHealth(context, router, admission, diskPressure);
+    this.gatewayHealth =
+        new GatewayHealth(context, router, admission, batcher.appends, diskPressure);
     this.conditionChecker = new ConditionChecker(environment, router, barrier, batcher);
     environment.addMessageHandler(ReadRequest.class, this::handleReadRequest);
     environment.addMessageHandler(ScanRequest.class, this::handleScanRequest);

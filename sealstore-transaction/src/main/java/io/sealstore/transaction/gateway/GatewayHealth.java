@@ -3,6 +3,7 @@ package io.sealstore.transaction.gateway;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.sealstore.log.LatencyWeight;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.client.DiskPressureTracker;
 import io.sealstore.protocol.Role;
@@ -33,6 +34,7 @@ final class GatewayHealth {
   private final NodeContext context;
   private final Environment environment;
   private final AdmissionControl admission;
+  private final CompletionTracker appends;
   private final DiskPressureTracker diskPressure;
   private final ReadProber prober;
   private final LatencyWeight latencyWeight = new LatencyWeight();
@@ -52,10 +54,12 @@ final class GatewayHealth {
       NodeContext context,
       ReadRouter router,
       AdmissionControl admission,
+      CompletionTracker appends,
       DiskPressureTracker diskPressure) {
     this.context = context;
     this.environment = context.environment();
     this.admission = admission;
+    this.appends = appends;
     this.diskPressure = diskPressure;
     this.prober = new ReadProber(context, router, this::recordProbeLatency);
     Metrics metrics = environment.getMetrics();
@@ -106,16 +110,15 @@ final class GatewayHealth {
     tick++;
     // A summary from before a stall does not show that another gateway works now.
     summariesByServerId.values().removeIf(received -> tick - received.tick() > STALL_TICKS);
-    admission.commits.advanceTick();
-    admission.reads.advanceTick();
+    appends.advanceTick();
+    admission.requests.advanceTick();
     // At a fixed time within the tick, a probe could always miss a periodic pause of this process.
     prober.advanceTick(
         environment.getRandom().nextLong(TICK_NANOS / 2),
-        /* probesAllShards= */ admission.reads.getWaitTicks() > 0);
+        /* probesAllShards= */ admission.requests.getWaitTicks() > 0);
     // Commits that wait for disk space would wait at any gateway.
     stallTicks =
-        Math.max(
-            prober.getStallTicks(), diskPressure.isFull() ? 0 : admission.commits.getStallTicks());
+        Math.max(prober.getStallTicks(), diskPressure.isFull() ? 0 : appends.getStallTicks());
     List<GatewaySummary> summaries = listSummaries();
     // Any working gateway that a quorum hears is known to some member of another quorum.
     boolean hasQuorum = summaries.size() > context.getTopology().tolerance();

@@ -7,6 +7,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.log.client.DiskPressureTracker;
+import io.sealstore.protocol.message.ClientMessage.Backlog;
+import io.sealstore.protocol.message.ClientMessage.Overload;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Priority;
@@ -14,6 +16,7 @@ import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.TestNetwork;
 import io.sealstore.transaction.gateway.ClientCall.Kind;
 import java.util.ArrayDeque;
+import java.util.Optional;
 import java.util.Queue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -38,6 +41,18 @@ class AdmissionControlTest {
     Source(Priority priority, int requestsPerMilli) {
       this.priority = priority;
       this.requestsPerMilli = requestsPerMilli;
+    }
+
+    /** Returns the last notice since the previous call. */
+    Optional<Overload> pollNotice() {
+      Queue<Overload> notices = ((RecordingPeer) session.client).notices;
+      Optional<Overload> last = notices.stream().reduce((_, next) -> next);
+      notices.clear();
+      return last;
+    }
+
+    void reportBacklog(int waitingCount, int refusalCount) {
+      environment.deliverMessage(session.client, new Backlog(0, true, waitingCount, refusalCount));
     }
 
     void sendRequests() {
@@ -219,6 +234,82 @@ class AdmissionControlTest {
     runMillis(1000, polls, source);
 
     assertThat(polls.refusalCount + source.refusalCount).isZero();
+  }
+
+  @Test
+  void asksClientsToSendLittleMoreThanItAdmitsAndThenEverything() {
+    var source = new Source(NORMAL, 0);
+    var notice = new Overload(0, /* sendPercent= */ 100);
+    long noticeMillis = 0;
+    long sentCount = 0;
+    long servedCount = 0;
+    while (nowMillis < 4000) {
+      double share = notice.getSendShare(MILLISECONDS.toNanos(nowMillis - noticeMillis));
+      source.requestsPerMilli = (int) (4 * CAPACITY_PER_MILLI * share);
+      runMillis(5, source);
+      Optional<Overload> newNotice = source.pollNotice();
+      notice = newNotice.orElse(notice);
+      noticeMillis = newNotice.isPresent() ? nowMillis : noticeMillis;
+      sentCount += nowMillis > 2000 ? 5L * source.requestsPerMilli : 0;
+      servedCount += nowMillis > 2000 ? completionCount : 0;
+    }
+    assertThat(servedCount).isEqualTo(2000 * CAPACITY_PER_MILLI);
+    assertThat(sentCount).isLessThan(3 * servedCount / 2);
+
+    source.requestsPerMilli = CAPACITY_PER_MILLI / 2;
+    runMillis(100, source);
+    var _ = source.pollNotice();
+    runMillis(2000, source);
+    assertThat(source.pollNotice()).isEmpty();
+  }
+
+  @Test
+  void sendsNoticeOnlyToClientThatCausesOverload() {
+    var flood = new Source(NORMAL, 1000);
+    var other = new Source(NORMAL, 2);
+    runMillis(2000, flood, other);
+
+    assertThat(flood.pollNotice()).isPresent();
+    assertThat(other.pollNotice()).isEmpty();
+  }
+
+  @Test
+  void detectsOverloadWhoseQueueIsInClientAndCountsItsRefusals() {
+    var source = new Source(NORMAL, CAPACITY_PER_MILLI);
+    runMillis(1000, source);
+
+    for (int millis = 0; millis < 250; millis += 25) {
+      source.reportBacklog(3 * CAPACITY_PER_MILLI * millis, /* refusalCount= */ 0);
+      runMillis(25, source);
+    }
+    assertThat(source.pollNotice()).isPresent();
+
+    for (int millis = 0; millis < 3000; millis += 25) {
+      source.reportBacklog(/* waitingCount= */ 0, 3 * CAPACITY_PER_MILLI * 25);
+      runMillis(25, source);
+      assertThat(source.pollNotice()).isPresent();
+    }
+    assertThat(network.getMetric("gateway", "gateway_refusals_total")).isEqualTo(900_000);
+    assertThat(network.getMetric("gateway", "gateway_client_refusals_total")).isEqualTo(900_000);
+  }
+
+  /** At 70% load: a stall of 700 ms, 300 ms at half the capacity, and then the backlog drains. */
+  @Test
+  void sendsNoNoticeWhileBacklogOfStallDrainsFromClient() {
+    var source = new Source(NORMAL, 70);
+    runMillis(1000, source);
+
+    int waitingCount = 0;
+    for (int millis = 0; millis < 4000; millis += 25) {
+      capacityPerMilli = millis < 700 ? 0 : CAPACITY_PER_MILLI / (millis < 1000 ? 2 : 1);
+      source.requestsPerMilli = Math.min(capacityPerMilli, 70 + waitingCount / 25);
+      waitingCount += 25 * (70 - source.requestsPerMilli);
+      source.reportBacklog(waitingCount, /* refusalCount= */ 0);
+      runMillis(25, source);
+    }
+
+    assertThat(waitingCount).isLessThan(25);
+    assertThat(source.pollNotice()).isEmpty();
   }
 
   /** Resets all measurements first. */

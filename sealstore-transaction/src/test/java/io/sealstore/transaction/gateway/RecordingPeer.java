@@ -1,5 +1,6 @@
 package io.sealstore.transaction.gateway;
 
+import io.sealstore.protocol.message.ClientMessage.Overload;
 import io.sealstore.protocol.message.ClientMessage.Pong;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Peer;
@@ -9,6 +10,7 @@ import java.util.Queue;
 /** A client's end of a connection. Each message leaves {@link #messageBytes} unread. */
 final class RecordingPeer implements Peer {
   final Queue<Message> messages = new ArrayDeque<>();
+  final Queue<Overload> notices = new ArrayDeque<>();
   long messageBytes;
   long queuedBytes;
 
@@ -16,6 +18,10 @@ final class RecordingPeer implements Peer {
   public void send(Message message) {
     if (message instanceof Pong) {
       return; // The weights depend on the layout servers, which these tests omit.
+    }
+    if (message instanceof Overload overload) {
+      notices.add(overload);
+      return;
     }
     messages.add(message);
     queuedBytes += messageBytes;

@@ -15,6 +15,7 @@ public final class AccessPolicy {
   private static final Map<Class<?>, Access> REQUIRED_ACCESS =
       Map.ofEntries(
           entry(ClientMessage.Ping.class, READ_ONLY),
+          entry(ClientMessage.Backlog.class, READ_ONLY),
           entry(ClientMessage.ReadRequest.class, READ_ONLY),
           entry(ClientMessage.ScanRequest.class, READ_ONLY),
           entry(ClientMessage.TableScanRequest.class, READ_ONLY),

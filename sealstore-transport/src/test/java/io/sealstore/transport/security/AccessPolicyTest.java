@@ -47,6 +47,8 @@ class AccessPolicyTest {
 
   private static boolean isExternalRequest(Class<?> type) {
     return (ClientMessage.class.isAssignableFrom(type) || AdminMessage.class.isAssignableFrom(type))
-        && (type.getSimpleName().endsWith("Request") || type == ClientMessage.Ping.class);
+        && (type.getSimpleName().endsWith("Request")
+            || type == ClientMessage.Ping.class
+            || type == ClientMessage.Backlog.class);
   }
 }

@@ -31,6 +31,7 @@ public final class FailureDetector {
       long epoch,
       Set<String> nodeIds,
       boolean isEpochStalled,
+      boolean isSequencerSlow,
       String reason,
       List<Problem> refusals) {}
 
@@ -39,6 +40,7 @@ public final class FailureDetector {
   private final NodeMonitor monitor;
   private final ProgressMonitor progress;
   private final LinkMonitor links;
+  private final SequencerLatencyMonitor latencies;
   private final LayoutSettings settings;
   private final String selfId;
 
@@ -53,12 +55,14 @@ public final class FailureDetector {
       NodeMonitor monitor,
       ProgressMonitor progress,
       LinkMonitor links,
+      SequencerLatencyMonitor latencies,
       LayoutSettings settings) {
     this.environment = environment;
     this.cluster = cluster;
     this.monitor = monitor;
     this.progress = progress;
     this.links = links;
+    this.latencies = latencies;
     this.settings = settings;
     selfId = environment.getSelf().nodeId();
 
@@ -91,6 +95,7 @@ public final class FailureDetector {
             layout.epoch(),
             nodeIds.stream().filter(monitor::isSuspected).toList(),
             progress.shouldEndEpoch(),
+            latencies.isSequencerSlow(),
             reconfigurationReason,
             refusals);
     long nowNanos = environment.getNanoTime();
@@ -123,6 +128,12 @@ public final class FailureDetector {
   public boolean isEpochStalled() {
     Layout layout = cluster.getLayout();
     return countReports(report -> report.isEpochStalled() && report.epoch() == layout.epoch())
+        >= layout.getQuorumSize();
+  }
+
+  public boolean isSequencerSlow() {
+    Layout layout = cluster.getLayout();
+    return countReports(report -> report.isSequencerSlow() && report.epoch() == layout.epoch())
         >= layout.getQuorumSize();
   }
 
@@ -196,6 +207,7 @@ public final class FailureDetector {
         suspicions.epoch(),
         new HashSet<>(suspicions.nodeIds()),
         suspicions.isEpochStalled(),
+        suspicions.isSequencerSlow(),
         suspicions.reconfigurationReason(),
         suspicions.refusals());
   }

@@ -97,15 +97,15 @@ public final class LinkMonitor {
         (nodeId, targetIds) -> monitor.sendMessage(nodeId, new LinkTest(List.copyOf(targetIds))));
   }
 
-  /** Includes this server's links to silent nodes, whose hosts may also be down or paused. */
-  public SortedSet<String> listCutLinks() {
+  /** The hosts of silent nodes may also be down or paused, so their links are optional. */
+  public SortedSet<String> listCutLinks(boolean includesSilentNodes) {
     SortedSet<String> links = new TreeSet<>();
     reportsByNodeId.forEach((nodeId, report) ->
         report.unreachableIds().stream()
             .filter(otherId -> monitor.isUp(nodeId) && monitor.isUp(otherId))
             .forEach(otherId -> links.add(formatLink(nodeId, otherId))));
     for (Topology.Node node : cluster.getTopology().nodes()) {
-      if (monitor.isSilent(node.id())) {
+      if (includesSilentNodes && monitor.isSilent(node.id())) {
         links.add(formatLink(selfId, node.id()));
       }
     }

@@ -5,6 +5,7 @@ import io.sealstore.log.layout.cluster.Membership;
 import io.sealstore.log.layout.detection.FailureDetector;
 import io.sealstore.log.layout.detection.LinkMonitor;
 import io.sealstore.log.layout.detection.NodeMonitor;
+import io.sealstore.log.layout.detection.SequencerLatencyMonitor;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.Health;
@@ -12,6 +13,7 @@ import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,6 +29,7 @@ public final class CandidateSelector {
   private final NodeMonitor monitor;
   private final FailureDetector detector;
   private final LinkMonitor links;
+  private final SequencerLatencyMonitor latencies;
   private final MemberHistory history;
   private final Map<String, Member> drainedMembers = new HashMap<>();
 
@@ -38,11 +41,13 @@ public final class CandidateSelector {
       NodeMonitor monitor,
       FailureDetector detector,
       LinkMonitor links,
+      SequencerLatencyMonitor latencies,
       MemberHistory history) {
     this.cluster = cluster;
     this.monitor = monitor;
     this.detector = detector;
     this.links = links;
+    this.latencies = latencies;
     this.history = history;
   }
 
@@ -110,6 +115,12 @@ public final class CandidateSelector {
             new Candidate(
                 named, named.nodeId(), shouldKeepMember(role), false, Candidate.NO_STRIPE));
       }
+    }
+    if (role == Role.SEQUENCER && !isOutage && detector.isSequencerSlow()) {
+      // The first preferred candidate wins, and the slow sequencer stays only if there is none.
+      candidates.sort(
+          Comparator.comparing((Candidate next) -> namedMembers.containsValue(next.member()))
+              .thenComparingLong(next -> latencies.estimateLatencyNanos(next.member().nodeId())));
     }
     return role == Role.SEQUENCER && isOutage ? selectBestConnected(candidates) : candidates;
   }

@@ -217,7 +217,11 @@ public final class Planner {
 
   private String describeChange(Membership current, Membership next) {
     List<String> changes = new ArrayList<>();
-    Set<Member> nextMembers = next.getMembers();
+    Set<Member> nextMembers = new HashSet<>(next.getMembers());
+    if (detector.isSequencerSlow() && !next.sequencer().equals(current.sequencer())) {
+      changes.add("sequencer " + current.sequencer().nodeId() + " is slow");
+      nextMembers.add(current.sequencer());
+    }
     current.getMembers().stream()
         .filter(member -> !nextMembers.contains(member))
         .forEach(member -> changes.add(describeRemoval(member)));

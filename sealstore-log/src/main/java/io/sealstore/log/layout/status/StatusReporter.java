@@ -76,7 +76,7 @@ public final class StatusReporter {
       addReplicationProblems(layout, problems);
       isFullyReplicated = problems.size() == outageCount;
       addUnavailableGateways(problems);
-      addCutLinks(problems);
+      addCutLinks(isAvailable, problems);
       addMissingStripes(layout, problems);
       addFullReaders(problems);
     } else {
@@ -195,8 +195,8 @@ public final class StatusReporter {
     }
   }
 
-  private void addCutLinks(List<Problem> problems) {
-    Set<String> cutLinks = links.listCutLinks();
+  private void addCutLinks(boolean isAvailable, List<Problem> problems) {
+    Set<String> cutLinks = links.listCutLinks(/* includesSilentNodes= */ !isAvailable);
     if (!cutLinks.isEmpty()) {
       problems.add(
           new Problem(

@@ -1,4 +1,4 @@
-package io.sealstore.protocol.runtime;
+package io.sealstore.transaction.gateway;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -7,7 +7,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * An overload starts when a queue grows quickly or does not shrink, and ends when few requests are
  * refused. See journal/overload.md.
  */
-public final class OverloadDetector {
+final class OverloadDetector {
   /** In service time. After a stall a queue still grows, while the JVMs recompile their code. */
   private static final long MAX_GROWTH_NANOS = MILLISECONDS.toNanos(200);
 
@@ -23,42 +23,39 @@ public final class OverloadDetector {
 
   private static final double SMOOTHING_NANOS = MILLISECONDS.toNanos(500);
 
-  private final long recoveryNanos;
+  /** Outlasts the time for which throttled clients send too little to be refused. */
+  private static final long RECOVERY_NANOS = MILLISECONDS.toNanos(1000);
+
   private boolean isOverloaded;
   private double completionsPerNano;
-  private int initialQueueCount;
+  private long initialQueueCount;
   private long queueAgeNanos;
-  private int refusalCount;
+  private long refusalCount;
   private long refusalAgeNanos;
 
-  /** An overload ends after {@code recoveryNanos} with few refusals. */
-  public OverloadDetector(long recoveryNanos) {
-    this.recoveryNanos = recoveryNanos;
-  }
-
-  public boolean isOverloaded() {
+  boolean isOverloaded() {
     return isOverloaded;
   }
 
-  public void recordRefusal() {
-    refusalCount++;
+  void recordRefusals(int count) {
+    refusalCount += count;
   }
 
   /** Replaces a sample in which the server did not answer, which says nothing about capacity. */
-  public void recordStall() {
+  void recordStall() {
     initialQueueCount = 0;
   }
 
   /** {@code queueCount} is the queue's length at the end of the sample, or 0 if it is short. */
-  public void addSample(long elapsedNanos, int completionCount, int queueCount) {
+  void addSample(long elapsedNanos, int completionCount, long queueCount) {
     completionsPerNano +=
         (completionCount - completionsPerNano * elapsedNanos)
             / Math.max(SMOOTHING_NANOS, (double) elapsedNanos);
     refusalAgeNanos += elapsedNanos;
     if (hasStandingQueue(elapsedNanos, queueCount)
-        || refusalCount > TOLERATED_REFUSAL_SHARE * completionsPerNano * recoveryNanos) {
+        || refusalCount > TOLERATED_REFUSAL_SHARE * completionsPerNano * RECOVERY_NANOS) {
       startRecoveryPeriod(/* isOverloadedNow= */ true);
-    } else if (refusalAgeNanos >= recoveryNanos) {
+    } else if (refusalAgeNanos >= RECOVERY_NANOS) {
       startRecoveryPeriod(/* isOverloadedNow= */ false);
     }
   }
@@ -69,7 +66,7 @@ public final class OverloadDetector {
     refusalAgeNanos = 0;
   }
 
-  private boolean hasStandingQueue(long elapsedNanos, int queueCount) {
+  private boolean hasStandingQueue(long elapsedNanos, long queueCount) {
     if (initialQueueCount == 0 || queueCount < DRAINING_RATIO * initialQueueCount) {
       initialQueueCount = queueCount;
       queueAgeNanos = 0;

@@ -1,0 +1,85 @@
+package io.sealstore.simulator;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The sequencer leaves a slow machine, and does not circle. Each of three is a layout server too.
+ */
+class SlowSequencerScenarioTest {
+  @AutoClose
+  private final SimulatedCluster cluster =
+      SimulatedCluster.startCluster(/* seed= */ 1, createSpec());
+
+  private final List<SimulatedNode> candidates = cluster.getNodes(Role.SEQUENCER);
+  private final SteadyClient client = new SteadyClient(cluster, Duration.ofMillis(100));
+
+  @Test
+  void leavesMachineWithCongestedNetwork() {
+    varyDelays(node -> node.equals(candidates.getFirst()) ? 20 : 0, /* seconds= */ 30);
+
+    assertThat(cluster.getSequencer()).isNotEqualTo(candidates.getFirst());
+    assertThat(cluster.getLayout().epoch()).isEqualTo(2);
+  }
+
+  @Test
+  void leavesStarvedProcess() {
+    SimulatedNode sequencer = cluster.getSequencer();
+    for (int step = 0; step < 200; step++) {
+      sequencer.pause();
+      cluster.runFor(Duration.ofMillis(45));
+      sequencer.resume();
+      cluster.runFor(Duration.ofMillis(5));
+    }
+
+    assertThat(cluster.getLayout().epoch()).isEqualTo(2);
+    assertThat(cluster.fetchStatus().orElseThrow().epochChanges().getLast().reason())
+        .contains(sequencer.getId() + " is slow");
+    assertThat(client.getMaxGap()).isLessThan(Duration.ofMillis(500));
+  }
+
+  @Test
+  void triesEachMachineOnceIfLoadIsTheCause() {
+    varyDelays(node -> node.equals(cluster.getSequencer()) ? 30 : 0, /* seconds= */ 120);
+
+    assertThat(cluster.getLayout().epoch()).isBetween(2L, 3L);
+  }
+
+  @Test
+  void staysWhileAllMachinesAreNoisy() {
+    varyDelays(_ -> cluster.getSimulation().drawLogUniform(2, 30), /* seconds= */ 120);
+
+    assertThat(cluster.getLayout().epoch()).isEqualTo(1);
+  }
+
+  private void varyDelays(ToLongFunction<SimulatedNode> getDelayMillis, int seconds) {
+    for (int step = 0; step < 2 * seconds; step++) {
+      for (SimulatedNode node : candidates) {
+        node.getHost().setCongestion(MILLISECONDS.toNanos(getDelayMillis.applyAsLong(node)));
+      }
+      cluster.runFor(Duration.ofMillis(500));
+    }
+  }
+
+  private static ClusterSpec createSpec() {
+    ClusterSpec base = ClusterSpec.of(1, 1, 1, 0);
+    List<Topology.Node> nodes = new ArrayList<>();
+    for (Topology.Node node : base.topology().nodes()) {
+      if (node.hasRole(Role.LAYOUT)) {
+        nodes.add(new Topology.Node(node.id(), List.of(Role.LAYOUT, Role.SEQUENCER), node.id(), 0));
+      } else if (!node.hasRole(Role.SEQUENCER)) {
+        nodes.add(node);
+      }
+    }
+    return base.withTopology(new Topology("simulated", 1, 1, 1, nodes));
+  }
+}
