@@ -25,6 +25,11 @@
       <artifactId>logback-classic</artifactId>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>io.sealstore</groupId>
+      <artifactId>sealstore-bench</artifactId>
+      <scope>test</scope>
+    </dependency>
     <!-- For scripts/mutation-check. -->
     <dependency>
       <groupId>org.junit.platform</groupId>

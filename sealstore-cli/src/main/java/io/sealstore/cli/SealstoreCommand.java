@@ -52,6 +52,7 @@ public final class SealstoreCommand implements IVersionProvider {
           BulkCommands.Export.class,
           BenchCommand.class,
           BenchApiCommand.class,
+          BenchContentionCommand.class,
           BenchIsolationCommand.class,
           CheckCommand.class,
           ChaosCommand.class,

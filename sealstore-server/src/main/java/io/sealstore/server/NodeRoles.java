@@ -19,6 +19,7 @@ import io.sealstore.transaction.reader.Reader;
 import io.sealstore.transaction.replay.ConflictFilter;
 import io.sealstore.transaction.replay.HotKeys;
 import io.sealstore.transaction.replay.ReplayFormat;
+import io.sealstore.transaction.reservation.ReservationQueue;
 import io.sealstore.transaction.time.ClusterClock;
 
 /** Starts the roles of one incarnation, for the server and the simulator alike. */
@@ -85,6 +86,8 @@ public final class NodeRoles {
   private static Sequencer createSequencer(NodeContext context, NodeSettings settings) {
     ReplayFormat format = settings.reader().replayFormat();
     var hotKeys = new HotKeys(context.environment());
-    return new Sequencer(context, () -> new ConflictFilter(context.environment(), format, hotKeys));
+    var reservations = new ReservationQueue(context.environment());
+    return new Sequencer(
+        context, () -> new ConflictFilter(context.environment(), format, hotKeys, reservations));
   }
 }

@@ -22,7 +22,6 @@ final class Attempt {
   final TransactionRunner<?> runner;
   final WriteBuffer writes = new WriteBuffer();
   final ReadTracker reads = new ReadTracker();
-  private final long delayNanos;
   private long snapshot = NO_POSITION;
   private long firstReadNanos;
 
@@ -47,9 +46,7 @@ final class Attempt {
   private @Nullable NotAppliedException failure;
   private boolean hasEnded;
 
-  /** The first read is sent {@code delayNanos} after its call. */
-  Attempt(TransactionRunner<?> runner, long delayNanos) {
-    this.delayNanos = delayNanos;
+  Attempt(TransactionRunner<?> runner) {
     this.runner = runner;
   }
 
@@ -168,7 +165,7 @@ final class Attempt {
         runner.snapshotPolicy.avoidValidation();
       }
       isSelectingSnapshot = true;
-      dispatcher.submitFirstRead(new ReuseConfirmation(this, reusedVersions), 0);
+      dispatcher.submitFirstRead(new ReuseConfirmation(this, reusedVersions));
       startRead(read);
     } else if (hasServedSnapshot()) {
       dispatcher.submitRequest(read);
@@ -177,8 +174,8 @@ final class Attempt {
       if (!read.isTracked) {
         runner.snapshotPolicy.avoidValidation();
       }
-      dispatcher.submitFirstRead(read, delayNanos);
-      firstReadNanos = dispatcher.getRecentNanos() + delayNanos;
+      dispatcher.submitFirstRead(read);
+      firstReadNanos = dispatcher.getRecentNanos();
     }
   }
 

@@ -24,6 +24,7 @@ import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,11 +43,11 @@ final class Commit extends Request {
 
   private final Listener listener;
   private final WriteBuffer writes;
+  private final Contention contention;
   private ReadSet reads = ReadSet.EMPTY;
   private long snapshot = NO_POSITION;
   private List<Condition> conditions = List.of();
   private boolean isBarrierFirst;
-  private Contention contention = Contention.NONE;
   private RetryRead retryRead = RetryRead.NONE;
   private @Nullable TransactionRecord record;
 
@@ -56,9 +57,11 @@ final class Commit extends Request {
       Priority priority,
       long deadlineNanos,
       WriteBuffer writes,
+      Contention contention,
       Listener listener) {
     super(session, priority, deadlineNanos);
     this.writes = writes;
+    this.contention = contention;
     this.listener = listener;
   }
 
@@ -73,12 +76,10 @@ final class Commit extends Request {
    * Commits if {@code reads} are unchanged since {@code snapshot}, which was read {@code ageNanos}
    * ago.
    */
-  void commitWithReads(
-      long snapshot, long ageNanos, ReadSet reads, Contention contention, RetryRead retryRead) {
+  void commitWithReads(long snapshot, long ageNanos, ReadSet reads, RetryRead retryRead) {
     this.retryRead = retryRead;
     this.snapshot = snapshot;
     this.reads = reads;
-    this.contention = contention;
     if (ageNanos < ClientCore.MAX_ORIGIN_AGE_NANOS) {
       sendRecord(snapshot);
     } else {
@@ -142,12 +143,10 @@ final class Commit extends Request {
     Outcome outcome = reply.outcome();
     if (!reply.isFromLog() && !isRefusalFinal()) {
       session.core.dispatcher.resendAfterBackoff(this);
-    } else if (outcome.verdict() == Verdict.CONFLICT
-        && !reply.isFromLog()
-        && reads.isEmpty()
-        && conditions.isEmpty()) {
-      // A record without reads has met a reservation. Its age lets it pass younger ones.
-      contention = new Contention(contention.conflictCount() + 1, record.snapshot(), 0);
+    } else if (outcome.isReserved()
+        && contention.isLastAttempt()
+        && Arrays.stream(reads.keyHashes()).anyMatch(hash -> hash == outcome.causeHash())) {
+      // The holder is about to write the key or to release it, and either decides this record.
       session.core.dispatcher.resendAfterBackoff(this);
     } else if (outcome.verdict() == Verdict.RESTORING) {
       session.releaseSlot(record.id().slot());

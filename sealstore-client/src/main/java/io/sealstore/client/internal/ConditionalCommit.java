@@ -15,10 +15,12 @@ import io.sealstore.client.VersionedRecord;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Mismatch;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,6 +44,7 @@ final class ConditionalCommit implements Commit.Listener {
   private final CompletableFuture<TransactionResult<@Nullable Void>> result =
       new CompletableFuture<>();
   private final @Nullable IdempotencyKey idempotencyKey;
+  private final Contender contender;
   private int attemptCount;
   private long lastCauseHash;
 
@@ -53,6 +56,7 @@ final class ConditionalCommit implements Commit.Listener {
     this.session = session;
     this.options = options;
     this.deadlineNanos = session.computeDeadlineNanos(options);
+    this.contender = new Contender(session, options, deadlineNanos);
     writer.accept(writes);
     if (writes.isEmpty()) {
       throw new IllegalArgumentException("the writer of a conditional transaction wrote nothing");
@@ -79,6 +83,7 @@ final class ConditionalCommit implements Commit.Listener {
   @Override
   public void handleOutcome(CommitReply reply) {
     Outcome outcome = reply.outcome();
+    contender.finishAttempt(reply.isFromLog());
     switch (outcome.verdict()) {
       case COMMITTED ->
           result.complete(
@@ -92,10 +97,16 @@ final class ConditionalCommit implements Commit.Listener {
           handleFailure(Commit.createCounterFailure(writes, outcome));
       default -> {
         lastCauseHash = outcome.causeHash();
-        if (reply.mismatches().isEmpty()) {
-          retryOrFail();
-        } else {
+        if (!reply.mismatches().isEmpty()) {
           handleMismatches(reply.mismatches());
+        } else if (outcome.verdict() != Verdict.CONFLICT || !contender.recordConflict(outcome)) {
+          retryOrFail();
+        } else if (outcome.isReserved()) {
+          awaitTurn(this::sendCommit); // No attempt was lost to a write.
+        } else if (attemptCount < options.maxAttemptCount()) {
+          awaitTurn(this::retryOrFail);
+        } else {
+          retryOrFail();
         }
       }
     }
@@ -103,6 +114,7 @@ final class ConditionalCommit implements Commit.Listener {
 
   @Override
   public void handleFailure(RuntimeException failure) {
+    contender.finishAttempt(/* isInLog= */ false);
     result.completeExceptionally(failure);
   }
 
@@ -119,7 +131,22 @@ final class ConditionalCommit implements Commit.Listener {
 
   private void startAttempt() {
     attemptCount++;
-    new Commit(session, options.priority(), deadlineNanos, writes, this)
+    sendCommit();
+  }
+
+  private void awaitTurn(Runnable onTurn) {
+    contender.awaitTurn(
+        Condition.createReadSet(conditions),
+        writes,
+        0,
+        findConflictKey(),
+        position -> onTurn.run(),
+        this::handleFailure);
+  }
+
+  private void sendCommit() {
+    var contention = new Contention(contender.getReservationId(), /* isLastAttempt= */ false);
+    new Commit(session, options.priority(), deadlineNanos, writes, contention, this)
         .commitWithConditions(conditions, options.readMode() == ReadMode.BARRIER);
   }
 
@@ -199,16 +226,18 @@ final class ConditionalCommit implements Commit.Listener {
   }
 
   private void failWithConflict() {
-    // The record of the idempotency key is not the caller's.
-    Key conflictKey =
-        conditions.stream()
-            .skip(idempotencyKey == null ? 0 : 1)
-            .filter(condition -> condition.getCauseHash() == lastCauseHash)
-            .map(Condition::key)
-            .findFirst()
-            .orElse(null);
     handleFailure(
         new NotAppliedException(
-            Reason.CONFLICT, conflictKey, "a concurrent write followed the comparison"));
+            Reason.CONFLICT, findConflictKey(), "a concurrent write followed the comparison"));
+  }
+
+  private @Nullable Key findConflictKey() {
+    // The record of the idempotency key is not the caller's.
+    return conditions.stream()
+        .skip(idempotencyKey == null ? 0 : 1)
+        .filter(condition -> condition.getCauseHash() == lastCauseHash)
+        .map(Condition::key)
+        .findFirst()
+        .orElse(null);
   }
 }

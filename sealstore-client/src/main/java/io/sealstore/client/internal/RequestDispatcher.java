@@ -8,6 +8,7 @@ import io.sealstore.protocol.message.ClientMessage.ChangeReply;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.ClientMessage.ReserveReply;
 import io.sealstore.protocol.message.ClientMessage.ScanReply;
 import io.sealstore.protocol.message.ClientMessage.TableScanReply;
 import io.sealstore.protocol.message.ClientMessage.ValidateReply;
@@ -45,6 +46,7 @@ final class RequestDispatcher {
     environment.addMessageHandler(ChangeReply.class, this::handleReply);
     environment.addMessageHandler(CommitReply.class, this::handleReply);
     environment.addMessageHandler(ValidateReply.class, this::handleReply);
+    environment.addMessageHandler(ReserveReply.class, this::handleReply);
     environment.addMessageHandler(Refusal.class, this::handleReply);
   }
 
@@ -67,23 +69,17 @@ final class RequestDispatcher {
   }
 
   /** Submits the read that starts an attempt, whose refusal wastes no earlier work. */
-  void submitFirstRead(Request request, long delayNanos) {
+  void submitFirstRead(Request request) {
     request.isThrottleable = request.priority != Priority.HIGH;
-    if (delayNanos == 0 || isClosed) {
-      submitRequest(request);
-      return;
+    submitRequest(request);
+  }
+
+  /** Sends {@code notice}, which has no reply, once if the connection is open. */
+  void sendNotice(Session session, ClientMessage notice) {
+    Peer peer = isClosed ? null : session.connection.getPeer(readClock());
+    if (peer != null) {
+      peer.send(notice);
     }
-    // The table fails the request on close, but its ticks are too coarse for this delay.
-    addRequest(request, readClock() + delayNanos);
-    long requestId = request.requestId;
-    environment.schedule(
-        delayNanos,
-        () -> {
-          if (table.findRequest(requestId) != null) {
-            withdrawRequest(request);
-            submitRequest(request);
-          }
-        });
   }
 
   /** Sends {@code request} again after a {@link Backoff}. */

@@ -1,9 +1,6 @@
 package io.sealstore.client.internal;
 
-import static io.sealstore.client.internal.ClientCore.NO_POSITION;
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sealstore.Key;
 import io.sealstore.Position;
@@ -33,9 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs attempts until one commits or is validated (rule 10), or the transaction fails. */
 final class TransactionRunner<T extends @Nullable Object> implements Commit.Listener {
-  private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(250);
-  private static final int MAX_BACKOFF_SHIFT = 10;
-
   final Session session;
   final TransactionOptions options;
   final long deadlineNanos;
@@ -45,12 +39,13 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
   private final @Nullable Function<AsyncTransaction, CompletionStage<T>> function;
 
   private final CompletableFuture<TransactionResult<T>> result = new CompletableFuture<>();
-  private Attempt attempt = new Attempt(this, 0);
-  private int backoffCount;
-  private long nextDelayNanos;
+  private Attempt attempt = new Attempt(this);
+  private final Contender contender;
   private int attemptCount = 1;
-  private int conflictCount;
-  private long firstSnapshot = NO_POSITION;
+
+  /** From the first read of the last attempt to its commit request. */
+  private long attemptNanos;
+
   private @Nullable Key lastConflictKey;
   private @Nullable CompletableFuture<Optional<VersionedRecord>> idempotencyLookup;
   private @Nullable VersionedRecord idempotencyRecord;
@@ -66,6 +61,7 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
     this.options = options;
     this.deadlineNanos = session.computeDeadlineNanos(options);
     this.snapshotPolicy = new SnapshotPolicy(session, options);
+    this.contender = new Contender(session, options, deadlineNanos);
     this.function = function;
   }
 
@@ -97,6 +93,7 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
   @Override
   public void handleOutcome(CommitReply reply) {
     Outcome outcome = reply.outcome();
+    contender.finishAttempt(reply.isFromLog());
     switch (outcome.verdict()) {
       case COMMITTED -> completeTransaction(Kind.COMMITTED, outcome.position());
       case OUT_OF_BOUNDS, MEMORY_FULL ->
@@ -107,20 +104,17 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
       default -> {
         // A position from the log is already the session's known position.
         if (!reply.isFromLog() && outcome.verdict() == Verdict.CONFLICT) {
-          if (outcome.position() > attempt.getSnapshot()) {
-            snapshotPolicy.preferPosition(outcome.position());
-          } else {
-            nextDelayNanos = drawBackoffNanos();
-          }
+          snapshotPolicy.preferPosition(outcome.position());
         }
         conflictReply = reply.values().isEmpty() ? null : reply;
-        retryAfterAbort(outcome);
+        retryAfterAbort(outcome, /* isCommitConflict= */ true);
       }
     }
   }
 
   @Override
   public void handleFailure(RuntimeException failure) {
+    contender.finishAttempt(/* isInLog= */ false);
     if (failure instanceof NotAppliedException notApplied) {
       if (notApplied.getReason() == Reason.SNAPSHOT_TOO_OLD && canRetry()) {
         snapshotPolicy.requireBarrier();
@@ -128,7 +122,8 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
         return;
       }
       if (notApplied.getReason() == Reason.TIMEOUT && lastConflictKey != null) {
-        String detail = "the deadline has passed after conflictCount=" + conflictCount;
+        String detail =
+            "the deadline has passed after conflictCount=" + contender.getConflictCount();
         result.completeExceptionally(
             new NotAppliedException(Reason.TIMEOUT, lastConflictKey, detail).initCause(failure));
         return;
@@ -151,7 +146,7 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
     if (outcome.verdict() == Verdict.COMMITTED) {
       returnWithoutWrites(barrierSnapshot);
     } else {
-      retryAfterAbort(outcome);
+      retryAfterAbort(outcome, /* isCommitConflict= */ false);
     }
   }
 
@@ -238,14 +233,18 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
   private void finishAttempt() {
     attempt.endAttempt();
     NotAppliedException readFailure = attempt.getFailure();
-    if (firstSnapshot == NO_POSITION) {
-      firstSnapshot = attempt.getSnapshot();
-    }
     if (readFailure != null) {
       handleFailure(readFailure);
     } else if (functionError == null && idempotencyRecord == null && !attempt.writes.isEmpty()) {
       commitAttempt();
-    } else if (!attempt.hasSnapshot()) {
+    } else {
+      contender.finishAttempt(/* isInLog= */ false);
+      finishWithoutWrites();
+    }
+  }
+
+  private void finishWithoutWrites() {
+    if (!attempt.hasSnapshot()) {
       returnWithoutWrites(session.getKnownPosition());
     } else if (snapshotPolicy.isFreshEnough()) {
       returnWithoutWrites(attempt.getSnapshot());
@@ -264,12 +263,15 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
   }
 
   private void commitAttempt() {
-    var commit = new Commit(session, options.priority(), deadlineNanos, attempt.writes, this);
+    var contention =
+        new Contention(contender.getReservationId(), attemptCount >= options.maxAttemptCount());
+    var commit =
+        new Commit(session, options.priority(), deadlineNanos, attempt.writes, contention, this);
     if (!attempt.hasSnapshot()) {
       commit.commitWithConditions(List.of(), /* isBarrierFirst= */ false);
       return;
     }
-    long ageNanos = session.core.environment.getNanoTime() - attempt.getFirstReadNanos();
+    attemptNanos = session.core.environment.getNanoTime() - attempt.getFirstReadNanos();
     ReadSet reads;
     try {
       reads = attempt.reads.createReadSet();
@@ -277,12 +279,7 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
       handleFailure(limitFailure);
       return;
     }
-    int attemptMicros = (int) Math.min(NANOSECONDS.toMicros(ageNanos), Integer.MAX_VALUE);
-    Contention contention =
-        conflictCount == 0
-            ? Contention.NONE
-            : new Contention(conflictCount, firstSnapshot, attemptMicros);
-    commit.commitWithReads(attempt.getSnapshot(), ageNanos, reads, contention, selectRetryRead());
+    commit.commitWithReads(attempt.getSnapshot(), attemptNanos, reads, selectRetryRead());
   }
 
   /** The values of the written keys help only if the retry is likely to read nothing else. */
@@ -295,7 +292,7 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
     return snapshotPolicy.isFreshEnough() ? RetryRead.AT_LEAST : RetryRead.FRESH;
   }
 
-  private void retryAfterAbort(Outcome outcome) {
+  private void retryAfterAbort(Outcome outcome, boolean isCommitConflict) {
     if (outcome.verdict() != Verdict.CONFLICT) {
       String detail =
           "the writes since snapshot="
@@ -304,9 +301,27 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
       handleFailure(new NotAppliedException(Reason.SNAPSHOT_TOO_OLD, null, detail));
       return;
     }
-    conflictCount++;
     lastConflictKey = attempt.reads.findKey(outcome.causeHash());
-    if (canRetry()) {
+    boolean needsTurn = contender.recordConflict(outcome);
+    if (outcome.isReserved() && (!attempt.hasSnapshot() || !canRetry())) {
+      // No write has invalidated this attempt, so its record is sent again.
+      contender.awaitTurn(
+          ReadSet.EMPTY,
+          attempt.writes,
+          0,
+          lastConflictKey,
+          position -> commitAttempt(),
+          this::handleFailure);
+    } else if (needsTurn && isCommitConflict && canRetry()) {
+      conflictReply = null;
+      contender.awaitTurn(
+          attempt.reads.createReadSet(),
+          attempt.writes,
+          attemptNanos,
+          lastConflictKey,
+          this::retryInTurn,
+          this::handleFailure);
+    } else if (canRetry()) {
       retryTransaction();
     } else {
       String detail = "a concurrent transaction wrote the key; attemptCount=" + attemptCount;
@@ -314,15 +329,9 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
     }
   }
 
-  /**
-   * An older transaction has reserved the key. If all that wait for it retried at once, each commit
-   * would cost one attempt per contender.
-   */
-  private long drawBackoffNanos() {
-    long attemptNanos = session.core.environment.getNanoTime() - attempt.getFirstReadNanos();
-    int shift = Math.min(++backoffCount, MAX_BACKOFF_SHIFT);
-    long maxNanos = Math.min(Math.max(attemptNanos, 1) << shift, MAX_BACKOFF_NANOS);
-    return session.core.environment.getRandom().nextLong(maxNanos / 2, maxNanos);
+  private void retryInTurn(long position) {
+    snapshotPolicy.preferPosition(position);
+    retryTransaction();
   }
 
   private boolean canRetry() {
@@ -335,17 +344,19 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
    */
   private void retryTransaction() {
     session.core.counters.retries.increment();
-    snapshotPolicy.avoidValidation();
+    // Others wait for a holder, which is likely to write.
+    if (contender.getReservationId() == Contention.NO_RESERVATION) {
+      snapshotPolicy.avoidValidation();
+    }
     attemptCount++;
     Attempt failedAttempt = attempt;
     failedAttempt.recordResult(/* isSuccessful= */ false);
-    attempt = new Attempt(this, nextDelayNanos);
+    attempt = new Attempt(this);
     if (conflictReply != null) {
       attempt.acceptPrefetchedValues(
           conflictReply.snapshot(), failedAttempt.writes.getMutations(), conflictReply.values());
     }
     conflictReply = null;
-    nextDelayNanos = 0;
     startAttempt();
   }
 

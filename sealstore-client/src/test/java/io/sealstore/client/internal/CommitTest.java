@@ -23,6 +23,8 @@ import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.ClientMessage.ReserveReply;
+import io.sealstore.protocol.message.ClientMessage.ReserveRequest;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.Mismatch;
@@ -53,12 +55,15 @@ class CommitTest {
     var result = transaction.commit();
     cluster.answerRead(SNAPSHOT);
 
-    CommitRequest first = cluster.answerCommit(Verdict.CONFLICT, 1, /* isFromLog= */ false);
+    CommitRequest first = cluster.receiveRequest(CommitRequest.class);
+    cluster.sendReply(new CommitReply(first.requestId(), Outcome.ofReservedKey(1), false));
+    ReserveRequest turn = cluster.receiveRequest(ReserveRequest.class);
+    cluster.sendReply(new ReserveReply(turn.requestId(), ReserveReply.Status.GRANTED, 0));
     CommitRequest second = cluster.acceptCommit();
 
-    assertThat(second.transaction()).isEqualTo(first.transaction());
+    assertThat(second.transaction().mutations()).isEqualTo(first.transaction().mutations());
     assertThat(second.isResubmission()).isFalse();
-    assertThat(second.contention().firstSnapshot()).isEqualTo(SNAPSHOT);
+    assertThat(second.contention().reservationId()).isEqualTo(turn.reservationId());
     assertThat(getValue(result)).isEqualTo(new Position(POSITION));
   }
 

@@ -21,8 +21,11 @@ import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.ClientMessage.ReserveReply;
+import io.sealstore.protocol.message.ClientMessage.ReserveRequest;
 import io.sealstore.protocol.message.ClientMessage.ScanReply;
 import io.sealstore.protocol.message.ClientMessage.ScanRequest;
+import io.sealstore.protocol.message.ClientMessage.UnreserveRequest;
 import io.sealstore.protocol.message.ClientMessage.ValidateReply;
 import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
@@ -48,25 +51,26 @@ class TransactionRunnerTest {
   private final ScriptedCluster cluster = new ScriptedCluster();
 
   @Test
-  void backsOffAfterRefusalForReservation() {
-    Key key = Key.of("t", "reserved");
-    var result =
-        cluster.client.runTransaction(
-            tx -> tx.get(key).thenAccept(value -> tx.put(key, new byte[1])));
-    cluster.answerRead(SNAPSHOT, VersionedValue.ABSENT);
-    cluster.advanceTime(4);
+  void queuesAfterRefusalForReservationAndReleasesUnusedTurn() {
+    var result = cluster.client.runTransaction(TransactionRunnerTest::holdSeat);
+    cluster.answerRead(SNAPSHOT, FREE);
+    long commitId = cluster.receiveRequest(CommitRequest.class).requestId();
+    cluster.sendReply(new CommitReply(commitId, Outcome.ofReservedKey(SEAT.getHash()), false));
 
-    var refusal = new Outcome(Verdict.CONFLICT, SNAPSHOT, key.getHash());
-    cluster.sendReply(
-        new CommitReply(cluster.receiveRequest(CommitRequest.class).requestId(), refusal, false));
+    ReserveRequest first = cluster.receiveRequest(ReserveRequest.class);
+    cluster.sendReply(new ReserveReply(first.requestId(), ReserveReply.Status.WAITING, 0));
+    ReserveRequest second = cluster.receiveRequest(ReserveRequest.class);
+    cluster.sendReply(new ReserveReply(second.requestId(), ReserveReply.Status.GRANTED, POSITION));
 
-    cluster.advanceTime(3);
-    assertThat(cluster.hasRequests()).isFalse();
-    cluster.advanceTime(5);
-    assertThat(cluster.hasRequests()).isTrue();
-    cluster.answerRead(SNAPSHOT, VersionedValue.ABSENT);
-    cluster.acceptCommit();
-    assertThat(getValue(result).attemptCount()).isEqualTo(2);
+    assertThat(second.reservationId()).isEqualTo(first.reservationId());
+    assertThat(first.claim().reads().keyHashes()).containsExactly(SEAT.getHash());
+    assertThat(first.claim().writes()).contains(SEAT);
+    assertThat(cluster.answerRead(LATER_SNAPSHOT, HELD).selector())
+        .isEqualTo(new SnapshotSelector(Mode.AT_LEAST, SNAPSHOT, POSITION));
+    assertThat(cluster.receiveRequest(UnreserveRequest.class).reservationId())
+        .isEqualTo(first.reservationId());
+    assertThat(result).isNotDone();
+    cluster.receiveRequest(ValidateRequest.class);
   }
 
   @Test
@@ -99,8 +103,7 @@ class TransactionRunnerTest {
     assertThat(cluster.answerRead(LATER_SNAPSHOT, HELD).selector())
         .isEqualTo(new SnapshotSelector(Mode.AT_LEAST, POSITION, 0));
 
-    assertThat(contention.conflictCount()).isEqualTo(1);
-    assertThat(contention.firstSnapshot()).isEqualTo(SNAPSHOT);
+    assertThat(contention.reservationId()).isZero();
     assertThat(getValue(result).value()).isFalse();
     assertThat(getValue(result).attemptCount()).isEqualTo(3);
     assertThat(cluster.getNanoTime()).isZero();

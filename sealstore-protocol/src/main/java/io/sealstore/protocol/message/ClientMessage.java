@@ -6,6 +6,7 @@ import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.log.GatewayWeight;
 import io.sealstore.protocol.transaction.ChangeRow;
+import io.sealstore.protocol.transaction.Claim;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.Mismatch;
@@ -328,4 +329,43 @@ public sealed interface ClientMessage extends Message {
   @WireId(31)
   record CompareReply(long requestId, long snapshot, List<Mismatch> mismatches)
       implements ClientMessage {}
+
+  /**
+   * Queues for a reservation, or asks again about one that is queued.
+   *
+   * @param reservationId random, and new for each attempt
+   * @param timeoutMillis the transaction's whole timeout, of which {@code remainingMillis} are left
+   */
+  @WireId(36)
+  record ReserveRequest(
+      long requestId,
+      Priority priority,
+      long reservationId,
+      Claim claim,
+      int timeoutMillis,
+      int remainingMillis)
+      implements ClientMessage {}
+
+  /** The next attempt should read at or after {@code position}, which may never be released. */
+  @WireId(37)
+  record ReserveReply(long requestId, Status status, long position) implements ClientMessage {
+    /** A gateway answers within this time. */
+    public static final long MAX_POLL_NANOS = 1_000_000_000;
+
+    /** What the client does next. */
+    public enum Status {
+      /** Repeat the request. */
+      WAITING,
+      /** Run the attempt, and name the reservation in its commit or release it. */
+      GRANTED,
+      /** Run the attempt without a reservation. */
+      DISMISSED,
+      /** Give up, because the turn would come too late. */
+      REFUSED
+    }
+  }
+
+  /** Ends a reservation whose attempt appended no record. It has no reply. */
+  @WireId(38)
+  record UnreserveRequest(long requestId, long reservationId) implements ClientMessage {}
 }

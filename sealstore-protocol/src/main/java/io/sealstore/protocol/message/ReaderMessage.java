@@ -86,4 +86,18 @@ public sealed interface ReaderMessage extends Message {
   @WireId(22)
   record ClockReply(ClockRequest request, String nodeId, long wallClockMillis)
       implements ReaderMessage {}
+
+  /** From a gateway to the sequencer. */
+  @WireId(60)
+  record RelayedReserve(ClientMessage.ReserveRequest request) implements ReaderMessage {}
+
+  /** From a gateway to the sequencer. */
+  @WireId(61)
+  record RelayedRelease(ClientMessage.UnreserveRequest release) implements ReaderMessage {}
+
+  /** From the sequencer to the gateway that last asked about the reservation. */
+  @WireId(62)
+  record ReservationDecision(
+      long reservationId, ClientMessage.ReserveReply.Status status, long position)
+      implements ReaderMessage {}
 }

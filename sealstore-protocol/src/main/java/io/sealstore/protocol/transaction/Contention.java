@@ -1,14 +1,13 @@
 package io.sealstore.protocol.transaction;
 
 /**
- * How a transaction has fared so far. The sequencer's filter uses it to reserve keys for one that
- * keeps conflicting. It never affects a verdict.
+ * What the sequencer's filter needs to know about an attempt. It never affects a verdict.
  *
- * @param conflictCount the number of earlier attempts that ended in a conflict
- * @param firstSnapshot the snapshot of the first attempt, which orders transactions by age
- * @param attemptMicros the time from this attempt's first read to its commit request
+ * @param reservationId the reservation that the attempt holds, or {@link #NO_RESERVATION}
+ * @param isLastAttempt whether the function cannot run again, so the client has no use for a
+ *     reservation once the record has a conflict
  */
-public record Contention(int conflictCount, long firstSnapshot, int attemptMicros) {
-  /** A first attempt. */
-  public static final Contention NONE = new Contention(0, 0, 0);
+public record Contention(long reservationId, boolean isLastAttempt) {
+  public static final long NO_RESERVATION = 0;
+  public static final Contention NONE = new Contention(NO_RESERVATION, false);
 }

@@ -8,4 +8,14 @@ package io.sealstore.protocol.transaction;
  * @param causeHash the hash of the conflicting key, of the partition of the conflicting range or of
  *     the counter; otherwise 0
  */
-public record Outcome(Verdict verdict, long position, long causeHash) {}
+public record Outcome(Verdict verdict, long position, long causeHash) {
+  /** Returns the filter's refusal of a write to what another transaction has reserved. */
+  public static Outcome ofReservedKey(long causeHash) {
+    return new Outcome(Verdict.CONFLICT, 0, causeHash);
+  }
+
+  /** Returns whether this is a conflict with a reservation instead of a write. */
+  public boolean isReserved() {
+    return verdict == Verdict.CONFLICT && position == 0;
+  }
+}

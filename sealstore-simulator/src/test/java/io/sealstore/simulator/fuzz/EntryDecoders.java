@@ -23,6 +23,7 @@ import io.sealstore.transaction.replay.ConflictFilter;
 import io.sealstore.transaction.replay.HotKeys;
 import io.sealstore.transaction.replay.ReplaySnapshot;
 import io.sealstore.transaction.replay.Replayer;
+import io.sealstore.transaction.reservation.ReservationQueue;
 import io.sealstore.transaction.store.RecordStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -113,7 +114,8 @@ final class EntryDecoders {
         new ConflictFilter(
             process.getEnvironment(),
             SETTINGS.replayFormat(),
-            new HotKeys(process.getEnvironment()));
+            new HotKeys(process.getEnvironment()),
+            new ReservationQueue(process.getEnvironment()));
     filter.filterRequest(LATE_OFFSET, input);
     filter.filterRequest(LATE_OFFSET + 1, input);
   }

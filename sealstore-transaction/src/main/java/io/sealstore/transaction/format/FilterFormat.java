@@ -3,7 +3,6 @@ package io.sealstore.transaction.format;
 import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.codec.RecordCodec;
 import io.sealstore.protocol.log.Entries;
-import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import java.nio.ByteBuffer;
@@ -16,19 +15,18 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * input      = u8 version, conflict section, submission*
- * submission = u8 (isRefreshed << 1 | isResubmission), u8 priority, i32 conflictCount,
- *              i64 firstSnapshot, i32 attemptMicros
+ * submission = u8 (isLastAttempt << 2 | isRefreshed << 1 | isResubmission), u8 priority,
+ *              i64 reservationId
  * output     = nothing if every record passed, otherwise Refusals
  * </pre>
  */
 public final class FilterFormat {
   private static final int IS_RESUBMISSION = 1;
   private static final int IS_REFRESHED = 2;
+  private static final int IS_LAST_ATTEMPT = 4;
   private static final int PRIORITY_OFFSET = 1;
-  private static final int CONFLICT_COUNT_OFFSET = 2;
-  private static final int FIRST_SNAPSHOT_OFFSET = 6;
-  private static final int ATTEMPT_MICROS_OFFSET = 14;
-  private static final int SUBMISSION_BYTES = 18;
+  private static final int RESERVATION_ID_OFFSET = 2;
+  private static final int SUBMISSION_BYTES = 10;
   private static final byte[] NO_REFUSALS = {};
 
   /** The filter keeps the record at {@code recordIndex} of its input out of the log. */
@@ -55,11 +53,10 @@ public final class FilterFormat {
           .put(
               (byte)
                   ((submission.isResubmission() ? IS_RESUBMISSION : 0)
-                      | (submission.isRefreshed() ? IS_REFRESHED : 0)))
+                      | (submission.isRefreshed() ? IS_REFRESHED : 0)
+                      | (submission.contention().isLastAttempt() ? IS_LAST_ATTEMPT : 0)))
           .put((byte) submission.priority().ordinal())
-          .putInt(submission.contention().conflictCount())
-          .putLong(submission.contention().firstSnapshot())
-          .putInt(submission.contention().attemptMicros());
+          .putLong(submission.contention().reservationId());
     }
     return output.array();
   }
@@ -112,13 +109,13 @@ public final class FilterFormat {
     return section.getBytes()[getSubmissionOffset(recordIndex) + PRIORITY_OFFSET];
   }
 
-  public Contention getContention(int recordIndex) {
-    byte[] input = section.getBytes();
-    int offset = getSubmissionOffset(recordIndex);
-    return new Contention(
-        Bytes.getInt(input, offset + CONFLICT_COUNT_OFFSET),
-        Bytes.getLong(input, offset + FIRST_SNAPSHOT_OFFSET),
-        Bytes.getInt(input, offset + ATTEMPT_MICROS_OFFSET));
+  public boolean isLastAttempt(int recordIndex) {
+    return (section.getBytes()[getSubmissionOffset(recordIndex)] & IS_LAST_ATTEMPT) != 0;
+  }
+
+  public long getReservationId(int recordIndex) {
+    return Bytes.getLong(
+        section.getBytes(), getSubmissionOffset(recordIndex) + RESERVATION_ID_OFFSET);
   }
 
   private int getSubmissionOffset(int recordIndex) {

@@ -5,6 +5,7 @@ import io.sealstore.protocol.message.ClientMessage.ChangeReply;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.ClientMessage.ReserveReply;
 import io.sealstore.protocol.message.ClientMessage.ScanReply;
 import io.sealstore.protocol.message.ClientMessage.TableScanReply;
 import io.sealstore.protocol.message.ClientMessage.ValidateReply;
@@ -28,7 +29,7 @@ record ClientCall(
     COMMIT,
     /** The verdict of a validation. */
     VALIDATION,
-    /** A future commit, so its duration is no sign of overload. */
+    /** A future commit or a reservation, so its duration is no sign of overload. */
     LONG_POLL
   }
 
@@ -57,6 +58,7 @@ record ClientCall(
                   page.rows(),
                   page.commitTimesMillis());
           case CommitReply conflict -> conflict;
+          case ReserveReply decision -> decision;
           case Refusal refusal -> new Refusal(requestId, refusal.reason(), refusal.detail());
           default -> throw new IllegalArgumentException("reply=" + reply + " is not from a reader");
         });

@@ -1,7 +1,5 @@
 package io.sealstore.transaction.gateway;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import io.sealstore.Position;
 import io.sealstore.log.client.ReadBarrier;
 import io.sealstore.protocol.message.ClientMessage;
@@ -12,7 +10,6 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.transaction.Condition;
-import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
@@ -30,7 +27,6 @@ final class ConditionChecker {
   /** Then the client decides, because only it knows the deadline. */
   private static final int MAX_CONFLICT_COUNT = 6;
 
-  private final Environment environment;
   private final ReadRouter router;
   private final ReadBarrier barrier;
   private final CommitBatcher batcher;
@@ -40,7 +36,6 @@ final class ConditionChecker {
 
   ConditionChecker(
       Environment environment, ReadRouter router, ReadBarrier barrier, CommitBatcher batcher) {
-    this.environment = environment;
     this.router = router;
     this.barrier = barrier;
     this.batcher = batcher;
@@ -78,8 +73,6 @@ final class ConditionChecker {
     private @Nullable Outcome loggedConflict;
 
     private int conflictCount;
-    private long firstSnapshot;
-    private long comparisonNanos;
 
     Check(ClientCall call, CommitRequest request) {
       this.call = call;
@@ -162,7 +155,10 @@ final class ConditionChecker {
               Condition.createReadSet(request.conditions()),
               writes.mutations(),
               writes.counterUpdates());
-      batcher.addCommit(call, createSubmission(record), this::handleOutcome);
+      batcher.addCommit(
+          call,
+          createSubmission(record),
+          (_, outcome, isFromLog) -> handleOutcome(outcome, isFromLog));
     }
 
     /** An earlier copy may have caused the mismatch by committing, so only the log may answer. */
@@ -181,28 +177,19 @@ final class ConditionChecker {
     }
 
     private Submission createSubmission(TransactionRecord record) {
-      Contention contention = Contention.NONE;
-      if (conflictCount == 0) {
-        firstSnapshot = record.snapshot();
-      } else {
-        long micros = NANOSECONDS.toMicros(environment.getNanoTime() - comparisonNanos);
-        contention =
-            new Contention(conflictCount, firstSnapshot, Math.clamp(micros, 0, Integer.MAX_VALUE));
-      }
-      return new Submission(record, request.isResubmission(), request.priority(), contention);
+      return new Submission(
+          record, request.isResubmission(), request.priority(), request.contention());
     }
 
     /** The filter refuses only a record that no hop has sent twice, so it may be sent again. */
-    private void handleOutcome(Submission submission, Outcome outcome, boolean isFromLog) {
-      // A conflict at the record's own snapshot is a reservation: there is no write to wait for.
+    private void handleOutcome(Outcome outcome, boolean isFromLog) {
       if (outcome.verdict() != Verdict.CONFLICT
-          || outcome.position() <= submission.transaction().snapshot()
+          || outcome.isReserved()
           || ++conflictCount > MAX_CONFLICT_COUNT) {
         call.sendOutcome(outcome, isFromLog);
         return;
       }
       retryCount.increment();
-      comparisonNanos = environment.getNanoTime();
       if (isFromLog) {
         loggedConflict = outcome;
         minimumPosition = Math.max(minimumPosition, outcome.position());

@@ -28,10 +28,10 @@ final class ConflictReader {
       Outcome outcome,
       boolean isFromLog) {
     TransactionRecord record = submission.transaction();
-    // A conflict at the record's own snapshot tells the client to wait, so values would be stale.
+    // After a reservation the client waits for its turn, so values would be stale.
     if (outcome.verdict() != Verdict.CONFLICT
         || retryRead == RetryRead.NONE
-        || outcome.position() <= record.snapshot()
+        || outcome.isReserved()
         || record.getSizeBytes() > RetryRead.MAX_TRANSACTION_BYTES) {
       call.sendOutcome(outcome, isFromLog);
       return;

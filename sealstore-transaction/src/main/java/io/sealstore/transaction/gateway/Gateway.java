@@ -67,6 +67,7 @@ public final class Gateway {
     this.gatewayHealth =
         new GatewayHealth(context, router, admission, batcher.appends, diskPressure);
     this.conditionChecker = new ConditionChecker(environment, router, barrier, batcher);
+    new ReservationRelay(context, admission).addHandlers();
     environment.addMessageHandler(ReadRequest.class, this::handleReadRequest);
     environment.addMessageHandler(ScanRequest.class, this::handleScanRequest);
     environment.addMessageHandler(TableScanRequest.class, this::handleTableScanRequest);

@@ -12,6 +12,7 @@ import io.sealstore.transaction.format.ConflictSection;
 import io.sealstore.transaction.format.FilterFormat;
 import io.sealstore.transaction.format.FilterFormat.Refusal;
 import io.sealstore.transaction.format.RecordView;
+import io.sealstore.transaction.reservation.ReservationQueue;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,13 +31,12 @@ public final class ConflictFilter implements GrantFilter {
 
   /**
    * The writes of records with counter updates, which only replay can decide. A stream of records
-   * that are all out of bounds must not refuse others indefinitely, so these writes refuse only a
-   * transaction that gets a reservation for it.
+   * that are all out of bounds must not refuse others indefinitely, so these writes refuse nobody.
    */
   private final ConflictTable uncertainWrites;
 
   private final RefreshPolicy refreshPolicy;
-  private final Reservations reservations;
+  private final ReservationQueue reservations;
   private final HotKeys hotKeys;
   private final Metrics.Counter conflictCounter;
   private final Metrics.Counter refreshCounter;
@@ -50,7 +50,11 @@ public final class ConflictFilter implements GrantFilter {
 
   private int nextIndex;
 
-  public ConflictFilter(Environment environment, ReplayFormat format, HotKeys hotKeys) {
+  public ConflictFilter(
+      Environment environment,
+      ReplayFormat format,
+      HotKeys hotKeys,
+      ReservationQueue reservations) {
     Metrics metrics = environment.getMetrics();
     int maxRangeSteps = RefreshPolicy.getMaxRangeSteps(format);
     this.writes = new ConflictTable(format, GENERATION_COUNT, maxRangeSteps);
@@ -59,7 +63,7 @@ public final class ConflictFilter implements GrantFilter {
     this.refreshCounter =
         metrics.getCounter(
             "filter_refreshes", "Records returned to their gateway for a newer snapshot");
-    this.reservations = new Reservations(environment);
+    this.reservations = reservations;
     this.hotKeys = hotKeys;
     this.conflictCounter = metrics.getCounter("filter_conflicts", "Records refused for a conflict");
     this.malformedInputCounter =
@@ -76,7 +80,6 @@ public final class ConflictFilter implements GrantFilter {
       return new Decision(true, FilterFormat.encodeOutput(List.of()));
     }
     writes.searchSection(section);
-    reservations.removeExpiredReservations();
     if (offset != lastOffset
         || nextIndex + section.getRecordCount() > Position.MAX_RECORDS_PER_ENTRY) {
       lastOffset = offset;
@@ -103,45 +106,32 @@ public final class ConflictFilter implements GrantFilter {
   /** Returns null if the record at {@code index} passes, and then it gets {@code position}. */
   private @Nullable Outcome filterRecord(ConflictSection section, int index, long position) {
     RecordView record = section.getRecord(index);
-    Claimant claimant =
-        Claimant.of(record, input.getPriorityLevel(index), input.getContention(index));
-    Outcome conflict = record.isCancellation() ? null : findConflict(writes, section, record);
+    long reservationId = input.getReservationId(index);
+    Outcome conflict = record.isCancellation() ? null : findConflict(section, record);
     if (!record.isCancellation() && !input.isResubmission(index)) {
-      Outcome refusal = findRefusal(section, record, claimant, conflict);
+      // A reservation hides a conflict, so that the retry queues instead of losing again.
+      Outcome reserved =
+          conflict != null && input.isLastAttempt(index)
+              ? null
+              : reservations.findRefusal(
+                  section, record, input.getPriorityLevel(index), reservationId);
+      Outcome refusal = reserved == null ? conflict : reserved;
       if (refusal != null) {
         conflictCounter.increment();
         hotKeys.recordConflict(refusal.causeHash());
-        reservations.reserveReads(section, record, claimant);
         return refusal;
       }
       if (!input.isRefreshed(index) && refreshPolicy.needsRefresh(section, record)) {
         refreshCounter.increment();
-        // The refresh may find a conflict that this filter does not know.
-        reservations.reserveReads(section, record, claimant);
         return new Outcome(Verdict.SNAPSHOT_TOO_OLD, record.getSnapshot(), 0);
       }
     }
-    reservations.releaseKeys(claimant);
+    reservations.handlePassedRecord(position, reservationId);
     // A resubmission that conflicts is a later copy or will abort, so it writes nothing.
     if (conflict == null) {
-      reservations.releaseWrittenKeys(section, record);
       recordWrites(section, record, position);
     }
     return null;
-  }
-
-  /** A reservation hides the position of a conflict, so that the client backs off. */
-  private @Nullable Outcome findRefusal(
-      ConflictSection section, RecordView record, Claimant claimant, @Nullable Outcome conflict) {
-    Outcome reserved = reservations.findConflict(section, record, claimant);
-    if (conflict == null) {
-      return reserved == null && claimant.isStarving()
-          ? findConflict(uncertainWrites, section, record)
-          : reserved;
-    }
-    return reserved == null
-        ? conflict
-        : new Outcome(Verdict.CONFLICT, reserved.position(), conflict.causeHash());
   }
 
   private void recordWrites(ConflictSection section, RecordView record, long position) {
@@ -156,9 +146,8 @@ public final class ConflictFilter implements GrantFilter {
     }
   }
 
-  private @Nullable Outcome findConflict(
-      ConflictTable table, ConflictSection section, RecordView record) {
-    Outcome outcome = table.findConflict(section, record);
+  private @Nullable Outcome findConflict(ConflictSection section, RecordView record) {
+    Outcome outcome = writes.findConflict(section, record);
     return outcome == null || outcome.verdict() != Verdict.CONFLICT || isHole(outcome.position())
         ? null
         : outcome;

@@ -4,7 +4,6 @@ import static io.sealstore.transaction.replay.TestRecords.createCounterRecord;
 import static io.sealstore.transaction.replay.TestRecords.createRecord;
 import static io.sealstore.transaction.replay.TestRecords.createUpdate;
 import static io.sealstore.transaction.replay.TestRecords.readKeys;
-import static io.sealstore.transaction.replay.TestRecords.readRange;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,12 +17,12 @@ import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Priority;
-import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.TestNetwork;
 import io.sealstore.transaction.format.FilterFormat;
 import io.sealstore.transaction.format.Submission;
+import io.sealstore.transaction.reservation.ReservationQueue;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -32,12 +31,12 @@ class ConflictFilterTest {
   private static final Key SEAT = Key.of("seat", "section", "5");
   private static final Key OTHER_SEAT = Key.of("seat", "section", "6");
   private static final Key STOCK = Key.of("stock", "event").toCounterKey();
-  private static final Contention STARVING = new Contention(3, 100, 10_000);
 
   private final TestNetwork network = new TestNetwork();
   private final Environment environment = network.startNode("sequencer");
   private final HotKeys hotKeys = new HotKeys(environment);
-  private final ConflictFilter filter = new ConflictFilter(environment, FORMAT, hotKeys);
+  private final ConflictFilter filter =
+      new ConflictFilter(environment, FORMAT, hotKeys, new ReservationQueue(environment));
   private long lastOffset;
 
   @Test
@@ -120,75 +119,10 @@ class ConflictFilterTest {
   }
 
   @Test
-  void reservesReadsUntilStarvingTransactionPasses() {
-    submitRecord(createUpdate(1, 0, SEAT));
-    submitRetry(createRecord(2, 0, readKeys(SEAT, OTHER_SEAT), SEAT), STARVING);
+  void leavesCountersToReplay() {
+    assertThat(submitRecord(createCounterRecord(1, new CounterUpdate(STOCK, -1, 0)))).isNull();
 
-    assertThat(submitRecord(createUpdate(3, 1, OTHER_SEAT)))
-        .isEqualTo(new Outcome(Verdict.CONFLICT, Position.getSnapshotAt(1), OTHER_SEAT.getHash()));
-    assertThat(submitRetry(createRecord(2, 1, readKeys(SEAT, OTHER_SEAT), SEAT), STARVING))
-        .isNull();
-    assertThat(submitRecord(createUpdate(3, 1, OTHER_SEAT))).isNull();
-  }
-
-  @Test
-  void endsReservationWhenHigherPriorityWritesOneOfItsKeys() {
-    submitRecord(createUpdate(1, 0, SEAT));
-    submitRetry(createRecord(2, 0, readKeys(SEAT, OTHER_SEAT), SEAT), STARVING);
-    assertThat(submitRecord(createUpdate(3, 1, OTHER_SEAT))).isNotNull();
-
-    submit(new Submission(createUpdate(1, 1, SEAT), false, Priority.HIGH, Contention.NONE));
-
-    assertThat(submitRecord(createUpdate(3, 1, OTHER_SEAT))).isNull();
-  }
-
-  @Test
-  void expiresReservation() {
-    submitRecord(createUpdate(1, 0, SEAT));
-    submitRetry(createUpdate(2, 0, SEAT), STARVING);
-    network.runFor(MILLISECONDS.toNanos(25));
-    assertThat(submitRecord(createUpdate(3, 1, SEAT))).isNotNull();
-
-    network.runFor(MILLISECONDS.toNanos(1));
-
-    assertThat(submitRecord(createUpdate(3, 1, SEAT))).isNull();
-  }
-
-  @Test
-  void givesKeyToOldestClaimantUnlessPriorityIsHigher() {
-    var older = new Contention(3, 50, 10_000);
-    submitRecord(createUpdate(1, 0, SEAT));
-    submitRetry(createUpdate(2, 0, SEAT), STARVING);
-    submitRetry(createUpdate(3, 0, SEAT), older);
-
-    assertThat(submitRetry(createUpdate(2, 1, SEAT), STARVING)).isNotNull();
-    assertThat(submitRetry(createUpdate(3, 1, SEAT), older)).isNull();
-    submitRetry(createUpdate(2, 1, SEAT), STARVING);
-    assertThat(
-            submit(new Submission(createUpdate(4, 2, SEAT), false, Priority.HIGH, Contention.NONE)))
-        .isNull();
-  }
-
-  @Test
-  void reservesPartitionOfRangeRead() {
-    submitRecord(createUpdate(1, 0, SEAT));
-    submitRetry(createRecord(2, 0, readRange(SEAT, OTHER_SEAT), SEAT), STARVING);
-
-    assertThat(submitRecord(createRecord(3, 1, ReadSet.EMPTY, SEAT))).isNotNull();
-    assertThat(submitRecord(createUpdate(4, 1, Key.of("seat", "elsewhere", "5")))).isNull();
-  }
-
-  @Test
-  void leavesCountersToReplayUntilTheirReaderStarves() {
-    var purchase = new CounterUpdate(STOCK, -1, 0);
-    assertThat(submitRecord(createCounterRecord(1, purchase))).isNull();
     assertThat(submitRecord(createRecord(2, 0, readKeys(STOCK), SEAT))).isNull();
-
-    assertThat(submitRetry(createRecord(2, 0, readKeys(STOCK), SEAT), STARVING)).isNotNull();
-
-    assertThat(submitRecord(createCounterRecord(3, purchase))).isNotNull();
-    assertThat(submitRetry(createRecord(2, 2, readKeys(STOCK), SEAT), STARVING)).isNull();
-    assertThat(submitRecord(createCounterRecord(3, purchase))).isNull();
   }
 
   @Test
@@ -205,11 +139,7 @@ class ConflictFilterTest {
   }
 
   private Outcome submitRecord(TransactionRecord record) {
-    return submitRetry(record, Contention.NONE);
-  }
-
-  private Outcome submitRetry(TransactionRecord record, Contention contention) {
-    return submit(new Submission(record, false, Priority.NORMAL, contention));
+    return submit(new Submission(record, false, Priority.NORMAL, Contention.NONE));
   }
 
   /** Returns the refusal, or null if the record got the next offset. */

@@ -1,0 +1,257 @@
+package io.sealstore.transaction.reservation;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.sealstore.log.OnDemandTimer;
+import io.sealstore.protocol.message.ClientMessage.ReserveReply;
+import io.sealstore.protocol.message.ClientMessage.ReserveReply.Status;
+import io.sealstore.protocol.message.ClientMessage.ReserveRequest;
+import io.sealstore.protocol.message.ClientMessage.UnreserveRequest;
+import io.sealstore.protocol.message.ReaderMessage.RelayedRelease;
+import io.sealstore.protocol.message.ReaderMessage.RelayedReserve;
+import io.sealstore.protocol.message.ReaderMessage.ReservationDecision;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.transaction.Contention;
+import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.transaction.format.ConflictSection;
+import io.sealstore.transaction.format.RecordView;
+import io.sealstore.transaction.reservation.Reservation.Access;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets contending transactions take turns, by priority and then in the order of arrival. A
+ * reservation is granted once no earlier one reads what it writes or writes what it reads. The
+ * filter then refuses writes to its reads until its record passes, its client releases it, or its
+ * lease ends. All of this is advisory (rule 9), so any part of the state may be lost.
+ */
+public final class ReservationQueue {
+  private static final int MAX_ACCESS_COUNT = 1 << 18;
+
+  /** Covers the way to the client and back. Only a holder that has stalled uses it up. */
+  private static final long LEASE_SLACK_NANOS = MILLISECONDS.toNanos(250);
+
+  /** A live waiter repeats its request after each long poll. */
+  private static final long MAX_SILENCE_NANOS = 2 * ReserveReply.MAX_POLL_NANOS;
+
+  private static final long SWEEP_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
+
+  private final Environment environment;
+  private final OnDemandTimer sweepTimer;
+  private final Map<Long, Reservation> reservationsById = new LinkedHashMap<>();
+  private final AccessIndex reads = new AccessIndex();
+  private final AccessIndex writes = new AccessIndex();
+  private final HeldReads heldReads = new HeldReads();
+  private final WaitEstimator estimator = new WaitEstimator();
+  private final Metrics.Counter grantCounter;
+  private final Metrics.Counter refusalCounter;
+  private final Metrics.Counter expiryCounter;
+  private final Metrics.Counter overflowCounter;
+  private long arrivalCount;
+  private int accessCount;
+
+  /** Of the last record that passed the filter. A grant's reads must include it. */
+  private long lastPosition;
+
+  public ReservationQueue(Environment environment) {
+    Metrics metrics = environment.getMetrics();
+    this.environment = environment;
+    this.sweepTimer = new OnDemandTimer(environment, this::removeExpiredReservations);
+    this.grantCounter = metrics.getCounter("filter_reservations", "Reservations granted");
+    this.refusalCounter =
+        metrics.getCounter("filter_reservation_refusals", "Records that wrote a reserved key");
+    this.expiryCounter =
+        metrics.getCounter("filter_reservation_expiries", "Reservations with no attempt in time");
+    this.overflowCounter =
+        metrics.getCounter(
+            "filter_reservation_overflows", "Transactions refused for the length of a queue");
+    metrics.setGauge(
+        "filter_queued_transactions",
+        "Transactions that hold or await a reservation",
+        reservationsById::size);
+    environment.addMessageHandler(
+        RelayedReserve.class, (gateway, relayed) -> handleRequest(gateway, relayed.request()));
+    environment.addMessageHandler(
+        RelayedRelease.class, (_, relayed) -> handleRelease(relayed.release()));
+    environment.addDisconnectHandler(this::handleDisconnect);
+  }
+
+  /** Returns a refusal if {@code record} writes what a holder with precedence has read. */
+  public @Nullable Outcome findRefusal(
+      ConflictSection section, RecordView record, int priorityLevel, long reservationId) {
+    if (heldReads.isEmpty()) {
+      return null;
+    }
+    Reservation own = findReservation(reservationId);
+    long rank = own == null ? Reservation.computeLastRank(priorityLevel) : own.rank;
+    Outcome refusal = heldReads.findRefusal(section, record, rank);
+    if (refusal != null) {
+      refusalCounter.increment();
+    }
+    return refusal;
+  }
+
+  /** A record has passed the filter, which ends its reservation if it has one. */
+  public void handlePassedRecord(long position, long reservationId) {
+    lastPosition = position;
+    Reservation own = findReservation(reservationId);
+    if (own != null) {
+      if (own.isHolder()) {
+        estimator.recordTurn(own, environment.getNanoTime() - own.grantNanos);
+      }
+      removeReservation(own);
+    }
+  }
+
+  private @Nullable Reservation findReservation(long id) {
+    return id == Contention.NO_RESERVATION ? null : reservationsById.get(id);
+  }
+
+  private void handleRequest(Peer gateway, ReserveRequest request) {
+    long nowNanos = environment.getNanoTime();
+    Reservation reservation = reservationsById.get(request.reservationId());
+    if (reservation != null) {
+      reservation.gateway = gateway;
+      reservation.lastRequestNanos = nowNanos;
+      if (reservation.isHolder()) {
+        sendDecision(reservation, Status.GRANTED);
+      }
+      return;
+    }
+    reservation = new Reservation(gateway, request, ++arrivalCount);
+    reservation.lastRequestNanos = nowNanos;
+    reservation.deadlineNanos =
+        nowNanos + MILLISECONDS.toNanos(request.remainingMillis()) - reservation.getAttemptNanos();
+    Reservation blocker = findBlocker(reservation);
+    // The limit ignores the length of the attempt, or a full queue would admit only fast clients.
+    long maxWaitNanos = MILLISECONDS.toNanos(request.timeoutMillis()) / 4 * 3;
+    if (accessCount + reservation.getAccessCount() > MAX_ACCESS_COUNT
+        || (blocker != null && estimator.estimateWaitNanos(reservation) > maxWaitNanos)) {
+      overflowCounter.increment();
+      sendDecision(reservation, Status.REFUSED);
+      return;
+    }
+    reservationsById.put(reservation.id, reservation);
+    accessCount += reservation.getAccessCount();
+    reads.addAccesses(reservation.reads);
+    writes.addAccesses(reservation.writes);
+    estimator.addReservation(reservation);
+    sweepTimer.arm(SWEEP_INTERVAL_NANOS);
+    grantOrFollow(reservation, blocker);
+  }
+
+  /**
+   * A holder that writes nothing has usually found the seat taken, and so will those that wait for
+   * it. They all look at once, because a turn for each would keep the queue alive.
+   */
+  private void handleRelease(UnreserveRequest release) {
+    Reservation released = reservationsById.get(release.reservationId());
+    if (released == null) {
+      return;
+    }
+    if (released.isHolder()) {
+      estimator.recordUnusedTurn(released);
+      Set<Reservation> dismissed = new LinkedHashSet<>();
+      for (Access write : released.writes) {
+        for (Access read : reads.getAccesses(write.hash()).descendingSet()) {
+          if (!read.owner().isHolder() && read.overlaps(write)) {
+
+            dismissed.add(read.owner());
+          }
+        }
+      }
+      for (Reservation waiter : dismissed) {
+        sendDecision(waiter, Status.DISMISSED);
+      }
+      dismissed.add(released);
+      removeReservations(dismissed);
+    } else {
+      removeReservation(released);
+    }
+  }
+
+  /** A holder stays, because its client may commit through another gateway. */
+  private void handleDisconnect(Peer peer) {
+    removeReservations(
+        reservationsById.values().stream()
+            .filter(reservation -> !reservation.isHolder() && reservation.gateway.equals(peer))
+            .toList());
+  }
+
+  private void removeExpiredReservations() {
+    long nowNanos = environment.getNanoTime();
+    Set<Reservation> expired = new LinkedHashSet<>();
+    for (Reservation reservation : reservationsById.values()) {
+      if (nowNanos - reservation.deadlineNanos >= 0) {
+        expired.add(reservation);
+        if (reservation.isHolder()) {
+          expiryCounter.increment();
+        } else {
+          overflowCounter.increment();
+          sendDecision(reservation, Status.REFUSED);
+        }
+      } else if (!reservation.isHolder()
+          && nowNanos - reservation.lastRequestNanos >= MAX_SILENCE_NANOS) {
+        expired.add(reservation);
+      }
+    }
+    removeReservations(expired);
+    if (!reservationsById.isEmpty()) {
+      sweepTimer.arm(SWEEP_INTERVAL_NANOS);
+    }
+  }
+
+  private void removeReservation(Reservation reservation) {
+    removeReservations(List.of(reservation));
+  }
+
+  /** All are removed before any follower advances, so that none of them is granted. */
+  private void removeReservations(Iterable<Reservation> removed) {
+    for (Reservation reservation : removed) {
+      reservationsById.remove(reservation.id);
+      accessCount -= reservation.getAccessCount();
+      reads.removeAccesses(reservation.reads);
+      writes.removeAccesses(reservation.writes);
+      estimator.removeReservation(reservation);
+      if (reservation.blocker == null) {
+        heldReads.removeHolder(reservation);
+      } else {
+        reservation.blocker.followers.remove(reservation);
+      }
+    }
+    for (Reservation reservation : removed) {
+      for (Reservation follower : reservation.followers) {
+        grantOrFollow(follower, findBlocker(follower));
+      }
+    }
+  }
+
+  private @Nullable Reservation findBlocker(Reservation reservation) {
+    return reads.findLastOverlap(
+        reservation.writes, writes.findLastOverlap(reservation.reads, null));
+  }
+
+  private void grantOrFollow(Reservation reservation, @Nullable Reservation blocker) {
+    reservation.blocker = blocker;
+    if (blocker != null) {
+      blocker.followers.add(reservation);
+      return;
+    }
+    reservation.grantNanos = environment.getNanoTime();
+    reservation.deadlineNanos =
+        reservation.grantNanos + reservation.getAttemptNanos() * 3 / 2 + LEASE_SLACK_NANOS;
+    heldReads.addHolder(reservation);
+    grantCounter.increment();
+    sendDecision(reservation, Status.GRANTED);
+  }
+
+  private void sendDecision(Reservation reservation, Status status) {
+    reservation.gateway.send(new ReservationDecision(reservation.id, status, lastPosition));
+  }
+}

@@ -1,0 +1,70 @@
+package io.sealstore.transaction.reservation;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * Predicts how long a reservation would wait. The transactions that both read and write a key, or a
+ * range, go one at a time, so the wait is their number times the length of a recent turn.
+ */
+final class WaitEstimator {
+  /** The inverse of the weight that the newest turn has in the average. */
+  private static final int SMOOTHING = 16;
+
+  /** Until so many holders in a row have written, the next may well dismiss the whole queue. */
+  private static final int MIN_SAMPLE_COUNT = 4;
+
+  private static final class Backlog {
+    final int[] countsByPriority = new int[Reservation.PRIORITY_COUNT];
+    long turnNanos;
+    int sampleCount;
+  }
+
+  private final Long2ObjectHashMap<Backlog> backlogsByHash = new Long2ObjectHashMap<>();
+
+  long estimateWaitNanos(Reservation reservation) {
+    long waitNanos = 0;
+    for (long hash : reservation.updatedHashes) {
+      Backlog backlog = backlogsByHash.get(hash);
+      if (backlog != null && backlog.sampleCount >= MIN_SAMPLE_COUNT) {
+        int earlierCount =
+            Arrays.stream(backlog.countsByPriority).skip(reservation.priorityLevel).sum();
+        waitNanos = Math.max(waitNanos, earlierCount * backlog.turnNanos);
+      }
+    }
+    return waitNanos;
+  }
+
+  void addReservation(Reservation reservation) {
+    for (long hash : reservation.updatedHashes) {
+      backlogsByHash.computeIfAbsent(hash, (long _) -> new Backlog())
+          .countsByPriority[reservation.priorityLevel]++;
+    }
+  }
+
+  void removeReservation(Reservation reservation) {
+    for (long hash : reservation.updatedHashes) {
+      int[] counts = requireNonNull(backlogsByHash.get(hash)).countsByPriority;
+      counts[reservation.priorityLevel]--;
+      if (Arrays.stream(counts).sum() == 0) {
+        backlogsByHash.remove(hash);
+      }
+    }
+  }
+
+  void recordUnusedTurn(Reservation holder) {
+    for (long hash : holder.updatedHashes) {
+      requireNonNull(backlogsByHash.get(hash)).sampleCount = 0;
+    }
+  }
+
+  void recordTurn(Reservation holder, long turnNanos) {
+    for (long hash : holder.updatedHashes) {
+      Backlog backlog = requireNonNull(backlogsByHash.get(hash));
+      backlog.sampleCount = Math.min(backlog.sampleCount + 1, SMOOTHING);
+      backlog.turnNanos += (turnNanos - backlog.turnNanos) / backlog.sampleCount;
+    }
+  }
+}
