@@ -31,7 +31,8 @@ costs at most about a third more space.
 A batch carries the time at which its gateway built it, so times can be out of order between gateways. A restore must be a
 prefix of the log; it ends before the first batch that is later than the requested time. The commits inside a checkpoint have no times, so a
 generation's first time is that of the next batch. Its last time comes from the backup's host, because an idle log has
-none.
+none. The retention first used that clock too, so one jump forward deleted every older generation. It now counts back from the
+earlier of that time and the last commit's.
 
 ## Measurements
 

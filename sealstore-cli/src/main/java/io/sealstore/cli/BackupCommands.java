@@ -16,6 +16,7 @@ import io.sealstore.transport.security.Access;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -133,6 +134,7 @@ final class BackupCommands {
                 () -> config.loadClientConfig(Access.ADMIN),
                 new BackupSeries(directory),
                 settings,
+                InstantSource.system(),
                 progress)
             .runBackup();
       } else {

@@ -53,6 +53,7 @@ final class BackupWriter implements Closeable {
   private long copiedOffset;
   private long firstTimeMillis;
   private long highestTimeMillis;
+  private long lastCommitTimeMillis;
 
   private BackupWriter(
       ClientConfig config,
@@ -100,6 +101,11 @@ final class BackupWriter implements Closeable {
 
   BackupDirectory getDirectory() {
     return directory;
+  }
+
+  /** Returns the time of the last commit that this writer has copied, or 0. */
+  synchronized long getLastCommitTimeMillis() {
+    return lastCommitTimeMillis;
   }
 
   /** Returns whether a new backup would hold less of the log than this one. */
@@ -202,6 +208,7 @@ final class BackupWriter implements Closeable {
       firstTimeMillis = highestTimeMillis == 0 ? BackupManifest.UNKNOWN_TIME : firstTimeMillis;
       return;
     }
+    lastCommitTimeMillis = timeMillis;
     highestTimeMillis = Math.max(highestTimeMillis, timeMillis);
     if (firstTimeMillis == BackupManifest.UNKNOWN_TIME || offset <= manifestOffset) {
       firstTimeMillis = highestTimeMillis;
