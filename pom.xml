@@ -357,6 +357,13 @@
   </build>
 
   <profiles>
+    <!-- For scripts/package. -->
+    <profile>
+      <id>distribution</id>
+      <modules>
+        <module>sealstore-client-bundle</module>
+      </modules>
+    </profile>
     <!-- Skips Spotless, Checkstyle, Error Prone and NullAway. -->
     <profile>
       <id>quick</id>

@@ -14,6 +14,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,6 +50,7 @@ class DistributionTest {
         .allSatisfy(name -> assertThat(home.resolve(name)).isRegularFile());
     assertThat(DocumentationLinksTest.findBrokenLinks(home)).isEmpty();
     Path project = buildExample(home);
+    assertClientIsSelfContained(home, project);
 
     runIn(
         directory,
@@ -74,6 +77,17 @@ class DistributionTest {
             runIn(
                 project, findOldestJava(), "-cp", classPath, mainClass, copyFilesOf("read-write")))
         .contains("{A1=SOLD, A2=SOLD, A3=FREE}");
+    assertThat(
+            runIn(
+                project,
+                findOldestJava(),
+                "--module-path=target/dependency",
+                "--limit-modules=io.sealstore.client",
+                "--add-modules=io.sealstore.client",
+                "--class-path=target/classes",
+                mainClass,
+                directory.resolve("read-write/cluster.toml")))
+        .contains("{A1=SOLD, A2=SOLD, A3=FREE}");
     String version = runIn(directory, launcher, "--version").strip().replace("sealstore ", "");
     assertThat(version).matches("\\d+\\.\\d+\\.\\d+(\\+.+)?");
     assertThat(
@@ -87,6 +101,30 @@ class DistributionTest {
                 "--check"))
         .containsPattern("reader-1 +up .* " + Pattern.quote(version));
     assertThat(directory.resolve("reader-1/node.log")).content().contains("version=" + version);
+  }
+
+  /** No class or dependency of the client can collide with a version that a framework manages. */
+  private static void assertClientIsSelfContained(Path home, Path project) throws IOException {
+    assertThat(project.resolve("target/dependency").toFile().list())
+        .extracting(name -> name.replaceFirst("-\\d.*", ""))
+        .containsExactlyInAnyOrder("sealstore-client", "slf4j-api", "jspecify");
+    assertThat(listClientEntries(home, ".jar"))
+        .filteredOn(name -> !name.startsWith("io/sealstore/"))
+        .allMatch(name ->
+            name.matches(
+                "module-info.class|META-INF/(native/(lib)?io_sealstore_.*|.*(LICENSE|NOTICE).*)"));
+    assertThat(listClientEntries(home, "-sources.jar"))
+        .contains("io/sealstore/Key.java", "io/sealstore/client/SealstoreClient.java");
+    assertThat(listClientEntries(home, "-javadoc.jar"))
+        .contains("io/sealstore/Key.html", "io/sealstore/client/SealstoreClient.html");
+  }
+
+  private static List<String> listClientEntries(Path home, String suffix) throws IOException {
+    String version = home.getFileName().toString().replace("sealstore-", "");
+    String path = "maven-repository/io/sealstore/sealstore-client/%1$s/sealstore-client-%1$s%2$s";
+    try (var jar = new ZipFile(home.resolve(path.formatted(version, suffix)).toFile())) {
+      return jar.stream().filter(entry -> !entry.isDirectory()).map(ZipEntry::getName).toList();
+    }
   }
 
   /** Returns the cluster file of a directory that has no credentials but those of one identity. */
