@@ -7,69 +7,136 @@ import io.sealstore.protocol.Role;
 import io.sealstore.transport.ClusterAddresses;
 import io.sealstore.transport.security.Access;
 import io.sealstore.transport.security.Credentials;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What a client needs to reach a cluster.
- *
- * @param cluster the source of the cluster id and of the gateways' addresses
- * @param clusterFile the file that relative paths in {@code cluster} refer to
- * @param identityName selects the file {@code identityName.pem} in the credentials directory
- * @param isInsecureAllowed whether a cluster without TLS may have addresses other than loopback
- * @param preferredGatewayId the gateway of all connections while it is healthy, or null
- */
-public record ClientConfig(
-    ClusterConfig cluster,
-    Path clusterFile,
-    String identityName,
-    boolean isInsecureAllowed,
-    @Nullable String preferredGatewayId) {
-  /** Rejects an {@code identityName} that no credentials can have. */
-  public ClientConfig {
+/** What a client needs to reach a cluster: a cluster file, or addresses of gateways. Immutable. */
+@SuppressWarnings("InvalidBlockTag") // Error Prone does not know the standard tag hidden.
+public final class ClientConfig {
+  private sealed interface Source {}
+
+  private record FileSource(ClusterConfig cluster, Path clusterFile) implements Source {}
+
+  private record AddressSource(List<Address> addresses, @Nullable Path credentialsDirectory)
+      implements Source {}
+
+  private final Source source;
+  private final String identityName;
+  private final boolean isInsecureAllowed;
+  private final @Nullable String preferredGatewayId;
+
+  /**
+   * Selects {@code cluster}, whose relative paths refer to {@code clusterFile}.
+   *
+   * @hidden
+   */
+  public ClientConfig(
+      ClusterConfig cluster,
+      Path clusterFile,
+      String identityName,
+      boolean isInsecureAllowed,
+      @Nullable String preferredGatewayId) {
+    this(new FileSource(cluster, clusterFile), identityName, isInsecureAllowed, preferredGatewayId);
+  }
+
+  private ClientConfig(
+      Source source,
+      String identityName,
+      boolean isInsecureAllowed,
+      @Nullable String preferredGatewayId) {
     ClusterConfig.checkIdentifier("identity", identityName);
+    this.source = source;
+    this.identityName = identityName;
+    this.isInsecureAllowed = isInsecureAllowed;
+    this.preferredGatewayId = preferredGatewayId;
   }
 
   /**
-   * Reads a cluster file and selects the identity {@code read-write}. See {@link
-   * ClusterConfig#load} for the errors.
+   * Reads a cluster file and selects the identity {@code read-write}. A running client follows
+   * changes of the file.
+   *
+   * @throws IllegalArgumentException naming an unknown key, a missing key or a bad value
+   * @throws java.io.UncheckedIOException if the file cannot be read
    */
   public static ClientConfig load(Path clusterFile) {
-    return new ClientConfig(
-        ClusterConfig.load(clusterFile), clusterFile, Access.READ_WRITE.toString(), false, null);
+    return createDefault(new FileSource(ClusterConfig.load(clusterFile), clusterFile));
   }
 
-  /** Returns a copy with the present contents of the cluster file. */
-  public ClientConfig reloadCluster() {
-    return new ClientConfig(
-        ClusterConfig.load(clusterFile),
-        clusterFile,
-        identityName,
-        isInsecureAllowed,
-        preferredGatewayId);
+  /**
+   * Selects a cluster with TLS and the identity {@code read-write}.
+   *
+   * @param addresses the comma-separated {@code host:port} of gateways, or of TCP load balancers in
+   *     front of them. The client connects to no other address.
+   * @param credentialsDirectory holds {@code ca.crt} and the identity's {@code .pem} file
+   */
+  public static ClientConfig ofGateways(String addresses, Path credentialsDirectory) {
+    Objects.requireNonNull(credentialsDirectory, "credentialsDirectory");
+    return createDefault(new AddressSource(parseAddresses(addresses), credentialsDirectory));
   }
 
-  /** Returns a copy that authenticates as {@code name}. */
+  /** Like {@link #ofGateways(String, Path)}, for a cluster without TLS. */
+  public static ClientConfig ofGateways(String addresses) {
+    return createDefault(new AddressSource(parseAddresses(addresses), null));
+  }
+
+  /** Returns a copy that authenticates with the file {@code name.pem}. */
   public ClientConfig withIdentity(String name) {
-    return new ClientConfig(cluster, clusterFile, name, isInsecureAllowed, preferredGatewayId);
+    return new ClientConfig(source, name, isInsecureAllowed, preferredGatewayId);
   }
 
   /** Returns a copy that does, or does not, connect without TLS to other machines. */
   public ClientConfig withInsecureAllowed(boolean isAllowed) {
-    return new ClientConfig(cluster, clusterFile, identityName, isAllowed, preferredGatewayId);
+    return new ClientConfig(source, identityName, isAllowed, preferredGatewayId);
   }
 
   /**
-   * Returns a copy whose connections start at the gateway {@code nodeId}, and return to it after a
-   * failover, instead of spreading over all gateways.
+   * Returns a copy whose connections start at {@code gateway}, and return to it after a failover,
+   * instead of spreading over all gateways.
+   *
+   * @param gateway a node id of the cluster file, or one of the addresses of {@link #ofGateways}
    */
-  public ClientConfig withPreferredGateway(String nodeId) {
-    List<String> gatewayIds = cluster.toTopology().getNodeIds(Role.GATEWAY);
-    if (!gatewayIds.contains(nodeId)) {
-      throw new IllegalArgumentException("node=" + nodeId + " is not among gateways=" + gatewayIds);
+  public ClientConfig withPreferredGateway(String gateway) {
+    List<String> gatewayIds = listGatewayIds();
+    if (!gatewayIds.contains(gateway)) {
+      throw new IllegalArgumentException(
+          "node=" + gateway + " is not among gateways=" + gatewayIds);
     }
-    return new ClientConfig(cluster, clusterFile, identityName, isInsecureAllowed, nodeId);
+    return new ClientConfig(source, identityName, isInsecureAllowed, gateway);
+  }
+
+  /** Returns the name of the identity's file without {@code .pem}. */
+  public String identityName() {
+    return identityName;
+  }
+
+  /** Returns the argument of {@link #load}, or throws {@link IllegalStateException}. */
+  public Path clusterFile() {
+    return getFileSource().clusterFile();
+  }
+
+  /**
+   * Returns the contents of the {@link #clusterFile}.
+   *
+   * @hidden
+   */
+  public ClusterConfig cluster() {
+    return getFileSource().cluster();
+  }
+
+  /**
+   * Returns a copy with the present contents of the {@link #clusterFile}.
+   *
+   * @hidden
+   */
+  public ClientConfig reloadCluster() {
+    var newSource = new FileSource(ClusterConfig.load(clusterFile()), clusterFile());
+    return new ClientConfig(newSource, identityName, isInsecureAllowed, preferredGatewayId);
   }
 
   /**
@@ -77,28 +144,97 @@ public record ClientConfig(
    *
    * @throws IllegalArgumentException if the credentials are unusable, or if the cluster has none
    *     and that is not allowed
+   * @hidden
    */
   public ClusterAddresses toClusterAddresses() {
-    Credentials credentials = null;
-    if (cluster.usesTls()) {
-      credentials = new Credentials(cluster.resolveCredentialsDirectory(clusterFile), identityName);
-    } else if (!isInsecureAllowed) {
+    if (source instanceof AddressSource gateways) {
+      Path directory = gateways.credentialsDirectory();
+      if (directory == null) {
+        gateways
+            .addresses()
+            .forEach(address ->
+                checkLoopback(
+                    address, "", "ofGateways has no credentialsDirectory; pass that argument"));
+      }
+      return new ClusterAddresses(
+          ClusterAddresses.UNKNOWN_CLUSTER_ID,
+          indexAddresses(gateways),
+          loadCredentials(directory));
+    }
+    ClusterConfig cluster = cluster();
+    Path directory = cluster.usesTls() ? cluster.resolveCredentialsDirectory(clusterFile()) : null;
+    if (directory == null) {
+      String cause =
+          "cluster file=%s has no credentials_directory; create credentials with 'sealstore init'"
+              .formatted(clusterFile());
       for (NodeConfig node : cluster.nodes()) {
-        checkLoopback(node, node.address());
-        checkLoopback(node, node.httpAddress());
+        Stream.of(
+                node.address(), node.httpAddress(), node.listenAddress(), node.httpListenAddress())
+            .forEach(address -> checkLoopback(address, " of node=" + node.id(), cause));
       }
     }
-    return new ClusterAddresses(cluster.clusterId(), cluster.toSocketAddresses(), credentials);
+    return new ClusterAddresses(
+        cluster.clusterId(), cluster.toSocketAddresses(), loadCredentials(directory));
   }
 
-  private void checkLoopback(NodeConfig node, @Nullable Address address) {
-    if (address != null && !address.isLoopback()) {
+  boolean hasClusterFile() {
+    return source instanceof FileSource;
+  }
+
+  @Nullable String getPreferredGatewayId() {
+    return preferredGatewayId;
+  }
+
+  List<String> listGatewayIds() {
+    return source instanceof AddressSource gateways
+        ? List.copyOf(indexAddresses(gateways).keySet())
+        : cluster().toTopology().getNodeIds(Role.GATEWAY);
+  }
+
+  private static ClientConfig createDefault(Source source) {
+    return new ClientConfig(source, Access.READ_WRITE.toString(), false, null);
+  }
+
+  private static List<Address> parseAddresses(String text) {
+    return Stream.of(text.split(",", -1))
+        .map(String::strip)
+        .map(Address::parseAddress)
+        .distinct()
+        .toList();
+  }
+
+  /** Uses each address as the id of its gateway. */
+  private static Map<String, InetSocketAddress> indexAddresses(AddressSource gateways) {
+    var addressesById = new LinkedHashMap<String, InetSocketAddress>();
+    for (Address address : gateways.addresses()) {
+      addressesById.put(address.toString(), address.toSocketAddress());
+    }
+    // A sole address can be a load balancer, so a second connection to it is a failover target.
+    if (addressesById.size() == 1) {
+      Address address = gateways.addresses().get(0);
+      addressesById.put(address + "/2", address.toSocketAddress());
+    }
+    return addressesById;
+  }
+
+  private FileSource getFileSource() {
+    if (source instanceof FileSource fileSource) {
+      return fileSource;
+    }
+    throw new IllegalStateException("a result of ofGateways has no cluster file");
+  }
+
+  private @Nullable Credentials loadCredentials(@Nullable Path directory) {
+    return directory == null ? null : new Credentials(directory, identityName);
+  }
+
+  private void checkLoopback(@Nullable Address address, String owner, String cause) {
+    if (!isInsecureAllowed && address != null && !address.isLoopback()) {
       throw new IllegalArgumentException(
-          ("address=%s of node=%s is not a loopback address, and cluster file=%s has no"
-                  + " credentials_directory; create credentials with 'sealstore init', or permit"
-                  + " connections without encryption and authentication with --insecure (Java:"
+          ("address=%s%s is not a loopback address, and %s, or permit connections without"
+                  + " encryption and authentication with --insecure (Java:"
                   + " ClientConfig.withInsecureAllowed)")
-              .formatted(address, node.id(), clusterFile));
+              .formatted(address, owner, cause));
     }
   }
 }

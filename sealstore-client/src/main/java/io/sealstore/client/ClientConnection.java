@@ -2,15 +2,14 @@ package io.sealstore.client;
 
 import io.netty.channel.EventLoop;
 import io.sealstore.client.internal.GatewayConnection;
-import io.sealstore.protocol.Role;
 import io.sealstore.transport.ClusterAddresses;
-import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 
 /**
  * One connection of a {@link ClientPool}, which any number of clients can share. It opens with the
  * first request and moves to another gateway when its gateway fails.
  */
+@SuppressWarnings("InvalidBlockTag") // Error Prone does not know the standard tag hidden.
 public final class ClientConnection {
   private final GatewayConnection connection;
   private final ScheduledExecutorService eventLoop;
@@ -21,13 +20,15 @@ public final class ClientConnection {
   }
 
   /**
-   * Internal. Returns a connection that starts at {@code gatewayId} and lasts as long as {@code
-   * eventLoop}, for a server whose own sockets use that thread.
+   * Returns a connection that starts at {@code gatewayId} and lasts as long as {@code eventLoop},
+   * for a server whose own sockets use that thread.
+   *
+   * @hidden
    */
   public static ClientConnection openOnEventLoop(
       EventLoop eventLoop, ClientConfig config, ClusterAddresses addresses, String gatewayId) {
-    List<String> gatewayIds = config.cluster().toTopology().getNodeIds(Role.GATEWAY);
-    return new ClientThread(eventLoop, addresses, gatewayIds).createConnection(0, gatewayId);
+    return new ClientThread(eventLoop, addresses, config.listGatewayIds())
+        .createConnection(0, gatewayId);
   }
 
   /**

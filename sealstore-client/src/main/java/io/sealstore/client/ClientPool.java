@@ -2,7 +2,6 @@ package io.sealstore.client;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.sealstore.protocol.Role;
 import io.sealstore.transport.ClusterAddresses;
 import io.sealstore.transport.EventLoops;
 import java.util.ArrayList;
@@ -18,18 +17,20 @@ public final class ClientPool implements AutoCloseable {
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final int firstGatewayIndex;
   private final @Nullable String preferredGatewayId;
-  private final ClusterFileWatcher watcher;
+  private final @Nullable ClusterFileWatcher watcher;
 
   private ClientPool(ClientConfig config, int threadCount) {
     ClusterAddresses addresses = config.toClusterAddresses();
-    List<String> gatewayIds = config.cluster().toTopology().getNodeIds(Role.GATEWAY);
+    List<String> gatewayIds = config.listGatewayIds();
     firstGatewayIndex = ThreadLocalRandom.current().nextInt(gatewayIds.size());
-    preferredGatewayId = config.preferredGatewayId();
+    preferredGatewayId = config.getPreferredGatewayId();
     group = EventLoops.createGroup("sealstore-client", threadCount);
     group.forEach(loop -> threads.add(new ClientThread((EventLoop) loop, addresses, gatewayIds)));
     watcher =
-        new ClusterFileWatcher(
-            config, cluster -> threads.forEach(thread -> thread.updateCluster(cluster)));
+        config.hasClusterFile()
+            ? new ClusterFileWatcher(
+                config, cluster -> threads.forEach(thread -> thread.updateCluster(cluster)))
+            : null;
   }
 
   /** Returns a pool with {@code threadCount} daemon threads and no connections. */
@@ -58,7 +59,9 @@ public final class ClientPool implements AutoCloseable {
   @Override
   public void close() {
     BlockingCalls.checkThread();
-    watcher.close();
+    if (watcher != null) {
+      watcher.close();
+    }
     threads.forEach(ClientThread::close);
     EventLoops.shutDownGroup(group).awaitUninterruptibly();
   }

@@ -5,6 +5,8 @@ import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.internal.ClientCore;
 import io.sealstore.client.internal.ClientHost;
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.GatewayWeight;
+import io.sealstore.protocol.message.ClientMessage.Pong;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.transport.ClusterAddresses;
 import io.sealstore.transport.NetworkHost;
@@ -20,9 +22,11 @@ final class ClientThread implements ClientHost {
   private final EventLoop eventLoop;
   private final NetworkHost host;
   private final ClientCore core;
+  private final boolean knowsNodeIds;
 
   ClientThread(EventLoop eventLoop, ClusterAddresses addresses, List<String> gatewayIds) {
     this.eventLoop = eventLoop;
+    this.knowsNodeIds = addresses.knowsIds();
     this.host = new NetworkHost(eventLoop, NetworkHost.CLIENT_NODE_ID, addresses);
     this.core = new ClientCore(host.getEnvironment(), this, gatewayIds);
     var unused =
@@ -66,6 +70,17 @@ final class ClientThread implements ClientHost {
   @Override
   public boolean isAuthenticating(Peer peer) {
     return host.isAuthenticating(peer);
+  }
+
+  /** An address can lead to another node each time, so only the sender's own weight applies. */
+  @Override
+  public Pong translatePong(Peer sender, Pong pong) {
+    if (knowsNodeIds) {
+      return pong;
+    }
+    int weight = GatewayWeight.findWeight(pong.weights(), NetworkHost.getRemoteNodeId(sender));
+    return new Pong(
+        pong.requestId(), List.of(new GatewayWeight(NetworkHost.getConfiguredId(sender), weight)));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.sealstore.http;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.sealstore.client.ClientConfig;
@@ -44,7 +46,7 @@ public final class HttpService implements AutoCloseable {
   private @Nullable AdminClient admin;
 
   /**
-   * Starts to listen on {@code address}.
+   * Starts to serve {@code address}, on the listen address of {@code node} if it has one.
    *
    * @param credentials those of the node, or null without TLS
    */
@@ -61,7 +63,7 @@ public final class HttpService implements AutoCloseable {
     this.eventLoops = EventLoops.createGroup("http", computeThreadCount(node));
     try {
       new HttpListener(address, credentials, limits, metrics, this::createRoutes)
-          .listen(eventLoops);
+          .listen(eventLoops, requireNonNullElse(node.httpListenAddress(), address));
     } catch (IOException e) {
       close();
       throw e;

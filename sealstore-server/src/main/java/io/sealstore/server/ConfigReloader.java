@@ -102,6 +102,7 @@ final class ConfigReloader {
     NodeConfig nextNode = next.getNode(nodeId);
     checkUnchanged("roles", Set.copyOf(currentNode.roles()), Set.copyOf(nextNode.roles()));
     checkUnchanged("address", currentNode.address(), nextNode.address());
+    checkUnchanged("listen_address", currentNode.listenAddress(), nextNode.listenAddress());
     var _ = newConfig.toClusterAddresses(); // Refuses new addresses that would need TLS.
     return newConfig;
   }

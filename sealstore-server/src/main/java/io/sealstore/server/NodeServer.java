@@ -1,5 +1,6 @@
 package io.sealstore.server;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.sun.management.UnixOperatingSystemMXBean;
@@ -83,8 +84,9 @@ public final class NodeServer {
     this.addresses = config.toClusterAddresses();
     checkIdentity(addresses.credentials(), new Identity(nodeId, Access.NODE));
     this.dataDirectory = node.resolveDataDirectory(clusterFile);
+    Address address = requireNonNullElse(node.listenAddress(), node.address());
     this.listenAddress =
-        new InetSocketAddress(InetAddress.getByName(node.address().host()), node.address().port());
+        new InetSocketAddress(InetAddress.getByName(address.host()), address.port());
     this.roleStarter = roleStarter;
     this.reloader = new ConfigReloader(config, nodeId);
   }
@@ -154,6 +156,9 @@ public final class NodeServer {
         var disk = new FileDisk(dataDirectory, host, host::abort)) {
       if (usesIoThread()) {
         host.offloadSockets(ioLoop);
+      }
+      if (!node.hasRole(Role.GATEWAY)) {
+        host.refuseClients();
       }
       host.listen(listenAddress, getMaxConnectionCount());
       host.execute(() -> startRoles(host, disk));

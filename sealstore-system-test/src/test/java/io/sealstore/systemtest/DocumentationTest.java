@@ -159,7 +159,7 @@ class DocumentationTest {
     return CommandResult.runProcess(builder).assertSuccess();
   }
 
-  private static List<String> readCodeBlocks(String page, String language) throws IOException {
+  static List<String> readCodeBlocks(String page, String language) throws IOException {
     return findMatches(page, "(?s)```" + language + "\n(.*?)```");
   }
 

@@ -14,7 +14,18 @@ public record ClusterAddresses(
     String clusterId,
     Map<String, InetSocketAddress> addressesByNodeId,
     @Nullable Credentials credentials) {
+  /**
+   * For a client that knows only addresses. It accepts any node at each, and adopts the cluster id
+   * of the first that answers.
+   */
+  public static final String UNKNOWN_CLUSTER_ID = "";
+
   public ClusterAddresses {
     addressesByNodeId = Map.copyOf(addressesByNodeId);
+  }
+
+  /** Returns whether the cluster id and the node ids are the actual ones. */
+  public boolean knowsIds() {
+    return !clusterId.equals(UNKNOWN_CLUSTER_ID);
   }
 }

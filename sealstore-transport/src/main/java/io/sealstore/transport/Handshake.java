@@ -116,8 +116,9 @@ final class Handshake extends ByteToMessageDecoder {
       input.resetReaderIndex();
       return false;
     }
-    checkField("clusterId", input.readString(clusterIdBytes, UTF_8), clusterId);
+    String remoteClusterId = input.readString(clusterIdBytes, UTF_8);
     String remoteNodeId = input.readString(nodeIdBytes, UTF_8);
+    peer.host.acceptPreamble(remoteClusterId, remoteNodeId);
     peer.acceptIdentity(remoteNodeId);
     peer.setClientConnection(
         remoteNodeId.equals(NetworkHost.CLIENT_NODE_ID)

@@ -59,6 +59,8 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   private final ConnectionListener listener = new ConnectionListener(this);
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
   private @Nullable IoThread ioThread;
+  private String clusterId;
+  private boolean acceptsClients = true;
   private boolean isRunning = true;
   private long nextWarningNanos;
 
@@ -76,6 +78,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
       EventLoop eventLoop, String nodeId, ClusterAddresses cluster, long maxInboundBufferBytes) {
     this.eventLoop = (SingleThreadEventLoop) eventLoop;
     this.cluster = cluster;
+    this.clusterId = cluster.clusterId();
     this.addressesByNodeId = new ConcurrentHashMap<>(cluster.addressesByNodeId());
     this.environment = new Environment(nodeId, this, this, new SplittableRandom(SEEDS.nextLong()));
     this.counters = new TransportCounters(environment.getMetrics());
@@ -105,6 +108,11 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
    */
   public CompletableFuture<@Nullable Void> getTermination() {
     return termination;
+  }
+
+  /** For a node that is not a gateway, before it listens. */
+  public void refuseClients() {
+    acceptsClients = false;
   }
 
   /** Calls {@link #listen(InetSocketAddress, long)} without a limit. */
@@ -205,6 +213,16 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
         && !outboundPeer.isEstablished();
   }
 
+  /** Returns the argument of the call of {@link #createPeer} that returned {@code peer}. */
+  public static String getConfiguredId(Peer peer) {
+    return ((OutboundPeer) peer).nodeId;
+  }
+
+  /** Returns the node that last answered {@code peer}, a result of {@link #createPeer}. */
+  public static String getRemoteNodeId(Peer peer) {
+    return ((OutboundPeer) peer).remoteNodeId;
+  }
+
   @Nullable Credentials getCredentials() {
     return cluster.credentials();
   }
@@ -226,7 +244,23 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   }
 
   Handshake createHandshake(SocketPeer peer) {
-    return new Handshake(cluster.clusterId(), environment.getSelf().nodeId(), peer);
+    return new Handshake(clusterId, environment.getSelf().nodeId(), peer);
+  }
+
+  boolean knowsIds() {
+    return cluster.knowsIds();
+  }
+
+  void acceptPreamble(String remoteClusterId, String remoteNodeId) throws HandshakeException {
+    boolean isClient = remoteNodeId.equals(CLIENT_NODE_ID);
+    if (isClient && !acceptsClients) {
+      throw new HandshakeException("a client has connected, but this node is not a gateway");
+    }
+    if (clusterId.equals(ClusterAddresses.UNKNOWN_CLUSTER_ID)) {
+      clusterId = remoteClusterId;
+    } else if (!isClient || !remoteClusterId.equals(ClusterAddresses.UNKNOWN_CLUSTER_ID)) {
+      Handshake.checkField("clusterId", remoteClusterId, clusterId);
+    }
   }
 
   void deliverMessage(Peer sender, Message message) {

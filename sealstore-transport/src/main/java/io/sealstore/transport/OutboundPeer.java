@@ -30,7 +30,8 @@ final class OutboundPeer extends SocketPeer {
           RESOLVER_THREAD_COUNT,
           new DefaultThreadFactory("sealstore-resolver", /* daemon= */ true));
 
-  private final String nodeId;
+  final String nodeId;
+  String remoteNodeId;
   private boolean isAttemptScheduled;
   private boolean isEstablished;
   private long backoffNanos;
@@ -41,6 +42,7 @@ final class OutboundPeer extends SocketPeer {
   OutboundPeer(NetworkHost host, String nodeId) {
     super(host);
     this.nodeId = nodeId;
+    this.remoteNodeId = host.knowsIds() ? nodeId : "gateway";
   }
 
   @Nullable Throwable getLastFailure() {
@@ -63,7 +65,10 @@ final class OutboundPeer extends SocketPeer {
 
   @Override
   void acceptIdentity(String remoteNodeId) throws HandshakeException {
-    Handshake.checkField("nodeId", remoteNodeId, nodeId);
+    if (host.knowsIds()) {
+      Handshake.checkField("nodeId", remoteNodeId, nodeId);
+    }
+    this.remoteNodeId = remoteNodeId;
     backoffNanos = 0;
     lastFailure = null;
     isEstablished = true;
@@ -72,7 +77,9 @@ final class OutboundPeer extends SocketPeer {
   @Override
   void checkCertificate(Identity remoteIdentity) throws HandshakeException {
     Handshake.checkField("certificateAccess", remoteIdentity.access(), Access.NODE);
-    Handshake.checkField("certificateName", remoteIdentity.name(), nodeId);
+    if (host.knowsIds()) {
+      Handshake.checkField("certificateName", remoteIdentity.name(), nodeId);
+    }
   }
 
   @Override
@@ -105,7 +112,7 @@ final class OutboundPeer extends SocketPeer {
     InetSocketAddress address = host.findAddress(nodeId);
     return address == null
         ? nodeId
-        : nodeId + " (" + address.getHostString() + ":" + address.getPort() + ")";
+        : remoteNodeId + " (" + address.getHostString() + ":" + address.getPort() + ")";
   }
 
   /** Resolves on each attempt, through the JDK's cache, because a node can change its address. */

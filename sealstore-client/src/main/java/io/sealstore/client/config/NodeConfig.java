@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param failureDomain shared by nodes that can fail together; by default the node's own id
  * @param shard the shard that the node's reader serves; by default 0
  * @param httpAddress where the node serves HTTP; by default nowhere
+ * @param listenAddress what the node binds, if a container or NAT maps {@code address} to another
+ * @param httpListenAddress the same for {@code httpAddress}
  */
 public record NodeConfig(
     @JsonProperty(required = true) String id,
@@ -23,7 +25,9 @@ public record NodeConfig(
     @JsonProperty(required = true) String dataDirectory,
     @Nullable String failureDomain,
     @Nullable Integer shard,
-    @Nullable Address httpAddress) {
+    @Nullable Address httpAddress,
+    @Nullable Address listenAddress,
+    @Nullable Address httpListenAddress) {
 
   /** Rejects values that are wrong regardless of the other nodes. */
   public NodeConfig {
@@ -40,11 +44,40 @@ public record NodeConfig(
       throw new IllegalArgumentException(
           "node id=" + id + " has shard=" + shard + " but not the reader role");
     }
+    if (httpListenAddress != null && httpAddress == null) {
+      throw new IllegalArgumentException(
+          "node id="
+              + id
+              + " has http_listen_address="
+              + httpListenAddress
+              + " but no http_address");
+    }
+  }
+
+  /** Creates a node that binds the addresses at which others reach it. */
+  public NodeConfig(
+      String id,
+      Address address,
+      List<Role> roles,
+      String dataDirectory,
+      @Nullable String failureDomain,
+      @Nullable Integer shard,
+      @Nullable Address httpAddress) {
+    this(id, address, roles, dataDirectory, failureDomain, shard, httpAddress, null, null);
   }
 
   /** Returns this node at another address. */
   public NodeConfig withAddress(Address newAddress) {
-    return new NodeConfig(id, newAddress, roles, dataDirectory, failureDomain, shard, httpAddress);
+    return new NodeConfig(
+        id,
+        newAddress,
+        roles,
+        dataDirectory,
+        failureDomain,
+        shard,
+        httpAddress,
+        listenAddress,
+        httpListenAddress);
   }
 
   /** Returns whether the node hosts {@code role}. */

@@ -106,7 +106,7 @@ public final class ClientCore {
   private void handlePong(Peer sender, Pong pong) {
     GatewayConnection connection = connectionsByPeer.get(sender);
     if (connection != null) {
-      connection.handlePong(sender, pong);
+      connection.handlePong(sender, host.translatePong(sender, pong));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.sealstore.client.internal;
 
+import io.sealstore.protocol.message.ClientMessage.Pong;
 import io.sealstore.protocol.runtime.Peer;
 
 /**
@@ -22,6 +23,11 @@ public interface ClientHost {
   /** Returns whether the connection to {@code peer} still waits for its TLS handshake. */
   default boolean isAuthenticating(Peer peer) {
     return false;
+  }
+
+  /** Returns {@code pong} with the ids under which this client knows the gateways. */
+  default Pong translatePong(Peer sender, Pong pong) {
+    return pong;
   }
 
   /** Returns why {@code peer} was disconnected, for error messages. */

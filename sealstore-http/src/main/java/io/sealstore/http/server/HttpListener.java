@@ -64,9 +64,11 @@ public final class HttpListener {
   }
 
   /** Listens until {@code eventLoops} is shut down. */
-  public void listen(EventLoopGroup eventLoops) throws IOException {
+  public void listen(EventLoopGroup eventLoops, Address listenAddress) throws IOException {
     Sockets.openListener(
-        eventLoops, new InetSocketAddress(address.host(), address.port()), this::acceptChannel);
+        eventLoops,
+        new InetSocketAddress(listenAddress.host(), listenAddress.port()),
+        this::acceptChannel);
   }
 
   /** Counts {@code channel} as a client until it closes, or throws {@link HttpFailure}. */

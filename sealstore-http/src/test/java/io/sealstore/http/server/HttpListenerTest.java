@@ -285,7 +285,7 @@ class HttpListenerTest {
     var _ = Response.ofJson(200, new Echo(""));
     var limits = new HttpLimits(MAX_BODY_BYTES, MAX_BODY_BYTES, maxConnectionCount, timeout);
     new HttpListener(new Address("127.0.0.1", port), null, limits, metrics, _ -> routes)
-        .listen(eventLoops.next());
+        .listen(eventLoops.next(), new Address("127.0.0.1", port));
   }
 
   private CompletionStage<Response> createPart() {

@@ -83,7 +83,9 @@ record TlsContexts(
 
   private static void checkKey(X509Certificate certificate, PrivateKey key)
       throws GeneralSecurityException {
-    var signature = Signature.getInstance("SHA256withECDSA");
+    var signature =
+        Signature.getInstance(
+            key.getAlgorithm().equals("RSA") ? "SHA256withRSA" : "SHA256withECDSA");
     signature.initSign(key);
     byte[] signatureBytes = signature.sign();
     signature.initVerify(certificate.getPublicKey());
