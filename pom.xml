@@ -18,6 +18,7 @@
     <module>sealstore-protocol</module>
     <module>sealstore-transport</module>
     <module>sealstore-client</module>
+    <module>sealstore-testkit</module>
     <module>sealstore-log</module>
     <module>sealstore-transaction</module>
     <module>sealstore-http</module>

@@ -45,6 +45,7 @@ class ArchitectureTest {
     "server,      protocol transport client log transaction http",
     "bench,       protocol transport client",
     "peers,       protocol bench",
+    "testkit,     protocol client",
     "ycsb,        protocol client",
     "checker,     protocol transport client",
     "simulator,   protocol transport client log transaction server checker",

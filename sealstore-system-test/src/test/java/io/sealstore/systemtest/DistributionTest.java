@@ -88,6 +88,7 @@ class DistributionTest {
                 mainClass,
                 directory.resolve("read-write/cluster.toml")))
         .contains("{A1=SOLD, A2=SOLD, A3=FREE}");
+    assertTestKitStartsStore(home, project);
     String version = runIn(directory, launcher, "--version").strip().replace("sealstore ", "");
     assertThat(version).matches("\\d+\\.\\d+\\.\\d+(\\+.+)?");
     assertThat(
@@ -119,10 +120,43 @@ class DistributionTest {
         .contains("io/sealstore/Key.html", "io/sealstore/client/SealstoreClient.html");
   }
 
-  private static List<String> listClientEntries(Path home, String suffix) throws IOException {
+  private void assertTestKitStartsStore(Path home, Path project) throws Exception {
+    Files.writeString(
+        project.resolve("Main.java"),
+        """
+        class Main {
+          public static void main(String[] arguments) {
+            System.out.print(io.sealstore.testkit.TestStore.start().getClusterFile().getParent());
+          }
+        }
+        """);
+    String classPath = "target/dependency/*:" + findArtifact(home, "sealstore-testkit", ".jar");
+    String launcherOption = "-Dsealstore.launcher=" + home.resolve("bin/sealstore");
+    assertThat(runIn(project, findOldestJava(), "-cp", classPath, launcherOption, "Main.java"))
+        .contains("sealstore-test")
+        .satisfies(path -> assertThat(Path.of(path)).doesNotExist());
+    assertThat(
+            runProcess(
+                    createProcess(
+                        project,
+                        findOldestJava(),
+                        "-cp",
+                        classPath,
+                        "-Dsealstore.launcher=missing",
+                        "Main.java"))
+                .errorOutput())
+        .contains("sealstore.launcher=missing", "not found");
+  }
+
+  private static Path findArtifact(Path home, String artifactId, String suffix) {
     String version = home.getFileName().toString().replace("sealstore-", "");
-    String path = "maven-repository/io/sealstore/sealstore-client/%1$s/sealstore-client-%1$s%2$s";
-    try (var jar = new ZipFile(home.resolve(path.formatted(version, suffix)).toFile())) {
+    return home.resolve(
+        "maven-repository/io/sealstore/%1$s/%2$s/%1$s-%2$s%3$s"
+            .formatted(artifactId, version, suffix));
+  }
+
+  private static List<String> listClientEntries(Path home, String suffix) throws IOException {
+    try (var jar = new ZipFile(findArtifact(home, "sealstore-client", suffix).toFile())) {
       return jar.stream().filter(entry -> !entry.isDirectory()).map(ZipEntry::getName).toList();
     }
   }
