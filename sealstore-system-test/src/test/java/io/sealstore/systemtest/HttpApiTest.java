@@ -7,7 +7,6 @@ import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.VersionedRecord;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -210,16 +209,6 @@ class HttpApiTest {
     try (Stream<String> lines = gateway.streamLines(path + "&after=0", headers)) {
       assertThat(readValues(lines, 1)).containsExactly("line\n\ndata: 3");
     }
-  }
-
-  @Test
-  void runsPythonExample() throws Exception {
-    Path script = DocumentationTest.ROOT_DIRECTORY.resolve("examples/http-client/transfer.py");
-
-    var result =
-        CommandResult.runProcess(new ProcessBuilder("python3", script.toString(), gateway.url()));
-
-    assertThat(result.assertSuccess()).isEqualTo("Balances: 80 120\n");
   }
 
   @Test

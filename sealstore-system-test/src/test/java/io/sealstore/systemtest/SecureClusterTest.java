@@ -77,7 +77,6 @@ class SecureClusterTest {
     String certificate = "--cert " + credentials.resolve("dashboard.pem");
     String key = "{\"table\": \"seat\", \"partitionKey\": \"A2\"}";
     String post = certificate + " -H 'Content-Type: application/json' " + url;
-    Path example = DocumentationTest.ROOT_DIRECTORY.resolve("examples/http-client/transfer.py");
 
     assertThat(runCurl(url + "/health").exitCode()).isNotZero();
     assertThat(runCurl(url.replace("https", "http") + "/health").exitCode()).isNotZero();
@@ -89,8 +88,8 @@ class SecureClusterTest {
         .contains("permission_denied", "identity=dashboard");
     assertThat(runCurl(post + "/v1/outcome -d {}").assertSuccess()).contains("permission_denied");
     assertThat(
-            CommandResult.runProcess(
-                    new ProcessBuilder("python3", example.toString(), url, credentials.toString()))
+            PythonClientTest.runPython(
+                    url, "examples/python/transfer.py", url, credentials.toString())
                 .assertSuccess())
         .contains("80 120");
   }

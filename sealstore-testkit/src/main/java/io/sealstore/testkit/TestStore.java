@@ -32,7 +32,7 @@ public final class TestStore implements AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(1);
 
   /** Ends the command at the end of its input, which also follows a SIGKILL of this JVM. */
-  private static final String WATCHDOG_SCRIPT = "{ read -r; kill -9 $$; } <&0 & exec \"$@\"";
+  private static final String WATCHDOG_SCRIPT = "{ read -r; kill -9 $$ 2>&-; } <&0 & exec \"$@\"";
 
   private static final String CLUSTER_TEMPLATE =
       """

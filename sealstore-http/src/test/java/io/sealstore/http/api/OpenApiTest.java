@@ -85,7 +85,7 @@ class OpenApiTest {
     if (schema.has("items")) {
       return formatSchemaType(schema.get("items")) + "[]";
     }
-    return schema.has("enum") ? "string" : schema.get("type").asString();
+    return schema.get("type").asString();
   }
 
   private static String formatJavaType(Type type) {

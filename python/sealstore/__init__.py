@@ -1,0 +1,18 @@
+"""A client for the HTTP API of Sealstore. Start with Client."""
+
+from ._client import Client
+from ._errors import NotAppliedError, OutcomeUnknownError, SealstoreError
+from ._transaction import Transaction
+from ._values import IdempotencyKey, Key, Record, Result
+
+__all__ = [
+    "Client",
+    "IdempotencyKey",
+    "Key",
+    "NotAppliedError",
+    "OutcomeUnknownError",
+    "Record",
+    "Result",
+    "SealstoreError",
+    "Transaction",
+]

@@ -1,0 +1,46 @@
+"""The read requests, for calls inside and outside of a transaction."""
+
+from collections.abc import Sequence
+
+from ._gateways import Deadline, Gateways
+from ._values import Json, Key, Record, decode_record, encode_bytes, encode_key
+
+MAX_PAGE_SIZE = 1000
+
+
+def read_records(gateways: Gateways, keys: Sequence[Key], deadline: Deadline) -> list[Record | None]:
+    if not keys:
+        return []
+    reply = gateways.send_request("read", {"keys": [encode_key(key) for key in keys]}, deadline)
+    return [decode_record(record) if "value" in record else None for record in reply["records"]]
+
+
+def encode_range(prefix: Key) -> Json:
+    """Returns the range of the keys whose sort key starts with that of prefix."""
+    return {
+        "table": prefix.table,
+        "partitionKey": encode_bytes(prefix.partition_key),
+        "prefix": encode_bytes(prefix.sort_key),
+    }
+
+
+def check_limit(limit: int | None) -> None:
+    if limit is not None and limit < 1:
+        raise ValueError(f"limit={limit} is not positive")
+
+
+def scan_records(
+    gateways: Gateways, prefix: Key, limit: int | None, deadline: Deadline
+) -> tuple[list[Record], list[int]]:
+    """Returns the records and the positions of their pages."""
+    check_limit(limit)
+    records: list[Record] = []
+    positions = []
+    request: Json | None = encode_range(prefix)
+    while request is not None and len(records) != limit:
+        page_size = MAX_PAGE_SIZE if limit is None else min(MAX_PAGE_SIZE, limit - len(records))
+        page = gateways.send_request("scan", {**request, "limit": page_size}, deadline)
+        records += map(decode_record, page["records"])
+        positions.append(int(page["position"]))
+        request = page.get("next")
+    return records, positions

@@ -1,0 +1,218 @@
+"""Tests against a running cluster, whose gateway is at the environment variable SEALSTORE_URL."""
+
+import http.server
+import os
+import socket
+import threading
+import time
+import unittest
+import urllib.error
+import urllib.request
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime, timedelta, timezone
+
+from sealstore import Client, IdempotencyKey, Key, NotAppliedError, OutcomeUnknownError
+
+URL = os.environ["SEALSTORE_URL"]
+TIMEOUT_SECONDS = 120
+
+
+def forward_request(path, body):
+    request = urllib.request.Request(URL + path, body, {"Content-Type": "application/json"})
+    try:
+        response = urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request)
+    except urllib.error.HTTPError as error:
+        response = error
+    with response:
+        return response.status, response.read()
+
+
+class FaultHandler(http.server.BaseHTTPRequestHandler):
+    """Forwards requests. For a commit, the server's next fault gets the forwarding function and can drop the reply."""
+
+    def do_POST(self):
+        body = self.rfile.read(int(self.headers["Content-Length"]))
+        fault = next(self.server.faults, None) if self.path == "/v1/commit" else None
+        reply = (fault or (lambda forward: forward()))(lambda: forward_request(self.path, body))
+        if reply is not None:
+            self.send_response(reply[0])
+            self.end_headers()
+            self.wfile.write(reply[1])
+
+    def log_message(self, *arguments):
+        pass
+
+
+def drop_reply(forward):
+    forward()
+
+
+class ClientTest(unittest.TestCase):
+    def setUp(self):
+        self.client = Client(URL, timeout_seconds=TIMEOUT_SECONDS)
+        self.addCleanup(self.client.close)
+        self.partition = uuid.uuid4().hex
+        self.seat, self.counter = self.create_key("seat"), self.create_key("counter")
+
+    def create_key(self, sort_key):
+        return Key("python-test", self.partition, sort_key)
+
+    def put_value(self, key, value):
+        self.client.run_transaction(lambda tx: tx.put(key, value))
+
+    def delete_record(self, key):
+        self.client.run_transaction(lambda tx: tx.delete(key))
+
+    def connect_with_faults(self, faults):
+        server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), FaultHandler)
+        server.faults = iter(faults)
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        self.addCleanup(server.server_close)
+        self.addCleanup(server.shutdown)
+        return Client(f"http://127.0.0.1:{server.server_port}", timeout_seconds=TIMEOUT_SECONDS)
+
+    def sell_seat(self, tx):
+        if tx.get(self.seat) is not None:
+            return False
+        tx.put(self.seat, "sold")
+        tx.add_to_counter(self.counter, 1)
+        return True
+
+    def test_loses_no_concurrent_increment(self):
+        def increment_value(tx):
+            old_value = int(tx.get(self.seat) or 0)
+            tx.put(self.seat, str(old_value + 1))
+            return old_value
+
+        with ThreadPoolExecutor(4) as executor:
+            values = executor.map(lambda _: self.client.run_transaction(increment_value).value, range(40))
+            self.assertEqual(sorted(values), list(range(40)))
+
+    def test_round_trips_bytes_version_and_expiry(self):
+        key, expiry_time = self.create_key(b"\xff\0"), datetime(2100, 1, 1, tzinfo=timezone.utc)
+        result = self.client.run_transaction(
+            lambda tx: (tx.put(key, b"\0\xfe", expiry_time), tx.put(self.seat, "", timedelta(hours=1)))
+        )
+        record, absent_record, seat = self.client.get_records([key, self.counter, self.seat])
+        self.assertEqual((record.key, record.value, record.version), (key, b"\0\xfe", result.position))
+        self.assertEqual((record.expiry_time, absent_record, seat.value), (expiry_time, None, b""))
+        self.assertAlmostEqual(seat.expiry_time.timestamp(), time.time() + 3600, delta=TIMEOUT_SECONDS)
+
+    def test_scans_several_pages_and_own_writes(self):
+        keys = [self.create_key(f"row/{index:04}") for index in range(1005)]
+        self.client.run_transaction(lambda tx: [tx.put(key, "free") for key in keys + [self.seat]])
+        self.assertEqual([record.key for record in self.client.scan("python-test", self.partition, "row/")], keys)
+
+        def scan_after_writes(tx):
+            tx.delete(keys[0])
+            tx.put(keys[2], "held")
+            tx.put(self.create_key("row/9"), "new")
+            return tx.scan("python-test", self.partition, "row/", limit=3)
+
+        values = self.client.run_transaction(scan_after_writes).value
+        self.assertEqual(list(values.items()), [(keys[1], b"free"), (keys[2], b"held"), (keys[3], b"free")])
+
+    def test_repeats_only_after_write_in_scanned_range(self):
+        self.put_value(self.create_key("b"), "")
+        concurrent_writes = ["c", "a"]
+
+        def scan_first_record(tx):
+            (key,) = tx.scan("python-test", self.partition, limit=1)
+            self.put_value(self.create_key(concurrent_writes.pop()), "")
+            tx.put(self.seat, "held")
+            return key.sort_key
+
+        self.assertEqual(self.client.run_transaction(scan_first_record).value, b"a")
+
+    def test_passes_on_exception_only_of_current_reads(self):
+        def raise_value(tx):
+            value = tx.get(self.seat)
+            if value is None:
+                self.put_value(self.seat, "current")
+            tx.get(self.counter)
+            tx.put(self.counter, "discarded")
+            raise KeyError(value)
+
+        with self.assertRaisesRegex(KeyError, "current"):
+            self.client.run_transaction(raise_value)
+        self.assertEqual(self.client.get_records([self.counter]), [None])
+
+    def test_names_counter_that_is_out_of_bounds(self):
+        with self.assertRaises(NotAppliedError) as failure:
+            self.client.run_transaction(lambda tx: tx.add_to_counter(self.counter, 7, maximum=6))
+        self.assertEqual((failure.exception.reason, failure.exception.key), ("out_of_bounds", self.counter))
+
+    def test_returns_stored_result_to_repeat_that_writes_nothing(self):
+        def buy_ticket(tx):
+            tx.set_stored_result("ticket 1")
+            return self.sell_seat(tx)
+
+        key = IdempotencyKey(self.partition, fingerprint="80 EUR")
+        first, repeat = (self.client.run_transaction(buy_ticket, idempotency_key=key) for _ in range(2))
+        self.assertEqual((first.value, first.is_duplicate, first.stored_result), (True, False, b"ticket 1"))
+        self.assertEqual((repeat.is_duplicate, repeat.stored_result), (True, b"ticket 1"))
+        self.assertEqual(repeat.position, first.position)
+        self.assertRaises(ValueError, lambda: repeat.value)
+        with self.assertRaisesRegex(NotAppliedError, "idempotency_key_reused"):
+            self.client.run_transaction(buy_ticket, idempotency_key=IdempotencyKey(self.partition, "90 EUR"))
+
+    def test_keeps_key_of_transaction_without_writes(self):
+        key = IdempotencyKey(self.partition)
+        self.assertIsNone(self.client.run_transaction(lambda tx: None, idempotency_key=key).value)
+        self.assertIsNone(self.client.run_transaction(lambda tx: tx.get(self.seat), idempotency_key=key).value)
+        self.assertTrue(self.client.run_transaction(self.sell_seat, idempotency_key=key).value)
+
+    def test_commits_once_after_lost_reply(self):
+        client = self.connect_with_faults([drop_reply, lambda forward: (502, b"Bad Gateway")])
+        self.assertTrue(client.run_transaction(self.sell_seat).value)
+        self.assertEqual(self.client.get_counter(self.counter), 1)
+
+    def delay_commit_behind_conflict(self, delayed_commits):
+        def delay_commit(forward):
+            delayed_commits.append(forward)
+            self.put_value(self.seat, "held")
+
+        return delay_commit
+
+    def test_cancels_delayed_commit_before_it_reports_no_effect(self):
+        delayed_commits = []
+        client = self.connect_with_faults([self.delay_commit_behind_conflict(delayed_commits)])
+        self.assertFalse(client.run_transaction(self.sell_seat).value)
+        self.delete_record(self.seat)
+        delayed_commits[0]()
+        self.assertEqual(self.client.get_counter(self.counter), 0)
+
+    def test_reports_delayed_commit_that_precedes_cancellation(self):
+        delayed_commits = []
+
+        def deliver_after_refusal(forward):
+            refusal = forward()
+            self.delete_record(self.seat)
+            delayed_commits[0]()
+            return refusal
+
+        client = self.connect_with_faults([self.delay_commit_behind_conflict(delayed_commits), deliver_after_refusal])
+        self.assertTrue(client.run_transaction(self.sell_seat).value)
+        self.assertEqual(self.client.get_counter(self.counter), 1)
+
+    def test_reports_unknown_outcome_of_delayed_commit_with_key(self):
+        client = self.connect_with_faults([self.delay_commit_behind_conflict([])])
+        with self.assertRaisesRegex(OutcomeUnknownError, self.partition):
+            client.run_transaction(self.sell_seat, idempotency_key=IdempotencyKey(self.partition))
+
+    def test_reports_unknown_outcome_at_deadline(self):
+        client = self.connect_with_faults(iter(lambda: drop_reply, None))
+        with self.assertRaises(OutcomeUnknownError):
+            client.run_transaction(lambda tx: tx.delete(self.seat), timeout_seconds=1)
+
+    def test_skips_gateway_that_refuses_connections(self):
+        with socket.socket() as unused_socket:
+            unused_socket.bind(("127.0.0.1", 0))
+            closed_url = f"http://127.0.0.1:{unused_socket.getsockname()[1]}"
+            for _ in range(8):
+                with Client([closed_url, URL], timeout_seconds=TIMEOUT_SECONDS) as client:
+                    client.run_transaction(lambda tx: tx.add_to_counter(self.counter, 1))
+            with self.assertRaisesRegex(NotAppliedError, "reason=timeout.*cannot connect"):
+                Client(closed_url).run_transaction(lambda tx: tx.delete(self.seat), timeout_seconds=0.5)
+        self.assertEqual(self.client.get_counter(self.counter), 8)
