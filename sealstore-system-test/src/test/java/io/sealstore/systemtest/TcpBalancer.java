@@ -7,16 +7,16 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
 
-/** A loopback port that forwards its connections to several targets, round-robin. */
+/** A loopback port that forwards its connections to several loopback targets, round-robin. */
 final class TcpBalancer implements AutoCloseable {
-  private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getByName("127.0.0.1"));
+  private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
 
   TcpBalancer(Address... targets) throws IOException {
     Thread.ofVirtual().start(() -> acceptConnections(List.of(targets)));
   }
 
   Address getAddress() {
-    return new Address("127.0.0.1", listener.getLocalPort());
+    return new Address(listener.getInetAddress().getHostAddress(), listener.getLocalPort());
   }
 
   @Override
@@ -38,7 +38,7 @@ final class TcpBalancer implements AutoCloseable {
 
   private static void forwardConnection(Socket client, Address target) {
     try (client;
-        var server = new Socket(target.host(), target.port())) {
+        var server = new Socket(InetAddress.getLoopbackAddress(), target.port())) {
       Thread.ofVirtual().start(() -> copyBytes(client, server));
       copyBytes(server, client);
     } catch (IOException _) {

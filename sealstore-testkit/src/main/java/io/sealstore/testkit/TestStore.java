@@ -34,21 +34,6 @@ public final class TestStore implements AutoCloseable {
   /** Ends the command at the end of its input, which also follows a SIGKILL of this JVM. */
   private static final String WATCHDOG_SCRIPT = "{ read -r; kill -9 $$ 2>&-; } <&0 & exec \"$@\"";
 
-  private static final String CLUSTER_TEMPLATE =
-      """
-      cluster_id = "%s"
-      tolerance = 0
-      stripes = 1
-      shards = 1
-
-      [[nodes]]
-      id = "node-1"
-      address = "%s"
-      http_address = "%s"
-      roles = ["layout", "sequencer", "storage", "reader", "gateway"]
-      data_directory = "data"
-      """;
-
   private final Path directory;
   private final String gatewayAddress;
   private final String httpAddress;
@@ -57,8 +42,8 @@ public final class TestStore implements AutoCloseable {
   private final Thread shutdownHook = new Thread(this::deleteStore, "sealstore-testkit");
 
   private TestStore() throws IOException {
-    try (var socket = new ServerSocket(0, 0, InetAddress.getByName(HOST));
-        var httpSocket = new ServerSocket(0, 0, InetAddress.getByName(HOST))) {
+    try (var socket = new ServerSocket(0, 0, InetAddress.getAllByName(HOST)[0]);
+        var httpSocket = new ServerSocket(0, 0, InetAddress.getAllByName(HOST)[0])) {
       gatewayAddress = HOST + ":" + socket.getLocalPort();
       httpAddress = HOST + ":" + httpSocket.getLocalPort();
     }
@@ -118,7 +103,20 @@ public final class TestStore implements AutoCloseable {
   private void startServer() throws IOException {
     Files.writeString(
         getClusterFile(),
-        CLUSTER_TEMPLATE.formatted(UUID.randomUUID(), gatewayAddress, httpAddress));
+        """
+        cluster_id = "%s"
+        tolerance = 0
+        stripes = 1
+        shards = 1
+
+        [[nodes]]
+        id = "node-1"
+        address = "%s"
+        http_address = "%s"
+        roles = ["layout", "sequencer", "storage", "reader", "gateway"]
+        data_directory = "data"
+        """
+            .formatted(UUID.randomUUID(), gatewayAddress, httpAddress));
     String launcher = System.getProperty("sealstore.launcher", "sealstore");
     Path logFile = directory.resolve("node.log");
     Process server = startCommand(logFile, launcher, "server", "--node=node-1");
