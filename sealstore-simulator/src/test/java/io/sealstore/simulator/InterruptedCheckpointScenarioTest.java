@@ -82,7 +82,7 @@ class InterruptedCheckpointScenarioTest {
       // These free nothing, and would take the whole reserve unless checkpoints came in between.
       for (long sizeBytes = 0;
           sizeBytes < DATA_BYTES;
-          sizeBytes += ABSENT_KEYS.size() * KEY_BYTES) {
+          sizeBytes += (long) ABSENT_KEYS.size() * KEY_BYTES) {
         retryWhileFull(cluster, () -> deleteRecords(cluster, client, ABSENT_KEYS));
         cluster.runFor(COMMIT_INTERVAL);
       }
