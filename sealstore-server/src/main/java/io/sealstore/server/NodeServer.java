@@ -169,7 +169,7 @@ public final class NodeServer {
     }
   }
 
-  /** These roles saturate one thread, and gain from a spare CPU. See journal/socket-io.md. */
+  /** These roles saturate one thread, and gain from a spare CPU. See journal/gateway-cost.md. */
   private boolean usesIoThread() {
     return (node.roles().contains(Role.READER) || node.roles().contains(Role.SEQUENCER))
         && !reloader.getCluster().usesOneHost()
