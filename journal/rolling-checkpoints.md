@@ -120,3 +120,4 @@ base is up to a slice older than 1.5 cycles and files are trimmed whole. They ar
 
 So tight disks pay for the larger reserve in bytes. With values that do not compress, three shards write 1.0 checkpoint bytes per
 batch byte at 5.5 C (0.72 before), and 1.8 at 4.5 C (1.14 before, at 4.6 C).
+Six shards at 4.6 C peak at 1.64 times their mean in the first cycle, against 1.3 before, so that row of the test now has 4.9 C.

@@ -11,11 +11,10 @@ import io.sealstore.Key;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.protocol.Role;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
@@ -31,10 +30,11 @@ class InterruptedCheckpointScenarioTest {
   private static final int FAULT_COUNT = 3;
   private static final int MAX_ATTEMPT_COUNT = 600;
   private static final long DATA_BYTES = (long) RECORD_COUNT * RECORD_BYTES;
-  private static final int KEY_BYTES = 1000;
+  private static final long KEY_BYTES = 1000;
   private static final List<Key> ABSENT_KEYS =
       IntStream.range(0, 4)
-          .mapToObj(index -> Key.of(ScenarioClient.TABLE, String.valueOf(index).repeat(KEY_BYTES)))
+          .mapToObj(
+              index -> Key.of(ScenarioClient.TABLE, String.valueOf(index).repeat((int) KEY_BYTES)))
           .toList();
 
   private enum Fault {
@@ -44,7 +44,8 @@ class InterruptedCheckpointScenarioTest {
     PAUSE_READER
   }
 
-  private final Set<Integer> liveIndexes = new HashSet<>();
+  private final Map<Integer, Integer> sizeBytesByIndex = new HashMap<>();
+  private int putCount;
   private int interruptionCount;
 
   static LongStream listSeeds() {
@@ -56,13 +57,13 @@ class InterruptedCheckpointScenarioTest {
   @MethodSource("listSeeds")
   void reclaimsOverwrittenRecords(long seed) {
     var random = new Random(seed);
-    try (var cluster = startCluster(random, random.nextDouble(2.9, 3.6), /* hasBudget= */ false)) {
+    try (var cluster = startCluster(random, random.nextDouble(2.6, 3.0), /* hasBudget= */ false)) {
       var client = new ScenarioClient(cluster);
       putUntilRefused(cluster, client, RECORD_COUNT);
 
       injectFaults(cluster, random);
 
-      retryWhileFull(cluster, () -> client.commitRecord(0, RECORD_BYTES));
+      retryWhileFull(cluster, () -> putRecord(client, 0));
       checkRecordsAfterRestore(cluster, client, RECORD_COUNT);
       assertThat(interruptionCount).isPositive();
     }
@@ -78,7 +79,7 @@ class InterruptedCheckpointScenarioTest {
       while (putUntilRefused(cluster, client, Integer.MAX_VALUE) > 0) {
         cluster.runFor(Duration.ofSeconds(3));
       }
-      int recordCount = liveIndexes.size();
+      int recordCount = sizeBytesByIndex.size();
       // These free nothing, and would take the whole reserve unless checkpoints came in between.
       for (long sizeBytes = 0;
           sizeBytes < DATA_BYTES;
@@ -90,13 +91,13 @@ class InterruptedCheckpointScenarioTest {
       for (int index = 0; index < recordCount / 2; index++) {
         List<Key> keys = List.of(createKey(index));
         retryWhileFull(cluster, () -> deleteRecords(cluster, client, keys));
-        liveIndexes.remove(index);
+        sizeBytesByIndex.remove(index);
         if (interruptionCount == 0 && isWritingChunks(cluster)) {
           injectFaults(cluster, random);
         }
       }
 
-      retryWhileFull(cluster, () -> client.commitRecord(recordCount - 1, RECORD_BYTES));
+      retryWhileFull(cluster, () -> putRecord(client, recordCount - 1));
       checkRecordsAfterRestore(cluster, client, recordCount);
       assertThat(interruptionCount).isPositive();
     }
@@ -114,14 +115,23 @@ class InterruptedCheckpointScenarioTest {
   /** Returns the number of commits. They insert up to {@code maxRecordCount}, then overwrite. */
   private int putUntilRefused(SimulatedCluster cluster, ScenarioClient client, int maxRecordCount) {
     for (int count = 0; count < 4 * RECORD_COUNT; count++) {
-      int index = liveIndexes.size() < maxRecordCount ? liveIndexes.size() : count % maxRecordCount;
-      if (!tryCommit(() -> client.commitRecord(index, RECORD_BYTES))) {
+      int index =
+          sizeBytesByIndex.size() < maxRecordCount
+              ? sizeBytesByIndex.size()
+              : count % maxRecordCount;
+      if (!tryCommit(() -> putRecord(client, index))) {
         return count;
       }
-      liveIndexes.add(index);
       cluster.runFor(COMMIT_INTERVAL);
     }
-    throw new AssertionError("no disk is full with recordCount=" + liveIndexes.size());
+    throw new AssertionError("no disk is full with recordCount=" + sizeBytesByIndex.size());
+  }
+
+  /** Consecutive writes of a record differ in size. */
+  private void putRecord(ScenarioClient client, int index) {
+    int sizeBytes = RECORD_BYTES - ++putCount % 7;
+    client.commitRecord(index, sizeBytes);
+    sizeBytesByIndex.put(index, sizeBytes);
   }
 
   private void injectFaults(SimulatedCluster cluster, Random random) {
@@ -207,15 +217,15 @@ class InterruptedCheckpointScenarioTest {
   private void checkRecordsAfterRestore(
       SimulatedCluster cluster, ScenarioClient client, int recordCount) {
     restartNodes(cluster.getNodes(Role.READER));
-    List<Integer> foundIndexes = new ArrayList<>();
+    Map<Integer, Integer> foundSizes = new HashMap<>();
     for (int index = 0; index < recordCount; index++) {
       Key key = createKey(index);
       var result = cluster.waitForResult(client.getApi().runReadOnly(view -> view.get(key)));
       if (result.value().isPresent()) {
-        foundIndexes.add(index);
+        foundSizes.put(index, result.value().get().length);
       }
     }
-    assertThat(foundIndexes).containsExactlyInAnyOrderElementsOf(liveIndexes);
+    assertThat(foundSizes).isEqualTo(sizeBytesByIndex);
   }
 
   private static boolean isWritingChunks(SimulatedCluster cluster) {
