@@ -107,10 +107,7 @@ public final class NodeServer {
     EventLoopGroup ioLoops = EventLoops.createGroup("io", 1);
     // On one host no packet leaves the kernel, and the nodes compete with their clients.
     if (!reloader.getCluster().usesOneHost()) {
-      eventLoops.execute(ThreadPriority::lowerPriority);
-    }
-    if (usesIoThread()) {
-      ioLoops.execute(ThreadPriority::lowerPriority);
+      ThreadPriority.lowerPriorityOfProcess();
     }
     try (var _ = startHttpService()) {
       Duration backoff = MIN_BACKOFF;
