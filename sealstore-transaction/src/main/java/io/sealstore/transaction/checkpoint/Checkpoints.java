@@ -62,6 +62,7 @@ public final class Checkpoints {
       LogTailer tailer,
       StateAuditor auditor,
       Listener listener) {
+    ChunkCompression.loadLibrary();
     this.health = context.health();
     this.buckets = buckets;
     this.tailer = tailer;

@@ -2,6 +2,7 @@ package io.sealstore.transaction.checkpoint;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
+import com.github.luben.zstd.util.Native;
 import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.log.FragmentCursor;
@@ -21,6 +22,11 @@ final class ChunkCompression {
   private static final int MAX_PLAIN_BYTES = 16 << 20;
 
   private ChunkCompression() {}
+
+  /** Takes 170 ms, for which the first checkpoint would otherwise stop all readers at once. */
+  static void loadLibrary() {
+    Native.load();
+  }
 
   static byte[] compressChunk(byte[] chunk) {
     int maxBytes = 0;
