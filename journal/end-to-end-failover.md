@@ -47,7 +47,19 @@ waits for a reader. On quiet gateways such requests were a stall, and ended the 
 
 - The gradual return to a restarted gateway. It had [prevented 7,000 to 14,000 refusals](failure-detection.md#returning-to-a-restarted-gateway)
   when one of four connections returned to a cold process. That cost is back for a few very busy connections, and was not measured again.
-- The pacing of resends during an outage. Clients no longer move in one, which was the larger part of its load.
+
+The pacing of resends in an outage was removed too, and restored after a review: it now starts when a request's backoff has
+reached its limit, and needs no guess about the cluster.
+
+## Size
+
+The counts are of the classes for gateway health, client moves, stall detection and slow machines, and of their numeric
+constants. A timing constant is a duration, a count of ticks, checks or samples, or a limit on doublings.
+
+| | Classes | Timing constants | All constants | Lines |
+|---|--:|--:|--:|--:|
+| Rules by case | 10 | 30 | 36 | 1,185 |
+| By completion, with link tests and the slow sequencer as new features | 9 | 16 | 27 | about 1,400 |
 
 ## Limits
 

@@ -35,6 +35,18 @@ At 97% the gateways keep exchanging up to 2.5 of 160 clients a second. The test'
 With 24 gateways whose delays are redrawn from 2 to 30 ms every 500 ms, a threshold of 40 gave one needless step in 2 of 12
 runs of 75 s, so it is 50. A step moves a tenth of one gateway's clients and loses no request.
 
+### What became slower
+
+| In the simulator, with two gateways | Redirects | Weights |
+|---|---|---|
+| All clients have left a process that runs for 1 ms of every 30 | within 3 s | within 5 s |
+| All have left one with a congested network | within 3 s | within 4 s |
+| All have returned after the fault | within 15 s | within 55 s |
+
+The test's limits were raised accordingly. A rule that acts at 1.5 times the median needs more evidence against noise than one
+that acted at three times, and each faster step or raise in the first table oscillated. A gateway that stalled, stopped or
+restarted has its full weight again at once, so only a slow one returns slowly.
+
 ## The sequencer
 
 A slow sequencer raises every gateway's latency alike, and so does a slow reader, so the probes cannot blame it. Each layout

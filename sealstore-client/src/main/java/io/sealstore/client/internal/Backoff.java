@@ -11,6 +11,10 @@ final class Backoff {
 
   private Backoff() {}
 
+  static boolean hasReachedLimit(int failureCount) {
+    return failureCount >= MAX_DOUBLING_COUNT;
+  }
+
   static long drawDelayNanos(RandomGenerator random, int earlierFailureCount) {
     return random.nextLong(
         INITIAL_BOUND_NANOS << Math.min(earlierFailureCount, MAX_DOUBLING_COUNT));

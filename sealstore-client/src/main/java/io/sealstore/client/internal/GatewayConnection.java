@@ -54,6 +54,11 @@ public final class GatewayConnection {
 
   private long reconnectNanos;
 
+  /** Until then no request that is refused as unavailable is resent, unless one is served. */
+  private long nextResendNanos = Long.MIN_VALUE;
+
+  private boolean wasLastReplyServed;
+
   private @Nullable Candidate candidate;
 
   /** Includes the one that is running. */
@@ -113,7 +118,23 @@ public final class GatewayConnection {
     return lastFailure;
   }
 
+  /**
+   * Returns whether a request that keeps being refused as unavailable may be sent now. One at a
+   * time detects the end of an outage, whereas refusing the whole backlog would saturate the
+   * gateways.
+   */
+  boolean tryAcquireResend(long nowNanos) {
+    if (nowNanos < nextResendNanos) {
+      return false;
+    }
+    nextResendNanos =
+        wasLastReplyServed ? nowNanos : nowNanos + PING_TIMEOUT_TICKS * RequestTimer.TICK_NANOS;
+    return true;
+  }
+
   void recordReply(long tick, boolean isServed) {
+    nextResendNanos = isServed ? Long.MIN_VALUE : nextResendNanos;
+    wasLastReplyServed = isServed;
     lastReplyTick = tick;
     wasHandshakeSlow = false;
     pingId = NO_PING;
@@ -186,6 +207,8 @@ public final class GatewayConnection {
     pingId = NO_PING;
     wasHandshakeSlow = false;
     generation++;
+    nextResendNanos = Long.MIN_VALUE;
+    wasLastReplyServed = true; // The next gateway gets the whole backlog.
     core.dispatcher.timer.recordDisconnect();
     reconnectNanos =
         core.environment.getNanoTime()

@@ -122,6 +122,10 @@ final class RequestDispatcher {
       return;
     }
 
+    if (isInOutage(request) && !connection.tryAcquireResend(recentNanos)) {
+      resendAfterBackoff(request);
+      return;
+    }
     addRequest(request, recentNanos + SLOW_REQUEST_NANOS);
     request.recipient = peer;
 
@@ -130,6 +134,12 @@ final class RequestDispatcher {
     request.sendTick = timer.getTick();
     request.lastRefusal = null;
     peer.send(request.createMessage(request.requestId));
+  }
+
+  private static boolean isInOutage(Request request) {
+    return request.lastRefusal != null
+        && request.lastRefusal.reason() == Refusal.Reason.UNAVAILABLE
+        && Backoff.hasReachedLimit(request.refusalCount);
   }
 
   /** Returns whether {@code request} must not be sent now, and then delays or refuses it. */

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -197,6 +198,21 @@ class FailoverTest {
   }
 
   @Test
+  void resendsOneRefusedRequestPerIntervalDuringOutage() {
+    var results = IntStream.range(0, 100).mapToObj(index -> startRead("a" + index)).toList();
+    int refusalCount = 0;
+    while (cluster.getNanoTime() < SECONDS.toNanos(5)) {
+      cluster.refuseRequest(ReadRequest.class, Refusal.Reason.UNAVAILABLE);
+      refusalCount += cluster.getNanoTime() >= SECONDS.toNanos(1) ? 1 : 0;
+    }
+    assertThat(refusalCount).isBetween(6, 10);
+
+    serveRequests(1500);
+    assertThat(results).allMatch(CompletableFuture::isDone);
+    assertThat(results).noneMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  @Test
   void pingsUnreachableAssignedGatewayAtGrowingIntervals() {
     var unused = startRead("a");
     cluster.receiveRequest(ReadRequest.class);
@@ -333,6 +349,15 @@ class FailoverTest {
     cluster.sendReply(pong);
     cluster.answerRead(SNAPSHOT, createValue("v"));
     return sender;
+  }
+
+  private void serveRequests(long durationMillis) {
+    for (long millis = 0; millis < durationMillis; millis += 10) {
+      cluster.advanceTime(10);
+      while (cluster.hasRequests()) {
+        cluster.answerRead(SNAPSHOT, createValue("v"));
+      }
+    }
   }
 
   private static Pong createPong(long requestId, String gatewayId, int weight) {
