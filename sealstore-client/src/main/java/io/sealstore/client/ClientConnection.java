@@ -10,7 +10,7 @@ import java.util.concurrent.ScheduledExecutorService;
  * first request and moves to another gateway when its gateway fails.
  */
 @SuppressWarnings("InvalidBlockTag") // Error Prone does not know the standard tag hidden.
-public final class ClientConnection {
+public final class ClientConnection implements AutoCloseable {
   private final GatewayConnection connection;
   private final ScheduledExecutorService eventLoop;
 
@@ -33,7 +33,7 @@ public final class ClientConnection {
 
   /**
    * Returns a new client with its own id, read-your-writes position and retry budget. It is a small
-   * object that need not be closed.
+   * object that holds no resources, and ends with this connection.
    */
   public AsyncSealstoreClient createClient() {
     return connection.createClient();
@@ -45,5 +45,15 @@ public final class ClientConnection {
    */
   public ScheduledExecutorService getEventLoop() {
     return eventLoop;
+  }
+
+  /**
+   * Closes this connection's socket and ends its clients, without waiting. Commits in flight fail
+   * with {@link OutcomeUnknownException}, and all other calls with {@link
+   * NotAppliedException.Reason#CLOSED}. The pool's other connections are unaffected.
+   */
+  @Override
+  public void close() {
+    connection.close();
   }
 }

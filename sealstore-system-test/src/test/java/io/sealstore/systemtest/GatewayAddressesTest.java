@@ -7,13 +7,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
 import io.sealstore.client.ClientConfig;
+import io.sealstore.client.ClientConnection;
+import io.sealstore.client.ClientPool;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.config.Address;
+import io.sealstore.tools.admin.Polling;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -53,6 +57,28 @@ class GatewayAddressesTest {
         cluster.killNode("gateway-2");
         assertReadFails(mixedClient);
       }
+    }
+  }
+
+  @Test
+  void closesSocketOfPooledConnection() throws Exception {
+    try (var balancer = new TcpBalancer(sharedCluster.getNode("gateway-1").address());
+        var pool = ClientPool.open(ClientConfig.ofGateways("" + balancer.getAddress()), 1)) {
+      ClientConnection connection = pool.createConnection();
+      connection.createClient().fetchLatestPosition(OPTIONS).get();
+      assertThat(balancer.getConnectionCount()).isPositive();
+
+      connection.close();
+
+      Polling.waitUntil(
+          ProcessCluster.TIMEOUT,
+          () ->
+              Optional.of(balancer.getConnectionCount())
+                  .filter(count -> count > 0)
+                  .map(count -> "connectionCount=" + count));
+      assertThatThrownBy(() -> connection.createClient().fetchLatestPosition(OPTIONS).get())
+          .hasMessageContaining("reason=CLOSED");
+      pool.createConnection().createClient().fetchLatestPosition(OPTIONS).get();
     }
   }
 

@@ -6,10 +6,12 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** A loopback port that forwards its connections to several loopback targets, round-robin. */
 final class TcpBalancer implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+  private final AtomicInteger connectionCount = new AtomicInteger();
 
   TcpBalancer(Address... targets) throws IOException {
     Thread.ofVirtual().start(() -> acceptConnections(List.of(targets)));
@@ -17,6 +19,10 @@ final class TcpBalancer implements AutoCloseable {
 
   Address getAddress() {
     return new Address(listener.getInetAddress().getHostAddress(), listener.getLocalPort());
+  }
+
+  int getConnectionCount() {
+    return connectionCount.get();
   }
 
   @Override
@@ -36,13 +42,16 @@ final class TcpBalancer implements AutoCloseable {
     }
   }
 
-  private static void forwardConnection(Socket client, Address target) {
+  private void forwardConnection(Socket client, Address target) {
+    connectionCount.incrementAndGet();
     try (client;
         var server = new Socket(InetAddress.getLoopbackAddress(), target.port())) {
       Thread.ofVirtual().start(() -> copyBytes(client, server));
       copyBytes(server, client);
     } catch (IOException _) {
       // The client sees the failure as a closed connection.
+    } finally {
+      connectionCount.decrementAndGet();
     }
   }
 

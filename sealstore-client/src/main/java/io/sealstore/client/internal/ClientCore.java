@@ -103,6 +103,17 @@ public final class ClientCore {
     return nowNanos - recentPositionNanos < MAX_ORIGIN_AGE_NANOS ? recentPosition : NO_POSITION;
   }
 
+  void closeConnection(GatewayConnection connection) {
+    dispatcher.failRequests(connection);
+    List<Peer> peers =
+        connectionsByPeer.entrySet().stream()
+            .filter(entry -> entry.getValue().equals(connection))
+            .map(Map.Entry::getKey)
+            .toList();
+    peers.forEach(connectionsByPeer::remove);
+    peers.forEach(Peer::disconnect);
+  }
+
   private void handlePong(Peer sender, Pong pong) {
     GatewayConnection connection = connectionsByPeer.get(sender);
     if (connection != null) {

@@ -7,6 +7,7 @@ import io.sealstore.protocol.message.ClientMessage.Ping;
 import io.sealstore.protocol.message.ClientMessage.Pong;
 import io.sealstore.protocol.runtime.Peer;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,7 @@ public final class GatewayConnection {
   final ClientCore core;
   final Throttle throttle = new Throttle();
 
+  private volatile boolean isClosed;
   private final int assignedIndex;
   private final @Nullable String preferredGatewayId;
   private @Nullable GatewaySelector selector;
@@ -88,8 +90,24 @@ public final class GatewayConnection {
     return new Session(this);
   }
 
-  /** Returns the gateway for the next request, or null during the backoff after a failure. */
+  /** Fails this connection's requests and closes its peers. Any thread may call this. */
+  public void close() {
+    isClosed = true;
+    // An event of its own, because the caller can be a callback within a pass over the requests.
+    core.dispatchTask(
+        () -> core.environment.schedule(0, () -> core.closeConnection(this)),
+        new CompletableFuture<>());
+  }
+
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  /** Returns the gateway for the next request, or null if closed or in the backoff of a failure. */
   @Nullable Peer getPeer(long nowNanos) {
+    if (isClosed) {
+      return null;
+    }
     if (isGatewayUnavailable) {
       leaveUnavailableGateway(nowNanos);
     }

@@ -96,8 +96,17 @@ final class RequestDispatcher {
     }
   }
 
+  void failRequests(GatewayConnection closedConnection) {
+    for (Request request : table.collectAllRequests()) {
+      if (request.session.connection.equals(closedConnection)) {
+        withdrawRequest(request);
+        request.handleFailure(Reason.CLOSED, CLOSED_DETAIL);
+      }
+    }
+  }
+
   void sendRequest(Request request) {
-    if (isClosed) {
+    if (isClosed || request.session.connection.isClosed()) {
       request.handleFailure(Reason.CLOSED, CLOSED_DETAIL);
       return;
     }
