@@ -64,7 +64,7 @@ class ContentionScenarioTest {
 
   @Test
   void delaysNobodyForLongAttempts() {
-    assertThat(runShape(Shape.LONG_ATTEMPTS, 12).get("writers").maxMillis()).isLessThan(40);
+    assertThat(runShape(Shape.LONG_ATTEMPTS, 14).get("writers").maxMillis()).isLessThan(40);
   }
 
   @Test
@@ -74,9 +74,10 @@ class ContentionScenarioTest {
 
   @Test
   void letsReadersOfSharedKeyHoldItTogether() {
-    Map<String, Summary> summaries = runShape(Shape.SHARED_KEY, 4);
+    Map<String, Summary> summaries = runShape(Shape.SHARED_KEY, 5);
 
-    assertThat(summaries.get("readers").maxMillis()).isLessThan(1500);
+    assertThat(summaries.get("readers").maxMillis()).isLessThan(3500);
+    assertThat(cluster.getSequencer().getCounter("filter_reservations")).isGreaterThan(20);
     assertThat(summaries.get("readers").failureCounts()).isEmpty();
     assertThat(summaries.get("writer").failureCounts()).isEmpty();
   }

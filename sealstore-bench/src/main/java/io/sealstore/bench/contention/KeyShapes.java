@@ -87,7 +87,7 @@ final class KeyShapes {
   }
 
   /** After {@code maxWriteCount} attempts, the slow transaction returns without a write. */
-  void startSlowIncrement(long thinkMillis, int maxWriteCount) {
+  void startSlowIncrement(long thinkMillis, int maxWriteCount, Duration timeout) {
     startIncrements("writers", 20, DEFAULT, 0);
     Traffic slow = run.addTraffic("slow");
     run.addLoop(
@@ -96,7 +96,7 @@ final class KeyShapes {
             () -> {
               var attemptCount = new AtomicInteger();
               return slow.runTransaction(
-                  DEFAULT,
+                  DEFAULT.withTimeout(timeout),
                   tx ->
                       attemptCount.incrementAndGet() <= maxWriteCount
                           ? run.addOne(tx, hotKey, thinkMillis)
@@ -124,7 +124,7 @@ final class KeyShapes {
                 tx ->
                     (isTracked ? tx : tx.getSnapshotView())
                         .get(hotKey)
-                        .thenCompose(_ -> run.addOne(tx, run.drawKey("orders"), 80))));
+                        .thenCompose(_ -> run.addOne(tx, run.drawKey("orders"), 200))));
   }
 
   private Traffic startIncrements(

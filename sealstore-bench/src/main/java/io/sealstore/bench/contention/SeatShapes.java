@@ -10,6 +10,7 @@ import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.VersionedRecord;
 import io.sealstore.protocol.transaction.Priority;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -51,7 +52,7 @@ final class SeatShapes {
     }
   }
 
-  void startHotSeats() {
+  void startHotSeats(Duration timeout) {
     Traffic visits = run.addTraffic("visits");
     Traffic releases = run.addTraffic("releases");
     run.startOpenLoop(
@@ -62,7 +63,7 @@ final class SeatShapes {
               listSeats(run.testbed.getRandom().nextInt(HOT_SEAT_COUNT - seatCount + 1), seatCount);
           AsyncSealstoreClient client = run.drawClient();
           return visits
-              .runTransaction(client, DEFAULT, tx -> holdIfFree(tx, seats))
+              .runTransaction(client, DEFAULT.withTimeout(timeout), tx -> holdIfFree(tx, seats))
               .thenCompose(isCommit ->
                   isCommit ? releaseSeats(releases, client, seats) : completedFuture(false));
         });

@@ -1,5 +1,7 @@
 package io.sealstore.bench.contention;
 
+import io.sealstore.client.TransactionOptions;
+import java.time.Duration;
 import java.util.Locale;
 
 /** A way in which transactions compete. */
@@ -20,12 +22,14 @@ public enum Shape {
   BEST_AVAILABLE,
   /** The same, with at most three attempts. */
   BEST_AVAILABLE_RECIPE,
-  /** Transactions of 80 ms read a key that is rewritten ten times a second. */
+  /** Transactions of 200 ms read a key that is rewritten ten times a second. */
   SHARED_KEY,
   /** The same, but they read the key through the snapshot view. */
   SHARED_KEY_RECIPE,
   /** 800 visits per second and seat hold one or two of 10 seats if free, and release them. */
-  HOT_SEATS;
+  HOT_SEATS,
+  /** The same with a timeout of 1 s, so that slow visits reserve seats. */
+  HOT_SEATS_SHORT_TIMEOUT;
 
   @Override
   public String toString() {
@@ -40,13 +44,15 @@ public enum Shape {
       case SLOW_CLIENTS -> keys.startOverload(0.05);
       case SINGLE_ATTEMPTS -> keys.startSingleAttempts();
       case SLOW_SCAN -> keys.startSlowScan();
-      case UNUSED_RESERVATION -> keys.startSlowIncrement(700, 4);
-      case LONG_ATTEMPTS -> keys.startSlowIncrement(2500, Integer.MAX_VALUE);
+      case UNUSED_RESERVATION -> keys.startSlowIncrement(700, 4, Duration.ofSeconds(10));
+      case LONG_ATTEMPTS ->
+          keys.startSlowIncrement(2500, Integer.MAX_VALUE, Duration.ofSeconds(20));
       case BEST_AVAILABLE -> seats.startBestAvailable(Integer.MAX_VALUE);
       case BEST_AVAILABLE_RECIPE -> seats.startBestAvailable(3);
       case SHARED_KEY -> keys.startSharedKey(/* isTracked= */ true);
       case SHARED_KEY_RECIPE -> keys.startSharedKey(/* isTracked= */ false);
-      case HOT_SEATS -> seats.startHotSeats();
+      case HOT_SEATS -> seats.startHotSeats(TransactionOptions.DEFAULT.timeout());
+      case HOT_SEATS_SHORT_TIMEOUT -> seats.startHotSeats(Duration.ofSeconds(1));
     }
   }
 }

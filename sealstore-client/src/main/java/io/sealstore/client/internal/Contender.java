@@ -88,8 +88,8 @@ final class Contender {
     boolean mayHold = Claim.isWithinLimits(reads, attemptMicros);
     var claim =
         mayHold
-            ? new Claim(reads, writtenKeys, (int) attemptMicros)
-            : new Claim(ReadSet.EMPTY, writtenKeys, 0);
+            ? new Claim(reads, writtenKeys, (int) attemptMicros, isStarving())
+            : new Claim(ReadSet.EMPTY, writtenKeys, 0, isStarving());
     reservationId = session.core.environment.getRandom().nextLong(1, Long.MAX_VALUE);
     session.core.dispatcher.submitRequest(
         new Poll(
@@ -175,9 +175,11 @@ final class Contender {
         case WAITING -> Contender.this.session.core.dispatcher.submitRequest(this);
         case GRANTED -> onTurn.accept(reply.position());
         case DISMISSED -> {
-          // Otherwise the wait would make it starve, and its reservation would make others wait.
-          lossCount = 0;
-          contentionStartNanos = Contender.this.session.core.environment.getNanoTime();
+          if (claim.isStarving()) {
+            // A holder has written nothing. If all that starve queued again, the queue would last.
+            lossCount = 0;
+            contentionStartNanos = Contender.this.session.core.environment.getNanoTime();
+          }
           reservationId = NO_RESERVATION;
           onTurn.accept(reply.position());
         }

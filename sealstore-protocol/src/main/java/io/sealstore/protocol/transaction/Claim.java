@@ -10,8 +10,9 @@ import java.util.List;
  * @param reads what others must not write during the attempt
  * @param writes some of the keys that it will write, so that it waits for their readers
  * @param attemptMicros the time from the first read to the commit request
+ * @param isStarving whether the transaction has lost often, and not just met a reservation
  */
-public record Claim(ReadSet reads, List<Key> writes, int attemptMicros) {
+public record Claim(ReadSet reads, List<Key> writes, int attemptMicros, boolean isStarving) {
   /** A longer attempt would make the writers that wait for it time out. */
   public static final int MAX_ATTEMPT_MICROS = 2_000_000;
 

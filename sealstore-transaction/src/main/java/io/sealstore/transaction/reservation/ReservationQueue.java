@@ -23,6 +23,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,10 +102,16 @@ public final class ReservationQueue {
   public void handlePassedRecord(long position, long reservationId) {
     lastPosition = position;
     Reservation own = findReservation(reservationId);
-    if (own != null) {
-      if (own.isHolder()) {
-        estimator.recordTurn(own, environment.getNanoTime() - own.grantNanos);
-      }
+    if (own == null) {
+      return;
+    }
+    if (own.isHolder()) {
+      estimator.recordTurn(own, environment.getNanoTime() - own.grantNanos);
+    }
+    if (own.isHolder() && !estimator.isSerial(own)) {
+      // The write may have taken the seat that the others wait for.
+      removeWithWaiters(own, waiter -> !waiter.claim.isStarving());
+    } else {
       removeReservation(own);
     }
   }
@@ -155,25 +162,28 @@ public final class ReservationQueue {
     if (released == null) {
       return;
     }
-    if (released.isHolder()) {
+    if (released.isHolder() && !released.reads.isEmpty()) {
       estimator.recordUnusedTurn(released);
-      Set<Reservation> dismissed = new LinkedHashSet<>();
-      for (Access write : released.writes) {
-        for (Access read : reads.getAccesses(write.hash()).descendingSet()) {
-          if (!read.owner().isHolder() && read.overlaps(write)) {
-
-            dismissed.add(read.owner());
-          }
-        }
-      }
-      for (Reservation waiter : dismissed) {
-        sendDecision(waiter, Status.DISMISSED);
-      }
-      dismissed.add(released);
-      removeReservations(dismissed);
+      removeWithWaiters(released, _ -> true);
     } else {
       removeReservation(released);
     }
+  }
+
+  private void removeWithWaiters(Reservation holder, Predicate<Reservation> isDismissed) {
+    Set<Reservation> removed = new LinkedHashSet<>();
+    for (Access write : holder.writes) {
+      for (Access read : reads.getAccesses(write.hash())) {
+        if (!read.owner().isHolder() && read.overlaps(write) && isDismissed.test(read.owner())) {
+          removed.add(read.owner());
+        }
+      }
+    }
+    for (Reservation waiter : removed) {
+      sendDecision(waiter, Status.DISMISSED);
+    }
+    removed.add(holder);
+    removeReservations(removed);
   }
 
   /** A holder stays, because its client may commit through another gateway. */

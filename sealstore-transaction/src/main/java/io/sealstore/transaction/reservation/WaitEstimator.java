@@ -37,6 +37,12 @@ final class WaitEstimator {
     return waitNanos;
   }
 
+  /** Returns whether the recent holders of a key that {@code holder} updates have all written. */
+  boolean isSerial(Reservation holder) {
+    return Arrays.stream(holder.updatedHashes)
+        .anyMatch(hash -> requireNonNull(backlogsByHash.get(hash)).sampleCount >= MIN_SAMPLE_COUNT);
+  }
+
   void addReservation(Reservation reservation) {
     for (long hash : reservation.updatedHashes) {
       backlogsByHash.computeIfAbsent(hash, (long _) -> new Backlog())
