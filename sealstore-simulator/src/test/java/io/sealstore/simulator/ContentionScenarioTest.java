@@ -74,7 +74,7 @@ class ContentionScenarioTest {
 
   @Test
   void letsReadersOfSharedKeyHoldItTogether() {
-    Map<String, Summary> summaries = runShape(Shape.SHARED_KEY, 5);
+    Map<String, Summary> summaries = runShape(Shape.SHARED_KEY, 10);
 
     assertThat(summaries.get("readers").maxMillis()).isLessThan(3500);
     assertThat(cluster.getSequencer().getCounter("filter_reservations")).isGreaterThan(20);

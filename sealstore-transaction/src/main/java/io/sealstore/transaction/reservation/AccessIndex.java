@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class AccessIndex {
   private static final Comparator<Access> BY_RANK =
       Comparator.<Access>comparingLong(access -> access.owner().rank)
+          .thenComparingLong(access -> access.owner().arrivalIndex)
           .thenComparingInt(Access::index);
 
   private final Long2ObjectHashMap<NavigableSet<Access>> accessesByHash =

@@ -10,6 +10,7 @@ import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.RangeRead;
 import io.sealstore.protocol.transaction.SortKeyRange;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -44,7 +45,12 @@ final class Reservation {
   final long id;
 
   /** A reservation waits only for those of a lower rank, so there is no deadlock. */
-  final long rank;
+  long rank;
+
+  final long arrivalIndex;
+
+  /** Whether no earlier reservation read what this one writes when it arrived. */
+  boolean isShared;
 
   final int priorityLevel;
   final Claim claim;
@@ -73,9 +79,10 @@ final class Reservation {
     this.id = request.reservationId();
     this.priorityLevel = request.priority().ordinal();
     this.rank = computeRank(priorityLevel, arrivalIndex);
+    this.arrivalIndex = arrivalIndex;
     this.claim = request.claim();
     this.gateway = gateway;
-    for (long hash : claim.reads().keyHashes()) {
+    for (long hash : Arrays.stream(claim.reads().keyHashes()).distinct().toArray()) {
       reads.add(new Access(this, reads.size(), hash, null, null));
     }
     for (RangeRead read : claim.reads().ranges()) {

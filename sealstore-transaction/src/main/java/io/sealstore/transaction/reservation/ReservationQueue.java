@@ -135,6 +135,7 @@ public final class ReservationQueue {
     reservation.lastRequestNanos = nowNanos;
     reservation.deadlineNanos =
         nowNanos + MILLISECONDS.toNanos(request.remainingMillis()) - reservation.getAttemptNanos();
+    joinWaitingReaders(reservation);
     Reservation blocker = findBlocker(reservation);
     // The limit ignores the length of the attempt, or a full queue would admit only fast clients.
     long maxWaitNanos = MILLISECONDS.toNanos(request.timeoutMillis()) / 4 * 3;
@@ -238,6 +239,29 @@ public final class ReservationQueue {
     for (Reservation reservation : removed) {
       for (Reservation follower : reservation.followers) {
         grantOrFollow(follower, findBlocker(follower));
+      }
+    }
+  }
+
+  /**
+   * Gives a reservation that waits only for writers the rank of a waiting one like it. Otherwise
+   * each writer of a key that everybody reads would be followed by a turn of its own readers.
+   */
+  private void joinWaitingReaders(Reservation reservation) {
+    reservation.isShared = reads.findLastOverlap(reservation.writes, null) == null;
+    if (!reservation.isShared) {
+      return;
+    }
+    for (Access read : reservation.reads) {
+      for (Access other : reads.getAccesses(read.hash()).descendingSet()) {
+        Reservation peer = other.owner();
+        if (peer.isHolder()) {
+          break;
+        }
+        if (peer.isShared && peer.priorityLevel == reservation.priorityLevel) {
+          reservation.rank = peer.rank;
+          return;
+        }
       }
     }
   }
