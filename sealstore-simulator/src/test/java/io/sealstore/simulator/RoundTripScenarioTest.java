@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealstore.Key;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.AsyncTransaction;
+import io.sealstore.client.Precondition;
 import io.sealstore.client.ReadMode;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
+import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.simulator.runtime.MessageRule;
@@ -138,6 +140,24 @@ class RoundTripScenarioTest {
                 cluster.waitForResult(result).value(), cluster.waitForResult(otherResult).value()))
         .containsExactlyInAnyOrder(2, 3);
     assertThat(seenValues).containsExactly(1, 1, 2);
+  }
+
+  @Test
+  void reportsCommitOfResubmissionWhosePreconditionItHasFalsified() {
+    MessageRule heldReplies = cluster.holdMessages(CommitReply.class);
+    var result =
+        client.commitConditionally(
+            TransactionOptions.DEFAULT,
+            List.of(Precondition.ofAbsence(FIRST_KEY)),
+            writes -> writes.put(FIRST_KEY, new byte[1]));
+    cluster.waitUntil(
+        () -> !heldReplies.getHeldMessages().isEmpty(), SimulatedCluster.RECOVERY_TIMEOUT);
+    var lostReply = (CommitReply) heldReplies.getHeldMessages().getFirst().message();
+
+    heldReplies.dropMessages();
+
+    assertThat(cluster.waitForResult(result).position().value())
+        .isEqualTo(lostReply.outcome().position());
   }
 
   private CompletableFuture<Integer> incrementValue(AsyncTransaction transaction) {

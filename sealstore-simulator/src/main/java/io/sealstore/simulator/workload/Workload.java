@@ -158,7 +158,7 @@ public final class Workload {
             .withTimeout(Duration.ofMillis(simulation.drawLogUniform(50, maxTimeoutMillis)))
             .withMaxAttemptCount(simulation.drawElement(List.of(1, 3, 10)))
             .withPriority(simulation.drawElement(List.of(Priority.values())));
-    if (kind != OperationKind.CONDITIONAL && random.nextBoolean()) {
+    if (random.nextBoolean()) {
       options = options.withReadMode(simulation.drawElement(List.of(ReadMode.values())));
     }
     if (kind == OperationKind.IDEMPOTENT) {
@@ -175,9 +175,11 @@ public final class Workload {
   /** The result says whether the call succeeded. An outcome lookup may continue after it. */
   private CompletableFuture<Boolean> startOperation(
       OperationKind kind, SimulatedClient client, TransactionOptions options) {
+    // A failed precondition is current in every read mode.
+    boolean allowsStaleReads =
+        options.readMode() == ReadMode.STALE && kind != OperationKind.CONDITIONAL;
     Operation operation =
-        history.beginOperation(
-            client.getId(), options.readMode() == ReadMode.STALE, options.idempotencyKey());
+        history.beginOperation(client.getId(), allowsStaleReads, options.idempotencyKey());
     if (simulation.isTracing()) {
       simulation.writeTrace("begin " + operation + " " + kind + " " + options);
     }
