@@ -108,6 +108,9 @@ public final class NodeServer {
     // On one host no packet leaves the kernel, and the nodes compete with their clients.
     if (!reloader.getCluster().usesOneHost()) {
       ThreadPriority.lowerPriorityOfProcess();
+      if (node.roles().contains(Role.READER)) {
+        HeapPages.touchPages();
+      }
     }
     try (var _ = startHttpService()) {
       Duration backoff = MIN_BACKOFF;
