@@ -18,6 +18,8 @@ byte minimumSnapshot;
 byte watermark;
 bool hasBarrier;        /* minimumSnapshot includes a barrier taken during this transaction */
 bool allowsStaleReads;
+byte ownWritePositions[KEY_COUNT]; /* the client's last acknowledged write of each key */
+bool isReused;          /* all reads are own writes, and no reader has confirmed them */
 
 /* Used only by the properties. */
 byte beginPosition; /* any commit up to it may have been acknowledged before the transaction began */
@@ -37,6 +39,7 @@ inline reset_attempt(nextPhase) {
   phase = nextPhase;
   copy_record(attempt, emptyRecord);
   for (historyKey : 0 .. KEY_COUNT - 1) { values[historyKey] = 0 }
+  isReused = false;
   watermark = 0
 }
 
@@ -55,7 +58,7 @@ inline return_result() {
 #endif
 
 inline read_key(keyToRead) {
-  phase == READING && !CONTAINS(attempt.readKeys, keyToRead) && CAN_READ(keyToRead) ->
+  phase == READING && !isReused && !CONTAINS(attempt.readKeys, keyToRead) && CAN_READ(keyToRead) ->
   if
 #ifdef MUTANT_RULE_8_SNAPSHOT_PER_SHARD
   :: true -> attempt.snapshot = readers[keyToRead].appliedPosition
@@ -69,6 +72,44 @@ inline read_key(keyToRead) {
   if
   :: resultVerdict == SNAPSHOT_TOO_OLD -> reset_attempt(READING)
   :: else -> attempt.readKeys = attempt.readKeys | BIT(keyToRead); values[keyToRead] = resultValue
+  fi
+}
+
+#ifdef MUTANT_RULE_10_REUSE_ACROSS_COMMITS
+#define IS_SAME_COMMIT(key) true
+#else
+#define IS_SAME_COMMIT(key) (ownWritePositions[key] == attempt.snapshot)
+#endif
+
+/* The writes of one of the client's commits are part of the state at its position, which is the snapshot. */
+inline reuse_write(keyToRead) {
+  phase == READING && !hasBarrier && !allowsStaleReads && ownWritePositions[keyToRead] != 0 &&
+  !CONTAINS(attempt.readKeys, keyToRead) && (attempt.readKeys == 0 || (isReused && IS_SAME_COMMIT(keyToRead))) ->
+  isReused = true;
+  attempt.snapshot = ownWritePositions[keyToRead];
+  attempt.readKeys = attempt.readKeys | BIT(keyToRead);
+  values[keyToRead] = ownWritePositions[keyToRead];
+  serialPosition = attempt.snapshot;
+  check_values()
+}
+
+/*
+ * The reused versions are compared at a newer snapshot, which replaces the attempt's: by the client before any
+ * other read, or by the gateway as the conditions of the commit.
+ */
+inline confirm_reuse(readerIndex) {
+  phase == READING && isReused && HAS_APPLIED(readers[readerIndex], minimumSnapshot) ->
+  isReused = false;
+  attempt.snapshot = readers[readerIndex].appliedPosition;
+#ifndef MUTANT_RULE_10_REUSE_WITHOUT_COMPARISON
+  for (historyKey : 0 .. KEY_COUNT - 1) {
+    find_version(expectedValue, reference.versions[historyKey], attempt.snapshot);
+    isReused = (isReused || (CONTAINS(attempt.readKeys, historyKey) && values[historyKey] != expectedValue))
+  }
+#endif
+  if
+  :: isReused -> reset_attempt(READING)
+  :: else -> serialPosition = attempt.snapshot; check_values()
   fi
 }
 
@@ -143,7 +184,7 @@ inline commit_attempt() {
   fi
 }
 
-/* The sequencer's filter refuses the record. */
+/* The sequencer's filter refuses the record. Values that come with a conflict are the retry's first reads. */
 inline abandon_attempt() {
   HAS_READS -> reset_attempt(READING)
 }

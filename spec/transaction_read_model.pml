@@ -2,6 +2,7 @@
  * Rules 8 and 10: a transaction reads two keys from the readers of two shards, which lag and discard
  * versions independently, while other transactions commit. It takes a barrier first, or skips it and
  * then commits or validates, or opts into stale reads. It retries after every failure.
+ * WITH_REUSE, it may take values from its client's own earlier commits.
  */
 #include "promises.pml"
 #include "transaction_replay.pml"
@@ -18,6 +19,12 @@ active proctype client() {
   :: d_step { read_key(0) }
   :: d_step { read_key(1) }
   :: d_step { refresh_snapshot(releasedPosition) }
+#ifdef WITH_REUSE
+  :: d_step { reuse_write(0) }
+  :: d_step { reuse_write(1) }
+  :: d_step { confirm_reuse(0) }
+  :: d_step { confirm_reuse(1) }
+#endif
   :: d_step { commit_attempt() }
   :: d_step { abandon_attempt() }
   :: d_step { finish_without_writes() }
@@ -60,7 +67,12 @@ active proctype write_keys() {
         release_entry()
       }
       if
-      :: phase == IDLE -> ownCommitPosition = releasedPosition
+      :: phase == IDLE ->
+        ownCommitPosition = releasedPosition;
+#ifdef WITH_REUSE
+        ownWritePositions[0] = (CONTAINS(entries[releasedPosition].writeKeys, 0) -> releasedPosition : ownWritePositions[0]);
+        ownWritePositions[1] = (CONTAINS(entries[releasedPosition].writeKeys, 1) -> releasedPosition : ownWritePositions[1])
+#endif
       :: true
       fi
     }

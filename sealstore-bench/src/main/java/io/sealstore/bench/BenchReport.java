@@ -1,6 +1,9 @@
 package io.sealstore.bench;
 
+import static java.util.stream.Collectors.joining;
+
 import io.sealstore.bench.store.Store.Result;
+import io.sealstore.bench.trace.LatencyBudget;
 import java.util.List;
 import java.util.Locale;
 
@@ -44,7 +47,8 @@ public record BenchReport(
     List<String> violations,
     List<CommitGap> commitGaps,
     List<List<CommitGap>> commitGapsByThread,
-    List<Second> timeline) {
+    List<Second> timeline,
+    List<LatencyBudget> latencyBudgets) {
 
   /** A time without any acknowledged commit, from {@code startMillis} into the measurement. */
   public record CommitGap(long startMillis, long durationMillis) {}
@@ -94,6 +98,11 @@ public record BenchReport(
 
   /** Returns the report as lines for a terminal. */
   public String formatText() {
+    return latencyBudgets.stream().map(budget -> budget.formatText() + "\n").collect(joining())
+        + formatSummary();
+  }
+
+  private String formatSummary() {
     return String.format(
         Locale.ROOT,
         """

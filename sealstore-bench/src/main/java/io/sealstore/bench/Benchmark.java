@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.sealstore.Key;
 import io.sealstore.bench.store.BlockingOperations;
 import io.sealstore.bench.store.Store;
+import io.sealstore.bench.trace.LatencyBudget;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -18,6 +19,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** One generator's part in a run: load, connect, warm up, measure, drain and audit. */
 public final class Benchmark {
@@ -59,7 +61,7 @@ public final class Benchmark {
     this.progress = progress;
   }
 
-  /** Returns the report of the whole run, which is the same on every generator. */
+  /** Returns the report of the whole run. Only the leader's has latency budgets. */
   public BenchReport runBenchmark() throws InterruptedException {
     var rendezvous = new Rendezvous(store, generator);
     prepareData(rendezvous);
@@ -79,6 +81,7 @@ public final class Benchmark {
     long startNanos = warmUpStartNanos + SECONDS.toNanos(options.warmUp().toSeconds());
     takeMinCommitCount();
     measureUsage();
+    Supplier<List<LatencyBudget>> tracing = generator.isLeader() ? store.startTracing() : List::of;
     progress.accept("measurement started");
     List<byte[]> seconds = observeSeconds("run", startNanos, options.duration());
     long endNanos = System.nanoTime();
@@ -86,6 +89,7 @@ public final class Benchmark {
     Store.Usage usage = measureUsage();
     seconds.add(drainVisits().encode());
 
+    List<LatencyBudget> budgets = tracing.get();
     auditData(rendezvous);
     var measurement =
         new Measurement(
@@ -98,7 +102,7 @@ public final class Benchmark {
             violations.getDescriptions());
     List<byte[]> results = rendezvous.exchangeResults(measurement.encode());
     return ReportMerger.mergeMeasurements(
-        options, results.stream().map(Measurement::decode).toList());
+        options, results.stream().map(Measurement::decode).toList(), budgets);
   }
 
   /** The leader prepares before it admits the others, which then find nothing to load. */
@@ -155,6 +159,11 @@ public final class Benchmark {
       NANOSECONDS.sleep(startNanos + SECONDS.toNanos(second) - System.nanoTime());
       Statistics statistics = takeStatistics();
       seconds.add(statistics.encode());
+      if (Long.getLong("k.period", 0) > 0) {
+        StringBuilder text = new StringBuilder("Q " + statistics.getCount(Store.Result.COMMITTED) + " " + statistics.getConflictCount() + " " + statistics.getCount(Store.Result.REJECTED));
+        for (var c : List.of(LatencyClass.COLD, LatencyClass.HOT)) { for (double q : new double[] {50, 75, 90, 95, 98, 99, 99.7, 100}) { text.append(String.format(" %.1f", statistics.getPercentileMillis(q, c))); } }
+        progress.accept(text.toString());
+      }
       progress.accept(
           "%-7s %4d s %s"
               .formatted(phase, second, BenchReport.Second.summarize(statistics).formatText()));

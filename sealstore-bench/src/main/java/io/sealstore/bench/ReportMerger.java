@@ -2,6 +2,7 @@ package io.sealstore.bench;
 
 import io.sealstore.bench.BenchReport.CommitGap;
 import io.sealstore.bench.store.Store.Result;
+import io.sealstore.bench.trace.LatencyBudget;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -14,7 +15,8 @@ import java.util.function.BinaryOperator;
 final class ReportMerger {
   private ReportMerger() {}
 
-  static BenchReport mergeMeasurements(BenchOptions options, List<Measurement> measurements) {
+  static BenchReport mergeMeasurements(
+      BenchOptions options, List<Measurement> measurements, List<LatencyBudget> budgets) {
     Measurement leader = measurements.getFirst();
     int secondCount = leader.seconds().size() - 1;
     var measured = new Statistics();
@@ -71,7 +73,8 @@ final class ReportMerger {
         leader.commitMillisByThread().stream()
             .map(commitMillis -> findCommitGaps(List.of(commitMillis), endMillis))
             .toList(),
-        timeline);
+        timeline,
+        budgets);
   }
 
   private static Statistics mergeSecond(List<Measurement> measurements, int second) {

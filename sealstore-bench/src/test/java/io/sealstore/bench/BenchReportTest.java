@@ -53,6 +53,6 @@ class BenchReportTest {
     List<byte[]> seconds = List.of(statistics.encode(), new Statistics().encode());
     var measurement =
         new Measurement(1000, 0, 0, new Store.Usage(0, 0), List.of(), seconds, List.of());
-    return ReportMerger.mergeMeasurements(OPTIONS, List.of(measurement));
+    return ReportMerger.mergeMeasurements(OPTIONS, List.of(measurement), List.of());
   }
 }

@@ -97,7 +97,9 @@ class GeneratorsTest {
   void mergesHistogramsAndCommitTimes() {
     BenchReport report =
         ReportMerger.mergeMeasurements(
-            OPTIONS, List.of(createMeasurement(995, 1, 300), createMeasurement(5, 900, 600)));
+            OPTIONS,
+            List.of(createMeasurement(995, 1, 300), createMeasurement(5, 900, 600)),
+            List.of());
     assertThat(report.commitsPerSecond()).isEqualTo(1000);
     assertThat(report.coldP99Millis()).isBetween(1.0, 1.01);
     assertThat(report.timeline().getFirst().coldP99Millis()).isBetween(1.0, 1.01);
@@ -108,7 +110,8 @@ class GeneratorsTest {
   @Test
   void reportsCommitGapOfEachThread() {
     BenchReport report =
-        ReportMerger.mergeMeasurements(OPTIONS, List.of(createMeasurement(2, 1, 300, 600)));
+        ReportMerger.mergeMeasurements(
+            OPTIONS, List.of(createMeasurement(2, 1, 300, 600)), List.of());
     assertThat(report.commitGaps()).containsExactly(new CommitGap(600, 400));
     assertThat(report.commitGapsByThread())
         .containsExactly(List.of(new CommitGap(300, 700)), List.of(new CommitGap(0, 600)));

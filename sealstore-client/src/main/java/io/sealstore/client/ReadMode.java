@@ -2,7 +2,8 @@ package io.sealstore.client;
 
 /**
  * How a transaction makes sure that its reads are current. In every mode, its reads use one
- * snapshot that includes the client's own commits, and a commit is strictly serializable.
+ * snapshot and return the client's own writes or newer values, and a commit is strictly
+ * serializable.
  */
 public enum ReadMode {
   /**

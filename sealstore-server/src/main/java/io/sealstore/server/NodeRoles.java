@@ -11,6 +11,8 @@ import io.sealstore.log.storage.StorageNode;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.AdminMessage.MetricsReply;
 import io.sealstore.protocol.message.AdminMessage.MetricsRequest;
+import io.sealstore.protocol.message.AdminMessage.TraceReply;
+import io.sealstore.protocol.message.AdminMessage.TraceRequest;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.transaction.format.BatchMerger;
 import io.sealstore.transaction.gateway.Gateway;
@@ -37,6 +39,16 @@ public final class NodeRoles {
                     Build.VERSION,
                     environment.getMetrics().collectSamples(),
                     environment.getMetrics().collectHistograms())));
+    environment.addMessageHandler(
+        TraceRequest.class,
+        (sender, request) ->
+            sender.send(
+                new TraceReply(
+                    request.requestId(),
+                    environment.getSelf(),
+                    environment.getNanoTime(),
+                    environment.getTracer().getSpanCount(),
+                    environment.getTracer().collectSpans(request.fromIndex()))));
     environment
         .getMetrics()
         .setReadinessGauge(
@@ -71,6 +83,7 @@ public final class NodeRoles {
     var _ =
         new StagingArea(
             context.environment(), settings.storage().maxBacklogBytes(), new BatchMerger());
+    var _ = new io.sealstore.log.storage.BindRelay(context);
     return new StorageNode(context, disk, settings.storage());
   }
 

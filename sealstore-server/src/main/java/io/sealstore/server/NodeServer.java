@@ -54,6 +54,7 @@ public final class NodeServer {
   private final InetSocketAddress listenAddress;
   private final BiConsumer<NodeContext, Disk> roleStarter;
   private final ProcessMetrics processMetrics = new ProcessMetrics();
+  private final PauseTracer pauseTracer = new PauseTracer();
   private final HttpLimits httpLimits =
       HttpLimits.ofResources(Runtime.getRuntime().maxMemory(), getDescriptorCount() / 4);
   private final ConfigReloader reloader;
@@ -177,6 +178,7 @@ public final class NodeServer {
   private void startRoles(NetworkHost host, Disk disk) {
     Environment environment = host.getEnvironment();
     processMetrics.registerWith(environment.getMetrics());
+    pauseTracer.attachTo(host);
     environment
         .getMetrics()
         .getCounter("process_failed_incarnations", "Incarnations that ended with an exception")

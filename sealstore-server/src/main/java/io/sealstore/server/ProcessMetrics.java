@@ -13,11 +13,8 @@ final class ProcessMetrics {
   private final OperatingSystemMXBean operatingSystem =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
-  /** ZGC also reports its concurrent cycles as a collector, but they stop no thread. */
   private final List<GarbageCollectorMXBean> pausingCollectors =
-      ManagementFactory.getGarbageCollectorMXBeans().stream()
-          .filter(collector -> !collector.getName().endsWith("Cycles"))
-          .toList();
+      PauseTracer.listPausingCollectors();
 
   void registerWith(Metrics metrics) {
     Runtime runtime = Runtime.getRuntime();

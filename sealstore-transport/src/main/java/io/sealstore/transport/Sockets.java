@@ -1,5 +1,10 @@
 package io.sealstore.transport;
 
+import io.netty.channel.unix.RawUnixChannelOption;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ServerChannel;
+import java.nio.ByteBuffer;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -47,10 +52,29 @@ public final class Sockets {
   private static final WriteBufferWaterMark WATER_MARK =
       new WriteBufferWaterMark(MAX_QUEUED_BYTES, MAX_QUEUED_BYTES);
 
+  /** Level {@code IPPROTO_TCP}, option {@code TCP_CONGESTION}, and the size of its value. */
+  private static final RawUnixChannelOption TCP_CONGESTION = new RawUnixChannelOption("TCP_CONGESTION", 6, 13, 4);
+
   private Sockets() {}
 
   static Channel createChannel() {
-    return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+    return Epoll.isAvailable() ? disablePacing(new EpollSocketChannel()) : new NioSocketChannel();
+  }
+
+  private static ServerChannel createServerChannel() {
+    return Epoll.isAvailable() ? disablePacing(new EpollServerSocketChannel()) : new NioServerSocketChannel();
+  }
+
+  /**
+   * Selects Reno, the one congestion control that Linux offers to every process. A host's default
+   * may be BBR, which paces a connection at the rate that it has recently needed, so that every
+   * burst queues in the sender. Accepted connections inherit the choice. See journal/latency-budget.md.
+   */
+  private static <C extends Channel> C disablePacing(C channel) {
+    if (Boolean.getBoolean("k.bbr")) { return channel; }
+    byte[] name = "reno".getBytes(US_ASCII);
+    channel.config().setOption(TCP_CONGESTION, ByteBuffer.allocateDirect(name.length).put(name).flip());
+    return channel;
   }
 
   /** Binds {@code address} and passes each accepted channel to {@code acceptor}. Blocks. */
@@ -60,8 +84,7 @@ public final class Sockets {
     ChannelFuture binding =
         new ServerBootstrap()
             .group(eventLoops)
-            .channel(
-                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .channelFactory((ChannelFactory<ServerChannel>) Sockets::createServerChannel)
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.RECVBUF_ALLOCATOR, new AcceptPolicy())
             .childHandler(

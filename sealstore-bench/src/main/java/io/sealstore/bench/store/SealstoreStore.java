@@ -1,27 +1,35 @@
 package io.sealstore.bench.store;
 
 import io.sealstore.Key;
+import io.sealstore.bench.trace.LatencyBudget;
+import io.sealstore.bench.trace.TraceCollector;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.ClientConnection;
 import io.sealstore.client.ClientPool;
 import io.sealstore.client.ReadMode;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.config.NodeConfig;
+import io.sealstore.transport.AdminClient;
+import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 
 /** Runs workloads on Sealstore through its public client. */
 public final class SealstoreStore implements Store {
 
   private final ClientConfig config;
   private final ClientPool pool;
+  private final AdminClient admin;
   private final UsageMeter usageMeter;
   private final TransactionOptions normalOptions;
 
   public SealstoreStore(ClientConfig config, int threadCount, ReadMode readMode) {
     this.config = config;
     this.pool = ClientPool.open(config, threadCount);
-    this.usageMeter = new UsageMeter(config);
+    this.admin = new AdminClient(config.toClusterAddresses());
+    this.usageMeter = new UsageMeter(config.cluster(), admin);
     this.normalOptions = TransactionOptions.DEFAULT.withReadMode(readMode);
   }
 
@@ -61,8 +69,14 @@ public final class SealstoreStore implements Store {
   }
 
   @Override
+  public Supplier<List<LatencyBudget>> startTracing() {
+    List<String> nodeIds = config.cluster().nodes().stream().map(NodeConfig::id).toList();
+    return new TraceCollector(admin, nodeIds, config.cluster().tolerance() + 1)::finish;
+  }
+
+  @Override
   public void close() {
     pool.close();
-    usageMeter.close();
+    admin.close();
   }
 }

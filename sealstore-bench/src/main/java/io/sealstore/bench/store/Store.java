@@ -1,10 +1,12 @@
 package io.sealstore.bench.store;
 
 import io.sealstore.Key;
+import io.sealstore.bench.trace.LatencyBudget;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 
 /** A transactional store under test. */
 public interface Store extends AutoCloseable {
@@ -99,6 +101,11 @@ public interface Store extends AutoCloseable {
 
   /** Returns the usage since the previous call. */
   Usage measureUsage();
+
+  /** Starts to sample where requests spend their time. The result stops that and returns it. */
+  default Supplier<List<LatencyBudget>> startTracing() {
+    return List::of;
+  }
 
   @Override
   void close();

@@ -1,6 +1,5 @@
 package io.sealstore.bench.store;
 
-import io.sealstore.client.ClientConfig;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.protocol.log.Member;
@@ -15,16 +14,16 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Derives a cluster's usage from the metrics of its nodes. A node that is down counts as idle. */
-final class UsageMeter implements AutoCloseable {
+final class UsageMeter {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   private final ClusterConfig cluster;
   private final AdminClient admin;
   private final Map<Member, MetricsReply> previousReplies = new HashMap<>();
 
-  UsageMeter(ClientConfig config) {
-    this.cluster = config.cluster();
-    this.admin = new AdminClient(config.toClusterAddresses());
+  UsageMeter(ClusterConfig cluster, AdminClient admin) {
+    this.cluster = cluster;
+    this.admin = admin;
   }
 
   Store.Usage measureUsage() {
@@ -43,11 +42,6 @@ final class UsageMeter implements AutoCloseable {
       }
     }
     return new Store.Usage(cpuMicros, logRecordCount);
-  }
-
-  @Override
-  public void close() {
-    admin.close();
   }
 
   private static long getIncrease(

@@ -1,11 +1,18 @@
 package io.sealstore.client.internal;
 
 import static io.sealstore.client.internal.ClientCore.NO_POSITION;
+import static java.util.Objects.requireNonNull;
 
+import io.sealstore.Key;
 import io.sealstore.client.NotAppliedException;
+import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.SnapshotSelector;
+import io.sealstore.protocol.transaction.VersionedValue;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One run of a transaction's function: its snapshot (rule 8), its reads and its writes. */
@@ -18,6 +25,15 @@ final class Attempt {
   private final long delayNanos;
   private long snapshot = NO_POSITION;
   private long firstReadNanos;
+
+  /** The versions that were taken from {@link RecentWrites}, until a reader confirms them. */
+  private List<Condition> reusedVersions = List.of();
+
+  private boolean hasReusedWrites;
+
+  /** The values at {@link #snapshot} that arrived with the previous attempt's conflict. */
+  private Map<Key, VersionedValue> prefetchedValues = Map.of();
+
   private boolean isSelectingSnapshot;
   private @Nullable List<AttemptRead<?>> waitingReads;
   private boolean hasUntrackedReads;
@@ -51,6 +67,50 @@ final class Attempt {
     return failure;
   }
 
+  /** Returns the versions of all reads if no reader has served any, and otherwise nothing. */
+  List<Condition> getReusedVersions() {
+    return reusedVersions;
+  }
+
+  /** Tells {@link RecentWrites} whether this attempt was successful, if it has used them. */
+  void recordResult(boolean isSuccessful) {
+    if (hasReusedWrites) {
+      requireNonNull(runner.session.getRecentWrites()).recordResult(isSuccessful);
+    }
+  }
+
+  /** Starts this attempt at the snapshot of the {@code values} of the keys of {@code writes}. */
+  void acceptPrefetchedValues(
+      long valueSnapshot, List<Mutation> writes, List<VersionedValue> values) {
+    prefetchedValues = new HashMap<>();
+    for (int index = 0; index < values.size(); index++) {
+      if (!values.get(index).isOmitted()) {
+        prefetchedValues.put(writes.get(index).key(), values.get(index));
+      }
+    }
+    firstReadNanos = runner.session.core.dispatcher.readClock();
+    selectSnapshot(valueSnapshot);
+  }
+
+  /** Returns the values of all {@code keys} if {@code read} needs no round trip, or else null. */
+  @Nullable List<VersionedValue> findLocalValues(AttemptRead<?> read, List<Key> keys) {
+    if (failure != null || hasEnded || !read.isTracked) {
+      return null;
+    }
+    if (prefetchedValues.isEmpty()) {
+      return reuseWrites(keys);
+    }
+    if (!prefetchedValues.keySet().containsAll(keys)) {
+      return null;
+    }
+    List<VersionedValue> values = new ArrayList<>(keys.size());
+    for (Key key : keys) {
+      VersionedValue value = requireNonNull(prefetchedValues.get(key));
+      values.add(new VersionedValue(value.version(), value.value().clone()));
+    }
+    return values;
+  }
+
   /** Sends {@code read}, or holds it back until the first read has selected the snapshot. */
   void startRead(AttemptRead<?> read) {
     if (rejectRead(read)) {
@@ -58,7 +118,14 @@ final class Attempt {
     }
     hasUntrackedReads |= !read.isTracked;
     RequestDispatcher dispatcher = runner.session.core.dispatcher;
-    if (hasSnapshot()) {
+    if (!reusedVersions.isEmpty() && !isSelectingSnapshot) {
+      if (!read.isTracked) {
+        runner.snapshotPolicy.avoidValidation();
+      }
+      isSelectingSnapshot = true;
+      dispatcher.submitFirstRead(new ReuseConfirmation(this, reusedVersions), 0);
+      startRead(read);
+    } else if (hasServedSnapshot()) {
       dispatcher.submitRequest(read);
     } else if (isSelectingSnapshot) {
       if (waitingReads == null) {
@@ -76,7 +143,7 @@ final class Attempt {
   }
 
   SnapshotSelector createSelector() {
-    return hasSnapshot()
+    return hasServedSnapshot()
         ? SnapshotSelector.ofExact(snapshot)
         : runner.snapshotPolicy.createSelector();
   }
@@ -86,9 +153,8 @@ final class Attempt {
     if (rejectRead(read)) {
       return false;
     }
-    if (!hasSnapshot()) {
-      snapshot = replySnapshot;
-      runner.snapshotPolicy.acceptSnapshot(replySnapshot);
+    if (!hasServedSnapshot()) {
+      selectSnapshot(replySnapshot);
       restartWaitingReads();
     } else if (replySnapshot != snapshot) {
       throw new IllegalStateException(
@@ -109,6 +175,48 @@ final class Attempt {
   void endAttempt() {
     hasEnded = true;
     restartWaitingReads();
+  }
+
+  private boolean hasServedSnapshot() {
+    return hasSnapshot() && reusedVersions.isEmpty();
+  }
+
+  private void selectSnapshot(long servedSnapshot) {
+    if (!reusedVersions.isEmpty()) {
+      reusedVersions = List.of();
+      firstReadNanos = runner.session.core.dispatcher.getRecentNanos();
+    }
+    snapshot = servedSnapshot;
+    runner.snapshotPolicy.acceptSnapshot(servedSnapshot);
+  }
+
+  /** All reused values come from one commit, whose position is then the snapshot (rule 8). */
+  private @Nullable List<VersionedValue> reuseWrites(List<Key> keys) {
+    RecentWrites recentWrites = runner.session.getRecentWrites();
+    if (recentWrites == null
+        || reusedVersions.size() + keys.size() > RecentWrites.CAPACITY_KEYS
+        || isSelectingSnapshot
+        || hasServedSnapshot()
+        || !runner.mayReuseWrites()) {
+      return null;
+    }
+    RecentWrites.Match match = recentWrites.findMatch(keys);
+    if (match == null
+        || match.position() < runner.options.minimumPosition().value()
+        || (hasSnapshot() && match.position() != snapshot)) {
+      return null;
+    }
+    if (!hasReusedWrites) {
+      hasReusedWrites = true;
+      reusedVersions = new ArrayList<>(keys.size());
+      snapshot = match.position();
+      firstReadNanos = match.acknowledgeNanos();
+      runner.session.core.counters.reusedReads.increment();
+    }
+    for (int index = 0; index < keys.size(); index++) {
+      reusedVersions.add(new Condition(keys.get(index), match.values().get(index).version()));
+    }
+    return match.values();
   }
 
   private boolean rejectRead(AttemptRead<?> read) {

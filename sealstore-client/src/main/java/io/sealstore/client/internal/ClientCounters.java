@@ -14,6 +14,7 @@ final class ClientCounters {
   final Counter throttledRequests;
   final Counter retries;
   final Counter validations;
+  final Counter reusedReads;
   final Counter unknownOutcomes;
 
   ClientCounters(Metrics metrics) {
@@ -28,6 +29,9 @@ final class ClientCounters {
     timeouts = metrics.getCounter("client_timeouts", "Requests whose deadline passed");
     retries = metrics.getCounter("client_retries", "Transaction attempts after the first");
     validations = metrics.getCounter("client_validations", "Attempts validated without a commit");
+    reusedReads =
+        metrics.getCounter(
+            "client_reused_reads", "Attempts that read the client's own recent writes");
     unknownOutcomes = metrics.getCounter("client_unknown_outcomes", "Commits without a verdict");
   }
 }

@@ -19,6 +19,7 @@ import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.RetryRead;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
@@ -34,7 +35,7 @@ final class Commit extends Request {
   /** Receives exactly one call. */
   interface Listener {
     /** The verdict is final and not {@code UNKNOWN}. */
-    void handleOutcome(Outcome outcome, boolean isFromLog);
+    void handleOutcome(CommitReply reply);
 
     void handleFailure(RuntimeException failure);
   }
@@ -45,6 +46,7 @@ final class Commit extends Request {
   private long snapshot = NO_POSITION;
   private List<Condition> conditions = List.of();
   private Contention contention = Contention.NONE;
+  private RetryRead retryRead = RetryRead.NONE;
   private @Nullable TransactionRecord record;
 
   /** {@code writes} must be sealed. */
@@ -69,7 +71,9 @@ final class Commit extends Request {
    * Commits if {@code reads} are unchanged since {@code snapshot}, which was read {@code ageNanos}
    * ago.
    */
-  void commitWithReads(long snapshot, long ageNanos, ReadSet reads, Contention contention) {
+  void commitWithReads(
+      long snapshot, long ageNanos, ReadSet reads, Contention contention, RetryRead retryRead) {
+    this.retryRead = retryRead;
     this.snapshot = snapshot;
     this.reads = reads;
     this.contention = contention;
@@ -109,7 +113,7 @@ final class Commit extends Request {
       return new ReadRequest(requestId, priority, selector, List.of());
     }
     return new CommitRequest(
-        requestId, priority, hasUnansweredCopy, record, conditions, contention);
+        requestId, priority, hasUnansweredCopy, record, conditions, contention, retryRead);
   }
 
   @Override
@@ -148,13 +152,16 @@ final class Commit extends Request {
       if (reply.isFromLog()) {
         session.advanceKnownPosition(outcome.position());
       }
+      if (outcome.verdict() == Verdict.COMMITTED) {
+        session.recordCommit(outcome.position(), writes);
+      }
       // A resubmission can return the position of a much earlier copy.
       if (outcome.verdict() == Verdict.COMMITTED && !hasUnansweredCopy) {
         session.core.recordRecentPosition(
             Position.getSnapshotAt(Position.getOffset(outcome.position())));
       }
       session.releaseSlot(record.id().slot());
-      listener.handleOutcome(outcome, reply.isFromLog());
+      listener.handleOutcome(reply);
     }
   }
 

@@ -11,6 +11,7 @@ import io.sealstore.client.TransactionResult;
 import io.sealstore.client.TransactionResult.Kind;
 import io.sealstore.client.VersionedRecord;
 import io.sealstore.client.WriteOperations;
+import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Outcome;
@@ -67,7 +68,8 @@ final class ConditionalCommit implements Commit.Listener {
   }
 
   @Override
-  public void handleOutcome(Outcome outcome, boolean isFromLog) {
+  public void handleOutcome(CommitReply reply) {
+    Outcome outcome = reply.outcome();
     switch (outcome.verdict()) {
       case COMMITTED ->
           result.complete(

@@ -57,8 +57,13 @@ final class KeyRead<T> extends AttemptRead<T> {
   public void run() {
     if (missingCount == 0) {
       result.complete(converter.convertValues(keys, values));
-    } else {
+      return;
+    }
+    List<VersionedValue> localValues = attempt.findLocalValues(this, collectMissingKeys());
+    if (localValues == null) {
       attempt.startRead(this);
+    } else {
+      acceptValues(localValues);
     }
   }
 
@@ -70,10 +75,13 @@ final class KeyRead<T> extends AttemptRead<T> {
   @Override
   void handleReply(ClientMessage message) {
     var reply = (ReadReply) message;
-    if (!attempt.acceptReply(this, reply.snapshot())) {
-      return;
+    if (attempt.acceptReply(this, reply.snapshot())) {
+      acceptValues(reply.values());
     }
-    List<VersionedValue> replyValues = reply.values();
+  }
+
+  /** {@code replyValues} belong to the keys of {@link #collectMissingKeys}. */
+  private void acceptValues(List<VersionedValue> replyValues) {
     int index = firstMissingIndex;
     for (int replyIndex = 0; replyIndex < replyValues.size(); replyIndex++, index++) {
       while (values[index] != null) {

@@ -48,6 +48,7 @@ final class Session implements AsyncSealstoreClient {
   private int[] freeSlots = NO_SLOTS;
   private int freeSlotCount;
   private long knownPosition;
+  private @Nullable RecentWrites recentWrites;
   private int retryTokens = MAX_RETRY_TOKENS;
 
   Session(GatewayConnection connection) {
@@ -154,6 +155,18 @@ final class Session implements AsyncSealstoreClient {
 
   void advanceKnownPosition(long releasedPosition) {
     knownPosition = Math.max(knownPosition, releasedPosition);
+  }
+
+  /** Returns null until the client's first commit. */
+  @Nullable RecentWrites getRecentWrites() {
+    return recentWrites;
+  }
+
+  void recordCommit(long position, WriteBuffer writes) {
+    if (recentWrites == null) {
+      recentWrites = new RecentWrites();
+    }
+    recentWrites.addCommit(position, core.dispatcher.getRecentNanos(), writes);
   }
 
   /** Returns a new id in a slot that has no other attempt in flight. */

@@ -16,10 +16,12 @@ import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.TransactionResult.Kind;
 import io.sealstore.client.VersionedRecord;
+import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.RetryRead;
 import io.sealstore.protocol.transaction.Verdict;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +52,7 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
   private long firstSnapshot = NO_POSITION;
   private @Nullable Key lastConflictKey;
   private @Nullable VersionedRecord idempotencyRecord;
+  private @Nullable CommitReply conflictReply;
   private @Nullable T functionValue;
   private @Nullable Throwable functionError;
 
@@ -90,23 +93,34 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
   }
 
   @Override
-  public void handleOutcome(Outcome outcome, boolean isFromLog) {
+  public void handleOutcome(CommitReply reply) {
+    Outcome outcome = reply.outcome();
     switch (outcome.verdict()) {
       case COMMITTED -> completeTransaction(Kind.COMMITTED, outcome.position());
       case OUT_OF_BOUNDS, MEMORY_FULL ->
           handleFailure(Commit.createCounterFailure(attempt.writes, outcome));
-      case CANCELLED ->
+      case CANCELLED -> {
+        if (attempt.getReusedVersions().isEmpty()) {
           handleFailure(
               new NotAppliedException(Reason.CANCELLED, null, "the log cancelled the record"));
+        } else {
+          handleFailure(
+              new NotAppliedException(
+                  Reason.SNAPSHOT_TOO_OLD,
+                  null,
+                  "a record has changed since this client wrote it"));
+        }
+      }
       default -> {
         // A position from the log is already the session's known position.
-        if (!isFromLog && outcome.verdict() == Verdict.CONFLICT) {
+        if (!reply.isFromLog() && outcome.verdict() == Verdict.CONFLICT) {
           if (outcome.position() > attempt.getSnapshot()) {
             snapshotPolicy.preferPosition(outcome.position());
           } else {
             nextDelayNanos = drawBackoffNanos();
           }
         }
+        conflictReply = reply.values().isEmpty() ? null : reply;
         retryAfterAbort(outcome);
       }
     }
@@ -128,6 +142,14 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
       }
     }
     result.completeExceptionally(failure);
+  }
+
+  /** A caller that limits the attempts gets none that is likely to be wasted. */
+  boolean mayReuseWrites() {
+    return attemptCount == 1
+        && options.idempotencyKey() == null
+        && options.readMode() == ReadMode.OPTIMISTIC
+        && options.maxAttemptCount() == Integer.MAX_VALUE;
   }
 
   void handleValidation(long barrierSnapshot, Outcome outcome) {
@@ -226,6 +248,14 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
       commit.commitWithConditions(List.of());
       return;
     }
+    long ageNanos = session.core.environment.getNanoTime() - attempt.getFirstReadNanos();
+    if (!attempt.getReusedVersions().isEmpty()
+        && ageNanos >= ClientCore.MAX_ORIGIN_AGE_NANOS
+        && attempt.writes.getSizeBytes() <= RetryRead.MAX_TRANSACTION_BYTES) {
+      // A comparison of versions works at any age, whereas replay forgets old writes.
+      commit.commitWithConditions(attempt.getReusedVersions());
+      return;
+    }
     ReadSet reads;
     try {
       reads = attempt.reads.createReadSet();
@@ -233,13 +263,22 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
       handleFailure(limitFailure);
       return;
     }
-    long ageNanos = session.core.environment.getNanoTime() - attempt.getFirstReadNanos();
     int attemptMicros = (int) Math.min(NANOSECONDS.toMicros(ageNanos), Integer.MAX_VALUE);
     Contention contention =
         conflictCount == 0
             ? Contention.NONE
             : new Contention(conflictCount, firstSnapshot, attemptMicros);
-    commit.commitWithReads(attempt.getSnapshot(), ageNanos, reads, contention);
+    commit.commitWithReads(attempt.getSnapshot(), ageNanos, reads, contention, selectRetryRead());
+  }
+
+  /** The values of the written keys help only if the retry is likely to read nothing else. */
+  private RetryRead selectRetryRead() {
+    if (attemptCount >= options.maxAttemptCount()
+        || attempt.writes.getSizeBytes() > RetryRead.MAX_TRANSACTION_BYTES
+        || !attempt.reads.isCoveredBy(attempt.writes)) {
+      return RetryRead.NONE;
+    }
+    return snapshotPolicy.isFreshEnough() ? RetryRead.AT_LEAST : RetryRead.FRESH;
   }
 
   private void retryAfterAbort(Outcome outcome) {
@@ -284,7 +323,14 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
     session.core.counters.retries.increment();
     snapshotPolicy.avoidValidation();
     attemptCount++;
+    Attempt failedAttempt = attempt;
+    failedAttempt.recordResult(/* isSuccessful= */ false);
     attempt = new Attempt(this, nextDelayNanos);
+    if (conflictReply != null) {
+      attempt.acceptPrefetchedValues(
+          conflictReply.snapshot(), failedAttempt.writes.getMutations(), conflictReply.values());
+    }
+    conflictReply = null;
     nextDelayNanos = 0;
     startAttempt();
   }
@@ -301,6 +347,7 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
   }
 
   private void completeTransaction(Kind kind, long position) {
+    attempt.recordResult(/* isSuccessful= */ true);
     result.complete(
         new TransactionResult<T>(
             kind,

@@ -79,7 +79,8 @@ class TransactionRunnerTest {
     assertThat(record.originPosition()).isEqualTo(SNAPSHOT).isEqualTo(record.snapshot());
     assertThat(getValue(result).value()).isTrue();
 
-    var unusedOwn = cluster.client.runTransaction(TransactionRunnerTest::holdSeat);
+    var unusedOwn =
+        cluster.client.runTransaction(transaction -> transaction.get(Key.of("t", "other")));
     assertThat(cluster.receiveRequest(ReadRequest.class).selector().position()).isEqualTo(POSITION);
     var unusedOther =
         cluster.connection.createClient().runTransaction(TransactionRunnerTest::holdSeat);

@@ -10,6 +10,8 @@ import io.sealstore.protocol.log.TagRange;
 import io.sealstore.protocol.message.LogMessage.PushEntry;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.TraceStage;
+import io.sealstore.protocol.runtime.Tracer;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.LongArrayList;
@@ -66,6 +68,7 @@ public final class LogTailer {
   private final OnDemandTimer graceTimer;
   private boolean isRunning;
   private long nextOffset;
+  private long tracedEndOffset;
 
   /** Offsets below this one were released at least one grace period ago, or before the start. */
   private long overdueEndOffset;
@@ -140,6 +143,7 @@ public final class LogTailer {
   }
 
   private void runStep() {
+    traceReleases();
     long stepBytes = 0;
     boolean hasNextStep = false;
     while (isRunning && nextOffset < releases.getEndOffset()) {
@@ -166,7 +170,7 @@ public final class LogTailer {
       } else if (entry != null) {
         nextOffset++;
         stepBytes += entry.length;
-        listener.handleEntry(epoch, offset, entry);
+        deliverEntry(epoch, offset, entry);
       } else {
         break;
       }
@@ -177,6 +181,25 @@ public final class LogTailer {
         fetchOverdueEntries();
       }
     }
+  }
+
+  private void traceReleases() {
+    if (isRunning && getLag() < MAX_PUSH_LAG) {
+      for (long offset = Math.max(nextOffset, tracedEndOffset);
+          offset < releases.getEndOffset();
+          offset++) {
+        environment.getTracer().startStage(TraceStage.REPLAY_QUEUE, offset);
+      }
+    }
+    tracedEndOffset = releases.getEndOffset();
+  }
+
+  private void deliverEntry(long epoch, long offset, byte[] entry) {
+    Tracer tracer = environment.getTracer();
+    tracer.finishStage(TraceStage.REPLAY_QUEUE, offset);
+    tracer.startStage(TraceStage.REPLAY, offset);
+    listener.handleEntry(epoch, offset, entry);
+    tracer.finishStage(TraceStage.REPLAY, offset);
   }
 
   private void fetchOverdueEntries() {

@@ -1,5 +1,6 @@
 package io.sealstore.log.client;
 
+import io.sealstore.protocol.runtime.Knob;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.NodeContext;
@@ -54,11 +55,14 @@ public final class ReadBarrier {
     }
   }
 
+private static final Knob RBARINT = new Knob("rbarint", 2000);
   private final NodeContext context;
   private final Environment environment;
   private final int gatewayIndex;
   private final StripeProbe probe;
   private final Pacer pacer;
+  private final boolean isReader;
+  public long finishedCount;
   private final OnDemandTimer resendTimer;
   private final Counter roundCount;
   private final Counter stripeChangeCount;
@@ -75,9 +79,10 @@ public final class ReadBarrier {
   public ReadBarrier(NodeContext context, long roundIntervalNanos) {
     this.context = context;
     this.environment = context.environment();
-    this.gatewayIndex = context.findGatewayIndex();
+    this.isReader = roundIntervalNanos < 0;
+    this.gatewayIndex = isReader ? context.getTopology().getNodeIds(io.sealstore.protocol.Role.READER).indexOf(environment.getSelf().nodeId()) : context.findGatewayIndex();
     this.probe = new StripeProbe(context);
-    this.pacer = new Pacer(context, roundIntervalNanos);
+    this.pacer = isReader ? new Pacer(environment, 0) : new Pacer(context, roundIntervalNanos);
     this.resendTimer = new OnDemandTimer(environment, this::resendIfStalled);
     this.roundCount = environment.getMetrics().getCounter("barrier_rounds", "Read barrier rounds");
     this.stripeChangeCount =
@@ -101,6 +106,7 @@ public final class ReadBarrier {
   }
 
   private void startRoundIfDue() {
+    if (isReader) { pacer.intervalNanos = RBARINT.get() * 1000; }
     if (rounds.size() < MAX_ROUND_COUNT
         && !waitingCallbacks.isEmpty()
         && context.layouts().getLayout().isBootstrapped()
@@ -226,6 +232,7 @@ public final class ReadBarrier {
 
   private void finishIfConfirmed(Round round) {
     if (round.watermark >= Layout.FIRST_OFFSET && isConfirmed(round)) {
+      finishedCount++;
       preferredReplicaMask = round.confirmationMask;
       while (rounds.contains(round)) {
         for (LongConsumer callback : rounds.removeFirst().callbacks) {

@@ -1,5 +1,8 @@
 package io.sealstore.log.sequencer;
 
+import io.sealstore.protocol.runtime.Knob;
+import io.sealstore.protocol.runtime.Tracer.Span;
+import io.sealstore.protocol.runtime.TraceStage;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.NodeContext;
@@ -15,6 +18,8 @@ import io.sealstore.protocol.message.LogMessage.Watermark;
 import io.sealstore.protocol.message.LogMessage.WatermarkRequest;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.TraceStage;
+import io.sealstore.protocol.runtime.Tracer.Span;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -22,6 +27,7 @@ import java.util.Map;
 final class ActiveSequencer {
   private static final long MIN_HOLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(25);
 
+private static final Knob RELROUND = new Knob("relround", 0);
   private final NodeContext context;
   private final Layout layout;
   private final GrantFilter filter;
@@ -37,7 +43,7 @@ final class ActiveSequencer {
     this.context = context;
     this.layout = layout;
     this.filter = filter;
-    this.window = new GrantWindow(layout.startOffset());
+    this.window = new GrantWindow(layout.startOffset(), context.environment().getTracer());
     this.holeFiller = new HoleFiller(context.environment(), layout, window, filter);
     this.publisher = new ReleasePublisher(layout);
     this.binder =
@@ -75,6 +81,19 @@ final class ActiveSequencer {
                   hole -> sender.send(new Filled(layout.epoch(), hole)),
                   nowNanos,
                   request.entryBytes()));
+      if (TraceStage.SEQUENCER_BATCHING.isSampled(offset)) {
+        context
+            .environment()
+            .getTracer()
+            .recordSpan(
+                new Span(
+                    TraceStage.SEQUENCER_BATCHING,
+                    offset,
+                    request.incarnation(),
+                    1,
+                    nowNanos,
+                    nowNanos));
+      }
       grantCount.increment();
       holeFiller.watchWindow();
     }
@@ -98,6 +117,7 @@ final class ActiveSequencer {
         if (!granted.hasMarker() && granted.isReleasable(layout.getQuorumSize())) {
           granted.getGrantee().recordDurableWrite(nowNanos - granted.getGrantNanos());
           holeFiller.recordDurableOffset(offset);
+          window.recordDurable(offset);
         }
       }
     }
@@ -111,7 +131,7 @@ final class ActiveSequencer {
   }
 
   void handleWatermarkRequest(Peer sender, WatermarkRequest request) {
-    sender.send(new Watermark(request.requestId(), window.getWatermark()));
+    sender.send(new Watermark(request.requestId(), publisher.publishedOffset));
     binder.sendDeferredReplies(sender);
   }
 
@@ -143,7 +163,14 @@ final class ActiveSequencer {
       }
       window.advanceWatermark();
     }
-    publisher.publishUpTo(window.getWatermark());
+    boolean isRoundEnd = false;
+    while (!binder.roundEnds.isEmpty() && binder.roundEnds.element() <= window.getWatermark()) {
+      binder.roundEnds.remove();
+      isRoundEnd = true;
+    }
+    if (RELROUND.get() == 0 || isRoundEnd || binder.roundEnds.isEmpty()) {
+      publisher.publishUpTo(window.getWatermark());
+    }
     reportProgress();
   }
 

@@ -1,5 +1,9 @@
 package io.sealstore.log.sequencer;
 
+import io.sealstore.protocol.runtime.Knob;
+import io.sealstore.protocol.runtime.Tracer.Span;
+import io.sealstore.protocol.runtime.TraceStage;
+import io.sealstore.protocol.runtime.Tracer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.Position;
@@ -15,6 +19,8 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.TraceStage;
+import io.sealstore.protocol.runtime.Tracer.Span;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,12 +34,15 @@ import org.agrona.collections.Long2ObjectHashMap;
  */
 final class Binder {
   private static final int MAX_QUEUED_INPUT_BYTES = 1 << 20;
+private static final Knob RELAY = new Knob("relay", 0);
+private static final Knob BIND = new Knob("bind", 2000);
   private static final int MAX_MERGED_BYTES = 1 << 20;
 
   /** A hole discards the batches of many gateways, and a paused gateway causes none. */
   private static final long MIN_HOLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(50);
 
-  private record QueuedRequest(Peer sender, StagingGateway gateway, BindRequest request) {}
+  private record QueuedRequest(
+      Peer sender, StagingGateway gateway, BindRequest request, long arrivalNanos) {}
 
   private final Environment environment;
   private final Layout layout;
@@ -55,6 +64,7 @@ final class Binder {
   private final Counter emptyEntryCount;
   private final Counter excludedCount;
   private final Counter dropCount;
+  final Queue<Long> roundEnds = new ArrayDeque<>();
   private int queuedCount;
   private int queuedInputBytes;
   private int queuedRecordCount;
@@ -102,7 +112,9 @@ final class Binder {
       excludedCount.increment();
       grantHandler.accept(sender, request.batch());
     } else {
-      queuesByStripe.get(request.stripeIndex()).add(new QueuedRequest(sender, gateway, request));
+      queuesByStripe
+          .get(request.stripeIndex())
+          .add(new QueuedRequest(sender, gateway, request, environment.getNanoTime()));
       queuedCount++;
       queuedRecordCount += request.recordCount();
       queuedInputBytes += request.batch().filterInput().length;
@@ -118,6 +130,7 @@ final class Binder {
   }
 
   void bindIfDue() {
+    pacer.intervalNanos = BIND.get() * 1000;
     if (queuedCount > 0 && pacer.tryStartBatch(queuedRecordCount)) {
       bindAllRequests();
     }
@@ -152,6 +165,7 @@ final class Binder {
     while (queuedCount > 0 && !window.isFull()) {
       bindNextOffset();
     }
+    roundEnds.add(window.getNextOffset());
     // A gateway submits the records of a dropped request again after a timeout.
     dropCount.add(queuedCount);
     queuesByStripe.forEach(Queue::clear);
@@ -178,6 +192,18 @@ final class Binder {
       GrantFilter.Decision decision = filter.filterUnlessEmpty(offset, batch.filterInput());
       if (decision.needsOffset()) {
         boundRequests.add(queued);
+        if (TraceStage.SEQUENCER_BATCHING.isSampled(offset)) {
+          environment
+              .getTracer()
+              .recordSpan(
+                  new Span(
+                      TraceStage.SEQUENCER_BATCHING,
+                      offset,
+                      batch.incarnation(),
+                      queued.request().recordCount(),
+                      queued.arrivalNanos(),
+                      environment.getNanoTime()));
+        }
         parts.add(new Bind.Part(batch.incarnation(), batch.requestId(), decision.output()));
         recordCount += queued.request().recordCount();
         entryBytes += batch.entryBytes();
@@ -192,8 +218,8 @@ final class Binder {
 
   private void sendReply(QueuedRequest queued, long offset, byte[] filterOutput) {
     long requestId = queued.request().batch().requestId();
-    replies.addReply(queued.sender(), new Bound(layout.epoch(), requestId, offset, filterOutput));
-    if (filterOutput.length > 0) {
+    replies.addReply(queued.sender(), new Bound(layout.epoch(), queued.request().batch().incarnation(), requestId, offset, filterOutput));
+    if (filterOutput.length > 0 || RELAY.get() == 1 || queued.request().recordCount() == Position.MAX_RECORDS_PER_ENTRY) {
       replies.sendReplies(queued.sender());
     }
   }

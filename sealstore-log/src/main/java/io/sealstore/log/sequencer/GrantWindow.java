@@ -1,5 +1,7 @@
 package io.sealstore.log.sequencer;
 
+import io.sealstore.protocol.runtime.TraceStage;
+import io.sealstore.protocol.runtime.Tracer;
 import org.jspecify.annotations.Nullable;
 
 /** The offsets that are granted but not released: {@code [watermark, nextOffset)}. */
@@ -7,10 +9,12 @@ final class GrantWindow {
   private static final int CAPACITY = 1 << 14;
 
   private final @Nullable GrantedOffset[] grants = new GrantedOffset[CAPACITY];
+  private final Tracer tracer;
   private long watermark;
   private long nextOffset;
 
-  GrantWindow(long startOffset) {
+  GrantWindow(long startOffset, Tracer tracer) {
+    this.tracer = tracer;
     this.watermark = startOffset;
     this.nextOffset = startOffset;
   }
@@ -29,6 +33,7 @@ final class GrantWindow {
 
   /** Assigns the next offset to {@code granted} and returns it. */
   long addGrant(GrantedOffset granted) {
+    tracer.startStage(TraceStage.REPLICATION, nextOffset);
     grants[getSlot(nextOffset)] = granted;
     return nextOffset++;
   }
@@ -37,7 +42,14 @@ final class GrantWindow {
     return watermark <= offset && offset < nextOffset ? grants[getSlot(offset)] : null;
   }
 
+  /** Notes that a quorum has acknowledged the entry at {@code offset}. */
+  void recordDurable(long offset) {
+    tracer.finishStage(TraceStage.REPLICATION, offset);
+    tracer.startStage(TraceStage.ORDERING, offset);
+  }
+
   void advanceWatermark() {
+    tracer.finishStage(TraceStage.ORDERING, watermark);
     grants[getSlot(watermark++)] = null;
   }
 

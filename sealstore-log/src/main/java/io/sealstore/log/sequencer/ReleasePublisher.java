@@ -19,7 +19,7 @@ final class ReleasePublisher {
   private final Layout layout;
   private final Set<Peer> subscribers = new LinkedHashSet<>();
   private final NavigableSet<Long> noOpOffsets = new TreeSet<>();
-  private long publishedOffset;
+  long publishedOffset;
   private long trimOffset;
 
   ReleasePublisher(Layout layout) {

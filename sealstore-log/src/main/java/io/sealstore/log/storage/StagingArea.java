@@ -9,6 +9,7 @@ import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
+import io.sealstore.protocol.runtime.TraceStage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -64,6 +65,7 @@ public final class StagingArea {
   }
 
   private void handleBind(Bind bind) {
+    environment.getTracer().startStage(TraceStage.STORAGE_STAGING, bind.offset());
     List<EntryMerger.Part> parts = new ArrayList<>(bind.parts().size());
     for (Bind.Part part : bind.parts()) {
       Slot slot = slots.get(getKey(part));
@@ -80,6 +82,7 @@ public final class StagingArea {
       var write =
           new Write(bind.epoch(), bind.offset(), merger.mergeParts(parts), bind.mayUseReserve());
       environment.getPeer(environment.getSelf().nodeId()).send(write);
+      environment.getTracer().finishStage(TraceStage.STORAGE_STAGING, bind.offset());
     } catch (MalformedDataException e) {
       malformedCount.increment();
     }

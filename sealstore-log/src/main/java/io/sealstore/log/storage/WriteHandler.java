@@ -15,6 +15,7 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.TraceStage;
 import java.util.List;
 import org.agrona.collections.LongArrayList;
 
@@ -114,6 +115,7 @@ final class WriteHandler {
       spaceRefusalCount.increment();
     } else {
       acceptedCount.increment();
+      environment.getTracer().startStage(TraceStage.STORAGE_SYNC, record.offset());
       log.appendRecord(record);
       cache.addEntry(record);
     }
@@ -161,6 +163,7 @@ final class WriteHandler {
   private void handleDurableGroup(List<LogRecord> records) {
     for (LogRecord record : records) {
       if (record.epoch() == layout.epoch() && !record.isCopy()) {
+        environment.getTracer().finishStage(TraceStage.STORAGE_SYNC, record.offset());
         (record.isMarker() ? durableMarkerOffsets : durableEntryOffsets).addLong(record.offset());
       }
     }

@@ -47,7 +47,7 @@ class LogClientTest {
 
   @Test
   void usesOnlyGrantOfNewestRequestAndOwnIncarnation() {
-    new LogAppender(client.context).startAppend(createAppend("a"));
+    new LogAppender(client.context).startAppend(createAppend("a"), AppendPath.DIRECT);
     network.advanceTime(250);
     List<GrantRequest> requests = sequencer.takeMessages(GrantRequest.class);
     assertThat(requests).hasSize(2);
@@ -65,7 +65,7 @@ class LogClientTest {
     var appender = new LogAppender(client.context);
     List<String> names = List.of("filled", "kept", "no-op", "beyond");
     for (String name : names) {
-      appender.startAppend(createAppend(name));
+      appender.startAppend(createAppend(name), AppendPath.DIRECT);
       network.advanceTime(1);
       sendGrant(sequencer.takeMessages(GrantRequest.class).getLast(), names.indexOf(name) + 1);
     }
@@ -255,9 +255,17 @@ class LogClientTest {
       }
 
       @Override
-      public byte[] createEntry(Grant grant) {
+      public int getRecordCount() {
+        return 1;
+      }
+
+      @Override
+      public byte[] createEntry() {
         return new byte[1];
       }
+
+      @Override
+      public void handlePosition(long epoch, long offset, byte[] filterOutput) {}
 
       @Override
       public void handleLoss() {

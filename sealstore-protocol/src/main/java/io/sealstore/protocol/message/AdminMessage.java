@@ -6,6 +6,7 @@ import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.runtime.LatencyHistogram;
 import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.runtime.Tracer;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.ReplayedOffset;
 import io.sealstore.protocol.transaction.StateDigests;
@@ -29,6 +30,16 @@ public sealed interface AdminMessage extends Message {
       String version,
       List<Metrics.Sample> samples,
       List<LatencyHistogram.Snapshot> histograms)
+      implements AdminMessage {}
+
+  /** Asks a node for the spans of its {@link Tracer} from {@code fromIndex} on. */
+  @WireId(163)
+  record TraceRequest(long requestId, long fromIndex) implements AdminMessage {}
+
+  /** {@code nowNanos} is the time of this reply on the clock of the spans. */
+  @WireId(164)
+  record TraceReply(
+      long requestId, Member node, long nowNanos, long nextIndex, List<Tracer.Span> spans)
       implements AdminMessage {}
 
   /** The request failed for the reason in {@code detail}. */

@@ -10,6 +10,7 @@ import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.RetryRead;
 import io.sealstore.protocol.transaction.Row;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SortKeyRange;
@@ -83,7 +84,8 @@ public sealed interface ClientMessage extends Message {
       boolean isResubmission,
       TransactionRecord transaction,
       List<Condition> conditions,
-      Contention contention)
+      Contention contention,
+      RetryRead retryRead)
       implements ClientMessage {
     public CommitRequest {
       Limits.checkLimit("conditionCount", conditions.size(), Limits.MAX_TRANSACTION_KEYS);
@@ -107,16 +109,37 @@ public sealed interface ClientMessage extends Message {
         boolean isResubmission,
         TransactionRecord transaction,
         List<Condition> conditions) {
-      this(requestId, priority, isResubmission, transaction, conditions, Contention.NONE);
+      this(
+          requestId,
+          priority,
+          isResubmission,
+          transaction,
+          conditions,
+          Contention.NONE,
+          RetryRead.NONE);
     }
   }
 
   /**
    * The verdict of the log or, if not {@code isFromLog}, a conflict or a failed condition that kept
    * this copy out of the log. Only then can the outcome's position be unreleased.
+   *
+   * @param values empty, or the result of the {@link RetryRead} at {@code snapshot}: one value for
+   *     each mutation
    */
   @WireId(6)
-  record CommitReply(long requestId, Outcome outcome, boolean isFromLog) implements ClientMessage {}
+  record CommitReply(
+      long requestId,
+      Outcome outcome,
+      boolean isFromLog,
+      long snapshot,
+      List<VersionedValue> values)
+      implements ClientMessage {
+    /** Creates a reply without values. */
+    public CommitReply(long requestId, Outcome outcome, boolean isFromLog) {
+      this(requestId, outcome, isFromLog, 0, List.of());
+    }
+  }
 
   /** Checks after a read barrier that {@code reads} are unchanged since {@code snapshot}. */
   @WireId(7)

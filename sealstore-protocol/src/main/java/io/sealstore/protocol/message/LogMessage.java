@@ -151,8 +151,11 @@ public sealed interface LogMessage extends Message {
     public record Part(long incarnation, long requestId, byte[] filterOutput) {}
   }
 
+  @WireId(94)
+  record RelayRequest(BindRequest request) implements LogMessage {}
+
   /** Tells a gateway the offset of its staged batch, or {@link Grant#NO_OFFSET}. */
   @WireId(98)
-  record Bound(long epoch, long requestId, long offset, byte[] filterOutput)
+  record Bound(long epoch, long incarnation, long requestId, long offset, byte[] filterOutput)
       implements LogMessage {}
 }

@@ -26,6 +26,7 @@ public final class Environment {
   private final Network network;
   private final RandomGenerator random;
   private final Metrics metrics = new Metrics();
+  private final Tracer tracer;
   private final Map<Class<?>, BiConsumer<Peer, Message>> messageHandlers = new HashMap<>();
   private final List<Consumer<Peer>> disconnectHandlers = new ArrayList<>();
   private final List<Runnable> flushHandlers = new ArrayList<>();
@@ -35,6 +36,7 @@ public final class Environment {
   public Environment(String nodeId, Scheduler scheduler, Network network, RandomGenerator random) {
     this.self = new Member(nodeId, random.nextLong(1, Long.MAX_VALUE));
     this.scheduler = scheduler;
+    this.tracer = new Tracer(scheduler, metrics);
     this.network = network;
     this.random = random;
     this.lastRequestId = random.nextLong(Long.MAX_VALUE / 2);
@@ -61,6 +63,10 @@ public final class Environment {
 
   public Metrics getMetrics() {
     return metrics;
+  }
+
+  public Tracer getTracer() {
+    return tracer;
   }
 
   public long getNanoTime() {

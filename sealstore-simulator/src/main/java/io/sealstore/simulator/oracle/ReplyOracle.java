@@ -4,6 +4,7 @@ import static io.sealstore.simulator.runtime.Property.DURABILITY;
 import static io.sealstore.simulator.runtime.Property.REAL_TIME_ORDER;
 import static io.sealstore.simulator.runtime.Property.SAME_PREFIX;
 
+import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.message.AdminMessage.DigestReply;
@@ -14,15 +15,19 @@ import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.message.ReaderMessage.ShardRead;
 import io.sealstore.protocol.message.ReaderMessage.Verdicts;
+import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.RetryRead;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.StateDigests;
 import io.sealstore.protocol.transaction.TransactionId;
+import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -36,7 +41,7 @@ public final class ReplyOracle {
   private final Map<Long, ReadRequest> reads = new HashMap<>();
   private final Set<Long> versionReadIds = new HashSet<>();
   private final Map<Long, Long> barrierOffsets = new HashMap<>();
-  private final Map<Long, TransactionId> commits = new HashMap<>();
+  private final Map<Long, TransactionRecord> commits = new HashMap<>();
   private final Map<ShardOffset, Long> recordDigests = new HashMap<>();
 
   public ReplyOracle(LogOracle log, VerdictOracle verdicts) {
@@ -53,9 +58,13 @@ public final class ReplyOracle {
           versionReadIds.add(read.request().requestId());
         }
       }
-      case ReadReply reply -> checkValues(reply);
+      case ReadReply reply ->
+          checkValues(Objects.requireNonNull(reads.get(reply.requestId())).keys(), reply);
       case CommitRequest request -> {
-        commits.put(request.requestId(), request.transaction().id());
+        commits.put(request.requestId(), request.transaction());
+        if (request.retryRead() == RetryRead.FRESH) {
+          barrierOffsets.put(request.requestId(), log.getEndOffset() - 1);
+        }
         verdicts.observeRequest(request);
       }
       case CommitReply reply -> checkOutcome(reply);
@@ -76,30 +85,28 @@ public final class ReplyOracle {
     }
   }
 
-  private void checkValues(ReadReply reply) {
+  private void checkValues(List<Key> keys, ReadReply reply) {
     long barrierOffset = barrierOffsets.getOrDefault(reply.requestId(), 0L);
     REAL_TIME_ORDER.check(
         Position.getOffset(reply.snapshot()) >= barrierOffset,
         "%s lacks offset=%s, which was released before the request (rule 7)",
         reply,
         barrierOffset);
-    ReadRequest request = Objects.requireNonNull(reads.get(reply.requestId()));
     SAME_PREFIX.check(
         Position.getOffset(reply.snapshot()) < log.getEndOffset(),
         "%s has a snapshot that is not released",
         reply);
     for (int index = 0; index < reply.values().size(); index++) {
       VersionedValue actual = reply.values().get(index);
-      VersionedValue expected =
-          verdicts.getModel().getValue(request.keys().get(index), reply.snapshot());
+      VersionedValue expected = verdicts.getModel().getValue(keys.get(index), reply.snapshot());
       SAME_PREFIX.check(
           actual.isOmitted()
               || (actual.version() == expected.version()
                   && Arrays.equals(
                       actual.value(),
                       versionReadIds.contains(reply.requestId()) ? new byte[0] : expected.value())),
-          "%s got %s, but the log has %s",
-          request,
+          "keys=%s got %s, but the log has %s",
+          keys,
           reply,
           expected);
     }
@@ -107,7 +114,13 @@ public final class ReplyOracle {
 
   private void checkOutcome(CommitReply reply) {
     Outcome outcome = reply.outcome();
-    TransactionId id = Objects.requireNonNull(commits.get(reply.requestId()));
+    TransactionRecord record = Objects.requireNonNull(commits.get(reply.requestId()));
+    if (!reply.values().isEmpty()) {
+      checkValues(
+          record.mutations().stream().map(Mutation::key).toList(),
+          new ReadReply(reply.requestId(), reply.snapshot(), reply.values()));
+    }
+    TransactionId id = record.id();
     if (outcome.verdict() == Verdict.COMMITTED
         || (reply.isFromLog() && outcome.verdict() != Verdict.UNKNOWN)) {
       Outcome expected = verdicts.findOutcome(id);

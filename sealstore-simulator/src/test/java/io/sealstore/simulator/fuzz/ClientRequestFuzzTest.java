@@ -114,7 +114,8 @@ class ClientRequestFuzzTest {
         request.isResubmission(),
         record,
         request.conditions(),
-        request.contention());
+        request.contention(),
+        request.retryRead());
   }
 
   /** The oracles identify requests and transactions by their ids, so those stay unique. */

@@ -1,5 +1,6 @@
 package io.sealstore.transaction.checkpoint;
 
+import io.sealstore.log.client.AppendPath;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.client.Append;
 import io.sealstore.log.client.LogAppender;
@@ -38,10 +39,19 @@ final class ConfirmingAppender {
     }
 
     @Override
-    public byte[] createEntry(Grant grant) {
-      epoch = grant.epoch();
-      offset = grant.offset();
+    public int getRecordCount() {
+      return EXCLUSIVE;
+    }
+
+    @Override
+    public byte[] createEntry() {
       return entry;
+    }
+
+    @Override
+    public void handlePosition(long newEpoch, long newOffset, byte[] filterOutput) {
+      epoch = newEpoch;
+      offset = newOffset;
     }
 
     @Override
@@ -51,7 +61,7 @@ final class ConfirmingAppender {
 
     @Override
     public void handleLoss() {
-      appender.startAppend(this);
+      appender.startAppend(this, AppendPath.TRANSFERRED);
     }
   }
 
@@ -65,7 +75,7 @@ final class ConfirmingAppender {
   void startAppend(byte[] entry, Listener listener) {
     var append = new PendingAppend(entry, listener);
     appends.add(append);
-    appender.startAppend(append);
+    appender.startAppend(append, AppendPath.TRANSFERRED);
   }
 
   int getPendingCount() {

@@ -55,6 +55,7 @@ record ClientCall(
                   page.latestPosition(),
                   page.rows(),
                   page.commitTimesMillis());
+          case CommitReply conflict -> conflict;
           case Refusal refusal -> new Refusal(requestId, refusal.reason(), refusal.detail());
           default -> throw new IllegalArgumentException("reply=" + reply + " is not from a reader");
         });

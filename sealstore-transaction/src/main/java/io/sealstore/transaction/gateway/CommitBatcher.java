@@ -5,7 +5,7 @@ import io.sealstore.log.NodeContext;
 import io.sealstore.log.Pacer;
 import io.sealstore.log.client.DiskPressureTracker;
 import io.sealstore.log.client.LogAppender;
-import io.sealstore.log.client.StagedAppend;
+import io.sealstore.log.client.Append;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.LogMessage.Grant;
@@ -13,8 +13,12 @@ import io.sealstore.protocol.message.ReaderMessage.Verdicts;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.TraceStage;
+import io.sealstore.protocol.runtime.Tracer;
+import io.sealstore.protocol.runtime.Tracer.Span;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.RetryRead;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.format.BatchEntry;
@@ -37,12 +41,14 @@ final class CommitBatcher {
   /** The reply to a staged batch is deferred, so that request often lasts until its verdicts. */
   private static final int MAX_BIND_REQUESTS = 8;
 
-  private record Commit(ClientCall call, Submission submission) {}
+  private record Commit(
+      ClientCall call, Submission submission, RetryRead retryRead, long arrivalNanos) {}
 
   private final Environment environment;
   private final GatewaySettings settings;
   private final ReaderPool readers;
   private final SnapshotRefresher refresher;
+  private final ConflictReader conflictReader;
   private final DiskPressureTracker diskPressure;
   private final LogAppender appender;
   private final Pacer pacer;
@@ -59,12 +65,13 @@ final class CommitBatcher {
       NodeContext context,
       GatewaySettings settings,
       ReaderPool readers,
-      SnapshotRefresher refresher,
+      ReadRouter router,
       DiskPressureTracker diskPressure) {
     this.environment = context.environment();
     this.settings = settings;
     this.readers = readers;
-    this.refresher = refresher;
+    this.refresher = new SnapshotRefresher(readers, router);
+    this.conflictReader = new ConflictReader(router);
     this.diskPressure = diskPressure;
     this.appender = new LogAppender(context);
     this.clock = new ClusterClock(context);
@@ -90,15 +97,16 @@ final class CommitBatcher {
     addSubmission(
         call,
         new Submission(
-            transaction, request.isResubmission(), request.priority(), request.contention()));
+            transaction, request.isResubmission(), request.priority(), request.contention()),
+        request.retryRead());
   }
 
-  private void addSubmission(ClientCall call, Submission submission) {
-
+  private void addSubmission(ClientCall call, Submission submission, RetryRead retryRead) {
+    long nowNanos = environment.getNanoTime();
     if (unansweredCount++ == 0) {
-      lastProgressNanos = environment.getNanoTime();
+      lastProgressNanos = nowNanos;
     }
-    queue.addLast(new Commit(call, submission));
+    queue.addLast(new Commit(call, submission, retryRead, nowNanos));
     queuedBytes += call.sizeBytes();
   }
 
@@ -109,7 +117,7 @@ final class CommitBatcher {
 
   private void startBatches() {
     int maxRequestCount =
-        queuedBytes < settings.staging().maxBatchBytes() ? MAX_BIND_REQUESTS : MAX_GRANT_REQUESTS;
+        settings.staging().isEnabled() ? MAX_BIND_REQUESTS : MAX_GRANT_REQUESTS;
     while (!queue.isEmpty()
         && appender.getAwaitingGrantCount() < maxRequestCount
         && (queuedBytes >= settings.maxBatchBytes() || pacer.tryStartBatch(queue.size()))) {
@@ -125,11 +133,7 @@ final class CommitBatcher {
       queuedBytes -= batchBytes;
       var batch = new Batch(commits, batchBytes);
       batches.put(batch.batchId, batch);
-      if (batchBytes < settings.staging().maxBatchBytes()) {
-        appender.startStaging(batch);
-      } else {
-        appender.startAppend(batch);
-      }
+      appender.startAppend(batch, settings.staging().selectPath(batchBytes));
     }
   }
 
@@ -137,9 +141,37 @@ final class CommitBatcher {
     readers.recordProgress(sender, Position.getSnapshotAt(verdicts.offset()));
     Batch batch = batches.get(verdicts.batchId());
     if (batch != null) {
+      if (batch.outcomes.isEmpty() && TraceStage.COMMIT_APPEND.isSampled(verdicts.offset())) {
+        traceBatch(batch, verdicts.offset(), readers.getNodeId(sender));
+      }
       batch.outcomes = verdicts.outcomes();
       completeIfDecided(batch);
     }
+  }
+
+  /** The commit in the middle of the batch stands for all. */
+  private void traceBatch(Batch batch, long offset, String readerId) {
+    int weight = batch.commits.size();
+    long incarnation = environment.getSelf().incarnation();
+    long arrivalNanos = batch.commits.get(weight / 2).arrivalNanos();
+    long nowNanos = environment.getNanoTime();
+    Tracer tracer = environment.getTracer();
+    tracer.recordSpan(
+        new Span(
+            TraceStage.COMMIT_BATCHING,
+            offset,
+            incarnation,
+            weight,
+            arrivalNanos,
+            batch.sendNanos));
+    tracer.recordSpan(
+        new Span(
+            TraceStage.COMMIT_APPEND,
+            offset,
+            readerId.hashCode(),
+            weight,
+            batch.sendNanos,
+            nowNanos));
   }
 
   /** The verdicts of a staged batch can overtake the reply that says which records they cover. */
@@ -156,12 +188,14 @@ final class CommitBatcher {
 
   private void answerCommit(Commit commit, Outcome outcome, boolean isFromLog) {
     unansweredCount--;
-    commit.call().sendOutcome(outcome, isFromLog);
+    conflictReader.sendOutcome(
+        commit.call(), commit.submission(), commit.retryRead(), outcome, isFromLog);
   }
 
   /** One attempt to append a list of commits. */
-  private final class Batch implements StagedAppend {
+  private final class Batch implements Append {
     private final long batchId = environment.createRequestId();
+    private final long sendNanos = environment.getNanoTime();
     private final int sizeBytes;
     private List<Commit> commits;
     private List<Outcome> outcomes = List.of();
@@ -191,13 +225,7 @@ final class CommitBatcher {
     }
 
     @Override
-    public byte[] createEntry(Grant grant) {
-      handleFilterOutput(grant.filterOutput());
-      return createStagedEntry();
-    }
-
-    @Override
-    public byte[] createStagedEntry() {
+    public byte[] createEntry() {
       List<TransactionRecord> transactions = new ArrayList<>(commits.size());
       for (Commit commit : commits) {
         transactions.add(commit.submission().transaction());
@@ -210,7 +238,7 @@ final class CommitBatcher {
     }
 
     @Override
-    public void handleFilterOutput(byte[] output) {
+    public void handlePosition(long epoch, long offset, byte[] output) {
       @Nullable Outcome[] refusals = FilterFormat.decodeRefusals(output, commits.size());
       List<Commit> passedCommits = new ArrayList<>(commits.size());
       for (int index = 0; index < commits.size(); index++) {
@@ -223,7 +251,7 @@ final class CommitBatcher {
           refresher.refreshSnapshot(
               commit.call(),
               commit.submission(),
-              refreshed -> addSubmission(commit.call(), refreshed));
+              refreshed -> addSubmission(commit.call(), refreshed, commit.retryRead()));
         } else {
           filteredCount.increment();
           answerCommit(commit, refusal, false);
@@ -251,7 +279,7 @@ final class CommitBatcher {
       for (Commit commit : commits.reversed()) {
         Submission first = commit.submission();
         var copy = new Submission(first.transaction(), true, first.priority(), first.contention());
-        queue.addFirst(new Commit(commit.call(), copy));
+        queue.addFirst(new Commit(commit.call(), copy, commit.retryRead(), commit.arrivalNanos()));
         queuedBytes += commit.call().sizeBytes();
       }
     }

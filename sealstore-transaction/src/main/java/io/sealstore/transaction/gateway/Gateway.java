@@ -57,11 +57,10 @@ public final class Gateway {
     this.readers = new ReaderPool(context);
     this.barrier = new ReadBarrier(context, settings.barrierIntervalNanos());
     var calls = new ReaderCalls(environment, readers);
+    calls.barrier = barrier;
     this.router = new ReadRouter(readers, calls, barrier, environment);
     this.feed = new ChangeFeedService(context, readers, calls, barrier);
-    this.batcher =
-        new CommitBatcher(
-            context, settings, readers, new SnapshotRefresher(readers, router), diskPressure);
+    this.batcher = new CommitBatcher(context, settings, readers, router, diskPressure);
     this.gatewayHealth = new GatewayHealth(context, readers, this::getStallNanos);
     this.admission =
         new AdmissionControl(

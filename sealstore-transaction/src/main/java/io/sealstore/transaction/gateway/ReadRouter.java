@@ -1,5 +1,7 @@
 package io.sealstore.transaction.gateway;
 
+import io.sealstore.protocol.runtime.Knob;
+import io.sealstore.protocol.runtime.TraceStage;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.log.client.ReadBarrier;
@@ -18,6 +20,7 @@ import io.sealstore.protocol.message.ReaderMessage.ShardScan;
 import io.sealstore.protocol.message.ReaderMessage.ShardTableScan;
 import io.sealstore.protocol.message.ReaderMessage.ShardValidate;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.TraceStage;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
@@ -33,6 +36,7 @@ final class ReadRouter {
   /** A validation is one step of its reader, so a larger one runs as a refresh, in pages. */
   private static final int MAX_VALIDATED_READ_COUNT = 2048;
 
+private static final Knob RBAR = new Knob("rbar", 0);
   private final ReaderPool readers;
   private final ReaderCalls calls;
   private final ReadBarrier barrier;
@@ -51,12 +55,30 @@ final class ReadRouter {
       SnapshotSelector selector,
       List<Key> keys,
       Consumer<ClientMessage> onReply) {
+    long id = environment.createRequestId();
+    if (RBAR.get() == 1 && selector.mode() == Mode.FRESH) {
+      int first = findCommonShard(keys);
+      if (first >= 0) {
+        readShard(id, first, options, selector, keys, onReply);
+      } else {
+        readShard(id, getShard(keys.getFirst()), options, selector, List.of(), reply -> {
+          if (reply instanceof ReadReply read) {
+            splitRead(options, read.snapshot(), keys, onReply);
+          } else {
+            onReply.accept(reply);
+          }
+        });
+      }
+      return;
+    }
+    environment.getTracer().startStage(TraceStage.READ_BARRIER, id);
     resolveSelector(
         selector,
         resolved -> {
+          environment.getTracer().finishStage(TraceStage.READ_BARRIER, id);
           int shard = findCommonShard(keys);
           if (shard >= 0) {
-            readShard(shard, options, resolved, keys, onReply);
+            readShard(id, shard, options, resolved, keys, onReply);
           } else {
             routeMultiShardRead(options, resolved, keys, onReply);
           }
@@ -192,6 +214,7 @@ final class ReadRouter {
     }
     // The preferred position may never be released. A reader waits for it for a bounded time.
     readShard(
+        environment.createRequestId(),
         readers.chooseAnyShard(),
         options,
         selector,
@@ -209,17 +232,17 @@ final class ReadRouter {
       ReadOptions options, long snapshot, List<Key> keys, Consumer<ClientMessage> onReply) {
     var selector = SnapshotSelector.ofExact(snapshot);
     new MultiShardRead(keys, this::getShard, onReply)
-        .startReads(
-            (shard, shardKeys, onPart) -> readShard(shard, options, selector, shardKeys, onPart));
+        .startReads((shard, shardKeys, onPart) ->
+            readShard(environment.createRequestId(), shard, options, selector, shardKeys, onPart));
   }
 
   private void readShard(
+      long id,
       int shard,
       ReadOptions options,
       SnapshotSelector selector,
       List<Key> keys,
       Consumer<ClientMessage> onReply) {
-    long id = environment.createRequestId();
     calls.startCall(
         shard,
         id,

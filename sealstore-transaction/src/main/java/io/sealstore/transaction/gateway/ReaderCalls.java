@@ -1,5 +1,8 @@
 package io.sealstore.transaction.gateway;
 
+import io.sealstore.protocol.runtime.Knob;
+import io.sealstore.protocol.runtime.TraceStage;
+import io.sealstore.protocol.runtime.Tracer;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.protocol.BucketRange;
@@ -14,6 +17,8 @@ import io.sealstore.protocol.message.ReaderMessage;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.TraceStage;
+import io.sealstore.protocol.runtime.Tracer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -56,12 +61,17 @@ final class ReaderCalls {
     }
   }
 
+private static final Knob READINT = new Knob("readint", 0);
+  private final Tracer tracer;
   private final ReaderPool readers;
   private final Long2ObjectHashMap<Call> calls = new Long2ObjectHashMap<>();
   private final Counter moveCount;
 
   ReaderCalls(Environment environment, ReaderPool readers) {
+    this.tracer = environment.getTracer();
     this.readers = readers;
+    var timer = new io.sealstore.log.OnDemandTimer(environment, () -> {});
+    environment.addFlushHandler(() -> flushCalls(environment, timer));
     this.moveCount =
         environment.getMetrics().getCounter("gateway_read_moves", "Reads moved to another replica");
     environment.addMessageHandler(
@@ -96,9 +106,30 @@ final class ReaderCalls {
   }
 
   private void sendCall(Call call) {
+    tracer.startStage(TraceStage.READ_CALL, call.requestId);
     calls.put(call.requestId, call);
     call.reader.callCount++;
-    call.reader.peer.send(call.message);
+    unsent.add(call);
+  }
+
+  private final List<Call> unsent = new ArrayList<>();
+  private long nextNanos;
+  private long barrierCount;
+  io.sealstore.log.client.ReadBarrier barrier;
+
+  void flushCalls(Environment environment, io.sealstore.log.OnDemandTimer timer) {
+    if (unsent.isEmpty()) {
+      return;
+    }
+    long nowNanos = environment.getNanoTime();
+    if (nowNanos >= nextNanos || barrier.finishedCount != barrierCount) {
+      barrierCount = barrier.finishedCount;
+      nextNanos = nowNanos + READINT.get() * 1000;
+      unsent.forEach(call -> call.reader.peer.send(call.message));
+      unsent.clear();
+    } else {
+      timer.arm(nextNanos - nowNanos);
+    }
   }
 
   private void handleReply(Peer sender, ClientMessage reply, long snapshot) {
@@ -138,6 +169,7 @@ final class ReaderCalls {
   private void finishCall(long requestId, ClientMessage reply) {
     Call call = calls.remove(requestId);
     if (call != null) {
+      tracer.finishStage(TraceStage.READ_CALL, requestId);
       call.reader.callCount--;
       call.onReply.accept(reply);
     }

@@ -15,6 +15,7 @@ import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.RetryRead;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
@@ -138,7 +139,8 @@ final class ExpirySweeper {
                 /* isResubmission= */ false,
                 transaction,
                 List.of(),
-                Contention.NONE));
+                Contention.NONE,
+                RetryRead.NONE));
   }
 
   private void handleReply(CommitReply reply) {

@@ -18,6 +18,8 @@ import io.sealstore.protocol.message.ReaderMessage.ShardValidate;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.TraceStage;
+import io.sealstore.protocol.runtime.Tracer;
 import io.sealstore.protocol.transaction.RangeRead;
 import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.SnapshotSelector;
@@ -42,6 +44,8 @@ final class ReadService {
   /** The heap that a key or a range occupies beyond its bytes. */
   private static final int OBJECT_BYTES = 64;
 
+  private final Tracer tracer;
+  io.sealstore.log.client.ReadBarrier barrier;
   private final Shard shard;
   private final long maxQueuedBytes;
   private final ReadExecutor executor;
@@ -53,6 +57,7 @@ final class ReadService {
 
   ReadService(
       Environment environment, ReaderSettings settings, Shard shard, ReadExecutor executor) {
+    this.tracer = environment.getTracer();
     this.shard = shard;
     this.maxQueuedBytes = settings.maxQueuedBytes();
     this.executor = executor;
@@ -171,8 +176,8 @@ final class ReadService {
     long position = selector.position();
     boolean isExact = selector.mode() == Mode.EXACT;
     if (selector.mode() == Mode.FRESH) {
-      refuseRequest(
-          peer, request, Reason.INVALID_REQUEST, "mode=FRESH needs a gateway's read barrier");
+      tracer.startStage(TraceStage.READ_QUEUE, request.requestId());
+      barrier.requestBarrier(offset -> enqueueRead(peer, sessionId, request, new SnapshotSelector(Mode.AT_LEAST, Math.max(position, Position.getSnapshotAt(offset)), selector.preferredPosition()), isVersionOnly, sizeBytes));
     } else if (position < 0
         || (isExact && position != Position.getSnapshotAt(Position.getOffset(position)))) {
       refuseRequest(
@@ -186,6 +191,7 @@ final class ReadService {
   }
 
   private void enqueueWaiter(Waiter<ReadQuery> waiter) {
+    tracer.startStage(TraceStage.READ_QUEUE, waiter.request.request().requestId());
     if (!queue.tryAddWaiter(waiter)) {
       refuseRequest(
           waiter.peer,
@@ -295,6 +301,7 @@ final class ReadService {
     if (reply instanceof Refusal refusal) {
       Objects.requireNonNull(refusalCounters.get(refusal.reason())).increment();
     }
+    tracer.finishStage(TraceStage.READ_QUEUE, reply.requestId());
     peer.send(reply);
   }
 

@@ -55,6 +55,7 @@ public final class Reader {
     var executor =
         new ReadExecutor(environment.getMetrics(), shard, settings.maxReplyBytes(), retention);
     this.reads = new ReadService(environment, settings, shard, executor);
+    reads.barrier = new io.sealstore.log.client.ReadBarrier(context, -1);
     this.inspections = new InspectionService(environment, () -> state);
     this.verdicts = new VerdictPublisher(environment);
     this.sweeper = new ExpirySweeper(context, shard);

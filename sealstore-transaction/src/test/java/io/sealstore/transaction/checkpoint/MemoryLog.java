@@ -1,5 +1,10 @@
 package io.sealstore.transaction.checkpoint;
 
+import java.util.HashMap;
+import java.util.Map;
+import io.sealstore.protocol.message.LogMessage.Bound;
+import io.sealstore.protocol.message.LogMessage.BindRequest;
+import io.sealstore.protocol.message.LogMessage.Stage;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.protocol.log.Entries;
@@ -42,6 +47,7 @@ final class MemoryLog {
 
   private final Environment environment;
   private final NavigableMap<Long, byte[]> entries = new TreeMap<>();
+  private final Map<Long, byte[]> stagedEntries = new HashMap<>();
   private final NavigableSet<Long> noOpOffsets = new TreeSet<>();
   private final Set<Peer> subscribers = new LinkedHashSet<>();
   private Trim anchor = new Trim(Layout.FIRST_OFFSET, 0, NO_BYTES);
@@ -52,8 +58,8 @@ final class MemoryLog {
 
   MemoryLog(Environment environment) {
     this.environment = environment;
-    environment.addMessageHandler(GrantRequest.class, this::handleGrantRequest);
-    environment.addMessageHandler(Write.class, (_, write) -> handleWrite(write));
+    environment.addMessageHandler(Stage.class, (_, stage) -> stagedEntries.put(stage.requestId(), stage.entry()));
+    environment.addMessageHandler(BindRequest.class, this::handleBindRequest);
     environment.addMessageHandler(
         ConfirmRequest.class,
         (sender, request) -> sender.send(new Confirm(request.requestId(), environment.getSelf())));
@@ -90,9 +96,11 @@ final class MemoryLog {
     releasePrefix();
   }
 
-  private void handleGrantRequest(Peer sender, GrantRequest request) {
+  private void handleBindRequest(Peer sender, BindRequest request) {
+    long requestId = request.batch().requestId();
     long offset = nextOffset++;
-    sender.send(new Grant(EPOCH, request.incarnation(), request.requestId(), offset, NO_BYTES));
+    sender.send(new Bound(EPOCH, requestId, offset, NO_BYTES));
+    storeEntry(offset, stagedEntries.remove(requestId));
     environment.schedule(
         HOLE_TIMEOUT_NANOS,
         () -> {
@@ -104,9 +112,9 @@ final class MemoryLog {
         });
   }
 
-  private void handleWrite(Write write) {
+  private void storeEntry(long offset, byte[] entry) {
     if (++writeCount % lostWriteInterval != 0) {
-      entries.put(write.offset(), write.entry());
+      entries.put(offset, entry);
       releasePrefix();
     }
   }

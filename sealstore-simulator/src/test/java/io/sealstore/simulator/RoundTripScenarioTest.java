@@ -1,0 +1,137 @@
+package io.sealstore.simulator;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.Key;
+import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.AsyncTransaction;
+import io.sealstore.client.ReadMode;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.TransactionResult;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.ReadRequest;
+import io.sealstore.simulator.runtime.MessageRule;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Transactions that get values without a read: from their own writes, or with a conflict. */
+class RoundTripScenarioTest {
+  private static final Key FIRST_KEY = Key.of("t", "first");
+  private static final Key SECOND_KEY = Key.of("t", "second");
+
+  private final SimulatedCluster cluster =
+      SimulatedCluster.startCluster(/* seed= */ 1, ClusterSpec.of(1, 1, 2, 0));
+  private final AsyncSealstoreClient client = cluster.connectClient().getApi();
+  private final AsyncSealstoreClient otherClient = cluster.connectClient().getApi();
+
+  /** What each attempt has read. */
+  private final List<Integer> seenValues = new ArrayList<>();
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 120})
+  void commitsOnOwnWriteWithoutReadingIt(int ageSeconds) {
+    putValue(client, 1, FIRST_KEY);
+    cluster.runFor(Duration.ofSeconds(ageSeconds));
+    putValue(client, 1, SECOND_KEY);
+    cluster.holdMessages(ReadRequest.class);
+
+    var result = cluster.waitForResult(client.runTransaction(this::incrementValue));
+
+    assertThat(result.attemptCount()).isEqualTo(1);
+    assertThat(seenValues).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 120})
+  void retriesIfAnotherClientHasOverwrittenIt(int ageSeconds) {
+    putValue(client, 1, FIRST_KEY);
+    putValue(otherClient, 5, FIRST_KEY);
+    cluster.runFor(Duration.ofSeconds(ageSeconds));
+
+    var result = cluster.waitForResult(client.runTransaction(this::incrementValue));
+
+    assertThat(seenValues).containsExactly(1, 5);
+    assertThat(result.value()).isEqualTo(6);
+  }
+
+  @Test
+  void validatesOwnWriteBeforeReturningIt() {
+    putValue(client, 1, FIRST_KEY);
+    putValue(otherClient, 5, FIRST_KEY);
+
+    var result = cluster.waitForResult(client.runTransaction(tx -> readValue(tx, FIRST_KEY)));
+
+    assertThat(result.value()).isEqualTo(5);
+  }
+
+  @Test
+  void showsOneSnapshotToEveryAttempt() {
+    putValue(client, 1, FIRST_KEY);
+    putValue(otherClient, 5, FIRST_KEY, SECOND_KEY);
+    List<List<Integer>> seenPairs = new ArrayList<>();
+
+    cluster.waitForResult(
+        client.runTransaction(tx ->
+            readValue(tx, FIRST_KEY)
+                .thenCompose(first ->
+                    readValue(tx, SECOND_KEY)
+                        .thenApply(second -> seenPairs.add(List.of(first, second))))));
+
+    assertThat(seenPairs).containsExactly(List.of(5, 5));
+  }
+
+  @Test
+  void retriesOnValuesThatArriveWithConflict() {
+    putValue(otherClient, 1, FIRST_KEY);
+    MessageRule heldCommits = cluster.holdMessages(CommitRequest.class);
+    var otherResult = otherClient.runTransaction(this::incrementValue);
+    CompletableFuture<TransactionResult<Integer>> result =
+        client.runTransaction(
+            TransactionOptions.DEFAULT.withReadMode(ReadMode.BARRIER), this::incrementValue);
+    cluster.waitUntil(() -> seenValues.size() == 2, SimulatedCluster.RECOVERY_TIMEOUT);
+    cluster.holdMessages(ReadRequest.class);
+
+    heldCommits.releaseMessages();
+
+    assertThat(
+            List.of(
+                cluster.waitForResult(result).value(), cluster.waitForResult(otherResult).value()))
+        .containsExactlyInAnyOrder(2, 3);
+    assertThat(seenValues).containsExactly(1, 1, 2);
+  }
+
+  private CompletableFuture<Integer> incrementValue(AsyncTransaction transaction) {
+    return readValue(transaction, FIRST_KEY)
+        .thenApply(value -> {
+          seenValues.add(value);
+          transaction.put(FIRST_KEY, new byte[] {(byte) (value + 1)});
+          return value + 1;
+        });
+  }
+
+  private static CompletableFuture<Integer> readValue(AsyncTransaction transaction, Key key) {
+    return transaction.get(key).thenApply(value -> (int) value.orElseThrow()[0]);
+  }
+
+  private void putValue(AsyncSealstoreClient writer, int value, Key... keys) {
+    cluster.waitForResult(
+        writer.runTransaction(transaction -> {
+          for (Key key : keys) {
+            transaction.put(key, new byte[] {(byte) value});
+          }
+          return completedFuture(true);
+        }));
+  }
+}
