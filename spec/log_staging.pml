@@ -7,7 +7,7 @@
  * counts for all. One that lacks either message behaves like one that loses its Write.
  */
 typedef Staging {
-    byte next_request_id[2];               /* by gateway incarnation: lower request ids are dropped */
+    bool is_accepted[BATCH_COUNT];         /* a later copy of the request is dropped */
     bool is_queued[BATCH_COUNT];           /* accepted, and waiting for an offset of its stripe */
     bool is_bound[OFFSET_COUNT];
     bool is_merged[OFFSET_COUNT]
@@ -20,7 +20,10 @@ hidden byte merged_entry, each_batch;
 #define IS_STAGED(node, batch) (is_staged[batch] && batches[batch].staged_stripe == STRIPE_OF(node))
 #define HAS_WRITE(epoch, offset) (!staging[epoch].is_bound[offset] || staging[epoch].is_merged[offset])
 
-/* The request has an effect without the gateway, so it is sent once, to the sequencer of one epoch. */
+/*
+ * The gateway may hold the request back until the replicas have the batch, which is a delay of the network here.
+ * The request has an effect without the gateway, so it is sent once, to the sequencer of one epoch.
+ */
 inline send_BindRequest(batch, epoch, stripe) {
     epoch <= current_epoch && batches[batch].request_incarnation == NONE && IS_NEXT_BATCH(batch) ->
     batches[batch].bind_epoch = epoch;
@@ -38,12 +41,10 @@ inline handle_Stage(node, batch) {
 #else
 #define IS_ADDRESSED_TO(epoch, batch) (batches[batch].bind_epoch == epoch)
 #endif
-#define NEXT_REQUEST_ID(epoch, batch) staging[epoch].next_request_id[batches[batch].request_incarnation]
 #ifdef MUTANT_RULE_1_BIND_DUPLICATE
 #define IS_NEW_REQUEST(epoch, batch) IS_ADDRESSED_TO(epoch, batch)
 #else
-#define IS_NEW_REQUEST(epoch, batch) \
-    (IS_ADDRESSED_TO(epoch, batch) && batches[batch].request_id >= NEXT_REQUEST_ID(epoch, batch))
+#define IS_NEW_REQUEST(epoch, batch) (IS_ADDRESSED_TO(epoch, batch) && !staging[epoch].is_accepted[batch])
 #endif
 #define NEXT_OFFSET(epoch) sequencers[epoch].next_offset
 #define MAY_GRANT(epoch) (sequencers[epoch].is_running && NEXT_OFFSET(epoch) < OFFSET_COUNT)
@@ -58,7 +59,7 @@ inline send_Bind(epoch, entry) {
 
 inline handle_BindRequest(epoch, batch) {
     MAY_GRANT(epoch) && IS_NEW_REQUEST(epoch, batch) ->
-    NEXT_REQUEST_ID(epoch, batch) = batches[batch].request_id + 1;
+    staging[epoch].is_accepted[batch] = true;
     staging[epoch].is_queued[batch] = true
 }
 
@@ -73,7 +74,7 @@ inline bind_queued_batch(epoch, batch) {
 /* The sequencer may answer with a Grant instead, and then the gateway writes the entry itself. */
 inline grant_BindRequest(epoch, batch) {
     MAY_GRANT(epoch) && IS_NEW_REQUEST(epoch, batch) ->
-    NEXT_REQUEST_ID(epoch, batch) = batches[batch].request_id + 1;
+    staging[epoch].is_accepted[batch] = true;
     grant_next_offset(epoch, batch)
 }
 

@@ -6,14 +6,23 @@ import io.sealstore.protocol.runtime.Environment;
 
 /** What every role of one incarnation of a node shares. */
 public record NodeContext(
-    Environment environment, TopologyTracker topologies, LayoutTracker layouts, NodeHealth health) {
+    Environment environment,
+    TopologyTracker topologies,
+    LayoutTracker layouts,
+    NodeHealth health,
+    StagingSettings staging) {
 
   public static NodeContext create(Environment environment, Topology topology) {
     return new NodeContext(
         environment,
         new TopologyTracker(topology),
         new LayoutTracker(environment),
-        new NodeHealth());
+        new NodeHealth(),
+        StagingSettings.OFF);
+  }
+
+  public NodeContext withStaging(StagingSettings newStaging) {
+    return new NodeContext(environment, topologies, layouts, health, newStaging);
   }
 
   /** Returns this node's index among the gateways, or 0. It spreads them over the stripes. */

@@ -1,5 +1,6 @@
 package io.sealstore.log;
 
+import io.sealstore.protocol.runtime.Knob;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.sealstore.protocol.Role;
@@ -21,8 +22,9 @@ public final class Pacer {
   private static final long SLOT_NANOS_PER_GATEWAY = MICROSECONDS.toNanos(170);
   private static final int MAX_GATEWAY_COUNT_WITHOUT_SLOTS = 6;
 
+private static final Knob SLOT = new Knob("slot", 4000);
   private final Environment environment;
-  private final long intervalNanos;
+  public long intervalNanos;
   private final OnDemandTimer wakeUpTimer;
   private long slotNanos;
   private long nextBatchNanos;
@@ -50,6 +52,7 @@ public final class Pacer {
       wakeUpTimer.arm(nextBatchNanos - nowNanos);
       return false;
     }
+    slotNanos = slotNanos == 0 ? 0 : SLOT.get() * 1000;
     long delayNanos =
         intervalNanos * Math.min(itemCount - 1, FULL_INTERVAL_ITEMS) / FULL_INTERVAL_ITEMS;
     long nextSlotNanos = slotNanos == 0 ? 0 : (nowNanos / slotNanos + 1) * slotNanos;

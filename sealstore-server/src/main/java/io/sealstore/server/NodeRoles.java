@@ -56,7 +56,7 @@ public final class NodeRoles {
     // Flush handlers run in reverse, so the order of Role lets a gateway flush before the log does.
     for (Role role : Role.values()) {
       if (node.hasRole(role)) {
-        var _ = createRole(role, context, disk, settings);
+        var _ = createRole(role, context.withStaging(settings.gateway().staging()), disk, settings);
       }
     }
     ClusterClock.startSource(environment);
@@ -85,9 +85,6 @@ public final class NodeRoles {
   private static Sequencer createSequencer(NodeContext context, NodeSettings settings) {
     ReplayFormat format = settings.reader().replayFormat();
     var hotKeys = new HotKeys(context.environment());
-    return new Sequencer(
-        context,
-        () -> new ConflictFilter(context.environment(), format, hotKeys),
-        settings.gateway().staging());
+    return new Sequencer(context, () -> new ConflictFilter(context.environment(), format, hotKeys));
   }
 }

@@ -99,6 +99,10 @@ public final class NodeServer {
     // time.
     MessageCodec.getMessageTypes().forEach(RecordCodec::prepareCodec);
     EventLoopGroup eventLoops = EventLoops.createGroup(node.id(), 1);
+    // On one host no packet leaves the kernel, and the nodes compete with their clients.
+    if (!reloader.getCluster().usesOneHost()) {
+      eventLoops.execute(ThreadPriority::lowerPriority);
+    }
     try (var _ = startHttpService()) {
       Duration backoff = MIN_BACKOFF;
       while (true) {

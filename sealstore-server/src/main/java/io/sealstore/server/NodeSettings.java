@@ -2,8 +2,8 @@ package io.sealstore.server;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.sealstore.client.config.ClusterConfig;
+import io.sealstore.log.StagingSettings;
 import io.sealstore.log.layout.LayoutSettings;
-import io.sealstore.log.sequencer.StagingSettings;
 import io.sealstore.log.storage.StorageSettings;
 import io.sealstore.protocol.Role;
 import io.sealstore.transaction.checkpoint.CheckpointSettings;

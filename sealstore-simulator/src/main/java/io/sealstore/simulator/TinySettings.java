@@ -3,8 +3,8 @@ package io.sealstore.simulator;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.sealstore.log.StagingSettings;
 import io.sealstore.log.layout.LayoutSettings;
-import io.sealstore.log.sequencer.StagingSettings;
 import io.sealstore.log.storage.StorageSettings;
 import io.sealstore.log.storage.file.FileSettings;
 import io.sealstore.server.NodeSettings;
@@ -41,10 +41,11 @@ final class TinySettings {
             simulation.drawBoolean(0.5) ? StagingSettings.OFF : settings.createStagingSettings());
   }
 
-  /** A low limit mixes staged and direct batches. */
+  /** A low limit makes some batches wait for their transfer. */
   private StagingSettings createStagingSettings() {
     return new StagingSettings(
-        /* maxBatchBytes= */ pickValue(512, 64 << 10),
+        /* isEnabled= */ true,
+        /* transferBytes= */ pickValue(512, 64 << 10),
         /* intervalNanos= */ MICROSECONDS.toNanos(pickValue(100, 20_000)));
   }
 

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.Key;
-import io.sealstore.log.sequencer.StagingSettings;
+import io.sealstore.log.StagingSettings;
 import io.sealstore.protocol.Role;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.runtime.Simulation;

@@ -2,7 +2,7 @@ package io.sealstore.simulator;
 
 import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
 
-import io.sealstore.log.sequencer.StagingSettings;
+import io.sealstore.log.StagingSettings;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.simulator.runtime.MessageRule;
 import io.sealstore.simulator.runtime.Transmission;

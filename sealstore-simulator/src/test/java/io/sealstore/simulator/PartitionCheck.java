@@ -2,7 +2,7 @@ package io.sealstore.simulator;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.sealstore.log.sequencer.StagingSettings;
+import io.sealstore.log.StagingSettings;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.ClusterStatus;

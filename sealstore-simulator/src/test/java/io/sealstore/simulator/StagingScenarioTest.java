@@ -3,7 +3,7 @@ package io.sealstore.simulator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sealstore.log.sequencer.StagingSettings;
+import io.sealstore.log.StagingSettings;
 import io.sealstore.protocol.message.LogMessage.BindRequest;
 import io.sealstore.protocol.message.LogMessage.Bound;
 import io.sealstore.protocol.message.LogMessage.Stage;

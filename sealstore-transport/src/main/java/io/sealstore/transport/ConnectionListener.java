@@ -25,7 +25,9 @@ final class ConnectionListener {
     }
     Channel boundChannel =
         Sockets.openListener(
-            host.getEventLoop(), address, channel -> acceptChannel(channel, maxConnectionCount));
+            IoLoops.GROUP == null ? host.getEventLoop() : IoLoops.GROUP, address, channel -> {
+  if (IoLoops.GROUP == null) { acceptChannel(channel, maxConnectionCount); } else {
+  channel.config().setAutoRead(false); host.execute(() -> acceptChannel(channel, maxConnectionCount)); }});
     listenerChannel = boundChannel;
     return (InetSocketAddress) boundChannel.localAddress();
   }

@@ -1,5 +1,6 @@
 package io.sealstore.transport;
 
+import io.sealstore.protocol.runtime.Knob;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -19,6 +20,7 @@ final class LoopPacer {
 
   static final int MIN_WRITE_COUNT = 300;
 
+private static final Knob LOOP = new Knob("loop", 500);
   private long windowEndNanos = WINDOW_NANOS;
   private int peerCount;
   private int writeCount;
@@ -51,7 +53,7 @@ final class LoopPacer {
       peerCount = 0;
       writeCount = 0;
     }
-    long delayNanos = isPacing ? Math.max(0, iterationStartNanos + PERIOD_NANOS - nowNanos) : 0;
+    long delayNanos = isPacing ? Math.max(0, iterationStartNanos + LOOP.get() * 1000 - nowNanos) : 0;
     iterationStartNanos = nowNanos + delayNanos;
     return delayNanos;
   }

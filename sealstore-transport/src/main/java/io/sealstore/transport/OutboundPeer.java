@@ -122,13 +122,13 @@ final class OutboundPeer extends SocketPeer {
             "nodeId=" + nodeId + " has the unknown address=" + remoteAddress);
       }
       Channel channel = Sockets.createChannel();
-      var unused = host.getEventLoop().register(channel);
+      var unused = IoLoops.GROUP == null ? host.getEventLoop().register(channel) : IoLoops.GROUP.register(channel).syncUninterruptibly();
       attachChannel(channel);
       channel
           .connect(remoteAddress)
           .addListener(result -> {
             if (!result.isSuccess()) {
-              handleFailure(channel, result.cause());
+              host.execute(() -> handleFailure(channel, result.cause()));
             }
           });
     } catch (IOException | ChannelException e) {

@@ -119,7 +119,7 @@ abstract class SocketPeer implements Peer {
       TlsHandshake.addHandlers(newChannel.pipeline(), getSslContext(credentials), this);
     }
     frameReader = new FrameReader(this);
-    newChannel.pipeline().addLast(host.createHandshake(this), frameReader);
+    newChannel.pipeline().addLast(IoLoops.GROUP == null ? null : host.getEventLoop(), host.createHandshake(this), frameReader);
   }
 
   final boolean usesChannel(Channel candidate) {

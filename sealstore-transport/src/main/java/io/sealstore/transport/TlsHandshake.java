@@ -38,7 +38,13 @@ final class TlsHandshake extends ChannelInboundHandlerAdapter {
   static void addHandlers(ChannelPipeline pipeline, SslContext sslContext, SocketPeer peer) {
     SslHandler sslHandler = sslContext.newHandler(Sockets.ALLOCATOR);
     sslHandler.setHandshakeTimeout(TIMEOUT_SECONDS, SECONDS);
+    if (IoLoops.GROUP == null) {
     pipeline.addLast(new PlaintextDetector(), sslHandler, new TlsHandshake(sslHandler, peer));
+    } else {
+    pipeline.addLast(peer.host.getEventLoop(), new TlsHandshake(sslHandler, peer));
+    pipeline.addFirst(new IoLoops.Pace());
+    pipeline.addFirst(sslHandler);
+    }
   }
 
   @Override

@@ -40,13 +40,34 @@ public final class TraceCollector {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("trace-collector").factory());
   private final Map<Long, Long> nextIndexesByIncarnation = new ConcurrentHashMap<>();
-  private final BudgetHistogram commits = new BudgetHistogram("commit");
-  private final BudgetHistogram reads = new BudgetHistogram("read");
+  private BudgetHistogram commits = new BudgetHistogram("commit");
+  private BudgetHistogram reads = new BudgetHistogram("read");
 
   public TraceCollector(AdminClient admin, List<String> nodeIds, int quorumSize) {
     this.admin = admin;
     this.nodeIds = nodeIds;
     this.quorumSize = quorumSize;
+    long period = Long.getLong("k.period", 0) * 1000;
+    if (period > 0) {
+      Thread.ofPlatform().daemon().start(() -> {
+        while (true) {
+          try {
+            Thread.sleep((period - System.currentTimeMillis() % period + 2000) % period);
+            collectSpans();
+            commits = new BudgetHistogram("commit");
+            reads = new BudgetHistogram("read");
+            Thread.sleep(period - System.currentTimeMillis() % period - 600);
+            long phase = System.currentTimeMillis() / period;
+            collectSpans();
+            for (var h : List.of(reads, commits)) {
+              h.createBudget().ifPresent(b -> System.err.println("BUDGET " + phase + " " + b.request() + " " + b.steps().stream().map(s -> String.format("%.1f/%.1f", s.medianMillis(), s.slowestMillis())).collect(java.util.stream.Collectors.joining(" "))));
+            }
+            if (System.currentTimeMillis() / period != phase) { continue; }
+          } catch (InterruptedException e) { return; }
+        }
+      });
+      return;
+    }
     var _ = thread.scheduleWithFixedDelay(this::collectSpans, 0, INTERVAL_SECONDS, SECONDS);
   }
 

@@ -1,20 +1,29 @@
 package io.sealstore.log.client;
 
+import io.sealstore.Position;
 import io.sealstore.protocol.message.LogMessage.Grant;
 
 /** One entry for a {@link LogAppender}. Appends are compared by identity. */
 public interface Append {
+  /** The record count of an entry that must not be merged with any other. */
+  int EXCLUSIVE = Position.MAX_RECORDS_PER_ENTRY;
+
   /** Returns the input of the sequencer's filter, or no bytes to bypass it. */
   byte[] getFilterInput();
 
   /** Returns the approximate size of the entry. */
   int getEntryBytes();
 
+  int getRecordCount();
+
+  /** Returns the entry without the records that {@link #handlePosition} has refused so far. */
+  byte[] createEntry();
+
   /**
-   * Returns the entry for the position in {@code grant}. It is called at most once. If the offset
-   * is {@link Grant#NO_OFFSET}, the append ends and the result is ignored.
+   * Receives the sequencer's answer, unless the append is completed first. If {@code offset} is
+   * {@link Grant#NO_OFFSET}, the filter has refused everything and the append has ended.
    */
-  byte[] createEntry(Grant grant);
+  void handlePosition(long epoch, long offset, byte[] filterOutput);
 
   /** The entry was written, but is probably not in the log. It still may be. */
   void handleLoss();

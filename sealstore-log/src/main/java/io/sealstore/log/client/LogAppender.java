@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.sealstore.log.AdaptiveTimeout;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.OnDemandTimer;
+import io.sealstore.log.StagingSettings;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
@@ -27,13 +28,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Appends entries: gets an offset from the sequencer, then writes to all replicas of its stripe in
- * parallel, or sends a {@link StagedAppend} to a stripe first. The caller learns of success from
- * whoever replays the entry, and then calls {@link #completeAppend}. Every other append ends in
- * {@link Append#handleLoss}, so none is lost silently.
+ * parallel, or stages the entry at a stripe first ({@link StagingSettings}). The caller learns of
+ * success from whoever replays the entry, and then calls {@link #completeAppend}. Every other
+ * append ends in {@link Append#handleLoss}, so none is lost silently.
  *
  * <p>An offset that is not written stalls every client. So after a hole, appends go only to the
  * stripes that have answered a {@link StripeProbe}.
@@ -43,17 +43,20 @@ public final class LogAppender {
   private static final long MIN_GRANT_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
   private static final long MAX_GRANT_TIMEOUT_NANOS = MILLISECONDS.toNanos(1600);
 
-  /** {@code staged} is {@code append} if it was sent to a stripe, and otherwise null. */
-  private record PendingRequest(
-      Append append, @Nullable StagedAppend staged, long sendNanos, long timeoutNanos) {}
+  /** Extends the timeout of a transfer as for a link of 20 MB/s. */
+  private static final long TRANSFER_NANOS_PER_BYTE = 50;
 
-  private record WaitingAppend(Append append, boolean prefersStaging, long grantTimeoutNanos) {}
+  private record PendingRequest(
+      Append append, boolean isStaged, long sendNanos, long timeoutNanos) {}
+
+  private record WaitingAppend(Append append, long grantTimeoutNanos) {}
 
   private record LogPosition(long epoch, long offset, long requestNanos) {}
 
   private final NodeContext context;
   private final Environment environment;
   private final StripeProbe probe;
+  private final TransferTracker transfers;
   private final Queue<WaitingAppend> waitingAppends = new ArrayDeque<>();
   private final Map<Long, PendingRequest> requests = new LinkedHashMap<>();
   private final Map<Append, LogPosition> writes = new LinkedHashMap<>();
@@ -73,6 +76,7 @@ public final class LogAppender {
     this.timer = new OnDemandTimer(environment, this::checkTimeouts);
     this.gatewayIndex = context.findGatewayIndex();
     this.probe = new StripeProbe(context);
+    this.transfers = new TransferTracker(context);
     this.lossCount =
         environment.getMetrics().getCounter("append_losses", "Entries that were appended again");
     environment.addMessageHandler(Bound.class, (_, bound) -> handleBound(bound));
@@ -83,11 +87,7 @@ public final class LogAppender {
   }
 
   public void startAppend(Append append) {
-    submitAppend(new WaitingAppend(append, /* prefersStaging= */ false, MIN_GRANT_TIMEOUT_NANOS));
-  }
-
-  public void startStaging(StagedAppend append) {
-    submitAppend(new WaitingAppend(append, /* prefersStaging= */ true, MIN_GRANT_TIMEOUT_NANOS));
+    submitAppend(new WaitingAppend(append, MIN_GRANT_TIMEOUT_NANOS));
   }
 
   /** Forgets {@code append}, because it has been applied or is no longer needed. */
@@ -125,36 +125,51 @@ public final class LogAppender {
         || environment.getNanoTime() < discardEndNanos) {
       return false;
     }
-    if (!waiting.prefersStaging() && probe.reachesAllStripes()) {
-      requestGrant(waiting.append(), waiting.grantTimeoutNanos());
-      return true;
+    Append append = waiting.append();
+    StagingSettings staging = context.staging();
+    // An exclusive entry has no transactions, so nobody waits for its extra round trip.
+    boolean awaitsTransfer =
+        append.getEntryBytes() >= staging.transferBytes()
+            || (staging.isEnabled() && append.getRecordCount() == Append.EXCLUSIVE);
+    if (staging.isEnabled() || awaitsTransfer || !probe.reachesAllStripes()) {
+      return tryStage(append, awaitsTransfer);
     }
-    return waiting.append() instanceof StagedAppend staged && tryStage(staged);
+    requestGrant(append, waiting.grantTimeoutNanos());
+    return true;
   }
 
-  private boolean tryStage(StagedAppend append) {
+  private boolean tryStage(Append append, boolean awaitsTransfer) {
     List<Group> stripes = context.layouts().getLayout().stripes();
-    int stripeIndex = probe.findStripeIndex(selectStripeIndex(stripes.size()));
+    int stripeIndex =
+        probe.findStripeIndex(awaitsTransfer ? stagedCount++ : selectStripeIndex(stripes.size()));
     if (stripeIndex == StripeProbe.NO_STRIPE) {
       return false;
     }
-    long requestId = addRequest(append, append, bindTimeout.getTimeoutNanos());
+    Group stripe = stripes.get(stripeIndex);
+    byte[] entry = append.createEntry();
+    long transferNanos = TRANSFER_NANOS_PER_BYTE * entry.length * stripe.members().size();
+    long requestId =
+        addRequest(append, /* isStaged= */ true, bindTimeout.getTimeoutNanos() + transferNanos);
     // The replicas come first, so that a pause between the sends leaves no hole.
-    var stage =
-        new Stage(environment.getSelf().incarnation(), requestId, append.createStagedEntry());
-    environment.sendToGroup(stripes.get(stripeIndex), stage);
-    sendToSequencer(
+    environment.sendToGroup(
+        stripe, new Stage(environment.getSelf().incarnation(), requestId, entry));
+    var request =
         new BindRequest(
             createRequest(append, requestId),
             stripeIndex,
             append.getRecordCount(),
-            append.mayUseReserve()));
+            append.mayUseReserve());
+    if (awaitsTransfer) {
+      transfers.awaitTransfer(requestId, stripe, () -> sendToSequencer(request));
+    } else {
+      sendToSequencer(request);
+    }
     return true;
   }
 
   /** Each request has a new id, so that at most one grant is used per append (rule 1). */
   private void requestGrant(Append append, long timeoutNanos) {
-    sendToSequencer(createRequest(append, addRequest(append, null, timeoutNanos)));
+    sendToSequencer(createRequest(append, addRequest(append, /* isStaged= */ false, timeoutNanos)));
   }
 
   private GrantRequest createRequest(Append append, long requestId) {
@@ -176,10 +191,10 @@ public final class LogAppender {
     return Layout.getStripeIndex(hasFixedStripe ? gatewayIndex : stagedCount++, stripeCount);
   }
 
-  private long addRequest(Append append, @Nullable StagedAppend staged, long timeoutNanos) {
+  private long addRequest(Append append, boolean isStaged, long timeoutNanos) {
     long requestId = environment.createRequestId();
     requests.put(
-        requestId, new PendingRequest(append, staged, environment.getNanoTime(), timeoutNanos));
+        requestId, new PendingRequest(append, isStaged, environment.getNanoTime(), timeoutNanos));
     timer.arm(CHECK_INTERVAL_NANOS);
     return requestId;
   }
@@ -190,8 +205,8 @@ public final class LogAppender {
 
   /** Rule 9: the sequencer may have bound a staged batch, so the caller must mark its copy. */
   private void retryRequest(PendingRequest request, long timeoutNanos) {
-    if (request.staged() == null) {
-      submitAppend(new WaitingAppend(request.append(), /* prefersStaging= */ false, timeoutNanos));
+    if (!request.isStaged()) {
+      submitAppend(new WaitingAppend(request.append(), timeoutNanos));
     } else {
       lossCount.increment();
       request.append().handleLoss();
@@ -213,13 +228,13 @@ public final class LogAppender {
 
   private void handleBound(Bound bound) {
     PendingRequest request = requests.remove(bound.requestId());
-    if (request != null && request.staged() != null) {
+    if (request != null && request.isStaged()) {
       recordReply(request);
       if (bound.offset() != Grant.NO_OFFSET) {
         writes.put(
             request.append(), new LogPosition(bound.epoch(), bound.offset(), request.sendNanos()));
       }
-      request.staged().handleFilterOutput(bound.filterOutput());
+      request.append().handlePosition(bound.epoch(), bound.offset(), bound.filterOutput());
     }
   }
 
@@ -241,10 +256,11 @@ public final class LogAppender {
 
   private void writeEntry(PendingRequest request, Grant grant) {
     Append append = request.append();
-    byte[] entry = append.createEntry(grant);
+    append.handlePosition(grant.epoch(), grant.offset(), grant.filterOutput());
     if (grant.offset() != Grant.NO_OFFSET) {
       writes.put(append, new LogPosition(grant.epoch(), grant.offset(), request.sendNanos()));
-      var write = new Write(grant.epoch(), grant.offset(), entry, append.mayUseReserve());
+      var write =
+          new Write(grant.epoch(), grant.offset(), append.createEntry(), append.mayUseReserve());
       environment.sendToGroup(context.layouts().getLayout().getStripe(grant.offset()), write);
     }
   }
@@ -267,7 +283,7 @@ public final class LogAppender {
     for (PendingRequest request :
         removeRequests(request -> nowNanos - request.sendNanos() >= request.timeoutNanos())) {
       // The requests of one round expire together, and count as one timeout.
-      if (request.staged() != null && request.timeoutNanos() >= bindTimeout.getTimeoutNanos()) {
+      if (request.isStaged() && request.timeoutNanos() >= bindTimeout.getTimeoutNanos()) {
         bindTimeout.backOff();
       }
       retryRequest(request, Math.min(2 * request.timeoutNanos(), MAX_GRANT_TIMEOUT_NANOS));
@@ -283,7 +299,18 @@ public final class LogAppender {
 
   private List<PendingRequest> removeRequests(Predicate<PendingRequest> predicate) {
     List<PendingRequest> removed = new ArrayList<>();
-    requests.values().removeIf(request -> predicate.test(request) && removed.add(request));
+    requests
+        .entrySet()
+        .removeIf(request -> {
+          if (!predicate.test(request.getValue())) {
+            return false;
+          }
+          // An unfinished transfer leaves no hole, which would otherwise start the probe.
+          if (transfers.tryCancelTransfer(request.getKey())) {
+            var _ = probe.tryStartProbe(request.getValue().sendNanos());
+          }
+          return removed.add(request.getValue());
+        });
     return removed;
   }
 

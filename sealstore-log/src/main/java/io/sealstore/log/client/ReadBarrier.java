@@ -1,5 +1,6 @@
 package io.sealstore.log.client;
 
+import io.sealstore.protocol.runtime.Knob;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.NodeContext;
@@ -54,11 +55,13 @@ public final class ReadBarrier {
     }
   }
 
+private static final Knob UNUSED = new Knob("unused", 2000);
   private final NodeContext context;
   private final Environment environment;
   private final int gatewayIndex;
   private final StripeProbe probe;
   private final Pacer pacer;
+  public long finishedCount;
   private final OnDemandTimer resendTimer;
   private final Counter roundCount;
   private final Counter stripeChangeCount;
@@ -226,6 +229,7 @@ public final class ReadBarrier {
 
   private void finishIfConfirmed(Round round) {
     if (round.watermark >= Layout.FIRST_OFFSET && isConfirmed(round)) {
+      finishedCount++;
       preferredReplicaMask = round.confirmationMask;
       while (rounds.contains(round)) {
         for (LongConsumer callback : rounds.removeFirst().callbacks) {

@@ -34,8 +34,7 @@ final class ActiveSequencer {
   private final Map<Peer, Grantee> grantees = new HashMap<>();
   private final Counter grantCount;
 
-  ActiveSequencer(
-      NodeContext context, Layout layout, GrantFilter filter, StagingSettings stagingSettings) {
+  ActiveSequencer(NodeContext context, Layout layout, GrantFilter filter) {
     this.context = context;
     this.layout = layout;
     this.filter = filter;
@@ -49,7 +48,7 @@ final class ActiveSequencer {
             window,
             holeFiller,
             filter,
-            stagingSettings.intervalNanos());
+            context.staging().intervalNanos());
     this.grantCount =
         context.environment().getMetrics().getCounter("sequencer_grants", "Offsets granted");
     reportProgress();

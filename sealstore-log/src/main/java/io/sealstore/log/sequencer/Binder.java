@@ -1,5 +1,6 @@
 package io.sealstore.log.sequencer;
 
+import io.sealstore.protocol.runtime.Knob;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.Position;
@@ -30,6 +31,7 @@ import org.agrona.collections.Long2ObjectHashMap;
  */
 final class Binder {
   private static final int MAX_QUEUED_INPUT_BYTES = 1 << 20;
+private static final Knob BIND = new Knob("bind", 2000);
   private static final int MAX_MERGED_BYTES = 1 << 20;
 
   /** A hole discards the batches of many gateways, and a paused gateway causes none. */
@@ -123,6 +125,7 @@ final class Binder {
   }
 
   void bindIfDue() {
+    pacer.intervalNanos = BIND.get() * 1000;
     if (queuedCount > 0 && pacer.tryStartBatch(queuedRecordCount)) {
       bindAllRequests();
     }
@@ -210,7 +213,8 @@ final class Binder {
   private void sendReply(QueuedRequest queued, long offset, byte[] filterOutput) {
     long requestId = queued.request().batch().requestId();
     replies.addReply(queued.sender(), new Bound(layout.epoch(), requestId, offset, filterOutput));
-    if (filterOutput.length > 0) {
+    if (filterOutput.length > 0
+        || queued.request().recordCount() == Position.MAX_RECORDS_PER_ENTRY) {
       replies.sendReplies(queued.sender());
     }
   }

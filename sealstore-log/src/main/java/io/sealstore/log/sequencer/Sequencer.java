@@ -27,12 +27,9 @@ public final class Sequencer {
 
   private final NodeContext context;
   private final Supplier<GrantFilter> filterFactory;
-  private final StagingSettings stagingSettings;
   private @Nullable ActiveSequencer active;
 
-  public Sequencer(
-      NodeContext context, Supplier<GrantFilter> filterFactory, StagingSettings stagingSettings) {
-    this.stagingSettings = stagingSettings;
+  public Sequencer(NodeContext context, Supplier<GrantFilter> filterFactory) {
     this.context = context;
     this.filterFactory = filterFactory;
     context.layouts().addListener(this::handleLayout);
@@ -54,8 +51,7 @@ public final class Sequencer {
   private void handleLayout(Layout layout) {
     runIfActive(ActiveSequencer::stop);
     boolean isNamed = layout.sequencer().equals(context.environment().getSelf());
-    active =
-        isNamed ? new ActiveSequencer(context, layout, filterFactory.get(), stagingSettings) : null;
+    active = isNamed ? new ActiveSequencer(context, layout, filterFactory.get()) : null;
   }
 
   private void runIfActive(Consumer<ActiveSequencer> action) {

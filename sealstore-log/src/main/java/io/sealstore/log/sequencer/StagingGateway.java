@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.BitSet;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 
 /**
@@ -20,15 +22,21 @@ final class StagingGateway {
   /** A hole within this time after an exclusion doubles the next one. */
   private static final long BACKOFF_RESET_NANOS = SECONDS.toNanos(1);
 
+  /** A request that waited for its transfer arrives after later ones. */
+  private static final int RECENT_REQUEST_COUNT = 1024;
+
   private final BitSet excludedStripes = new BitSet();
-  private long lastRequestId = Long.MIN_VALUE;
+  private final NavigableSet<Long> recentRequestIds = new TreeSet<>();
+  private long forgottenRequestId = Long.MIN_VALUE;
   private long exclusionNanos;
   private long exclusionEndNanos = Long.MIN_VALUE;
 
   /** Rules 1 and 9: the filter could refuse a duplicate while the original commits. */
   boolean tryAcceptRequest(long requestId) {
-    boolean isNew = requestId > lastRequestId;
-    lastRequestId = Math.max(lastRequestId, requestId);
+    boolean isNew = requestId > forgottenRequestId && recentRequestIds.add(requestId);
+    if (recentRequestIds.size() > RECENT_REQUEST_COUNT) {
+      forgottenRequestId = recentRequestIds.removeFirst();
+    }
     return isNew;
   }
 

@@ -255,9 +255,17 @@ class LogClientTest {
       }
 
       @Override
-      public byte[] createEntry(Grant grant) {
+      public int getRecordCount() {
+        return 1;
+      }
+
+      @Override
+      public byte[] createEntry() {
         return new byte[1];
       }
+
+      @Override
+      public void handlePosition(long epoch, long offset, byte[] filterOutput) {}
 
       @Override
       public void handleLoss() {

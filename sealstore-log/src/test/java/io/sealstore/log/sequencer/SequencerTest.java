@@ -4,6 +4,7 @@ import static io.sealstore.log.Fixtures.createMember;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealstore.log.StagingSettings;
 import io.sealstore.log.TestNetwork;
 import io.sealstore.log.TestNode;
 import io.sealstore.protocol.log.Member;
@@ -37,7 +38,7 @@ class SequencerTest {
   @BeforeEach
   void startSequencer() {
     new Sequencer(
-        sequencer.context,
+        sequencer.context.withStaging(StagingSettings.ofInterval(MILLISECONDS.toNanos(2))),
         () ->
             new GrantFilter() {
               @Override
@@ -49,8 +50,7 @@ class SequencerTest {
               public void handleHole(long offset) {
                 filteredHoles.add(offset);
               }
-            },
-        StagingSettings.ofInterval(MILLISECONDS.toNanos(2)));
+            });
     gateway.sendMessage(sequencer, new NewLayout(TestNode.createLayout(1, sequencer.getSelf())));
   }
 
@@ -135,13 +135,20 @@ class SequencerTest {
 
   @Test
   void bindsStagedBatchesToOneOffsetAndDropsDuplicates() {
-    requestBinds(/* recordCount= */ 10, 1, 5, 6, 5, 4, 6);
+    requestBinds(/* recordCount= */ 10, 1, 5, 6, 5, 1, 6);
 
     assertThat(takeBoundRequestIds()).containsExactly(List.of(1L), List.of(5L, 6L));
     network.advanceTime(20);
     assertThat(gateway.takeMessages(Bound.class))
         .extracting(Bound::offset)
         .containsExactly(1L, 2L, 2L);
+  }
+
+  @Test
+  void bindsRequestThatLaterOnesHaveOvertakenOnce() {
+    requestBinds(/* recordCount= */ 10, 1, 6, 4, 4);
+
+    assertThat(takeBoundRequestIds()).containsExactly(List.of(1L), List.of(6L, 4L));
   }
 
   @Test

@@ -2,7 +2,7 @@ package io.sealstore.simulator.conformance;
 
 import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
 
-import io.sealstore.log.sequencer.StagingSettings;
+import io.sealstore.log.StagingSettings;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;

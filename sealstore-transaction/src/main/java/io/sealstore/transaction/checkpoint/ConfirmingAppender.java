@@ -2,7 +2,6 @@ package io.sealstore.transaction.checkpoint;
 
 import io.sealstore.log.client.Append;
 import io.sealstore.log.client.LogAppender;
-import io.sealstore.protocol.message.LogMessage.Grant;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -37,10 +36,19 @@ final class ConfirmingAppender {
     }
 
     @Override
-    public byte[] createEntry(Grant grant) {
-      epoch = grant.epoch();
-      offset = grant.offset();
+    public int getRecordCount() {
+      return EXCLUSIVE;
+    }
+
+    @Override
+    public byte[] createEntry() {
       return entry;
+    }
+
+    @Override
+    public void handlePosition(long newEpoch, long newOffset, byte[] filterOutput) {
+      epoch = newEpoch;
+      offset = newOffset;
     }
 
     @Override

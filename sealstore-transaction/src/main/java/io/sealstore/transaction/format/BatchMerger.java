@@ -15,13 +15,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Concatenates the records of staged {@link BatchEntry batches}, without the refused ones. Replicas
- * must agree on every byte, so the result belongs to the log format.
+ * must agree on every byte, so the result belongs to the log format. An entry of another kind is
+ * bound alone, and stays as it is.
  */
 public final class BatchMerger implements EntryMerger {
   private final BatchEntry batch = new BatchEntry(BucketRange.ALL);
 
   @Override
   public byte[] mergeParts(List<Part> parts) {
+    if (parts.size() == 1 && EntryKind.of(parts.getFirst().entry()) != EntryKind.BATCH) {
+      return parts.getFirst().entry();
+    }
     int headerBytes = 0;
     int totalBytes = 0;
     for (Part part : parts) {

@@ -3,12 +3,11 @@ package io.sealstore.transaction.gateway;
 import io.sealstore.Position;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.Pacer;
+import io.sealstore.log.client.Append;
 import io.sealstore.log.client.DiskPressureTracker;
 import io.sealstore.log.client.LogAppender;
-import io.sealstore.log.client.StagedAppend;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
-import io.sealstore.protocol.message.LogMessage.Grant;
 import io.sealstore.protocol.message.ReaderMessage.Verdicts;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
@@ -116,8 +115,7 @@ final class CommitBatcher {
   }
 
   private void startBatches() {
-    int maxRequestCount =
-        queuedBytes < settings.staging().maxBatchBytes() ? MAX_BIND_REQUESTS : MAX_GRANT_REQUESTS;
+    int maxRequestCount = settings.staging().isEnabled() ? MAX_BIND_REQUESTS : MAX_GRANT_REQUESTS;
     while (!queue.isEmpty()
         && diskPressure.acceptsDeletes()
         && appender.getAwaitingGrantCount() < maxRequestCount
@@ -134,11 +132,7 @@ final class CommitBatcher {
       queuedBytes -= batchBytes;
       var batch = new Batch(commits, batchBytes);
       batches.put(batch.batchId, batch);
-      if (batchBytes < settings.staging().maxBatchBytes()) {
-        appender.startStaging(batch);
-      } else {
-        appender.startAppend(batch);
-      }
+      appender.startAppend(batch);
     }
   }
 
@@ -198,7 +192,7 @@ final class CommitBatcher {
   }
 
   /** One attempt to append a list of commits. */
-  private final class Batch implements StagedAppend {
+  private final class Batch implements Append {
     private final long batchId = environment.createRequestId();
     private final long sendNanos = environment.getNanoTime();
     private final int sizeBytes;
@@ -230,13 +224,7 @@ final class CommitBatcher {
     }
 
     @Override
-    public byte[] createEntry(Grant grant) {
-      handleFilterOutput(grant.filterOutput());
-      return createStagedEntry();
-    }
-
-    @Override
-    public byte[] createStagedEntry() {
+    public byte[] createEntry() {
       List<TransactionRecord> transactions = new ArrayList<>(commits.size());
       for (Commit commit : commits) {
         transactions.add(commit.submission().transaction());
@@ -249,7 +237,7 @@ final class CommitBatcher {
     }
 
     @Override
-    public void handleFilterOutput(byte[] output) {
+    public void handlePosition(long epoch, long offset, byte[] output) {
       @Nullable Outcome[] refusals = FilterFormat.decodeRefusals(output, commits.size());
       List<Commit> passedCommits = new ArrayList<>(commits.size());
       for (int index = 0; index < commits.size(); index++) {

@@ -57,6 +57,7 @@ public final class Gateway {
     this.readers = new ReaderPool(context);
     this.barrier = new ReadBarrier(context, settings.barrierIntervalNanos());
     var calls = new ReaderCalls(environment, readers);
+    calls.barrier = barrier;
     this.router = new ReadRouter(readers, calls, barrier, environment);
     this.feed = new ChangeFeedService(context, readers, calls, barrier);
     this.batcher = new CommitBatcher(context, settings, readers, router, diskPressure);

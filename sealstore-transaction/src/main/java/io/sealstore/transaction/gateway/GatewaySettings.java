@@ -2,7 +2,7 @@ package io.sealstore.transaction.gateway;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import io.sealstore.log.sequencer.StagingSettings;
+import io.sealstore.log.StagingSettings;
 
 /**
  * The sizes and intervals of a gateway.

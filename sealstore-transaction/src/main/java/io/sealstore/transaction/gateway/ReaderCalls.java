@@ -1,5 +1,6 @@
 package io.sealstore.transaction.gateway;
 
+import io.sealstore.protocol.runtime.Knob;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.protocol.BucketRange;
@@ -42,6 +43,8 @@ final class ReaderCalls {
     RemoteReader reader;
     List<RemoteReader> refusingReaders = List.of();
     int checkCount;
+    boolean isDone;
+    long sendNanos;
     int checkCountAtMove;
 
     Call(
@@ -58,6 +61,8 @@ final class ReaderCalls {
     }
   }
 
+private static final Knob READINT = new Knob("readint", 0);
+private static final Knob HEDGE = new Knob("hedge", 0);
   private final Tracer tracer;
   private final ReaderPool readers;
   private final Long2ObjectHashMap<Call> calls = new Long2ObjectHashMap<>();
@@ -66,6 +71,8 @@ final class ReaderCalls {
   ReaderCalls(Environment environment, ReaderPool readers) {
     this.tracer = environment.getTracer();
     this.readers = readers;
+    var timer = new io.sealstore.log.OnDemandTimer(environment, () -> {});
+    environment.addFlushHandler(() -> flushCalls(environment, timer));
     this.moveCount =
         environment.getMetrics().getCounter("gateway_read_moves", "Reads moved to another replica");
     environment.addMessageHandler(
@@ -103,7 +110,44 @@ final class ReaderCalls {
     tracer.startStage(TraceStage.READ_CALL, call.requestId);
     calls.put(call.requestId, call);
     call.reader.callCount++;
-    call.reader.peer.send(call.message);
+    unsent.add(call);
+  }
+
+  private final List<Call> unsent = new ArrayList<>();
+  private final java.util.ArrayDeque<Call> sent = new java.util.ArrayDeque<>();
+  private long nextNanos;
+  private long barrierCount;
+  io.sealstore.log.client.ReadBarrier barrier;
+
+  void flushCalls(Environment environment, io.sealstore.log.OnDemandTimer timer) {
+    long nowNanos = environment.getNanoTime();
+    long hedge = HEDGE.get() * 1000;
+    while (!sent.isEmpty() && (sent.element().isDone || nowNanos - sent.element().sendNanos > hedge)) {
+      Call call = sent.remove();
+      RemoteReader other = call.isDone || hedge == 0 ? null : readers.findReader(call.buckets, List.of(call.reader));
+      if (other != null) {
+        call.sendNanos = -1;
+        moveCall(call, other);
+        nextNanos = 0;
+      }
+    }
+    if (unsent.isEmpty()) {
+      return;
+    }
+    if (nowNanos >= nextNanos || barrier.finishedCount != barrierCount) {
+      barrierCount = barrier.finishedCount;
+      nextNanos = nowNanos + READINT.get() * 1000;
+      for (Call call : unsent) {
+        call.reader.peer.send(call.message);
+        if (hedge > 0 && call.sendNanos == 0 && call.message instanceof ReaderMessage.ShardRead read && read.request().selector().preferredPosition() == 0) {
+          call.sendNanos = nowNanos;
+          sent.add(call);
+        }
+      }
+      unsent.clear();
+    } else {
+      timer.arm(nextNanos - nowNanos);
+    }
   }
 
   private void handleReply(Peer sender, ClientMessage reply, long snapshot) {
@@ -143,6 +187,7 @@ final class ReaderCalls {
   private void finishCall(long requestId, ClientMessage reply) {
     Call call = calls.remove(requestId);
     if (call != null) {
+      call.isDone = true;
       tracer.finishStage(TraceStage.READ_CALL, requestId);
       call.reader.callCount--;
       call.onReply.accept(reply);

@@ -1,5 +1,6 @@
 package io.sealstore.transaction.gateway;
 
+import io.sealstore.protocol.runtime.Knob;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.NodeContext;
@@ -35,6 +36,7 @@ final class ReaderPool {
   /** With two sources, the pause or crash of one delays no commit. */
   private static final int VERDICT_SOURCE_COUNT = 2;
 
+private static final Knob SRC = new Knob("src", 2);
   private final Environment environment;
   private final List<RemoteReader> readers = new ArrayList<>();
   private final Map<Peer, RemoteReader> readersByPeer = new HashMap<>();
@@ -274,7 +276,7 @@ final class ReaderPool {
     turn++;
     for (int index = 0; index < readers.size(); index++) {
       RemoteReader reader = readers.get(index);
-      boolean isSource = index < VERDICT_SOURCE_COUNT;
+      boolean isSource = index < SRC.get();
       if (isSource
           || reader.sendsVerdicts
           || reader.needsPoll
