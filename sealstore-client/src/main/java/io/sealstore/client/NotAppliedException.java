@@ -11,7 +11,7 @@ public final class NotAppliedException extends SealstoreException {
 
   /** Why the transaction was not applied. */
   public enum Reason {
-    /** Another transaction wrote something that the last attempt had read. */
+    /** Another transaction wrote something that the last permitted attempt had read. */
     CONFLICT,
     /** A precondition of a conditional transaction did not hold. */
     CONDITION_FAILED,
@@ -21,9 +21,9 @@ public final class NotAppliedException extends SealstoreException {
     SNAPSHOT_TOO_OLD,
     /** An outcome lookup reached the log before the transaction did. */
     CANCELLED,
-    /** The cluster refused the request, and the client's retry budget or timeout is exhausted. */
+    /** The cluster refused the request, and the client's retry budget is exhausted. */
     OVERLOADED,
-    /** The timeout passed while no commit was in flight. */
+    /** The deadline passed while no commit was in flight, whatever had delayed the call. */
     TIMEOUT,
     /** The cluster can never accept the request. */
     INVALID_REQUEST,
@@ -42,8 +42,10 @@ public final class NotAppliedException extends SealstoreException {
   }
 
   private final Reason reason;
+  private final String detail;
   private final transient @Nullable Key key;
   private final transient @Nullable List<FailedPrecondition> failedPreconditions;
+  private transient @Nullable List<Retry> retries;
 
   /** Creates an exception whose message consists of all three arguments. */
   public NotAppliedException(Reason reason, @Nullable Key key, String detail) {
@@ -66,8 +68,27 @@ public final class NotAppliedException extends SealstoreException {
       List<FailedPrecondition> failedPreconditions) {
     super("reason=" + reason + (key == null ? "" : ", key=" + key) + ": " + detail);
     this.reason = reason;
+    this.detail = detail;
     this.key = key;
     this.failedPreconditions = failedPreconditions;
+  }
+
+  /** Returns a copy with {@code newRetries}, which must not be empty. */
+  public NotAppliedException withRetries(List<Retry> newRetries) {
+    Retry last = newRetries.get(newRetries.size() - 1);
+    var copy =
+        new NotAppliedException(
+            reason,
+            key == null && reason == Reason.TIMEOUT ? last.key().orElse(null) : key,
+            detail + "; retryCount=" + newRetries.size() + ", lastRetry=" + last,
+            getFailedPreconditions());
+    copy.retries = List.copyOf(newRetries);
+    return copy;
+  }
+
+  /** Returns why each attempt before the last was repeated, in order. */
+  public List<Retry> getRetries() {
+    return retries == null ? List.of() : retries;
   }
 
   /** Returns why the transaction was not applied. */
@@ -77,7 +98,8 @@ public final class NotAppliedException extends SealstoreException {
 
   /**
    * Returns the key of the conflict, the failed condition or the counter. For a conflict in a
-   * scanned range, it is the key with an empty sort key in that partition.
+   * scanned range, it is the key with an empty sort key in that partition. For a timeout, it is
+   * that of the last retry.
    */
   public Optional<Key> getKey() {
     return Optional.ofNullable(key);

@@ -1,6 +1,7 @@
 package io.sealstore.client;
 
 import io.sealstore.Position;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -19,26 +20,21 @@ public final class TransactionResult<T extends @Nullable Object> {
   private final Kind kind;
   private final @Nullable T value;
   private final Position position;
-  private final int attemptCount;
+  private final List<Retry> retries;
   private final byte @Nullable [] storedResult;
 
   /** Creates a result. {@code value} is ignored for {@link Kind#DUPLICATE}. */
-  public TransactionResult(Kind kind, @Nullable T value, Position position, int attemptCount) {
-    this(kind, value, position, attemptCount, null);
-  }
-
-  /** Creates a result with a {@link #storedResult}. */
   public TransactionResult(
       Kind kind,
       @Nullable T value,
       Position position,
-      int attemptCount,
+      List<Retry> retries,
       byte @Nullable [] storedResult) {
     this.storedResult = storedResult;
     this.kind = kind;
     this.value = value;
     this.position = position;
-    this.attemptCount = attemptCount;
+    this.retries = List.copyOf(retries);
   }
 
   /** Returns how the transaction succeeded. */
@@ -78,7 +74,12 @@ public final class TransactionResult<T extends @Nullable Object> {
 
   /** Returns the number of attempts, including the successful one. */
   public int attemptCount() {
-    return attemptCount;
+    return retries.size() + 1;
+  }
+
+  /** Returns why each attempt before the successful one was repeated, in order. */
+  public List<Retry> retries() {
+    return retries;
   }
 
   /** Returns whether an earlier transaction with the same idempotency key was committed instead. */
@@ -92,7 +93,7 @@ public final class TransactionResult<T extends @Nullable Object> {
         + " at position="
         + position
         + ", attemptCount="
-        + attemptCount
+        + attemptCount()
         + ", value="
         + value;
   }

@@ -136,6 +136,11 @@ public final class TestStore implements AutoCloseable {
     var builder = new ProcessBuilder("bash", "-c", WATCHDOG_SCRIPT, "bash");
     builder.command().addAll(List.of(command));
     builder.command().add("--config=" + getClusterFile());
+    // Without the optimizing compiler, the store starts a fifth sooner. The user's options follow.
+    builder
+        .environment()
+        .merge(
+            "SEALSTORE_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1", (own, added) -> added + " " + own);
     Process process =
         builder
             .redirectErrorStream(true)

@@ -8,6 +8,7 @@ import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.Precondition;
 import io.sealstore.client.ReadMode;
+import io.sealstore.client.Retry;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.TransactionResult.Kind;
@@ -45,7 +46,8 @@ final class ConditionalCommit implements Commit.Listener {
       new CompletableFuture<>();
   private final @Nullable IdempotencyKey idempotencyKey;
   private final Contender contender;
-  private int attemptCount;
+  private final List<Retry> retries = new ArrayList<>();
+  private Retry.Cause lastCause = Retry.Cause.CONFLICT;
   private long lastCauseHash;
 
   ConditionalCommit(
@@ -76,7 +78,7 @@ final class ConditionalCommit implements Commit.Listener {
   }
 
   CompletableFuture<TransactionResult<@Nullable Void>> startCommit() {
-    session.core.dispatchTask(this::startAttempt, result);
+    session.core.dispatchTask(this::sendCommit, result);
     return result;
   }
 
@@ -91,19 +93,23 @@ final class ConditionalCommit implements Commit.Listener {
                   Kind.COMMITTED,
                   null,
                   new Position(outcome.position()),
-                  attemptCount,
+                  retries,
                   writes.getStoredResult()));
       case OUT_OF_BOUNDS, MEMORY_FULL ->
           handleFailure(Commit.createCounterFailure(writes, outcome));
       default -> {
         lastCauseHash = outcome.causeHash();
+        lastCause =
+            outcome.verdict() == Verdict.CONFLICT
+                ? Retry.Cause.CONFLICT
+                : Retry.Cause.SNAPSHOT_TOO_OLD;
         if (!reply.mismatches().isEmpty()) {
           handleMismatches(reply.mismatches());
         } else if (outcome.verdict() != Verdict.CONFLICT || !contender.recordConflict(outcome)) {
           retryOrFail();
         } else if (outcome.isReserved()) {
           awaitTurn(this::sendCommit); // No attempt was lost to a write.
-        } else if (attemptCount < options.maxAttemptCount()) {
+        } else if (retries.size() + 1 < options.maxAttemptCount()) {
           awaitTurn(this::retryOrFail);
         } else {
           retryOrFail();
@@ -115,7 +121,10 @@ final class ConditionalCommit implements Commit.Listener {
   @Override
   public void handleFailure(RuntimeException failure) {
     contender.finishAttempt(/* isInLog= */ false);
-    result.completeExceptionally(failure);
+    result.completeExceptionally(
+        failure instanceof NotAppliedException notApplied && !retries.isEmpty()
+            ? notApplied.withRetries(retries)
+            : failure);
   }
 
   /**
@@ -127,11 +136,6 @@ final class ConditionalCommit implements Commit.Listener {
         ? key
         : new IdempotencyKey(
             key.name(), key.lifetime(), OptionalLong.of(Fingerprints.hashWrites(writes)));
-  }
-
-  private void startAttempt() {
-    attemptCount++;
-    sendCommit();
   }
 
   private void awaitTurn(Runnable onTurn) {
@@ -155,7 +159,7 @@ final class ConditionalCommit implements Commit.Listener {
     if (idempotencyKey != null && first.index() == 0) {
       Optional<VersionedRecord> record = createRecord(first);
       if (record.isPresent()) {
-        IdempotencyRecords.completeRepeat(idempotencyKey, record.get(), attemptCount, result);
+        IdempotencyRecords.completeRepeat(idempotencyKey, record.get(), retries, result);
       } else {
         lookUpDuplicate(idempotencyKey, this::retryOrFail);
       }
@@ -191,9 +195,10 @@ final class ConditionalCommit implements Commit.Listener {
 
   /** A conflict does not prove that a condition fails, and the other write may be discarded. */
   private void retryOrFail() {
-    if (attemptCount < options.maxAttemptCount()) {
+    if (retries.size() + 1 < options.maxAttemptCount()) {
       session.core.counters.retries.increment();
-      startAttempt();
+      retries.add(new Retry(lastCause, Optional.ofNullable(findConflictKey())));
+      sendCommit();
     } else if (idempotencyKey != null) {
       lookUpDuplicate(idempotencyKey, this::failWithConflict);
     } else {
@@ -217,7 +222,7 @@ final class ConditionalCommit implements Commit.Listener {
                 result.completeExceptionally(error);
               } else if (lookup.value().isPresent()) {
                 IdempotencyRecords.completeRepeat(
-                    idempotencyKey, lookup.value().get(), attemptCount, result);
+                    idempotencyKey, lookup.value().get(), retries, result);
               } else {
                 onAbsence.run();
               }

@@ -3,9 +3,11 @@ package io.sealstore.client.internal;
 import io.sealstore.Position;
 import io.sealstore.client.IdempotencyKey;
 import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.Retry;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.VersionedRecord;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +34,7 @@ final class IdempotencyRecords {
   static <T extends @Nullable Object> void completeRepeat(
       IdempotencyKey key,
       VersionedRecord record,
-      int attemptCount,
+      List<Retry> retries,
       CompletableFuture<TransactionResult<T>> result) {
     IdempotencyRecord first;
     try {
@@ -53,7 +55,7 @@ final class IdempotencyRecords {
     } else {
       result.complete(
           new TransactionResult<T>(
-              TransactionResult.Kind.DUPLICATE, null, position, attemptCount, first.result()));
+              TransactionResult.Kind.DUPLICATE, null, position, retries, first.result()));
     }
   }
 }

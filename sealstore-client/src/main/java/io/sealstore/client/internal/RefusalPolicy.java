@@ -38,9 +38,7 @@ final class RefusalPolicy {
   static void failAtDeadline(Request request) {
     Refusal refusal = request.lastRefusal;
     String cause = refusal != null ? refusal.detail() : request.session.connection.getLastFailure();
-    boolean isOverloaded = refusal != null && refusal.reason() == Refusal.Reason.OVERLOADED;
     request.handleFailure(
-        isOverloaded ? Reason.OVERLOADED : Reason.TIMEOUT,
-        "the deadline has passed" + (cause == null ? "" : "; " + cause));
+        Reason.TIMEOUT, "the deadline has passed" + (cause == null ? "" : "; " + cause));
   }
 }

@@ -9,6 +9,7 @@ import io.sealstore.client.IdempotencyKey;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.ReadMode;
+import io.sealstore.client.Retry;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.TransactionResult.Kind;
@@ -20,6 +21,7 @@ import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.RetryRead;
 import io.sealstore.protocol.transaction.Verdict;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -41,12 +43,11 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
   private final CompletableFuture<TransactionResult<T>> result = new CompletableFuture<>();
   private Attempt attempt = new Attempt(this);
   private final Contender contender;
-  private int attemptCount = 1;
+  private final List<Retry> retries = new ArrayList<>();
 
   /** From the first read of the last attempt to its commit request. */
   private long attemptNanos;
 
-  private @Nullable Key lastConflictKey;
   private @Nullable CompletableFuture<Optional<VersionedRecord>> idempotencyLookup;
   private @Nullable VersionedRecord idempotencyRecord;
   private @Nullable CommitReply conflictReply;
@@ -115,26 +116,19 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
   @Override
   public void handleFailure(RuntimeException failure) {
     contender.finishAttempt(/* isInLog= */ false);
-    if (failure instanceof NotAppliedException notApplied) {
-      if (notApplied.getReason() == Reason.SNAPSHOT_TOO_OLD && canRetry()) {
-        snapshotPolicy.requireBarrier();
-        retryTransaction();
-        return;
-      }
-      if (notApplied.getReason() == Reason.TIMEOUT && lastConflictKey != null) {
-        String detail =
-            "the deadline has passed after conflictCount=" + contender.getConflictCount();
-        result.completeExceptionally(
-            new NotAppliedException(Reason.TIMEOUT, lastConflictKey, detail).initCause(failure));
-        return;
-      }
+    if (!(failure instanceof NotAppliedException notApplied)) {
+      result.completeExceptionally(failure);
+    } else if (notApplied.getReason() == Reason.SNAPSHOT_TOO_OLD && canRetry()) {
+      snapshotPolicy.requireBarrier();
+      retryTransaction(new Retry(Retry.Cause.SNAPSHOT_TOO_OLD, Optional.empty()));
+    } else {
+      result.completeExceptionally(retries.isEmpty() ? failure : notApplied.withRetries(retries));
     }
-    result.completeExceptionally(failure);
   }
 
   /** A caller that limits the attempts gets none that is likely to be wasted. */
   boolean mayReuseWrites() {
-    return attemptCount == 1
+    return retries.isEmpty()
         && options.idempotencyKey() == null
         && options.readMode() == ReadMode.OPTIMISTIC
         && options.maxAttemptCount() == Integer.MAX_VALUE;
@@ -252,7 +246,7 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
       session.core.counters.validations.increment();
       session.core.dispatcher.submitRequest(new Validation(attempt));
     } else if (canRetry()) {
-      retryTransaction();
+      retryTransaction(new Retry(Retry.Cause.UNVALIDATED_READS, Optional.empty()));
     } else {
       handleFailure(
           new NotAppliedException(
@@ -263,8 +257,7 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
   }
 
   private void commitAttempt() {
-    var contention =
-        new Contention(contender.getReservationId(), attemptCount >= options.maxAttemptCount());
+    var contention = new Contention(contender.getReservationId(), !canRetry());
     var commit =
         new Commit(session, options.priority(), deadlineNanos, attempt.writes, contention, this);
     if (!attempt.hasSnapshot()) {
@@ -284,7 +277,7 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
 
   /** The values of the written keys help only if the retry is likely to read nothing else. */
   private RetryRead selectRetryRead() {
-    if (attemptCount >= options.maxAttemptCount()
+    if (!canRetry()
         || attempt.writes.getSizeBytes() > RetryRead.MAX_TRANSACTION_BYTES
         || !attempt.reads.isCoveredBy(attempt.writes)) {
       return RetryRead.NONE;
@@ -301,7 +294,11 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
       handleFailure(new NotAppliedException(Reason.SNAPSHOT_TOO_OLD, null, detail));
       return;
     }
-    lastConflictKey = attempt.reads.findKey(outcome.causeHash());
+    Key conflictKey = attempt.reads.findKey(outcome.causeHash());
+    var retry =
+        new Retry(
+            outcome.isReserved() ? Retry.Cause.RESERVED : Retry.Cause.CONFLICT,
+            Optional.ofNullable(conflictKey));
     boolean needsTurn = contender.recordConflict(outcome);
     if (outcome.isReserved() && (!attempt.hasSnapshot() || !canRetry())) {
       // No write has invalidated this attempt, so its record is sent again.
@@ -309,7 +306,7 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
           ReadSet.EMPTY,
           attempt.writes,
           0,
-          lastConflictKey,
+          conflictKey,
           position -> commitAttempt(),
           this::handleFailure);
     } else if (needsTurn && isCommitConflict && canRetry()) {
@@ -318,37 +315,43 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
           attempt.reads.createReadSet(),
           attempt.writes,
           attemptNanos,
-          lastConflictKey,
-          this::retryInTurn,
+          conflictKey,
+          position -> retryInTurn(position, retry),
           this::handleFailure);
     } else if (canRetry()) {
-      retryTransaction();
+      retryTransaction(retry);
     } else {
-      String detail = "a concurrent transaction wrote the key; attemptCount=" + attemptCount;
-      handleFailure(new NotAppliedException(Reason.CONFLICT, lastConflictKey, detail));
+      String detail =
+          "a concurrent transaction wrote the key; attemptCount=" + (retries.size() + 1);
+      handleFailure(new NotAppliedException(Reason.CONFLICT, conflictKey, detail));
     }
   }
 
-  private void retryInTurn(long position) {
+  private void retryInTurn(long position, Retry retry) {
     snapshotPolicy.preferPosition(position);
-    retryTransaction();
+    retryTransaction(retry);
   }
 
   private boolean canRetry() {
-    return attemptCount < options.maxAttemptCount()
-        && session.core.environment.getNanoTime() < deadlineNanos;
+    return retries.size() + 1 < options.maxAttemptCount();
   }
 
   /**
    * A retry often decides to write nothing, and a barrier now is cheaper than a validation then.
    */
-  private void retryTransaction() {
+  private void retryTransaction(Retry retry) {
+    if (session.core.environment.getNanoTime() >= deadlineNanos) {
+      session.core.counters.timeouts.increment();
+      String detail = "the deadline has passed; the last attempt ended with " + retry.cause();
+      handleFailure(new NotAppliedException(Reason.TIMEOUT, retry.key().orElse(null), detail));
+      return;
+    }
     session.core.counters.retries.increment();
     // Others wait for a holder, which is likely to write.
     if (contender.getReservationId() == Contention.NO_RESERVATION) {
       snapshotPolicy.avoidValidation();
     }
-    attemptCount++;
+    retries.add(retry);
     Attempt failedAttempt = attempt;
     failedAttempt.recordResult(/* isSuccessful= */ false);
     attempt = new Attempt(this);
@@ -365,7 +368,7 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
       result.completeExceptionally(functionError);
     } else if (idempotencyRecord != null) {
       IdempotencyRecords.completeRepeat(
-          requireNonNull(options.idempotencyKey()), idempotencyRecord, attemptCount, result);
+          requireNonNull(options.idempotencyKey()), idempotencyRecord, retries, result);
     } else {
       completeTransaction(Kind.READ_ONLY, snapshot);
     }
@@ -378,7 +381,7 @@ final class TransactionRunner<T extends @Nullable Object> implements Commit.List
             kind,
             functionValue,
             new Position(position),
-            attemptCount,
+            retries,
             kind == Kind.COMMITTED ? attempt.writes.getStoredResult() : null));
   }
 }

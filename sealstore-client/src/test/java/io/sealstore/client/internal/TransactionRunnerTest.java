@@ -16,6 +16,7 @@ import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.ReadMode;
+import io.sealstore.client.Retry;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
@@ -31,16 +32,20 @@ import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.protocol.transaction.VersionedValue;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Retries and rule 10. */
 class TransactionRunnerTest {
@@ -107,6 +112,49 @@ class TransactionRunnerTest {
     assertThat(getValue(result).value()).isFalse();
     assertThat(getValue(result).attemptCount()).isEqualTo(3);
     assertThat(cluster.getNanoTime()).isZero();
+  }
+
+  @Test
+  void listsCauseOfEachRetry() {
+    var result = cluster.client.runTransaction(TransactionRunnerTest::holdSeat);
+    cluster.answerRead(SNAPSHOT, FREE);
+    cluster.answerCommit(Verdict.CONFLICT, SEAT.getHash(), /* isFromLog= */ true);
+    cluster.refuseRequest(ReadRequest.class, Refusal.Reason.SNAPSHOT_TOO_OLD);
+    cluster.answerRead(LATER_SNAPSHOT, FREE);
+    cluster.acceptCommit();
+
+    assertThat(getValue(result).retries())
+        .containsExactly(
+            new Retry(Retry.Cause.CONFLICT, Optional.of(SEAT)),
+            new Retry(Retry.Cause.SNAPSHOT_TOO_OLD, Optional.empty()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"conflict", "old snapshot", "overload", "silence"})
+  void reportsPassedDeadlineAsTimeout(String lastEvent) {
+    var options = DEFAULT.withTimeout(Duration.ofMillis(100)).withPriority(Priority.HIGH);
+    var result = cluster.client.runTransaction(options, TransactionRunnerTest::holdSeat);
+    cluster.answerRead(SNAPSHOT, FREE);
+    cluster.answerCommit(Verdict.CONFLICT, SEAT.getHash(), /* isFromLog= */ true);
+    if (lastEvent.equals("conflict")) {
+      cluster.answerRead(LATER_SNAPSHOT, FREE);
+    }
+
+    cluster.pauseClient(100);
+    switch (lastEvent) {
+      case "conflict" -> cluster.answerCommit(Verdict.CONFLICT, SEAT.getHash(), true);
+      case "old snapshot" ->
+          cluster.refuseRequest(ReadRequest.class, Refusal.Reason.SNAPSHOT_TOO_OLD);
+      case "overload" -> cluster.refuseRequest(ReadRequest.class, Refusal.Reason.OVERLOADED);
+      default -> cluster.receiveRequest(ReadRequest.class);
+    }
+    cluster.advanceTime(100);
+
+    var failure = getFailure(result, NotAppliedException.class);
+    assertThat(failure.getReason()).isEqualTo(Reason.TIMEOUT);
+    assertThat(failure.getKey()).contains(SEAT);
+    assertThat(failure.getRetries())
+        .containsExactly(new Retry(Retry.Cause.CONFLICT, Optional.of(SEAT)));
   }
 
   @Test

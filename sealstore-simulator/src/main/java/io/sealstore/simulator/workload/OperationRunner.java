@@ -199,6 +199,6 @@ final class OperationRunner {
   }
 
   private static TransactionResult<Boolean> createResult(Kind kind, Position position) {
-    return new TransactionResult<>(kind, true, position, 1);
+    return new TransactionResult<>(kind, true, position, List.of(), null);
   }
 }
