@@ -40,6 +40,11 @@ The first version passed 3,351 sampled sets of up to three links, and failed 10 
    placement puts those two roles in one process, so a paused sequencer could have moved every client. A summary now lasts 200 ms.
 4. **An isolated layout server suspects nobody**, so its status named no link. It now names its own silent links.
 
+5. **A stale heartbeat.** A gateway on the sequencer's machine counted as working for 500 ms after both were cut off, with the
+   same effect as in 3. It now counts for 200 ms. Only 6 of the 4,095 sets of shared nodes failed, because a client also had
+   to come to rest at an isolated gateway: five quick failovers had doubled its stay to 3.6 s. The stay now follows the
+   duration of the failures, not their number.
+
 The request fuzzer found one more. Commits were timed from their admission, but one whose conditions name a future position
 waits for a reader. On quiet gateways such requests were a stall, and ended the epoch. Only the wait for the log counts now.
 

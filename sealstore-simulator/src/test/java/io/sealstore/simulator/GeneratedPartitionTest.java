@@ -46,6 +46,16 @@ class GeneratedPartitionTest {
     }
   }
 
+  @Test
+  void commitsAfterSequencerIsCutOffTogetherWithGateway() {
+    String cuts = " node-0>node-1 node-2>node-0 node-3>node-0 node-3>node-1";
+    assertNoViolation(
+        IntStream.range(0, 20)
+            .mapToObj(seed -> PartitionCheck.parseCheck("SHARED " + seed + cuts))
+            .toList(),
+        1);
+  }
+
   private static void assertNoViolation(List<PartitionCheck> checks, int stride) {
     assertThat(
             IntStream.range(0, checks.size())

@@ -50,9 +50,10 @@ public final class GatewayConnection {
 
   private @Nullable String lastFailure;
   private int failureCount;
+  private long firstFailureNanos;
 
-  /** The failovers among {@link #failureCount} that this end decided. */
-  private int stallCount;
+  /** The failovers among {@link #failureCount} that followed a timeout. */
+  private int timeoutCount;
 
   private long reconnectNanos;
 
@@ -158,7 +159,7 @@ public final class GatewayConnection {
     pingId = NO_PING;
     if (isServed && failureCount > 0 && !isGatewayUnavailable) {
       failureCount = 0;
-      stallCount = 0;
+      timeoutCount = 0;
       lastFailure = null;
       getSelector().clearFailures();
     }
@@ -173,12 +174,14 @@ public final class GatewayConnection {
     if (peer != null && core.host.isAuthenticating(peer)) {
       wasHandshakeSlow = true;
       if (tick - connectTick > HANDSHAKE_TIMEOUT_TICKS << doublings) {
+        timeoutCount++;
         failOver("did not complete the TLS handshake");
       }
     } else if (pingId != NO_PING) {
       if (tick - pingTick
           > (wasHandshakeSlow ? HANDSHAKE_TIMEOUT_TICKS : PING_TIMEOUT_TICKS) << doublings) {
         core.counters.pingTimeouts.increment();
+        timeoutCount++;
         failOver("did not answer a ping");
       }
     } else if (peer != null) {
@@ -222,6 +225,7 @@ public final class GatewayConnection {
     isGatewayUnavailable = false;
     throttle.changeGateway(new Throttle.Notice());
     lastFailure = cause;
+    firstFailureNanos = failureCount == 0 ? core.environment.getNanoTime() : firstFailureNanos;
     pingId = NO_PING;
     wasHandshakeSlow = false;
     generation++;
@@ -242,14 +246,19 @@ public final class GatewayConnection {
   }
 
   private int getTimeoutDoublings() {
-    return Math.min(Math.max(0, stallCount - MAX_IMMEDIATE_FAILOVERS), MAX_DOUBLINGS);
+    return Math.min(Math.max(0, timeoutCount - MAX_IMMEDIATE_FAILOVERS), MAX_DOUBLINGS);
   }
 
-  /** If every gateway is unavailable, the handshakes of all clients must not add to the outage. */
+  /**
+   * If every gateway is unavailable, the handshakes of all clients must not add to the outage. So
+   * the connection stays for as long as it had been failing before.
+   */
   private void leaveUnavailableGateway(long nowNanos) {
-    int doublings = getTimeoutDoublings();
+    long maxUseNanos = RequestTimer.TICK_NANOS * (PING_TIMEOUT_TICKS << MAX_DOUBLINGS);
     long minUseNanos =
-        doublings == 0 ? 0 : RequestTimer.TICK_NANOS * (PING_TIMEOUT_TICKS << doublings);
+        failureCount <= MAX_IMMEDIATE_FAILOVERS
+            ? 0
+            : Math.min(connectNanos - firstFailureNanos, maxUseNanos);
     if (core.gatewayIds.size() > 1 && nowNanos - connectNanos >= minUseNanos) {
       failOver("cannot serve requests");
     }
@@ -258,7 +267,7 @@ public final class GatewayConnection {
   private void failOver(String cause) {
     Peer closedPeer = peer;
     if (closedPeer != null) {
-      stallCount++;
+
       handleDisconnect("gateway " + closedPeer + " " + cause);
       closedPeer.disconnect();
     }

@@ -1,5 +1,6 @@
 package io.sealstore.log.layout.detection;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.partitioningBy;
 
 import io.sealstore.log.NodeContext;
@@ -107,7 +108,7 @@ public final class ProgressMonitor {
     Map<Boolean, List<String>> gatewayIdsByStall =
         monitor.listLiveNodeIds(Role.GATEWAY).stream()
             .filter(nodeId -> !monitor.getHealth(nodeId).isStopping())
-            .collect(partitioningBy(nodeId -> isLogStalled() || getState(nodeId).isStalled()));
+            .collect(partitioningBy(nodeId -> isLogStalled() || isGatewayStalled(nodeId)));
     workingGatewayIds = gatewayIdsByStall.getOrDefault(false, List.of());
     stalledGatewayIds = gatewayIdsByStall.getOrDefault(true, List.of());
     summary = null;
@@ -132,6 +133,13 @@ public final class ProgressMonitor {
     shouldEndEpoch =
         hasTimedOut(explainedNanos, settings.stallTimeoutNanos())
             || (canImprove && hasTimedOut(progressNanos, settings.silenceTimeoutNanos()));
+  }
+
+  /** The last heartbeat of a gateway that failed together with the sequencer shows no stall. */
+  private boolean isGatewayStalled(String gatewayId) {
+    return getState(gatewayId).isStalled()
+        || MILLISECONDS.toNanos(monitor.getNodeStatus(gatewayId).silenceMillis())
+            > INTERVALS_UNTIL_STALL * settings.heartbeatIntervalNanos();
   }
 
   private boolean isLogStalled() {
@@ -218,7 +226,7 @@ public final class ProgressMonitor {
       int weight = getState(nodeId).weight();
       if (!monitor.isUp(nodeId)) {
         silentIds.add(nodeId);
-      } else if (getState(nodeId).isStalled() && workingCount > 0) {
+      } else if (isGatewayStalled(nodeId) && workingCount > 0) {
         weights.add(new GatewayWeight(nodeId, GatewayWeight.UNAVAILABLE));
       } else if (weight < GatewayWeight.FULL) {
         weights.add(new GatewayWeight(nodeId, weight));
