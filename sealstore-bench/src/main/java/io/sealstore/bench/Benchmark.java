@@ -100,12 +100,25 @@ public final class Benchmark {
             collectCommitMillis(startNanos, endNanos),
             seconds,
             violations.getDescriptions());
-    List<byte[]> results = rendezvous.exchangeResults(measurement.encode());
     return ReportMerger.mergeMeasurements(
-        options,
-        store.isOneRoundTrip(),
-        results.stream().map(Measurement::decode).toList(),
-        budgets);
+        options, store.isOneRoundTrip(), exchangeMeasurements(rendezvous, measurement), budgets);
+  }
+
+  /** Returns the leader's measurement, and the sum of all others if there are any. */
+  private List<Measurement> exchangeMeasurements(Rendezvous rendezvous, Measurement own)
+      throws InterruptedException {
+    if (generator.count() == 1) {
+      return List.of(own);
+    }
+    rendezvous.publishData("result", own.encode());
+    if (generator.isLeader()) {
+      List<Measurement> followers =
+          rendezvous.collectData("result").stream().map(Measurement::decode).toList();
+      rendezvous.publishData("follower-results", Measurement.addAll(followers).encode());
+    }
+    return List.of(
+        Measurement.decode(rendezvous.waitForData("result", 0)),
+        Measurement.decode(rendezvous.waitForData("follower-results", 0)));
   }
 
   /** The leader prepares before it admits the others, which then find nothing to load. */
@@ -187,9 +200,7 @@ public final class Benchmark {
         rendezvous.publishData("acknowledgements", divisible.encodeAcknowledgements());
         return;
       }
-      for (int index = 1; index < generator.count(); index++) {
-        divisible.addAcknowledgements(rendezvous.waitForData("acknowledgements", index));
-      }
+      rendezvous.collectData("acknowledgements").forEach(divisible::addAcknowledgements);
     }
     workload.auditData(store, violations);
   }

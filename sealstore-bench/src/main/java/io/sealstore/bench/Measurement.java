@@ -6,6 +6,7 @@ import io.sealstore.bench.store.Store;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -37,6 +38,30 @@ record Measurement(
         readArrays(buffer).stream().map(BitSet::valueOf).toList(),
         readArrays(buffer),
         readArrays(buffer).stream().map(text -> new String(text, UTF_8)).toList());
+  }
+
+  /** Returns one measurement for all, with the duration and the usage of the first. */
+  static Measurement addAll(List<Measurement> measurements) {
+    Measurement first = measurements.getFirst();
+    var commitMillis = new BitSet();
+    measurements.forEach(other -> other.commitMillisByThread.forEach(commitMillis::or));
+    return new Measurement(
+        first.durationMillis,
+        measurements.stream().mapToLong(Measurement::connectMillis).max().orElseThrow(),
+        measurements.stream().mapToLong(Measurement::minCommitCount).min().orElseThrow(),
+        first.usage,
+        List.of(commitMillis),
+        IntStream.range(0, first.seconds.size())
+            .mapToObj(second -> addSecond(measurements, second).encode())
+            .toList(),
+        measurements.stream().flatMap(other -> other.violations.stream()).toList());
+  }
+
+  private static Statistics addSecond(List<Measurement> measurements, int second) {
+    var total = new Statistics();
+    measurements.forEach(
+        measurement -> total.addStatistics(Statistics.decode(measurement.seconds.get(second))));
+    return total;
   }
 
   byte[] encode() {

@@ -12,12 +12,17 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
  * Synchronizes the generators of a run through records in the store under test. Each record starts
  * with a random token, so that those of an earlier or interrupted run are ignored and overwritten.
+ * Followers exchange records only with the leader, so the work is linear in their number.
  */
 final class Rendezvous {
   /** Covers the leader's loading or auditing of a large data set. */
@@ -26,7 +31,15 @@ final class Rendezvous {
   /** With one read's latency, this bounds how far apart the generators leave a barrier. */
   private static final long POLL_INTERVAL_MILLIS = 5;
 
+  /** Limits the polls of all followers together while the leader loads or audits. */
+  private static final int MAX_POLLS_PER_MILLISECOND = 10;
+
+  private static final int LEADER_THREAD_COUNT = 32;
   private static final int CHUNK_BYTES = 32 * 1024;
+
+  private interface FollowerCall<T> {
+    T callFollower(int index) throws InterruptedException;
+  }
 
   private final BlockingOperations operations;
   private final Generator generator;
@@ -47,9 +60,7 @@ final class Rendezvous {
    */
   void joinRun(String runDescription) throws InterruptedException {
     if (generator.isLeader()) {
-      for (int index = 1; index < generator.count(); index++) {
-        admitFollower(index, runDescription);
-      }
+      var _ = callForFollowers(index -> admitFollower(index, runDescription));
       return;
     }
     writeRecord(createKey("request", generator.index()), ownToken, ByteBuffer.allocate(0));
@@ -70,28 +81,20 @@ final class Rendezvous {
     if (generator.count() == 1) {
       return;
     }
-    writeRecord(createKey(phase, generator.index()), runToken, ByteBuffer.allocate(0));
-    List<Key> keys =
-        IntStream.range(0, generator.count()).mapToObj(index -> createKey(phase, index)).toList();
-    waitUntilPresent(
-        "a generator in phase=" + phase,
-        () ->
-            Optional.of(operations.readValues(keys))
-                .filter(values ->
-                    values.stream().allMatch(value -> openRecord(value, runToken).isPresent())));
+    if (generator.isLeader()) {
+      var _ = collectData(phase);
+      publishData(phase, new byte[1]);
+    } else {
+      publishData(phase, new byte[1]);
+      Key key = createKey(phase + "-0", 0);
+      waitUntilPresent(
+          "generator=0 in phase=" + phase, POLL_INTERVAL_MILLIS, () -> readRecord(key, runToken));
+    }
   }
 
-  /** Publishes this generator's result, and returns those of all generators by index. */
-  List<byte[]> exchangeResults(byte[] ownResult) throws InterruptedException {
-    if (generator.count() == 1) {
-      return List.of(ownResult);
-    }
-    publishData("result", ownResult);
-    List<byte[]> results = new ArrayList<>();
-    for (int index = 0; index < generator.count(); index++) {
-      results.add(waitForData("result", index));
-    }
-    return results;
+  /** Returns what each follower publishes as {@code name}, by index. */
+  List<byte[]> collectData(String name) throws InterruptedException {
+    return callForFollowers(index -> waitForData(name, index));
   }
 
   /** Writes {@code data}, which must not be empty, in chunks that start with its total length. */
@@ -116,12 +119,12 @@ final class Rendezvous {
   }
 
   /** Answers every request, since only a running follower can tell that one is current. */
-  private void admitFollower(int index, String runDescription) throws InterruptedException {
+  private ByteBuffer admitFollower(int index, String runDescription) throws InterruptedException {
     byte[] description = runDescription.getBytes(UTF_8);
     Key replyKey = createKey("reply", index);
     var reply = ByteBuffer.allocate(Long.BYTES + description.length);
     reply.putLong(runToken).put(description).flip();
-    waitUntilPresent(
+    return waitUntilPresent(
         "generator=" + index,
         () -> {
           operations
@@ -132,6 +135,25 @@ final class Rendezvous {
               .ifPresent(token -> writeRecord(replyKey, token, reply));
           return readRecord(createKey("joined", index), runToken);
         });
+  }
+
+  private <T> List<T> callForFollowers(FollowerCall<T> call) throws InterruptedException {
+    ExecutorService executor = Executors.newFixedThreadPool(LEADER_THREAD_COUNT);
+    try {
+      List<Future<T>> futures =
+          IntStream.range(1, generator.count())
+              .mapToObj(index -> executor.submit(() -> call.callFollower(index)))
+              .toList();
+      List<T> results = new ArrayList<>();
+      for (Future<T> future : futures) {
+        results.add(future.get());
+      }
+      return results;
+    } catch (ExecutionException e) {
+      throw new IllegalStateException(e.getMessage(), e);
+    } finally {
+      executor.shutdownNow();
+    }
   }
 
   private ByteBuffer readChunk(String name, int index, int offset) throws InterruptedException {
@@ -158,7 +180,14 @@ final class Rendezvous {
     return Key.of("bench", "generator-" + generatorIndex + "/" + name);
   }
 
-  private static <T> T waitUntilPresent(String subject, Supplier<Optional<T>> query)
+  private <T> T waitUntilPresent(String subject, Supplier<Optional<T>> query)
+      throws InterruptedException {
+    long intervalMillis = generator.isLeader() ? 0 : generator.count() / MAX_POLLS_PER_MILLISECOND;
+    return waitUntilPresent(subject, Math.max(POLL_INTERVAL_MILLIS, intervalMillis), query);
+  }
+
+  private static <T> T waitUntilPresent(
+      String subject, long intervalMillis, Supplier<Optional<T>> query)
       throws InterruptedException {
     long deadlineNanos = System.nanoTime() + MINUTES.toNanos(TIMEOUT_MINUTES);
     while (System.nanoTime() - deadlineNanos < 0) {
@@ -166,7 +195,7 @@ final class Rendezvous {
       if (result.isPresent()) {
         return result.get();
       }
-      MILLISECONDS.sleep(POLL_INTERVAL_MILLIS);
+      MILLISECONDS.sleep(intervalMillis);
     }
     throw new IllegalStateException(
         "waited for " + subject + " for timeoutMinutes=" + TIMEOUT_MINUTES);

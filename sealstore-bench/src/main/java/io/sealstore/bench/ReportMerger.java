@@ -21,29 +21,24 @@ final class ReportMerger {
       List<Measurement> measurements,
       List<LatencyBudget> budgets) {
     Measurement leader = measurements.getFirst();
+    Measurement total = Measurement.addAll(measurements);
     int secondCount = leader.seconds().size() - 1;
     var measured = new Statistics();
     List<BenchReport.Second> timeline = new ArrayList<>();
     for (int second = 0; second < secondCount; second++) {
-      Statistics statistics = mergeSecond(measurements, second);
+      Statistics statistics = Statistics.decode(total.seconds().get(second));
       measured.addStatistics(statistics);
       timeline.add(BenchReport.Second.summarize(statistics));
     }
     // The transactions that were still open count towards latency and failures, but not rates.
-    Statistics complete = mergeSecond(measurements, secondCount);
+    Statistics complete = Statistics.decode(total.seconds().get(secondCount));
     complete.addStatistics(measured);
 
     double seconds = leader.durationMillis() / 1e3;
     double commitCount = Math.max(1, measured.getCount(Result.COMMITTED));
     int endMillis = (int) leader.durationMillis();
-    List<CommitGap> commitGaps =
-        findCommitGaps(
-            measurements.stream()
-                .flatMap(measurement -> measurement.commitMillisByThread().stream())
-                .toList(),
-            endMillis);
-    List<String> violations =
-        measurements.stream().flatMap(measurement -> measurement.violations().stream()).toList();
+    List<CommitGap> commitGaps = findCommitGaps(total.commitMillisByThread(), endMillis);
+    List<String> violations = total.violations();
     return new BenchReport(
         isOneRoundTrip ? "one-round-trip" : "interactive",
         options.scale(),
@@ -66,8 +61,8 @@ final class ReportMerger {
         complete.getPercentileMillis(99, LatencyClass.READ_ONLY),
         complete.getPercentileMillis(99.9, LatencyClass.values()),
         measured.getMeanReadToCommitMillis(),
-        measurements.stream().mapToLong(Measurement::connectMillis).max().orElseThrow(),
-        measurements.stream().mapToLong(Measurement::minCommitCount).min().orElseThrow(),
+        total.connectMillis(),
+        total.minCommitCount(),
         commitGaps.stream().mapToLong(CommitGap::durationMillis).max().orElse(0),
         leader.usage().logRecordCount() / commitCount,
         leader.usage().cpuMicros() / commitCount,
@@ -79,13 +74,6 @@ final class ReportMerger {
             .toList(),
         timeline,
         budgets);
-  }
-
-  private static Statistics mergeSecond(List<Measurement> measurements, int second) {
-    var total = new Statistics();
-    measurements.forEach(
-        measurement -> total.addStatistics(Statistics.decode(measurement.seconds().get(second))));
-    return total;
   }
 
   private static List<CommitGap> findCommitGaps(List<BitSet> commitMillisByThread, int endMillis) {

@@ -86,11 +86,23 @@ class GeneratorsTest {
   }
 
   @Test
-  void exchangesResultsOfSeveralChunks() throws Exception {
-    byte[] largeResult = new byte[100_000];
-    new SplittableRandom(1).nextBytes(largeResult);
-    var _ = executor.submit(() -> exchangeResult(1, largeResult));
-    assertThat(exchangeResult(0, new byte[] {7})).containsExactly(new byte[] {7}, largeResult);
+  void collectsDataOfSeveralChunksFromMoreFollowersThanThreads() throws Exception {
+    int generatorCount = 40;
+    List<byte[]> expected = new ArrayList<>();
+    for (int index = 1; index < generatorCount; index++) {
+      byte[] data = new byte[100_000];
+      new SplittableRandom(index).nextBytes(data);
+      expected.add(data);
+      var follower = new Generator(index, generatorCount);
+      var _ =
+          executor.submit(() -> {
+            joinRun(follower).publishData("result", data);
+            return true;
+          });
+    }
+
+    assertThat(joinRun(new Generator(0, generatorCount)).collectData("result"))
+        .containsExactlyElementsOf(expected);
   }
 
   @Test
@@ -118,10 +130,11 @@ class GeneratorsTest {
         .containsExactly(List.of(new CommitGap(300, 700)), List.of(new CommitGap(0, 600)));
   }
 
-  private List<byte[]> exchangeResult(int index, byte[] result) throws InterruptedException {
-    var rendezvous = new Rendezvous(store, new Generator(index, 2));
+  private Rendezvous joinRun(Generator generator) throws InterruptedException {
+    var rendezvous = new Rendezvous(store, generator);
     rendezvous.joinRun("options");
-    return rendezvous.exchangeResults(result);
+    rendezvous.waitForPhase("joined-all");
+    return rendezvous;
   }
 
   private static Measurement createMeasurement(
