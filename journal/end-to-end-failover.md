@@ -48,6 +48,17 @@ The first version passed 3,351 sampled sets of up to three links, and failed 10 
 The request fuzzer found one more. Commits were timed from their admission, but one whose conditions name a future position
 waits for a reader. On quiet gateways such requests were a stall, and ended the epoch. Only the wait for the log counts now.
 
+## Results
+
+| Sets | Run | Failed | With a placement | Longest gap |
+|---|--:|--:|--:|--:|
+| Up to three links of separate nodes, before the fix of 5 | over 104,000 of 171,051 | 0 | all | at most 2 s |
+| Every set between four shared nodes | 4,095 | 0 | 2,367 | 1,712 ms |
+| Random, 4 to 37 links | 2,000 | 0 | 514 | 1,716 ms |
+
+The whole first set takes about five CPU hours. On real processes on a busy machine, all three clients of the reported case
+had committed 1.38 and 1.39 s after the cut.
+
 ## What was removed with the old rules
 
 - The gradual return to a restarted gateway. It had [prevented 7,000 to 14,000 refusals](failure-detection.md#returning-to-a-restarted-gateway)
