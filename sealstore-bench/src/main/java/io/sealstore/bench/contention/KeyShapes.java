@@ -4,6 +4,7 @@ import static io.sealstore.client.TransactionOptions.DEFAULT;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.sealstore.Key;
+import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
 import java.time.Duration;
@@ -17,7 +18,7 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /** The shapes in which transactions increment one hot key. */
 final class KeyShapes {
-  private static final int UNCONTENDED_CALL_COUNT = 200;
+  private static final int UNCONTENDED_CALL_COUNT = 300;
 
   /** An attempt that read {@code number} had come this far at {@code nanos}. */
   private record Observation(long number, long nanos) {}
@@ -37,11 +38,8 @@ final class KeyShapes {
 
   void startOverload(double slowShare) {
     var uncontended = run.drawClient();
-    long startNanos = run.testbed.getNanoTime();
-    for (int count = 0; count < UNCONTENDED_CALL_COUNT; count++) {
-      run.testbed.waitForResult(uncontended.runTransaction(tx -> run.addOne(tx, hotKey, 0)));
-    }
-    double rate = UNCONTENDED_CALL_COUNT * 1e9 / (run.testbed.getNanoTime() - startNanos);
+    measureRate(uncontended); // Warms up this process.
+    double rate = measureRate(uncontended);
     run.restartClock();
     Traffic alone = run.addTraffic("uncontended");
     Key ownKey = run.createKey("keys", "uncontended");
@@ -125,6 +123,14 @@ final class KeyShapes {
                     (isTracked ? tx : tx.getSnapshotView())
                         .get(hotKey)
                         .thenCompose(_ -> run.addOne(tx, run.drawKey("orders"), 200))));
+  }
+
+  private double measureRate(AsyncSealstoreClient client) {
+    long startNanos = run.testbed.getNanoTime();
+    for (int count = 0; count < UNCONTENDED_CALL_COUNT; count++) {
+      run.testbed.waitForResult(client.runTransaction(tx -> run.addOne(tx, hotKey, 0)));
+    }
+    return UNCONTENDED_CALL_COUNT * 1e9 / (run.testbed.getNanoTime() - startNanos);
   }
 
   private Traffic startIncrements(

@@ -1,0 +1,201 @@
+package io.sealstore.transaction.replay;
+
+import static io.sealstore.transaction.replay.TestRecords.createCounterRecord;
+import static io.sealstore.transaction.replay.TestRecords.createRecord;
+import static io.sealstore.transaction.replay.TestRecords.readKeys;
+import static io.sealstore.transaction.replay.TestRecords.readRange;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.Key;
+import io.sealstore.Position;
+import io.sealstore.protocol.message.ClientMessage.ReserveReply.Status;
+import io.sealstore.protocol.message.ClientMessage.ReserveRequest;
+import io.sealstore.protocol.message.ClientMessage.UnreserveRequest;
+import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.message.ReaderMessage.RelayedRelease;
+import io.sealstore.protocol.message.ReaderMessage.RelayedReserve;
+import io.sealstore.protocol.message.ReaderMessage.ReservationDecision;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.transaction.Claim;
+import io.sealstore.protocol.transaction.Contention;
+import io.sealstore.protocol.transaction.CounterUpdate;
+import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.Priority;
+import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.transaction.TestNetwork;
+import io.sealstore.transaction.format.FilterFormat;
+import io.sealstore.transaction.format.Submission;
+import io.sealstore.transaction.reservation.ReservationQueue;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** The reservation queue together with the filter that enforces it. */
+class ReservationTest {
+  private static final Key SEAT = Key.of("seat", "section", "5");
+  private static final Key NEXT_SEAT = Key.of("seat", "section", "6");
+
+  private final TestNetwork network = new TestNetwork();
+  private final Environment environment = network.startNode("sequencer");
+  private final ConflictFilter filter =
+      new ConflictFilter(
+          environment,
+          new ReplayFormat(40, 8, 1000, 16, 100, 8),
+          new HotKeys(environment),
+          new ReservationQueue(environment));
+  private final Map<Long, ReservationDecision> decisions = new LinkedHashMap<>();
+  private final Peer gateway =
+      new Peer() {
+        @Override
+        public void send(Message message) {
+          var decision = (ReservationDecision) message;
+          decisions.put(decision.reservationId(), decision);
+        }
+
+        @Override
+        public long getQueuedBytes() {
+          return 0;
+        }
+
+        @Override
+        public void disconnect() {}
+      };
+  private long lastOffset;
+
+  @Test
+  void grantsNextTurnWithPositionOfPreviousHolder() {
+    reserveKeys(1, readKeys(SEAT), SEAT);
+    reserveKeys(2, readKeys(SEAT), SEAT);
+    assertThat(decisions).containsOnlyKeys(1L);
+    assertThat(writeKeys(0, SEAT)).isEqualTo(Outcome.ofReservedKey(SEAT.getHash()));
+    assertThat(writeKeys(2, SEAT)).isNotNull();
+
+    assertThat(writeKeys(1, SEAT)).isNull();
+
+    assertThat(decisions.get(2L))
+        .isEqualTo(new ReservationDecision(2, Status.GRANTED, Position.pack(1, 0)));
+  }
+
+  @Test
+  void protectsExactlyScannedRange() {
+    Key partition = SEAT.withSortKey(new byte[0]);
+    reserveKeys(1, readRange(SEAT, NEXT_SEAT));
+    assertThat(writeKeys(0, NEXT_SEAT, partition)).isNull();
+    assertThat(writeKeys(0, NEXT_SEAT, SEAT)).isNotNull();
+
+    reserveKeys(2, readRange(partition, SEAT));
+
+    assertThat(writeKeys(0, partition)).isNotNull();
+  }
+
+  @Test
+  void protectsCounter() {
+    Key stock = Key.of("stock", "event").toCounterKey();
+    reserveKeys(1, readKeys(stock), SEAT);
+
+    var purchase = createCounterRecord(2, new CounterUpdate(stock, -1, 0));
+
+    assertThat(submit(new Submission(purchase, false, Priority.NORMAL, Contention.NONE)))
+        .isNotNull();
+  }
+
+  @Test
+  void passesHigherPriorityAndResubmission() {
+    reserveKeys(1, readKeys(SEAT), SEAT);
+    TransactionRecord write = createRecord(2, 0, ReadSet.EMPTY, SEAT);
+
+    assertThat(submit(new Submission(write, false, Priority.HIGH, Contention.NONE))).isNull();
+    assertThat(submit(new Submission(write, true, Priority.LOW, Contention.NONE))).isNull();
+  }
+
+  @Test
+  void dismissesWaitersOfUnusedTurn() {
+    reserveKeys(1, readKeys(SEAT), SEAT);
+    reserveKeys(2, readKeys(SEAT), SEAT);
+
+    environment.deliverMessage(gateway, new RelayedRelease(new UnreserveRequest(0, 1)));
+
+    assertThat(decisions.get(2L).status()).isEqualTo(Status.DISMISSED);
+    assertThat(writeKeys(0, SEAT)).isNull();
+  }
+
+  @Test
+  void endsLeaseAndSkipsWaitersOfLostGateway() {
+    reserveKeys(1, readKeys(SEAT), SEAT);
+    reserveKeys(2, readKeys(SEAT), SEAT);
+    environment.deliverDisconnect(gateway);
+    network.runFor(MILLISECONDS.toNanos(250));
+    assertThat(writeKeys(0, SEAT)).isNotNull();
+
+    network.runFor(MILLISECONDS.toNanos(40));
+
+    assertThat(writeKeys(0, SEAT)).isNull();
+    assertThat(decisions).containsOnlyKeys(1L);
+  }
+
+  @Test
+  void decidesEveryClaimOfRandomOverlaps() {
+    var random = new SplittableRandom(1);
+    Map<Long, Key> writesById = new HashMap<>();
+    long nextId = 1;
+    while (nextId <= 5000 || !decisions.isEmpty()) {
+      if (nextId <= 5000 && (decisions.isEmpty() || random.nextInt(5) < 3)) {
+        Key first = drawSeat(random);
+        Key written = random.nextBoolean() ? first : drawSeat(random);
+        ReadSet reads =
+            switch (random.nextInt(3)) {
+              case 0 -> ReadSet.EMPTY;
+              case 1 -> readKeys(first, drawSeat(random));
+              default -> readRange(first, drawSeat(random));
+            };
+        writesById.put(nextId, written);
+        reserveKeys(nextId++, reads, written);
+        continue;
+      }
+      long id = List.copyOf(decisions.keySet()).get(random.nextInt(decisions.size()));
+      Key written = writesById.remove(id);
+      if (decisions.remove(id).status() == Status.GRANTED
+          && (random.nextInt(20) == 0 || writeKeys(id, written) != null)) {
+        environment.deliverMessage(gateway, new RelayedRelease(new UnreserveRequest(0, id)));
+      }
+    }
+
+    assertThat(writesById).isEmpty();
+    assertThat(network.getMetric("sequencer", "filter_queued_transactions")).isZero();
+  }
+
+  private static Key drawSeat(SplittableRandom random) {
+    return Key.of("seat", "section", Integer.toString(random.nextInt(10)));
+  }
+
+  private void reserveKeys(long id, ReadSet reads, Key... writes) {
+    var claim = new Claim(reads, List.of(writes), 10_000, /* isStarving= */ true);
+    environment.deliverMessage(
+        gateway,
+        new RelayedReserve(new ReserveRequest(0, Priority.NORMAL, id, claim, 10_000, 10_000)));
+  }
+
+  private Outcome writeKeys(long reservationId, Key... keys) {
+    return submit(
+        new Submission(
+            createRecord(1, lastOffset, ReadSet.EMPTY, keys),
+            false,
+            Priority.NORMAL,
+            new Contention(reservationId, false)));
+  }
+
+  /** Returns the refusal, or null if the record got the next offset. */
+  private Outcome submit(Submission submission) {
+    byte[] input = FilterFormat.encodeInput(List.of(submission));
+    Outcome refusal =
+        FilterFormat.decodeRefusals(filter.filterRequest(lastOffset + 1, input).output(), 1)[0];
+    lastOffset += refusal == null ? 1 : 0;
+    return refusal;
+  }
+}
