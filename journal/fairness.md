@@ -1,9 +1,11 @@
 # Fairness on hot keys
 
-Optimistic concurrency favours whoever is fastest. In `FairnessTest`, a client that thinks for 20 ms competes for one key
+Optimistic concurrency favours whoever is fastest. In a model of the filter, a client that thinks for 20 ms competes for one key
 with ten that think for 0.5 ms. Without help it commits 0 times in 4 s.
 
-## Design
+The current design is [the queue](#the-queue). The sections before it describe the first one, which ended with commit d287be34.
+
+## First design
 
 After three lost attempts, a refusal by the sequencer's filter reserves what the record read, and younger writers are
 refused until it passes or its time is over. Reasoned, not measured:
@@ -54,3 +56,83 @@ The cause was upstream. A retry waited at most 20 ms for the position that it ha
 Up to 6,000 waits a second timed out. The timeout is now 100 ms, and in later runs at 116,000 and 250,000 commits/s none did.
 It costs nothing unless the position is never reached, which needs a failover of an otherwise idle cluster. The threshold
 stays at three, because a higher one would lengthen real starvation.
+
+## The queue
+
+On separate machines, `onsale` at 205,000 commits/s had 80,000 to 100,000 conflicts a second, half of them refusals for
+4,400 reservations, of which 2,000 expired. The first design had four faults: a refusal for a reservation counted as a loss and so
+caused the next reservation; nobody could release one; waiters polled with whole attempts; and a scan reserved its partition.
+
+Now the client asks for a turn, and the sequencer answers when it has come ([protocol](../docs/protocol.md#fairness)). The
+answer leaves when the previous holder passes the filter, so it travels while that record is being written, and the next read is
+already waiting at the reader. The filter itself creates nothing, and looks at no key while nothing is reserved.
+
+`ContentionBenchmark` runs the shapes of `sealstore bench-contention` on the production roles in simulated time, one seed unless noted.
+
+### Seats that are found taken
+
+`hot-seats`: 3 ms per hop, 800 visits a second on each of ten seats, 4 s. With equal latencies no design reserved anything and
+all had a p99 of 76 ms. The trouble appeared only once each attempt took a random extra of 20 ms on average.
+
+| Design | Starving after | p99, ms | Reservations | Refusals for them |
+|---|---|---|---|---|
+| First design | 3 conflicts | 724 | 1,045 | 17,510 |
+| No reservations | never | 272 | 0 | 0 |
+| Queue; an unused turn dismisses the waiters that do not starve | 6 conflicts of either kind | 1,072, and 9% refused | 628 | 26,650 |
+| That, counting only losses to writes and refusing only after four writes | 6 losses | 5,747 | 1,151 | 53,026 |
+| | 250 ms | 9,978, and 22% failed | 1,443 | 35,290 |
+| | 9, 12 or 16 losses | 272 | 0 | 0 |
+| An unused turn dismisses all | 6 losses | 831 | 448 | 32,483 |
+| | 250 ms | 6,763 | 1,162 | 97,481 |
+| That, and dismissal resets starvation | 6 losses | 773 | 383 | 29,313 |
+| | 250 ms | 969 | 470 | 35,805 |
+
+The guess that a proper queue must beat polling was wrong: **the plain queue was the worst design, and metastable.** Waiting
+makes transactions starve, each starving one gets a turn of its own only to find the seat taken, and meanwhile the seat stays free
+and attracts more writers. A queue helps only transactions that will write whatever they read. So it has to be rare, and to dissolve
+unless its holders keep writing. The threshold can be high, because it only starts a queue: later arrivals join at their first refusal.
+
+The last step dismisses the waiters that do not starve after a write too, until four holders in a row have written. Runs of 3 s:
+
+| p99, ms | 3 ms hops, 1 s timeout | 0.5 ms hops | `overloaded-key`, commits/s |
+|---|---|---|---|
+| First design | 630 | 1,211 | 158 |
+| Queue without that step | 813 | 605 | 211 |
+| With it, resetting the losses of all who are dismissed | 549 | 276 | 184, in 71 attempts each |
+| With it, resetting only their clock | 549 | 276 | 211 |
+| With it, resetting only those that starve (chosen) | 659 | 276 | 211 |
+
+Resetting the clock is faster, but a slow transaction that only ever meets reservations would then never starve. With a
+timeout of 1 s and attempts of 60 ms, the queue is therefore no better than the first design, and 0.16% of the visits fail instead of 0.02%.
+
+### A key that everybody reads
+
+Readers of 200 ms, ten writes a second. In order of arrival, each writer was followed by a turn of its own readers, which is two
+seconds of turns per second: a p99 of 6.6 s within 10 s, against 3.3 s in version 0.1.0. A reader now joins the waiting readers. In
+three runs of 20 s the p99 is 2.9 s for readers and 0.4 s for writers, against 4.8-5.6 s and 4.8-6.2 s in 0.1.0.
+
+### Before and after
+
+Version 0.1.0 and the queue on two local clusters at the same time, on a busy machine, 8 s each. Other changes between the
+versions make one uncontended client faster, so compare the shares.
+
+| Shape | 0.1.0 | Queue |
+|---|---|---|
+| `overloaded-key`, share of the uncontended rate, three runs | 93%, 82%, 77% | 97%, 98%, 98% |
+| its attempts per transaction | 11.2-11.6 | 1.5-1.7 |
+| its failures | all at the deadline | 98-99% `OVERLOADED`, most of them at once |
+| `slow-clients`, their share of the commits (5% of the load) | 1.8% | 3.6% |
+| `single-attempts`, aborts without a write | 476 of 550 | 0 of 386 |
+| `slow-scan`, p99 outside the range | 341 ms | 6 ms |
+| `unused-reservation`, slowest writer | 1,548 ms | 7 ms |
+| `long-attempts` (14 s), slowest writer | 2,035 ms | 10 ms |
+| `best-available`, unlimited attempts | all 600, 14.1 attempts each | all 600, 12.7 attempts each |
+| `best-available-recipe` | 13 of 600 | all 600, 2.3 attempts each |
+| `shared-key`, p99 of readers and of writers | 2,855 and 3,336 ms | 2,859 and 410 ms |
+| `hot-seats`, p99 and holds per second | 1,821 ms, 318 | 251 ms, 704 |
+
+The costs: a slow transaction waits longer for help (the scanner of `slow-scan` takes 2.7 s instead of 1.0 s), and a single attempt
+that meets a reservation learns its fate when the holder has finished (47 ms instead of 1 ms).
+
+Not built: time slots from the sequencer, which need no message per turn but leave the key idle for every error in the estimate;
+and a reason of its own for a refusal by a reservation, which programs that retry on `CONFLICT` would not know.
