@@ -109,9 +109,10 @@ public final class ConflictFilter implements GrantFilter {
     long reservationId = input.getReservationId(index);
     Outcome conflict = record.isCancellation() ? null : findConflict(section, record);
     if (!record.isCancellation() && !input.isResubmission(index)) {
-      // A reservation hides a conflict, so that the retry queues instead of losing again.
+      // Where transactions take turns, a reservation hides a conflict, so that the retry queues.
       Outcome reserved =
-          conflict != null && input.isLastAttempt(index)
+          conflict != null
+                  && (input.isLastAttempt(index) || !reservations.isSerial(conflict.causeHash()))
               ? null
               : reservations.findRefusal(
                   section, record, input.getPriorityLevel(index), reservationId);

@@ -41,6 +41,12 @@ final class AccessIndex {
     }
   }
 
+  /** Returns whether a reservation below {@code rank} has an access of {@code hash}. */
+  boolean hasAccessBelow(long hash, long rank) {
+    NavigableSet<Access> accesses = accessesByHash.get(hash);
+    return accesses != null && accesses.first().owner().rank < rank;
+  }
+
   NavigableSet<Access> getAccesses(long hash) {
     NavigableSet<Access> accesses = accessesByHash.get(hash);
     return accesses == null ? Collections.emptyNavigableSet() : accesses;

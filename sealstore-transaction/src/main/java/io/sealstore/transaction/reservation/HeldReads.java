@@ -9,7 +9,6 @@ import io.sealstore.transaction.format.ConflictSection;
 import io.sealstore.transaction.format.RecordView;
 import io.sealstore.transaction.format.SortKeyLists;
 import io.sealstore.transaction.reservation.Reservation.Access;
-import java.util.NavigableSet;
 import org.jspecify.annotations.Nullable;
 
 /** The keys and ranges of the granted reservations, against which the filter checks writes. */
@@ -65,8 +64,7 @@ final class HeldReads {
   }
 
   private boolean isKeyHeld(long hash, long rank) {
-    NavigableSet<Access> reads = index.getAccesses(hash);
-    return !reads.isEmpty() && reads.first().owner().rank < rank;
+    return index.hasAccessBelow(hash, rank);
   }
 
   private boolean isAnySortKeyHeld(byte[] bytes, int listOffset, long rank) {

@@ -18,6 +18,8 @@ import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.transaction.format.ConflictSection;
 import io.sealstore.transaction.format.RecordView;
 import io.sealstore.transaction.reservation.Reservation.Access;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -98,6 +100,13 @@ public final class ReservationQueue {
     return refusal;
   }
 
+  /**
+   * Returns whether transactions take turns at the key or partition, so that a retry would lose.
+   */
+  public boolean isSerial(long hash) {
+    return estimator.isSerial(hash);
+  }
+
   /** A record has passed the filter, which ends its reservation if it has one. */
   public void handlePassedRecord(long position, long reservationId) {
     lastPosition = position;
@@ -137,6 +146,10 @@ public final class ReservationQueue {
         nowNanos + MILLISECONDS.toNanos(request.remainingMillis()) - reservation.getAttemptNanos();
     joinWaitingReaders(reservation);
     Reservation blocker = findBlocker(reservation);
+    if (blocker == null && !mayHold(reservation)) {
+      sendDecision(reservation, Status.DISMISSED);
+      return;
+    }
     // The limit ignores the length of the attempt, or a full queue would admit only fast clients.
     long maxWaitNanos = MILLISECONDS.toNanos(request.timeoutMillis()) / 4 * 3;
     if (accessCount + reservation.getAccessCount() > MAX_ACCESS_COUNT
@@ -223,24 +236,46 @@ public final class ReservationQueue {
   }
 
   /** All are removed before any follower advances, so that none of them is granted. */
-  private void removeReservations(Iterable<Reservation> removed) {
-    for (Reservation reservation : removed) {
-      reservationsById.remove(reservation.id);
-      accessCount -= reservation.getAccessCount();
-      reads.removeAccesses(reservation.reads);
-      writes.removeAccesses(reservation.writes);
-      estimator.removeReservation(reservation);
-      if (reservation.blocker == null) {
-        heldReads.removeHolder(reservation);
-      } else {
-        reservation.blocker.followers.remove(reservation);
+  private void removeReservations(Collection<Reservation> reservations) {
+    for (Collection<Reservation> removed = reservations; !removed.isEmpty(); ) {
+      removed.forEach(this::unlinkReservation);
+      List<Reservation> dismissed = new ArrayList<>();
+      for (Reservation reservation : removed) {
+        for (Reservation follower : reservation.followers) {
+          Reservation blocker = findBlocker(follower);
+          if (blocker == null && !mayHold(follower)) {
+            sendDecision(follower, Status.DISMISSED);
+            dismissed.add(follower);
+          } else {
+            grantOrFollow(follower, blocker);
+          }
+        }
       }
+      removed = dismissed;
     }
-    for (Reservation reservation : removed) {
-      for (Reservation follower : reservation.followers) {
-        grantOrFollow(follower, findBlocker(follower));
-      }
+  }
+
+  private void unlinkReservation(Reservation reservation) {
+    reservationsById.remove(reservation.id);
+    accessCount -= reservation.getAccessCount();
+    reads.removeAccesses(reservation.reads);
+    writes.removeAccesses(reservation.writes);
+    estimator.removeReservation(reservation);
+    if (reservation.blocker == null) {
+      heldReads.removeHolder(reservation);
+    } else {
+      reservation.blocker.followers.remove(reservation);
     }
+  }
+
+  /**
+   * If a transaction that has only met a reservation got one itself, the next writer would meet
+   * that, and a busy key would stay reserved without anybody starving.
+   */
+  private boolean mayHold(Reservation reservation) {
+    return reservation.claim.isStarving()
+        || reservation.reads.isEmpty()
+        || estimator.isSerial(reservation);
   }
 
   /**

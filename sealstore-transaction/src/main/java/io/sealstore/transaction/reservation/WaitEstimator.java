@@ -39,8 +39,12 @@ final class WaitEstimator {
 
   /** Returns whether the recent holders of a key that {@code holder} updates have all written. */
   boolean isSerial(Reservation holder) {
-    return Arrays.stream(holder.updatedHashes)
-        .anyMatch(hash -> requireNonNull(backlogsByHash.get(hash)).sampleCount >= MIN_SAMPLE_COUNT);
+    return Arrays.stream(holder.updatedHashes).anyMatch(this::isSerial);
+  }
+
+  boolean isSerial(long hash) {
+    Backlog backlog = backlogsByHash.get(hash);
+    return backlog != null && backlog.sampleCount >= MIN_SAMPLE_COUNT;
   }
 
   void addReservation(Reservation reservation) {

@@ -126,6 +126,16 @@ class ReservationTest {
   }
 
   @Test
+  void grantsNoTurnToTransactionThatOnlyMetReservation() {
+    var claim = new Claim(readKeys(SEAT), List.of(SEAT), 10_000, /* isStarving= */ false);
+
+    reserveClaim(1, claim);
+
+    assertThat(decisions.get(1L).status()).isEqualTo(Status.DISMISSED);
+    assertThat(writeKeys(0, SEAT)).isNull();
+  }
+
+  @Test
   void endsLeaseAndSkipsWaitersOfLostGateway() {
     reserveKeys(1, readKeys(SEAT), SEAT);
     reserveKeys(2, readKeys(SEAT), SEAT);
@@ -155,7 +165,7 @@ class ReservationTest {
               default -> readRange(first, drawSeat(random));
             };
         writesById.put(nextId, written);
-        reserveKeys(nextId++, reads, written);
+        reserveClaim(nextId++, new Claim(reads, List.of(written), 10_000, random.nextBoolean()));
         continue;
       }
       long id = List.copyOf(decisions.keySet()).get(random.nextInt(decisions.size()));
@@ -175,7 +185,10 @@ class ReservationTest {
   }
 
   private void reserveKeys(long id, ReadSet reads, Key... writes) {
-    var claim = new Claim(reads, List.of(writes), 10_000, /* isStarving= */ true);
+    reserveClaim(id, new Claim(reads, List.of(writes), 10_000, /* isStarving= */ true));
+  }
+
+  private void reserveClaim(long id, Claim claim) {
     environment.deliverMessage(
         gateway,
         new RelayedReserve(new ReserveRequest(0, Priority.NORMAL, id, claim, 10_000, 10_000)));
