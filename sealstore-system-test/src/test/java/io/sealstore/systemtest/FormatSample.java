@@ -2,20 +2,27 @@ package io.sealstore.systemtest;
 
 import static io.sealstore.systemtest.CommandResult.runProcess;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.sealstore.Key;
+import io.sealstore.Limits;
 import io.sealstore.Position;
 import io.sealstore.client.ClientConfig;
+import io.sealstore.client.IdempotencyKey;
 import io.sealstore.client.SealstoreClient;
+import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.VersionedRecord;
 import io.sealstore.client.inspect.LogEntry;
 import io.sealstore.client.inspect.LogInspector;
 import io.sealstore.tools.local.LocalTopology;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
@@ -26,6 +33,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param records by the result of {@link #formatKey}
  * @param counters by partition key
  * @param positionsByTransactionId commits before and after the checkpoint
+ * @param idempotencyKeys each is its own fingerprint and stored result; version 1 has none
  * @param entries all offsets from {@code firstOffset} through {@code lastOffset} but the no-ops
  */
 record FormatSample(
@@ -33,6 +41,7 @@ record FormatSample(
     Map<String, StoredValue> records,
     Map<String, Long> counters,
     Map<String, Long> positionsByTransactionId,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> idempotencyKeys,
     String abortedTransactionId,
     long firstOffset,
     long lastOffset,
@@ -40,10 +49,17 @@ record FormatSample(
   static final String TABLE = "sample";
   private static final String FILE_NAME = "expected.json";
 
-  record StoredValue(String hexValue, long version) {
-    static StoredValue of(byte[] value, long version) {
-      return new StoredValue(HexFormat.of().formatHex(value), version);
+  record StoredValue(String hexValue, long version, @Nullable Instant expiryTime) {
+    static StoredValue of(byte[] value, long version, @Nullable Instant expiryTime) {
+      return new StoredValue(HexFormat.of().formatHex(value), version, expiryTime);
     }
+  }
+
+  static TransactionOptions createIdempotentOptions(String idempotencyKey) {
+    return TransactionOptions.DEFAULT.withIdempotencyKey(
+        IdempotencyKey.of(idempotencyKey)
+            .withLifetime(Limits.MAX_TIME_TO_LIVE)
+            .withFingerprint(idempotencyKey));
   }
 
   /** Gateways store nothing, so their count is free. */
@@ -91,7 +107,9 @@ record FormatSample(
         TABLE,
         page -> {
           for (VersionedRecord record : page) {
-            records.put(formatKey(record.key()), StoredValue.of(record.value(), record.version()));
+            records.put(
+                formatKey(record.key()),
+                StoredValue.of(record.value(), record.version(), record.expiryTime().orElse(null)));
           }
         });
     return records;

@@ -17,11 +17,14 @@ import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.inspect.LogEntry;
 import io.sealstore.client.inspect.LogEntry.LogRecord;
 import io.sealstore.systemtest.FormatSample.StoredValue;
+import io.sealstore.tools.admin.Polling;
 import io.sealstore.tools.chaos.HoleInjector;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,9 +42,12 @@ class FormatSampleGenerator {
   private static final int MAX_MERGE_ATTEMPTS = 100;
   private static final int HOLE_COUNT = 200;
   private static final String COUNTER_NAME = "stock";
+  private static final long COUNTER_MAXIMUM = 2000;
+  private static final Instant EXPIRY_TIME = Instant.parse("2120-01-01T00:00:00Z");
 
   private final Map<String, StoredValue> records = new ConcurrentSkipListMap<>();
   private final Map<String, Long> positionsByTransactionId = new TreeMap<>();
+  private final List<String> idempotencyKeys = new ArrayList<>();
   private long counterValue;
   private ProcessCluster cluster;
   @TempDir Path directory;
@@ -79,6 +85,7 @@ class FormatSampleGenerator {
           records,
           Map.of(COUNTER_NAME, counterValue),
           positionsByTransactionId,
+          idempotencyKeys,
           abortedId,
           firstOffset,
           lastOffset,
@@ -87,12 +94,43 @@ class FormatSampleGenerator {
   }
 
   /** Each round has its own client, whose next transaction would replace the stored outcome. */
-  private Position writeRound(int round) throws IOException {
+  private Position writeRound(int round) throws Exception {
     try (var client = cluster.connectClient()) {
+      writeExpiringRecords(client, round);
       Position position = commitRound(client, round);
       positionsByTransactionId.put(readRecord(position).transactionId(), position.value());
       return position;
     }
+  }
+
+  /** Leaves a record and an idempotency key that outlive the sample, and an expiry in the log. */
+  private void writeExpiringRecords(SealstoreClient client, int round) throws Exception {
+    String idempotencyKey = "request-" + round;
+    byte[] value = idempotencyKey.getBytes(UTF_8);
+    Key expiring = Key.of(FormatSample.TABLE, "expiring-" + round);
+    Key expired = Key.of(FormatSample.TABLE, "expired-" + round);
+    Position position =
+        client
+            .commitConditionally(
+                FormatSample.createIdempotentOptions(idempotencyKey),
+                Map.of(),
+                writes -> {
+                  writes.put(expiring, value, EXPIRY_TIME);
+                  writes.put(expired, value, Duration.ofMillis(1));
+                  writes.setStoredResult(value);
+                })
+            .position();
+
+    idempotencyKeys.add(idempotencyKey);
+    records.put(
+        FormatSample.formatKey(expiring), StoredValue.of(value, position.value(), EXPIRY_TIME));
+    Polling.waitUntil(
+        ProcessCluster.TIMEOUT,
+        () ->
+            client
+                .runReadOnly(view -> view.get(expired))
+                .value()
+                .map(_ -> "key=" + expired + " has not expired"));
   }
 
   /** Inserts, overwrites, deletes, reads a range and updates the counter in one transaction. */
@@ -114,7 +152,8 @@ class FormatSampleGenerator {
     var _ = transaction.get(deleted);
     puts.forEach(transaction::put);
     transaction.delete(deleted);
-    transaction.addToCounter(Key.of(FormatSample.TABLE, COUNTER_NAME), delta, /* minimum= */ 0);
+    transaction.addToCounter(
+        Key.of(FormatSample.TABLE, COUNTER_NAME), delta, /* minimum= */ 0, COUNTER_MAXIMUM);
     Position position = transaction.commit();
 
     puts.forEach((key, value) -> recordPut(key, value, position));
@@ -123,13 +162,16 @@ class FormatSampleGenerator {
     return position;
   }
 
-  /** Returns the id of an aborted record. A conflict would be refused before it reaches the log. */
+  /** Returns the id of a record that exceeds the maximum. A conflict would not reach the log. */
   private String writeAbortedRecord() throws IOException {
     try (var client = cluster.connectClient()) {
       Transaction transaction = client.beginTransaction();
       transaction.put(Key.of(FormatSample.TABLE, "aborted"), new byte[1]);
       transaction.addToCounter(
-          Key.of(FormatSample.TABLE, COUNTER_NAME), -1 - counterValue, /* minimum= */ 0);
+          Key.of(FormatSample.TABLE, COUNTER_NAME),
+          COUNTER_MAXIMUM + 1 - counterValue,
+          /* minimum= */ 0,
+          COUNTER_MAXIMUM);
       long offset = client.fetchLatestPosition().getOffset();
       assertThatThrownBy(transaction::commit).isInstanceOf(NotAppliedException.class);
       return FormatSample.readLog(cluster, offset + 1, client.fetchLatestPosition().getOffset())
@@ -210,7 +252,9 @@ class FormatSampleGenerator {
   }
 
   private void recordPut(Key key, byte[] value, Position position) {
-    records.put(FormatSample.formatKey(key), StoredValue.of(value, position.value()));
+    records.put(
+        FormatSample.formatKey(key),
+        StoredValue.of(value, position.value(), /* expiryTime= */ null));
   }
 
   private LogRecord readRecord(Position position) throws IOException {

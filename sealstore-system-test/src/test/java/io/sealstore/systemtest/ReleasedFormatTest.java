@@ -1,5 +1,6 @@
 package io.sealstore.systemtest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
@@ -15,19 +16,23 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Opens data that version 1 of the formats wrote. A failure means that a change has broken the
- * promise in docs/formats.md: fix the change, and never regenerate the archive.
+ * Opens data that each version of the formats wrote. A failure means that a change has broken the
+ * promise in docs/formats.md: fix the change, and never regenerate an archive.
  */
+@ParameterizedClass
+@ValueSource(ints = {1, 2})
 class ReleasedFormatTest {
-  private static final Path ARCHIVE = Path.of("src/test/resources/formats/version-1.tar.gz");
-
+  @Parameter int formatVersion;
   @TempDir Path directory;
 
   @Test
   void startsNodesOnReleasedDataDirectories() throws Exception {
-    FormatSample sample = FormatSample.extractArchive(ARCHIVE, directory);
+    FormatSample sample = extractSample();
     var topology = FormatSample.createTopology(/* gatewayCount= */ 1);
     try (var cluster = new ProcessCluster(directory, topology)) {
       ClusterConfig config =
@@ -43,6 +48,7 @@ class ReleasedFormatTest {
       try (var client = cluster.connectClient()) {
         assertThat(FormatSample.readRecords(client)).isEqualTo(sample.records());
         checkCounters(client, sample);
+        checkIdempotencyKeys(client, sample);
         sample
             .positionsByTransactionId()
             .forEach((id, position) ->
@@ -59,7 +65,7 @@ class ReleasedFormatTest {
 
   @Test
   void restoresReleasedBackup(@TempDir Path clusterDirectory) throws Exception {
-    FormatSample sample = FormatSample.extractArchive(ARCHIVE, directory);
+    FormatSample sample = extractSample();
     try (var cluster = ProcessCluster.startCluster(clusterDirectory, /* tolerance= */ 0);
         var client = cluster.connectClient()) {
       cluster.runSubcommand("restore", "--from", directory.resolve("backup")).assertSuccess();
@@ -67,6 +73,25 @@ class ReleasedFormatTest {
       assertThat(removeVersions(FormatSample.readRecords(client)))
           .isEqualTo(removeVersions(sample.records()));
       checkCounters(client, sample);
+      checkIdempotencyKeys(client, sample);
+    }
+  }
+
+  private FormatSample extractSample() throws Exception {
+    return FormatSample.extractArchive(
+        Path.of("src/test/resources/formats/version-" + formatVersion + ".tar.gz"), directory);
+  }
+
+  private void checkIdempotencyKeys(SealstoreClient client, FormatSample sample) {
+    assertThat(sample.idempotencyKeys().isEmpty()).isEqualTo(formatVersion == 1);
+    for (String idempotencyKey : sample.idempotencyKeys()) {
+      var result =
+          client.commitConditionally(
+              FormatSample.createIdempotentOptions(idempotencyKey),
+              Map.of(),
+              writes -> writes.put(Key.of(FormatSample.TABLE, "duplicate"), new byte[0]));
+      assertThat(result.isDuplicate()).isTrue();
+      assertThat(result.storedResult()).contains(idempotencyKey.getBytes(UTF_8));
     }
   }
 
@@ -108,9 +133,10 @@ class ReleasedFormatTest {
   }
 
   /** A restore gives every record a new version. */
-  private static Map<String, String> removeVersions(Map<String, StoredValue> records) {
-    Map<String, String> values = new TreeMap<>();
-    records.forEach((key, value) -> values.put(key, value.hexValue()));
+  private static Map<String, StoredValue> removeVersions(Map<String, StoredValue> records) {
+    Map<String, StoredValue> values = new TreeMap<>();
+    records.forEach((key, value) ->
+        values.put(key, new StoredValue(value.hexValue(), /* version= */ 0, value.expiryTime())));
     return values;
   }
 }
