@@ -67,11 +67,13 @@
           </execution>
         </executions>
       </plugin>
-      <!-- The roles log an error for each injected fault. -->
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <!-- Simulated time does not depend on the load, so the classes can share the CPUs. -->
+          <forkCount>0.25C</forkCount>
           <systemPropertyVariables>
+            <!-- The roles log an error for each injected fault. -->
             <log.level>OFF</log.level>
           </systemPropertyVariables>
         </configuration>
