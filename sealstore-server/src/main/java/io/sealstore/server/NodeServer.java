@@ -106,7 +106,7 @@ public final class NodeServer {
     // The thread starts with its first task.
     EventLoopGroup ioLoops = EventLoops.createGroup("io", 1);
     // On one host no packet leaves the kernel, and the nodes compete with their clients.
-    if (!reloader.getCluster().usesOneHost()) {
+    if (!reloader.getCluster().usesOneHost() && !node.address().isLoopback()) {
       ThreadPriority.lowerPriorityOfProcess();
       if (node.roles().contains(Role.READER)) {
         HeapPages.touchPages();
