@@ -1,7 +1,5 @@
 package io.sealstore.server;
 
-import java.lang.ref.Reference;
-
 /**
  * A reader's first checkpoint doubles its heap, and a collector pause that touches new pages takes
  * ten times as long. The launcher's heap never shrinks, so touching them once is enough. It cannot
@@ -16,7 +14,7 @@ final class HeapPages {
   static void touchPages() {
     long sizeBytes =
         Math.min(MAX_TOUCHED_BYTES, Runtime.getRuntime().maxMemory() / MAX_HEAP_DIVISOR);
-    // The JVM zeroes the array.
-    Reference.reachabilityFence(new byte[(int) sizeBytes]);
+    // The JVM zeroes the array, and the interpreter does not eliminate it.
+    var _ = new byte[(int) sizeBytes];
   }
 }
