@@ -1,0 +1,101 @@
+package io.sealstore.systemtest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the methods of docs/data-modelling.md as one Java 17 class. */
+@ExtendWith(SharedCluster.class)
+class DataModellingTest {
+  private static final String JAVA_TEMPLATE =
+      """
+      import io.sealstore.*;
+      import io.sealstore.client.*;
+      import io.sealstore.protocol.transaction.Priority;
+      import java.nio.charset.*;
+      import java.nio.file.*;
+      import java.time.*;
+      import java.util.*;
+      import java.util.concurrent.*;
+
+      class Recipes {
+        static final String EVENT = "recipes", SECTION = "recipes/section-A";
+        static final Duration HOUR = Duration.ofHours(1);
+
+        public static void main(String[] arguments) throws Exception {
+          try (var client = SealstoreClient.connect(ClientConfig.load(Path.of(arguments[0])))) {
+            client.runTransaction(tx -> {
+              for (int index = 0; index < 24; index++) {
+                String seat = "row-%02d/seat-%02d".formatted(index / 3, index % 3);
+                tx.put(Key.of("seat", SECTION, seat), encodeText("free"));
+              }
+              return true;
+            });
+            List<String> allSeats = readSeatMap(client, SECTION);
+            client.runTransaction(tx -> holdSeats(tx, SECTION, allSeats, "expiring", HOUR));
+            System.out.println("free=" + readSeatMap(client, SECTION).size());
+            System.out.println(client.runTransaction(tx -> holdSeats(tx, SECTION, allSeats, "other", HOUR)).value());
+            client.runTransaction(tx -> holdSeats(tx, SECTION, allSeats, "expiring", Duration.ofMillis(1)));
+            while (!readSeatMap(client, SECTION).equals(allSeats)) {
+              Thread.sleep(10);
+            }
+            System.out.println(purchaseSeats(client, EVENT, SECTION, allSeats, "expiring", "ada"));
+
+            // Twelve buyers compete for the eight pairs of adjacent seats, one in each row.
+            Map<String, List<String>> seatsByOrder = new ConcurrentSkipListMap<>();
+            List<Thread> buyers = new ArrayList<>();
+            for (int index = 0; index < 12; index++) {
+              String orderId = "recipes-" + (char) ('a' + index);
+              buyers.add(new Thread(() -> seatsByOrder.put(
+                  orderId, client.runTransaction(tx -> holdBestSeats(tx, SECTION, 2, orderId, HOUR)).value())));
+              buyers.get(index).start();
+            }
+            for (Thread buyer : buyers) {
+              buyer.join();
+            }
+            seatsByOrder.values().removeIf(List::isEmpty);
+            System.out.println("holds=" + seatsByOrder.size() + " free=" + readSeatMap(client, SECTION).size());
+
+            List<String> orderIds = List.copyOf(seatsByOrder.keySet());
+            for (int index : new int[] {0, 0, 1, 2, 3}) {
+              String orderId = orderIds.get(index);
+              System.out.println(purchaseSeats(client, EVENT, SECTION, seatsByOrder.get(orderId), orderId, "ada"));
+            }
+            List<String> orders = listRecentOrders(client, "ada", 10);
+            String lastSeats = String.join(",", seatsByOrder.get(orderIds.get(2)));
+            System.out.println("orders=" + orders.size() + " isNewestFirst=" + orders.get(0).endsWith(lastSeats));
+          }
+        }
+
+        METHODS
+      }
+      """;
+
+  @Test
+  void runsRecipes(ProcessCluster cluster, @TempDir Path directory) throws Exception {
+    String methods =
+        String.join("", DocumentationTest.readCodeBlocks("docs/data-modelling.md", "java"));
+    Files.writeString(directory.resolve("Recipes.java"), JAVA_TEMPLATE.replace("METHODS", methods));
+
+    String output =
+        DocumentationTest.runJava(
+            directory, "--source", "17", "Recipes.java", cluster.getClusterFile().toString());
+
+    assertThat(output.lines())
+        .containsExactly(
+            "free=0",
+            "false",
+            "HOLD_EXPIRED",
+            "holds=8 free=8",
+            "SOLD",
+            "SOLD",
+            "SOLD",
+            "SOLD",
+            "LIMIT_EXCEEDED",
+            "orders=3 isNewestFirst=true");
+  }
+}
