@@ -102,8 +102,23 @@ The last step dismisses the waiters that do not starve after a write too, until 
 | With it, resetting only their clock | 549 | 276 | 211 |
 | With it, resetting only those that starve (chosen) | 659 | 276 | 211 |
 
-Resetting the clock is faster, but a slow transaction that only ever meets reservations would then never starve. With a
-timeout of 1 s and attempts of 60 ms, the queue is therefore no better than the first design, and 0.16% of the visits fail instead of 0.02%.
+Resetting the clock is faster, but a slow transaction that only ever meets reservations would then never starve.
+
+That version was still wrong, and only separate machines showed how much. In `onsale` at 250,000 commits/s, 1,000 grants a second
+caused 68,000 refusals, against 11,500 in the first design. Hot commits fell from 4,075 to 2,202 a second, and the sequencer went from
+42% to 85% busy. At 1,850 visits per second and seat, some request is always on its way when a holder leaves. It found the queue
+empty and was granted, so one starving transaction started a chain without end. Now only a starving transaction is granted, and a
+real conflict is reported as such, until four holders in a row have written. The two changes were measured together:
+
+| `hot-seats`, 3 s | p99, ms | Holds a second | Reservations | Refusals for them |
+|---|---|---|---|---|
+| 0.5 ms hops, before | 276 | 469 | 341 | 16,288 |
+| after | 231 | 644 | 9 | 122 |
+| 3 ms hops and a timeout of 1 s, before | 659 | 112 | 410 | 24,655 |
+| after | 335 | 130 | 201 | 2,191 |
+
+The simulation had shown 48 refusals per reservation all along. It was read as the price of a reservation, and nobody asked why
+there were 341.
 
 ### A key that everybody reads
 
@@ -113,7 +128,7 @@ three runs of 20 s the p99 is 2.9 s for readers and 0.4 s for writers, against 4
 
 ### Before and after
 
-Version 0.1.0 and the queue on two local clusters at the same time, on a busy machine, 8 s each. Other changes between the
+Version 0.1.0 and the queue on two local clusters at the same time, on a busy machine, 8 s each, before that last change. Other changes between the
 versions make one uncontended client faster, so compare the shares.
 
 | Shape | 0.1.0 | Queue |
