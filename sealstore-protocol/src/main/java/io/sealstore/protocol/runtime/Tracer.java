@@ -1,5 +1,7 @@
 package io.sealstore.protocol.runtime;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -33,7 +35,6 @@ public final class Tracer {
   private static final TraceStage[] STAGES = TraceStage.values();
 
   private final Scheduler clock;
-  private final Metrics metrics;
   private final Map<OpenStage, Long> startNanosByStage = new LinkedHashMap<>();
   private final Map<TraceStage, LatencyHistogram> histograms = new EnumMap<>(TraceStage.class);
 
@@ -44,7 +45,10 @@ public final class Tracer {
 
   Tracer(Scheduler clock, Metrics metrics) {
     this.clock = clock;
-    this.metrics = metrics;
+    // A series that appears only with its first sample hides that sample from Prometheus's rate().
+    for (TraceStage stage : STAGES) {
+      histograms.put(stage, metrics.getHistogram(stage.getMetricName(), stage.getDescription()));
+    }
   }
 
   /** Notes that the request {@code id} enters {@code stage}, unless it is already in it. */
@@ -69,10 +73,7 @@ public final class Tracer {
   /** Adds {@code span} to the histogram of its stage, and keeps it for {@link #collectSpans}. */
   @SuppressWarnings("EnumOrdinal") // The ring does not outlive the process.
   public void recordSpan(Span span) {
-    histograms
-        .computeIfAbsent(
-            span.stage,
-            stage -> metrics.getHistogram(stage.getMetricName(), stage.getDescription()))
+    requireNonNull(histograms.get(span.stage))
         .recordDuration(span.endNanos - span.startNanos, span.weight);
     if (spanFields.length > 0) {
       int index = getFieldIndex(spanCount++);
