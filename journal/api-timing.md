@@ -48,3 +48,54 @@ with the request 0.25 s. There is no single large part left.
   11 s), against a goal of a million. In the latter each reader used 11 to 12 s of CPU, each storage node 8 s and each
   gateway 6 s, compilation included. The readers are the first suspects: with one shard, each inserts every record on
   one thread. This was not profiled.
+
+## All rows of version 0.1.0
+
+The figures are p50 in milliseconds, as the range of two runs on a shared machine (load average 40 to 60 on 32 CPUs).
+
+| Keys x value bytes | `getAll` | `scan` | `put` | `getAll` and `put` |
+|---|--:|--:|--:|--:|
+| 1 x 16 | 0.9-1.1 | 0.9-1.2 | 2.5-4.0 | 3.1-4.2 |
+| 10 x 16 | 0.5-0.7 | 0.6 | 2.6-2.9 | 3.4-4.0 |
+| 100 x 16 | 0.9-1.0 | 0.4-0.9 | 2.6-3.1 | 3.6-4.5 |
+| 1,000 x 16 | 1.4-2.3 | 1.2-1.3 | 3.8-4.8 | 5.9-6.3 |
+| 1 x 1,000 | 0.7-1.2 | 0.4-0.6 | 2.3-3.7 | 2.8-3.6 |
+| 10 x 1,000 | 0.4-0.6 | 0.4-0.7 | 2.0-5.0 | 3.2-5.2 |
+| 100 x 1,000 | 1.1-1.8 | 0.9-2.1 | 3.7-6.7 | 5.7-10 |
+| 1,000 x 1,000 | 3.9-9.2 | 3.3-7.4 | 12-20 | 24-26 |
+| 1 x 100,000 | 0.9-2.0 | 1.0-2.4 | 2.7-9.9 | 3.7-7.5 |
+| 10 x 100,000 | 2.6-5.1 | 2.8-3.9 | 7.6-12 | 11-14 |
+| 100 x 100,000 | 46-71 | 37-79 | too large | too large |
+| 1,000 x 100,000 | 394-784 | 392-730 | too large | too large |
+
+On a million records of 100 bytes. The first rows run while the servers still compile their code.
+
+| Records per partition | `get` | `get` and `put` | `scan` of up to 100 |
+|---|--:|--:|--:|
+| 1, uniform | 3.4-5.5 | 6.9-13 | 3.2-5.7 |
+| 1, skewed | 2.2-5.2 | 5.2-9.8 | 2.0-4.1 |
+| 1,000, uniform | 1.5-2.1 | 4.3-4.8 | 1.5-2.0 |
+| 1,000, skewed | 1.3-2.5 | 3.9-7.2 | 1.3-1.9 |
+| 1,000,000, uniform | 1.0-1.7 | 3.8-8.0 | 1.3-2.2 |
+| 1,000,000, skewed | 0.9-1.9 | 3.9-5.5 | 0.8-2.1 |
+
+| Other calls | p50 ms |
+|---|--:|
+| get, stale | 0.5-0.9 |
+| getCounter | 0.7-1.9 |
+| fetchLatestPosition | 0.5-1.3 |
+| addToCounter | 2.1-4.9 |
+| delete | 2.2-3.9 |
+| commitConditionally | 2.8-3.7 |
+| beginTransaction, get, put and commit | 2.7-4.1 |
+| get and put with an idempotency key | 3.2-6.0 |
+| put and read it from the change feed | 4.4-5.8 |
+| scanTable of a million records | 1,107-1,351 |
+
+Loading through one client, with 16 concurrent transactions of 1,000 records, reaches 130,000 to 260,000 records/s.
+
+On the same machine `get`, `put`, `delete`, `scan` and `status` take 0.8 to 1.7 s, almost all of it the start of the
+JVM. The first successful run of each is slower, because it saves its classes in `class-archives`, beside the directory
+of the jars, if that is writable.
+
+`checkpoint` took 5.8 s and `log verify` 7.0 s on the data of `bench-api`.

@@ -170,7 +170,7 @@ The catch-up of a reader at that time, one run each:
 
 ## The suite with three gateways
 
-The [current table](../docs/fault-testing.md#what-a-fault-costs) followed a [third gateway](gateway-failover.md#three-gateways-by-default) and the
+The [table](fault-runs.md#what-a-fault-costs) followed a [third gateway](gateway-failover.md#three-gateways-by-default) and the
 [overload detector](overload.md#a-backlog-is-not-an-overload). Each thread's CPU time was sampled every 2 s. A killed gateway no longer
 causes refusals. What remains has these causes, none of which is fixed:
 

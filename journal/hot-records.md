@@ -51,7 +51,7 @@ Paid bookings stay from run to run, so compare runs on fresh clusters.
 
 ## On a quiet 32-core virtual machine
 
-[The manual](../docs/contention-and-overload.md#measuring-it) has the figures. Two targets remain open.
+[The next section](#runs-of-version-010) has the figures. Two targets remain open.
 
 - From 800 to 8,000 contenders, commits/s went from 72,600 to 56,700, 62,000 to 67,300, 79,000 to 68,300 and 73,200 to
   64,500. The keys are busier, but lost attempts rise from 2.3 to 6 per commit and the read-to-commit time from about 2.1
@@ -63,3 +63,27 @@ Paid bookings stay from run to run, so compare runs on fresh clusters.
   commits/s. Its cause is unknown, and the client's smaller window under overload is not ruled out.
 
 A closed loop of `browse` is no measure of capacity: each commit starts ten more transactions, and 207,000/s were refused.
+
+## Runs of version 0.1.0
+
+`scripts/load-benchmark` ran the scenarios on a new default local cluster with 4M
+records. These are its ranges over three runs with two gateways on a quiet 32-core virtual machine. A cluster and its load generator
+shared 14 CPUs, beside a second such pair on 14 others. Every audit passed.
+
+| Scenario | Target | Measured |
+|---|---|---|
+| `onsale` and `contended` | at most 1.02 log records per commit | 1.00 |
+| `cold-latency`, at half the capacity in visits | cold p99 at most 1.25 times its value without hot traffic | **Not met reliably.** 9-21 ms without. `onsale`: 0.8, 2.0 and 4.3 times that. `contended`: 0.3 and 0.9 times, and one run that refused 30,000 transactions/s |
+| `contenders`, 800 clients on 200 keys, four runs | 70% of 200 / (read-to-commit time) | 76-79%; 62,000-79,000 commits/s; at least 390 commits per client in 6 s |
+| `contenders`, 8,000 clients, four runs | no lower, and no client starves | 83-85%, but 57,000-68,000 commits/s, **12-22% fewer in three runs**; at least 19 commits per client; p99 590-830 ms |
+| `inventory` | 100,000 commits/s on one counter | 290,000-440,000 |
+| `browse` | read-only p99 of 10 ms | 3.3-7.7 ms at 19,000-87,000 read-only transactions/s. Single runs gave 18 ms at 104,000/s and 35 ms at 181,000/s |
+| `overload --server-cpus 4`: four times the capacity for 10 s | 90% of the capacity | 119-145%; **70-99%** in the first and worst second |
+| | prompt refusals | p99 of 42-57 ms; 240-510 ms in the first second |
+| | bounded memory | a gateway's peak grows by 9-16 MiB, to about 510 MiB |
+| | latency objective within 3 s | after 1 s |
+
+Capacity is a closed loop of 2,048 clients, 20 s after the load: 88,000-102,000 commits/s on four CPUs. It understates
+what the nodes commit in the burst, which is offered less than three times its own throughput. The commits of a burst,
+including the `HIGH` ones that pay for or release each hold, have a p99 of 73-184 ms after its first second. The `overload`
+rows are from a busy machine, with eight CPUs for the generator.

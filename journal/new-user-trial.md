@@ -42,3 +42,37 @@ Not tried: the systemd unit, separate machines, macOS, and the recovery table's 
 - The first `get`, `put`, `scan` or `status` of an installation took about 4 s, and later ones 1 s, because the first
   writes a class archive.
 - `Priority` is in the package `io.sealstore.protocol.transaction`, unlike the rest of the client's API.
+
+## A second trial: two booking services on 0.2.0
+
+A model that had not written the product read the manual, and built two small services from the archive of `4a5b0862` alone: one
+with Spring Boot 3.5.6 on Java 17, from the [recipes](../docs/data-modelling.md) that it wrote meanwhile, and one with the Python
+client. No person took part. Each time is one run at a load average of about 30 on 32 CPUs, and excludes reading and writing.
+
+| Step | Seconds | Result |
+|---|--:|---|
+| `scripts/package` in a fresh clone, with a filled Maven cache | 44 | |
+| `local start --tls` from the unpacked archive | 15 | |
+| First build of the Spring service, with downloads and a `@SpringBootTest` on the test kit | 40 | Passed at once; the test took 11 s |
+| Start of that service, with gateway addresses and credentials only | 7 | |
+| `pip install` of the Python client | 16, then 11 | Failed first; see below |
+| 700 visits by 16 threads across both services, with SIGKILL of a gateway and of the sequencer | 27 | 524 orders, 103 over the limit, 67 expired holds, 6 without seats, no error |
+| Audit | | The 1,048 sold seats were those that buyers were told, and the sum of the counters; none exceeded 6 |
+| `status --check`, `local start` for the two dead nodes, `status --wait` | 2, 7, 2 | The remedy named both nodes |
+| `backup`, a new cluster, `restore` | 4, 7, 4 | The exports of `seat` were equal except for versions |
+
+From the start of the build to the verified restore, under seven minutes passed.
+
+| Stumble | Fix |
+|---|---|
+| `pip install` failed where only `flit_core` 4 was available. | The package accepts it. |
+| The Java page named neither reverse scans, ranges, the default limit, a record's accessors nor most reasons of `NotAppliedException`. They were found with `javap`. | The page has them. |
+| The Python page had no parameters for `scan`, which returns a list on the client and a dictionary in a transaction. | The page says so. |
+| Three pages referred to the `httpUrl` "that `status` shows", which only `--json` does. | They name the option. |
+| The HTTP page and the guarantees said that a condition cannot cover a range, below the section that shows one. | Removed. |
+| `bench-contention` printed a JVM warning to standard output, before what should be only JSON. | JVM warnings go to standard error. |
+| `local start --base-port 43200` failed with "Address already in use", and no listener remained there. The port is in the range of outgoing connections, the probable cause. | The option's row advises a lower port. |
+| The backup's `firstTime` was in 1970. | It means the start of the log, and the page says so. |
+
+Left: `local start` prints "Starting 11 nodes" when it starts only the two that are down. Not tried: separate machines, systemd,
+the status page, Prometheus, and the continuous backup.

@@ -171,7 +171,7 @@ has not shrunk by a tenth in 1 s. At four times the capacity that growth takes 6
 The overload ends when less than a tenth of the requests is refused; throttled clients cause 23% in a real one.
 
 Three new tests fail with the old rules and pass with these. The two changes were not measured apart on real processes.
-The one run of the old rules on that day had no refusals after those kills either, so the [suite](../docs/fault-testing.md#what-a-fault-costs) does
+The one run of the old rules on that day had no refusals after those kills either, so the [suite](fault-runs.md#what-a-fault-costs) does
 not prove the cause, and the virtual machines were not part of this work.
 
 The cost was measured with `load-benchmark overload --server-cpus 4`, two gateways and eight CPUs for the generator, in three

@@ -132,3 +132,42 @@ After the staged append path, the new entry format and the new checkpoint schedu
 b9f3125, about half of them staged. All passed: 778,000 simulated seconds in 22 minutes on 16 threads. Twelve counters stayed
 at 0. Most need a fault that the model excludes (malformed input, a diverged reader, a denied permission) or name a refusal
 that no reader sends; the others are the reader's memory limit and the reservation limits.
+
+## Coverage of 100,000 seeds on version 0.1.0
+
+`scripts/simulate --count 100000 --threads 30` on commit `113b8cc` simulated 217 hours in 12 minutes, and all seeds passed.
+
+| Rare path | Counter | Seeds | Events |
+|---|---|--:|--:|
+| Hole filled | `sequencer_holes` | 88,461 | 2,574,332 |
+| No-op decided by a seal | `layout_sealed_no_ops` | 77,997 | 1,828,785 |
+| Entry copied during a seal | `layout_copied_entries` | 48,180 | 323,175 |
+| Seal during a pending fsync | `storage_backlog_seals` | 38,411 | 184,265 |
+| Controller preempted | `layout_preemptions` | 54,385 | 287,587 |
+| Another controller's proposal adopted | `layout_adopted_proposals` | 13,164 | 18,020 |
+| Node quarantined | `layout_quarantines` | 23,841 | 110,797 |
+| Recovery refused (rule 4) | `layout_refusals` | 763 | 4,053 |
+| Torn file after power loss | `disk_torn_files` | 12,645 | 18,586 |
+| Damaged entry found | `storage_damaged_entries` | 15,296 | 83,466 |
+| Log file lost | `storage_lost_files` | 16,618 | 28,593 |
+| Read dropped under overload | `storage_dropped_reads` | 1,333 | 5,588 |
+| Commit refused for a full disk | `gateway_disk_full_refusals` | 4,516 | 186,264 |
+| Commit refused for delay | `gateway_delay_refusals` | 6 | 650 |
+| Duplicate record in the log | `replay_duplicates` | 94,207 | 9,386,266 |
+| Verdict `SNAPSHOT_TOO_OLD` | `replay_snapshot_too_old` | 42,215 | 1,315,787 |
+| Verdict `UNKNOWN` | `replay_unknown` | 31,687 | 2,208,198 |
+| Reservation expired | `filter_reservation_expiries` | 11,934 | 33,758 |
+| Checkpoint taken over | `checkpoint_takeovers` | 39,944 | 224,296 |
+| Restore overtaken by a trim | `restore_restarts` | 722 | 848 |
+| Restore without an anchor | `restore_log_scans` | 587 | 1,179 |
+| Client throttled | `client_throttled_requests` | 694 | 1,633 |
+
+No seed reached these counters:
+
+| Counters | They need |
+|---|---|
+| `reader_digest_mismatches`, `reader_divergences` | Readers whose states differ |
+| `filter_malformed_inputs`, `storage_malformed_binds`, `storage_malformed_entries`, `reader_refusals_invalid_request` | Malformed input |
+| `gateway_memory_full_refusals` | A memory limit, which only `FullMemoryScenarioTest` sets |
+| `filter_reservation_overflows` | A queue that is too long for a timeout |
+| `reader_refusals_` with `disk_full`, `memory_full`, `permission_denied` or `position_trimmed` | Reasons that only other roles give |

@@ -114,7 +114,7 @@ that the script read only afterwards. Repeated, that run gave 142,384 commits/s 
 
 In a longer one, the p99 rose from 7 ms to 15-30 ms after exactly 180 s and stayed there, which looked like a limit inside the cluster. A new
 cluster had no such step, but 12 to 19 ms from its start. A separate process that measured fsync and steal time explains more: in
-[the run in the manual](../docs/fault-testing.md#without-a-fault), the mean of the per-second p99 fell from 17 to 8 ms while
+[the other run](fault-runs.md#without-a-fault), the mean of the per-second p99 fell from 17 to 8 ms while
 steal time fell from 0.7 to 0.05 CPUs. That run was then spoiled for 710 s, because a simulation that was meant to follow it
 started at once. Its memory still grew by 8 MiB a minute in the second half, over 11 processes; the cause was not traced.
 

@@ -1,0 +1,95 @@
+# Fault runs of version 0.1.0
+
+The runs behind the [manual's summary](../docs/fault-testing.md#what-a-fault-costs). They predate
+[failover by completion](end-to-end-failover.md), which removed the gradual return, and [rolling checkpoints](rolling-checkpoints.md).
+
+## What a fault costs
+
+```sh
+scripts/fault-benchmark --clients 2048 --connections 4 --threads 4
+```
+
+The script measures the closed-loop capacity of `onsale` on a new default local cluster with 4M records, offers 70% of
+those visits per second, and keeps each fault in force for 7 s. A slow node runs for 5 ms of every 25 ms.
+A fault starts 6 s after the previous one has ended, when a restarted node can still be catching up.
+
+The table has three runs in their order, with the cluster and its load generator on 14 CPUs of a 32-core virtual machine
+whose other CPUs and disk were shared. The capacities were 174,000, 154,000 and 236,000 commits/s, and the loads 124,000, 124,000
+and 166,000. No run had a timeout or an unknown outcome, and every audit passed. Bold values miss their target.
+
+| Fault | Target gap | Longest commit gap, ms | Seconds until one meets the objective (target 5) | Seconds of the 7 that miss it | Refused transactions |
+|---|---|---|---|---|---|
+| None | | 23, 23, 7 | 0, 0, 0 | 0, 0, 0 | none |
+| Sequencer killed | 300 ms | 95, 104, 107 | 1, 1, 1 | 1, 1, 2 | none |
+| Sequencer killed with 5,000 holes | 300 ms | 125, 101, 82 | 1, 1, 1 | 1, 1, 1 | none |
+| Sequencer paused | 1 s | 532, 552, 490 | 3, 2, **6** | 3, 2, 6 | none |
+| Sequencer cut off, three times in a fourth run at 99,000 commits/s | 1 s | 499, 507, 463 | 3, 2, 1 | 3, 2, 1 | none |
+| Storage node killed | 100 ms | 27, 17, 35 | 1, 0, 0 | 4, 1, 3 | 0, 0, 77,000 |
+| Storage node paused | 100 ms | 77, 8, 27 | 5, 0, 0 | 5, 0, 1 | 94,000, 0, 0 |
+| Storage node slow | 100 ms | 20, 7, 15 | 0, 0, 0 | 0, 0, 0 | none |
+| Reader killed | 100 ms | 18, 11, 61 | 0, 3, 1 | 0, 4, 4 | none; 155,000 after the third run's restart |
+| Reader paused | 100 ms | 36, 9, 7 | 1, 0, 0 | **6**, 0, 0 | 105,000, 0, 0; 39,000 more after the first run's pause |
+| Reader slow | 100 ms | 24, 51, 40 | **6**, 5, 5 | **6**, **6**, 5 | 30,000, 0, 6,000 |
+| Gateway killed | 100 ms | 16, 35, 12 | 1, 0, 1 | 1, 0, 1 | none |
+| Gateway paused | 100 ms | **166**, 78, 33 | **over 7**, 4, 2 | **7**, 4, 2 | 77,000, 0, 0 |
+| Gateway slow | 100 ms | 26, 21, 21 | 2, 1, 2 | 2, 1, 2 | 16,000, 0, 0 |
+
+The gap is that of all clients together. The script also prints it for each thread, which here is one connection. That was
+measured in seven other runs on the same CPUs, at 81,000 to 137,000 commits/s and with gateway faults only, such as
+`--faults kill:gateway none:gateway kill:gateway none:gateway pause:gateway`.
+
+| Fault | Gap of its own clients (target 1 s) | Gap of other clients (target 100 ms) | Seconds until one meets the objective |
+|---|---|---|---|
+| Gateway killed, 12 times | at most 65 ms | at most 33 ms | 0 to 2 |
+| Gateway paused, 7 times | 678 to 699 ms | at most 41 ms | 1 to 3 |
+
+A transaction can wait longer than the gap, because the backlog drains afterwards: the p99.9 latency of a pause's worst second
+was 786 to 1,004 ms in these runs, and 1,049 and 1,343 ms in the two runs of the first table without refusals.
+
+- **One reader of two barely carries this load.** Its thread is 90-100% busy while the other is down, slow or catching up,
+  which takes about 20 s after a restart. The pauses of the gateway and of the storage node fall into that time. Size the
+  readers for the loss of one: one run with `--reader-replicas 3` at 133,000 commits/s met every target in the three reader faults, without a refusal.
+- **A restarted gateway is slow until it has compiled its code.** Connections therefore returned gradually:
+  six returns refused nothing, with a p99.9 latency of up to 167 ms. The first table was measured without that, and the
+  refusals during its third run's killed storage node began when clients returned.
+
+The [journal](failure-detection.md#the-suite-with-three-gateways) has the evidence and earlier runs.
+
+For the holes, an ordinary log client takes 5,000 offsets, writes none, and kills the sequencer. The script fails unless
+the sequencer had filled none and the next layout lists each as a no-op. Taking them is 27 to 31 ms of the gap.
+
+`--faults isolate:sequencer` puts the proxies of `chaos` on the links of the sequencers, and holds all bytes of the
+active one.
+
+## A reader far behind
+
+```sh
+scripts/lag-benchmark --clients 2048 --connections 4 --threads 4 --scale 0.25    # or --trim
+```
+
+Under the same load, the script pauses a reader for 5M transactions, times its return to the end of the log, and runs
+`log verify`. The target is three times the append rate. Each row is one run on 14 CPUs with 10M records, and neither found a
+difference between the readers.
+
+| Case | Transactions behind | Caught up after | Transactions/s | Appended/s |
+|---|--:|--:|--:|--:|
+| Replay | 5.0M | 17.1 s | 393,000 | 99,000 |
+| `--trim`, a restore beside a new checkpoint | 8.9M | 17.9 s | 625,000 | 125,000 |
+
+## Without a fault
+
+```sh
+scripts/throughput-benchmark baseline --bench-options '--rate 150000 --duration 1800'
+```
+
+One run of `113b8cc` on 14 CPUs, at 70% of the 190,000 commits/s of a closed loop. For 710 of its seconds, 30 simulator threads
+competed for those CPUs by mistake. [A run on a busier host](storage-fsync.md#thirty-minutes-without-deletions) was worse.
+
+| Measure | Result |
+|---|---|
+| Load | 133,983 commits/s, no refusal, timeout or unknown outcome, audit passed |
+| Epoch changes | None |
+| Peak disk use of all nodes in each 90 s | 10,758 to 10,831 MiB |
+| Resident memory of all nodes | 8,077 MiB at the start, 8,704 at minute 15 and 8,823 at minute 30 |
+| Latency objective, whole run | **Missed**: cold p99 35 ms, hot p99 34 ms, p99.9 65 ms |
+| The other 1,089 s, with checkpoints and trims | Cold p99 was within 25 ms in 1,081 of them |
