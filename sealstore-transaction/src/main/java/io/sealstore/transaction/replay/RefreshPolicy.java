@@ -46,6 +46,10 @@ final class RefreshPolicy {
   }
 
   boolean needsRefresh(ConflictSection section, RecordView record) {
+    // The fence conflicts with any write after its snapshot, and a refresh checks only reads.
+    if (RestoreFence.isRestoreRecord(record)) {
+      return false;
+    }
     if (record.getRanges().isEmpty()) {
       return record.getSnapshot() < generationPositions[oldestIndex] && record.hasKeyReads();
     }

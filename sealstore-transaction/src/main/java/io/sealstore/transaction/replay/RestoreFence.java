@@ -80,6 +80,11 @@ public final class RestoreFence {
     }
   }
 
+  /** Returns whether {@code record} is one of a restore. */
+  static boolean isRestoreRecord(RecordView record) {
+    return record.hasCounterUpdates() && findUpdate(record) != null;
+  }
+
   private static @Nullable CounterUpdate findUpdate(RecordView record) {
     for (CounterUpdate update : record.getCounterUpdates()) {
       if (update.key().equals(COUNTER_KEY)) {

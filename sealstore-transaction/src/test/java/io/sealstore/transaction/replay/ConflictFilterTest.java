@@ -17,6 +17,8 @@ import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Priority;
+import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.TestNetwork;
@@ -116,6 +118,23 @@ class ConflictFilterTest {
 
     assertThat(decision.needsOffset()).isTrue();
     assertThat(network.getMetric("sequencer", "filter_malformed_inputs_total")).isEqualTo(1);
+  }
+
+  /** The fence conflicts with every write after its snapshot, which a refresh would skip. */
+  @Test
+  void requestsNoRefreshOfRestoreFence() {
+    for (int index = 0; index < 100; index++) {
+      submitRecord(createRecord(index, 0, ReadSet.EMPTY, SEAT));
+    }
+    ReadSet reads = readKeys(RestoreFence.COUNTER_KEY);
+    var update = new CounterUpdate(RestoreFence.COUNTER_KEY, -100, -100);
+    var fence =
+        new TransactionRecord(
+            new TransactionId(101, 0, 1), 0, 0, reads, List.of(), List.of(update));
+
+    assertThat(submitRecord(createRecord(100, 0, reads, SEAT)).verdict())
+        .isEqualTo(Verdict.SNAPSHOT_TOO_OLD);
+    assertThat(submitRecord(fence)).isNull();
   }
 
   @Test
