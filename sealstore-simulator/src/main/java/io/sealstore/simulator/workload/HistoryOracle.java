@@ -32,6 +32,7 @@ final class HistoryOracle {
   private final List<Attempt> attempts = new ArrayList<>();
   private final Map<Long, Operation> operationsByPosition = new HashMap<>();
   private final Map<String, Long> highestPositionsByClient = new HashMap<>();
+  private final Map<String, List<Key>> lastWrittenKeysByClient = new HashMap<>();
   private long highestPosition;
   private long operationCount;
 
@@ -42,21 +43,31 @@ final class HistoryOracle {
 
   Operation beginOperation(
       String clientId, boolean allowsStaleReads, @Nullable IdempotencyKey idempotencyKey) {
-    long minimumPosition =
-        allowsStaleReads ? highestPositionsByClient.getOrDefault(clientId, 0L) : highestPosition;
+    long ownPosition = highestPositionsByClient.getOrDefault(clientId, 0L);
+    long minimumPosition = allowsStaleReads ? ownPosition : highestPosition;
     return new Operation(
-        ++operationCount, clientId, allowsStaleReads, minimumPosition, idempotencyKey);
+        ++operationCount, clientId, allowsStaleReads, minimumPosition, ownPosition, idempotencyKey);
   }
 
   Attempt beginAttempt(Operation operation) {
+    if (operation.lastAttempt != null) {
+      checkAbortedAttempt(operation.lastAttempt);
+    }
     var attempt = new Attempt(attempts.size(), operation);
     attempts.add(attempt);
     operation.lastAttempt = attempt;
     return attempt;
   }
 
+  /** Returns the keys of the last commit that was acknowledged to {@code clientId}. */
+  List<Key> listLastWrittenKeys(String clientId) {
+    return lastWrittenKeysByClient.getOrDefault(clientId, List.of());
+  }
+
   void reportCommitted(Operation operation, long position) {
     reportResolved(operation, position);
+    lastWrittenKeysByClient.put(
+        operation.clientId, List.copyOf(requireNonNull(operation.lastAttempt).mutations.keySet()));
     highestPositionsByClient.merge(operation.clientId, position, Math::max);
   }
 
@@ -147,6 +158,17 @@ final class HistoryOracle {
             operation,
             attempt.observations,
             new Position(operation.minimumPosition));
+  }
+
+  /** Even an attempt that is retried has read one snapshot, which includes its client's results. */
+  private void checkAbortedAttempt(Attempt attempt) {
+    long ownPosition = attempt.operation.ownPosition;
+    SAME_PREFIX.check(
+        model.hasStateSince(ownPosition, at -> attempt.findMismatch(model, at).isEmpty()),
+        "an aborted attempt of %s saw %s, which matches no state from position=%s on",
+        attempt.operation,
+        attempt.observations,
+        new Position(ownPosition));
   }
 
   private static Property getOrderProperty(Operation operation) {

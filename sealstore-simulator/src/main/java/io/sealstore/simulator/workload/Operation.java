@@ -12,6 +12,9 @@ final class Operation {
   /** The highest position that a result had before the call: any client's, or if stale its own. */
   final long minimumPosition;
 
+  /** The highest position that a result of the same client had before the call. */
+  final long ownPosition;
+
   final @Nullable IdempotencyKey idempotencyKey;
 
   @Nullable Attempt lastAttempt;
@@ -26,11 +29,13 @@ final class Operation {
       String clientId,
       boolean allowsStaleReads,
       long minimumPosition,
+      long ownPosition,
       @Nullable IdempotencyKey idempotencyKey) {
     this.id = id;
     this.clientId = clientId;
     this.allowsStaleReads = allowsStaleReads;
     this.minimumPosition = minimumPosition;
+    this.ownPosition = ownPosition;
     this.idempotencyKey = idempotencyKey;
   }
 

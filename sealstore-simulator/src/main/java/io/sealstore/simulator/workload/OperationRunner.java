@@ -31,6 +31,8 @@ final class OperationRunner {
   /** The ways in which an application calls the client. */
   enum OperationKind {
     READ_WRITE,
+    /** Every attempt reads and writes the same keys: those of the client's last commit. */
+    UPDATE,
     BLIND_WRITE,
     READ_ONLY,
     /** Reads, and then writes nothing or throws. */
@@ -78,6 +80,12 @@ final class OperationRunner {
     return switch (kind) {
       case READ_WRITE, IDEMPOTENT ->
           client.runTransaction(options, transaction -> readAndWrite(transaction, operation));
+      case UPDATE -> {
+        List<Key> lastKeys = history.listLastWrittenKeys(operation.clientId);
+        List<Key> updatedKeys = lastKeys.isEmpty() ? keys.drawKeys(2) : lastKeys;
+        yield client.runTransaction(
+            options, transaction -> updateKeys(transaction, operation, updatedKeys));
+      }
       case BLIND_WRITE ->
           client.runTransaction(
               options,
@@ -112,6 +120,22 @@ final class OperationRunner {
         .thenApply(_ -> {
           bodies.writeState(transaction, attempt);
           return true;
+        });
+  }
+
+  /** It can run on the writes of the last commit, and retry on the values of its conflict. */
+  private CompletableFuture<Boolean> updateKeys(
+      AsyncTransaction transaction, Operation operation, List<Key> updatedKeys) {
+    Attempt attempt = history.beginAttempt(operation);
+    return bodies
+        .readForUpdate(transaction, attempt, updatedKeys)
+        .thenCompose(_ -> drawThinkTime())
+        .thenApply(_ -> {
+          boolean isWriting = simulation.drawBoolean(0.7);
+          if (isWriting) {
+            bodies.writeUpdate(transaction, attempt, updatedKeys);
+          }
+          return isWriting;
         });
   }
 

@@ -58,17 +58,42 @@ final class TransactionBodies {
       attempt.counterUpdates.add(new CounterUpdate(counter.toCounterKey(), delta, 0, maximum));
     }
     for (Key key : keys.drawKeys(random.nextInt(3))) {
-      if (random.nextBoolean()) {
-        writes.delete(key);
-        attempt.mutations.put(key, Mutation.ofDelete(key));
-      } else {
-        putValue(writes, attempt, key);
-      }
+      putOrDelete(writes, attempt, key);
     }
     if (attempt.operation.idempotencyKey != null) {
       writes.setStoredResult(ByteBuffer.allocate(Long.BYTES).putLong(attempt.operation.id).array());
     }
     putValue(writes, attempt, keys.drawKey());
+  }
+
+  /** Reads {@code updatedKeys} together or in turn, and sometimes other records as well. */
+  CompletableFuture<?> readForUpdate(
+      AsyncReadTransaction transaction, Attempt attempt, List<Key> updatedKeys) {
+    int splitIndex = random.nextInt(updatedKeys.size()) + 1;
+    List<Key> laterKeys = updatedKeys.subList(splitIndex, updatedKeys.size());
+    return readKeys(transaction, attempt, updatedKeys.subList(0, splitIndex))
+        .thenCompose(_ -> readKeys(transaction, attempt, laterKeys))
+        .thenCompose(_ ->
+            simulation.drawBoolean(0.3)
+                ? readState(transaction, attempt).thenApply(_ -> true)
+                : completedFuture(true));
+  }
+
+  /** Writes each of {@code updatedKeys}. Like {@link #writeState}, it ends with a put. */
+  void writeUpdate(WriteOperations writes, Attempt attempt, List<Key> updatedKeys) {
+    for (Key key : updatedKeys.subList(1, updatedKeys.size())) {
+      putOrDelete(writes, attempt, key);
+    }
+    putValue(writes, attempt, updatedKeys.getFirst());
+  }
+
+  private void putOrDelete(WriteOperations writes, Attempt attempt, Key key) {
+    if (random.nextBoolean()) {
+      writes.delete(key);
+      attempt.mutations.put(key, Mutation.ofDelete(key));
+    } else {
+      putValue(writes, attempt, key);
+    }
   }
 
   private void putValue(WriteOperations writes, Attempt attempt, Key key) {
@@ -127,12 +152,17 @@ final class TransactionBodies {
           .getCounter(counter)
           .thenAccept(value -> observations.add(new Observation.OfCounter(counter, value)));
     }
-    List<Key> readKeys = keys.drawKeys(random.nextInt(1, 4));
+    return readKeys(transaction, attempt, keys.drawKeys(random.nextInt(1, 4)));
+  }
+
+  private static CompletableFuture<?> readKeys(
+      AsyncReadTransaction transaction, Attempt attempt, List<Key> readKeys) {
     return transaction
         .getRecords(readKeys)
         .thenAccept(records -> {
           for (int index = 0; index < readKeys.size(); index++) {
-            observations.add(new Observation.OfRecord(readKeys.get(index), records.get(index)));
+            attempt.observations.add(
+                new Observation.OfRecord(readKeys.get(index), records.get(index)));
           }
         });
   }

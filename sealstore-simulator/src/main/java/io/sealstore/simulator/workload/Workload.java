@@ -33,6 +33,9 @@ public final class Workload {
   /** Per client, so that one that is cut off does not stop the others. */
   private static final int MAX_OPEN_OPERATIONS = 10;
 
+  /** The share of commits that an update of the same keys follows at once. */
+  private static final double FOLLOW_UP_RATE = 0.2;
+
   private static final long LOOKUP_DELAY_NANOS = MILLISECONDS.toNanos(20);
 
   private final SimulatedCluster cluster;
@@ -142,6 +145,14 @@ public final class Workload {
     scheduleBurst();
   }
 
+  /** Only the default read mode and attempt count let the client reuse its last commit. */
+  private void startFollowUp(SimulatedClient client) {
+    if (isRunning && isOpen(client) && countOpenOperations(client) < MAX_OPEN_OPERATIONS) {
+      var options = TransactionOptions.DEFAULT.withTimeout(Duration.ofMillis(maxTimeoutMillis));
+      var _ = startOperation(OperationKind.UPDATE, client, options);
+    }
+  }
+
   private long countOpenOperations(SimulatedClient client) {
     return openOperations.stream()
         .filter(operation -> operation.clientId.equals(client.getId()))
@@ -156,7 +167,7 @@ public final class Workload {
     TransactionOptions options =
         TransactionOptions.DEFAULT
             .withTimeout(Duration.ofMillis(simulation.drawLogUniform(50, maxTimeoutMillis)))
-            .withMaxAttemptCount(simulation.drawElement(List.of(1, 3, 10)))
+            .withMaxAttemptCount(simulation.drawElement(List.of(1, 3, 10, Integer.MAX_VALUE)))
             .withPriority(simulation.drawElement(List.of(Priority.values())));
     if (random.nextBoolean()) {
       options = options.withReadMode(simulation.drawElement(List.of(ReadMode.values())));
@@ -189,6 +200,9 @@ public final class Workload {
         .handle((result, failure) -> {
           if (isOpen(client)) {
             simulation.runCheck(() -> handleResult(operation, result, failure));
+            if (operation.commitPosition != 0 && simulation.drawBoolean(FOLLOW_UP_RATE)) {
+              simulation.schedule(0, () -> startFollowUp(client));
+            }
           }
           return failure == null;
         });
