@@ -82,8 +82,14 @@ final class ListTable {
     if (list.elements().length >= MAX_LIST_SIZE) {
       replacePartition(list.key() / LISTS_PER_PARTITION);
     }
-    ByteBuffer value = ByteBuffer.allocate((list.elements().length + 1) * Integer.BYTES);
-    value.asIntBuffer().put(list.elements()).put(element);
+    int[] elements = Arrays.copyOf(list.elements(), list.elements().length + 1);
+    elements[elements.length - 1] = element;
+    return encodeElements(elements);
+  }
+
+  static byte[] encodeElements(int[] elements) {
+    ByteBuffer value = ByteBuffer.allocate(elements.length * Integer.BYTES);
+    value.asIntBuffer().put(elements);
     return value.array();
   }
 

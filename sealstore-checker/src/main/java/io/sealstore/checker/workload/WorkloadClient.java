@@ -3,6 +3,7 @@ package io.sealstore.checker.workload;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.sealstore.Key;
+import io.sealstore.Position;
 import io.sealstore.checker.history.ListRead;
 import io.sealstore.checker.history.Operation;
 import io.sealstore.checker.history.Operation.OperationType;
@@ -11,12 +12,12 @@ import io.sealstore.checker.workload.RecordingClient.DeclinedException;
 import io.sealstore.client.AsyncReadTransaction;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.AsyncTransaction;
+import io.sealstore.client.Precondition;
 import io.sealstore.client.ReadMode;
+import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.BiFunction;
@@ -27,6 +28,7 @@ import java.util.stream.IntStream;
 final class WorkloadClient {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_KEY_COUNT = 4;
+  private static final double LAST_KEY_FRACTION = 0.25;
 
   /** These calls often end with an unknown outcome, so that lookups race with commits. */
   private static final double SHORT_TIMEOUT_FRACTION = 0.02;
@@ -77,13 +79,20 @@ final class WorkloadClient {
 
   private Operation runScanAppend() throws InterruptedException {
     var scan = selectScan();
-    int[] keys = {table.selectKey(random)};
+    int[] keys = {selectKeys()[0]};
+    boolean isScanFirst = random.nextBoolean();
     return runReadWrite(
         OperationType.SCAN_APPEND,
-        (attempt, transaction) ->
-            scan.apply(attempt, transaction)
-                .thenCompose(_ -> attempt.readLists(transaction, keys))
-                .thenAccept(lists -> attempt.appendToLists(transaction, lists)));
+        (attempt, transaction) -> {
+          CompletableFuture<List<ListRead>> reads =
+              isScanFirst
+                  ? scan.apply(attempt, transaction)
+                      .thenCompose(_ -> attempt.readLists(transaction, keys))
+                  : attempt
+                      .readLists(transaction, keys)
+                      .thenCompose(lists -> scan.apply(attempt, transaction).thenApply(_ -> lists));
+          return reads.thenAccept(lists -> attempt.appendToLists(transaction, lists));
+        });
   }
 
   private Operation runConditionalAppend() throws InterruptedException {
@@ -94,18 +103,33 @@ final class WorkloadClient {
     if (read.status() != Status.READ_ONLY) {
       return read;
     }
-    Map<Key, Long> versions = new HashMap<>();
-    read.reads().forEach(list -> versions.put(table.encodeKey(list.key()), list.version()));
+    List<Precondition> preconditions =
+        read.reads().stream().map(list -> selectPrecondition(list, read.position())).toList();
     List<ListRead> appendedLists = read.reads().subList(0, 1 + random.nextInt(keys.length));
-    TransactionOptions options = selectOptions();
+    TransactionOptions options =
+        selectOptions().withReadMode(random.nextBoolean() ? ReadMode.BARRIER : ReadMode.OPTIMISTIC);
     return calls.recordCall(
         OperationType.CONDITIONAL_APPEND,
         attempts -> {
           Attempt attempt = attempts.get();
           attempt.getReads().addAll(read.reads());
           return client.commitConditionally(
-              options, versions, writes -> attempt.appendToLists(writes, appendedLists));
+              options, preconditions, writes -> attempt.appendToLists(writes, appendedLists));
         });
+  }
+
+  /** Lists only grow, so each kind holds exactly while {@code list} is as at {@code position}. */
+  private Precondition selectPrecondition(ListRead list, long position) {
+    Key key = table.encodeKey(list.key());
+    ScanQuery range = table.createQuery(list.key(), list.key());
+    return switch (random.nextInt(3)) {
+      case 0 -> Precondition.ofVersion(key, list.version());
+      case 1 -> Precondition.ofUnchangedRange(range, new Position(position));
+      default ->
+          list.elements().length == 0
+              ? Precondition.ofEmptyRange(range)
+              : Precondition.ofValue(key, ListTable.encodeElements(list.elements()));
+    };
   }
 
   /** The mean delta is negative, which keeps the counter at its bound. */
@@ -169,7 +193,11 @@ final class WorkloadClient {
         attempts -> client.runReadOnly(options, view -> function.apply(attempts.get(), view)));
   }
 
+  /** The client may read the list of its last commit without a round trip. */
   private int[] selectKeys() {
+    if (random.nextDouble() < LAST_KEY_FRACTION) {
+      return new int[] {lastAppendedKey};
+    }
     int count = 1 + random.nextInt(MAX_KEY_COUNT);
     return IntStream.generate(() -> table.selectKey(random)).limit(count).distinct().toArray();
   }
