@@ -42,11 +42,12 @@ class RoundTripScenarioTest {
   @Test
   void readsOwnWriteAgainOnceItIsOld() {
     putValue(client, 1, FIRST_KEY);
-    cluster.runFor(Duration.ofMinutes(2));
+    putValue(otherClient, 5, FIRST_KEY);
+    cluster.runFor(Duration.ofSeconds(2));
 
-    var result = cluster.waitForResult(client.runTransaction(this::incrementValue));
+    cluster.waitForResult(client.runTransaction(this::incrementValue));
 
-    assertThat(result.attemptCount()).isEqualTo(1);
+    assertThat(seenValues).containsExactly(5);
   }
 
   @Test

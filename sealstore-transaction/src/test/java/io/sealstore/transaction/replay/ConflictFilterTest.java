@@ -12,7 +12,11 @@ import io.sealstore.Position;
 import io.sealstore.log.sequencer.GrantFilter.Decision;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.message.AdminMessage.HotKeysReply.HotKey;
+import io.sealstore.protocol.message.ClientMessage.ReserveRequest;
+import io.sealstore.protocol.message.ReaderMessage.RelayedReserve;
+import io.sealstore.protocol.message.ReaderMessage.ReservationDecision;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.transaction.Claim;
 import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.Outcome;
@@ -25,6 +29,7 @@ import io.sealstore.transaction.TestNetwork;
 import io.sealstore.transaction.format.FilterFormat;
 import io.sealstore.transaction.format.Submission;
 import io.sealstore.transaction.reservation.ReservationQueue;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -138,6 +143,26 @@ class ConflictFilterTest {
   }
 
   @Test
+  void passesWriteOfReservedKeyOnlyWithHigherPriority() {
+    reserveKey(SEAT);
+    TransactionRecord update = createUpdate(1, 0, SEAT);
+
+    assertThat(submitRecord(update)).isEqualTo(Outcome.ofReservedKey(SEAT.getHash()));
+    assertThat(submit(new Submission(update, false, Priority.HIGH, Contention.NONE))).isNull();
+  }
+
+  @Test
+  void refusesUpdatesOfReservedCounterUntilLeaseEnds() {
+    reserveKey(STOCK);
+    TransactionRecord purchase = createCounterRecord(1, new CounterUpdate(STOCK, -1, 0));
+
+    network.runFor(MILLISECONDS.toNanos(200));
+    assertThat(submitRecord(purchase)).isEqualTo(Outcome.ofReservedKey(STOCK.getHash()));
+    network.runFor(MILLISECONDS.toNanos(100));
+    assertThat(submitRecord(purchase)).isNull();
+  }
+
+  @Test
   void leavesCountersToReplay() {
     assertThat(submitRecord(createCounterRecord(1, new CounterUpdate(STOCK, -1, 0)))).isNull();
 
@@ -155,6 +180,18 @@ class ConflictFilterTest {
     network.runFor(MILLISECONDS.toNanos(10_000));
 
     assertThat(hotKeys.listKeys(1)).containsExactly(new HotKey(SEAT.getHash(), 2));
+  }
+
+  /** The claim's attempt takes no time, so its lease lasts 250 ms. */
+  private void reserveKey(Key key) {
+    var claim = new Claim(readKeys(key), List.of(OTHER_SEAT), 0, /* isStarving= */ true);
+    List<ReservationDecision> decisions = new ArrayList<>();
+    Environment gateway = network.startNode("gateway");
+    gateway.addMessageHandler(ReservationDecision.class, (_, decision) -> decisions.add(decision));
+    gateway
+        .getPeer("sequencer")
+        .send(new RelayedReserve(new ReserveRequest(1, Priority.NORMAL, 1, claim, 1000, 1000)));
+    network.runUntil(() -> !decisions.isEmpty());
   }
 
   private Outcome submitRecord(TransactionRecord record) {
