@@ -124,6 +124,25 @@ class RoundTripScenarioTest {
   }
 
   @Test
+  void reusesNoSecondCommitWithinOneAttempt() {
+    putValue(client, 1, FIRST_KEY);
+    var secondCommit = new CompletableFuture<Boolean>();
+    var result =
+        client.runTransaction(tx ->
+            readValue(tx, FIRST_KEY)
+                .thenCompose(first ->
+                    secondCommit
+                        .thenCompose(_ -> readValue(tx, SECOND_KEY))
+                        .thenApply(second -> seenValues.addAll(List.of(first, second)))));
+    putValue(client, 5, FIRST_KEY, SECOND_KEY);
+
+    secondCommit.complete(true);
+
+    assertThat(cluster.waitForResult(result).attemptCount()).isEqualTo(2);
+    assertThat(seenValues).containsExactly(5, 5);
+  }
+
+  @Test
   void retriesOnValuesThatArriveWithConflict() {
     putValue(otherClient, 1, FIRST_KEY);
     MessageRule heldCommits = cluster.holdMessages(CommitRequest.class);
