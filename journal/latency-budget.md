@@ -64,6 +64,8 @@ still strictly serializable, and the model passed, because it checked the client
 history checker failed within minutes: an attempt that later aborted had a snapshot without the client's *later* commits, which
 promise 3 forbids. Weakening the check to "per key" was possible and was rejected. Only the last commit is reused now, while
 the client has seen nothing newer. A refund thus needs its read again, about 0.25 round trips per commit by arithmetic.
+The reuse also ends after 1 s, so it helps transactions that follow each other at once, as those of `onsale` do. A customer who
+pays minutes after the hold gains nothing.
 
 ## Changes that were rejected
 
@@ -96,3 +98,60 @@ that looked certain. The second guess was deoptimization, but `PerMethodTrapLimi
 reader showed the first checkpoint, whose start fell on that second at two scales by coincidence. It loaded the compression library
 on the event loop. With that fixed the stall remained, now beside over 100 deoptimizations in the codec and the write path
 of every reader at once. **The first checkpoint of a new cluster thus still disturbs it;** later ones do not recompile.
+
+## Against version 0.1.0
+
+On one cluster of 237 server cores, at half the scale and 490,000 visits/s, in this order. The figure is the median generator's
+cold p99 of each second, as a range over the seconds outside the stall above. All but the last had a touched heap.
+
+| Build | Commits/s | Cold p99, ms |
+|---|--:|---|
+| Before the reservation queue | 247,000 | 76 to 168 |
+| The same, one round trip, on reused data at 540,000 visits/s, audit interrupted | 204,000 | 56 to 90 |
+| The same as the first, `PerMethodTrapLimit=0`, no audit | 250,000 | 65 to 73 before the first checkpoint, 74 to 138 after |
+| `8954518`, no audit | 243,000 | 99 to 174 |
+| With the first reservation queue | 217,000 | 129 to 300, and refusals |
+
+That is one run of the old build, and its range overlaps the new one's. **A gain in p99 at this size is likely, but not shown.** The last row
+found a regression that no simulation had: reservations sustained themselves, and the sequencer's loop went from 42 to 85% busy
+([fairness](fairness.md)).
+
+## Where the time is now
+
+The run of 600 s in [sizing](../docs/sizing.md), on `698823d6`, in ms:
+
+| Commit | Median | Slowest 1% |
+|---|--:|--:|
+| Batching at the gateway | 3.8 | 6.4 |
+| Network to the sequencer | 6.9 | 22.3 |
+| Batching at the sequencer | 1.6 | 4.1 |
+| Network to storage | 6.2 | 10.8 |
+| Waiting for batches, merging | 0.5 | 6.7 |
+| Write and fsync | 1.7 | 3.9 |
+| Network from storage | 6.3 | 17.0 |
+| Waiting for earlier offsets | 2.3 | 10.5 |
+| Network to the reader | 6.5 | 11.0 |
+| Queue at the reader, and replay | 2.3 | 7.1 |
+| Network to the gateway | 3.2 | 4.1 |
+| Total, with collector pauses | 41.3 | 104.8 |
+
+| Read | Median | Slowest 1% |
+|---|--:|--:|
+| Barrier | 10.5 | 36.1 |
+| Network to the reader | 6.1 | 25.9 |
+| Queue at the reader | 1.6 | 17.1 |
+| Network to the gateway | 3.3 | 7.3 |
+| Total, with collector pauses | 21.6 | 86.9 |
+
+The four hops that touch the sequencer's machine take 26 ms of a commit. The bare probe agrees: over 13 hops it took 27 to 35 ms
+through that machine, and 17 ms through an idle layout server. Its event loop was 48% busy and its CPUs were half idle, but its
+network device had a queue, at 18,000 packets/s each way. So the first suspect was right for one machine. The switches that
+lowered its packet rate showed nothing, but they ran with 36 gateways and other queues in front.
+
+What to try next, in this order:
+
+1. Fewer packets at the sequencer: one message per gateway and round for both its offsets and the watermark, and one
+   acknowledgement per stripe.
+2. Acknowledgements from storage to the readers, which takes two of those four hops off the sequencer. The budget above values
+   it at more than the 4.5 ms for which it was ruled out.
+3. A warm-up of the checkpoint's code before a reader serves.

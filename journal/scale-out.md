@@ -193,7 +193,7 @@ Reasoned and not built, because none would close a gap of 2x:
 
 ## The audited runs after the redesign
 
-The figures are in [sizing](../docs/sizing.md). All three clusters ran at the same time, on 251 machines.
+The figures are [below](#the-figures-of-version-010). All three clusters ran at the same time, on 251 machines.
 
 - **They were slower than the samples.** The full cluster's median cold p99 over 600 s was 152 ms at 117,000 commits/s, where
   an earlier cluster of the same shape had given 95 ms at 116,000, and 131 ms at 143,000. The machines had more steal time, and
@@ -215,7 +215,7 @@ replicas per shard and 60 gateways, 316 cores carried 255,000 commits/s without 
 a second. The changes and the added machines were not separated, and the new ceiling was not searched.
 
 There were two runs, and both audits passed. The second has the [changes to the restart](restart-time.md), and is the one in
-[sizing](../docs/sizing.md#faults-under-load). The first was worse:
+[the table below](#faults-under-load). The first was worse:
 
 | Measure | First run |
 |---|---|
@@ -230,3 +230,57 @@ The spare that replaced the storage node held 6.1 GB where its peers held 3.2 GB
 files with new ones, so none of those files can be deleted until the trim has passed the end of the repair.
 
 Not run: 1,000 machines, which was to follow a run that meets the objective.
+
+## The figures of version 0.1.0
+
+| Cluster | Layout | Storage | Readers | Gateways | Server cores | Records, clients |
+|---|---|---|---|---|--:|---|
+| Quarter | 3 x 3 cores | 3 x 3 | 2 x 3, 1 shard | 6 x 3 | 42 | 10M, 15,000 |
+| Full | 3 x 4 | 9 x 3 | 6 x 3, 3 shards | 24 x 3 | 129 | 40M, 60,000 |
+| Large | 3 x 5 | 18 x 3 | 12 x 4, 4 shards | 54 x 3 | 279 | 40M, 60,000 |
+| With reserve | 3 x 5 | 19 x 3, one a spare | 16 x 4, 4 shards | 60 x 3 | 316 | 40M, 60,000 |
+
+Each machine runs one node with the default settings: TLS, fsync, checkpoints and trim. Each client has a connection, and
+the loop is open. Every gateway has a load generator of 3 or 4 cores whose clients prefer it. The network is a tunnel on the
+machines' own cores, with an idle round trip of 2 ms. A storage node has 8 GiB in the last two clusters and 24 GB in the others,
+and an fsync under load took 1.5 to 4.4 ms. The hosts were shared and their processors differ by up to a factor of two; the
+tenth of the machines with the most steal time was left unused. Each row is one run.
+
+| Cluster | Time | Visits/s | Commits/s | Cold p50 | Cold p99 | Hot p99 | Rejections/s | Longest gap | Audit |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| Large | 600 s | 450,000 | 252,000 | 75 ms | 330 ms | 664 ms | 4,343 | 754 ms | passed |
+| Full | 600 s | 200,000 | 117,100 | 47 ms | 185 ms | 401 ms | 340 | 108 ms | passed |
+| Full | 30 s | 70,000 | 34,300 | 25 ms | 64 ms | 84 ms | 0 | 11 ms | passed |
+| Full | 30 s | 270,000 | 108,000 | | seconds | | many | | interrupted |
+| Quarter | 600 s | 50,000 | 35,600 | 34 ms | 150 ms | 260 ms | 22 | 95 ms | passed |
+| Quarter | 30 s | 17,500 | 11,700 | 27 ms | 77 ms | 86 ms | 0 | 14 ms | passed |
+| Quarter | 30 s | 85,000 | 34,300 | 73 ms | 315 ms | rejected | 893 | 60 ms | passed |
+
+- The 30 s runs reused the data, in which more seats were sold, so fewer visits commit.
+- Rejected transactions count as unanswered, so p99.9 is unbounded in the long runs of the full and large clusters.
+- With four times the gateways, the full cluster commits 82% of four times the quarter's rate in the long runs, and 79% in
+  the overloaded ones.
+- All clients of a cluster connected at once, and had their first answer within 4.7 s.
+- The large cluster was at its ceiling, which is the readers' thread. It was 71 to 94% busy, half of that with replay, which
+  every reader does for every commit. These runs predate `bdd712e`, whose readers replay faster; its ceiling is not known.
+
+### Faults under load
+
+One run of the cluster with reserve on `20b7663`, at 450,000 visits/s and 255,000 commits/s. Between faults it refused nothing, and the
+median of the per-second cold p99 was 75 to 115 ms. That misses the objective, so the table gives the time until that level was back.
+The 60,000 clients connected in 1.9 s, and the audit passed. [An earlier run](#faults-at-the-full-rate) was worse.
+
+| Fault | Commit gap | Recovery | Refused transactions |
+|---|--:|---|--:|
+| Power loss of the sequencer | 510 ms | Usual latency after 4 to 5 s | 207,000 |
+| Sequencer paused | 544 ms | Usual latency after 4 s | 12,000 |
+| Storage machine destroyed | 69 ms | Fully replicated after 83 s | none |
+| Power loss of a gateway | under 40 ms | | |
+| Reader paused until it was 5.4M transactions behind | none | Caught up after 11 s | |
+| Partition of the sequencer, a storage node, a reader and a gateway | 834 ms | Usual latency after 5 s | 168,000 |
+| Power loss of every server | until 33 s after the restart | All shards after 54 s, full rate after 56 s, usual latency after 70 s | until 62 s |
+
+The last fault left 37,108 calls with an unknown outcome at their timeout. Its [duration](restart-time.md) is that of
+the shard with the oldest checkpoint.
+
+A smaller cluster, at 68,000 commits/s, had two storage nodes per machine, in different stripes. The power loss of one such machine caused no gap above 60 ms.
