@@ -20,6 +20,12 @@ final class FileAllocator {
   /** Filling pauses this many times as long as a chunk took, so it yields to a busy log. */
   private static final int PAUSE_FACTOR = 3;
 
+  /**
+   * Zeros double the bytes written, so a log that grows faster than this appends instead. The pause
+   * cannot replace this limit: a virtual disk takes a burst at full speed, and throttles later.
+   */
+  private static final double MAX_FILLED_BYTES_PER_SECOND = 64 << 20;
+
   /** A durable, listed log file without records, and the size at which it counts as full. */
   record EmptyFile(LogFile file, long capacityBytes) {}
 
@@ -36,6 +42,8 @@ final class FileAllocator {
   private long nextFileNumber;
   private @Nullable EmptyFile nextFile;
   private boolean isFilling;
+  private boolean isLogBusy;
+  private long lastTakeNanos;
 
   FileAllocator(
       NodeContext context,
@@ -72,6 +80,9 @@ final class FileAllocator {
       return null;
     }
     nextFile = null;
+    double elapsedSeconds = (environment.getNanoTime() - lastTakeNanos) / 1e9;
+    isLogBusy = file.capacityBytes() > MAX_FILLED_BYTES_PER_SECOND * elapsedSeconds;
+    lastTakeNanos = environment.getNanoTime();
     return file;
   }
 
@@ -121,7 +132,7 @@ final class FileAllocator {
 
   private void fillChunk(EmptyFile file, long position) {
     int size = (int) Math.min(zeros.length, file.capacityBytes() - position);
-    if (!file.equals(nextFile) || size <= 0 || !space.hasSurplusSpace()) {
+    if (!file.equals(nextFile) || size <= 0 || isLogBusy || !space.hasSurplusSpace()) {
       return;
     }
     isFilling = true;
