@@ -92,3 +92,39 @@ on old and new blocks alike, and writing the free space beforehand cannot help.
   226 ms. The cause was not found. Waits for the host, slow fsyncs and collector pauses are the candidates.
 - With separate connections, servers and generator take 223 us per commit, so 130,000 commits/s would need 29 of the
   32 CPUs (computed).
+
+## Against 8954518
+
+The question was whether the new [write path](storage-write-path.md) and the features since `8954518` slowed one host. They did.
+Setup `small` on a quiet machine, three alternating runs, all audited. Each cluster ran 280,000 visits/s for 15 s after 30 s of
+warm-up, and then a closed loop for 10 s after 8 s. The two series ran on different machines.
+
+| Series | Build | Open loop: cold p99, ms | Written, MB/s | Closed loop: 1,000 commits/s | Server CPU per commit, us |
+|---|---|---|---|---|---|
+| 1 | `8954518` | 47, 180, refused | 438, 411, 432 | 245, 259, 207 | 34.4, 30.7, 33.3 |
+| 1 | `f08c611` | 210, 18, refused | 740, 753, 530 | 236, 223, 177 | 33.1, 37.0, 43.3 |
+| 2 | `8954518` | 19, 11, 16 | 449, 456, 442 | 239, 233, 273 | 32.0, 31.5, 30.3 |
+| 2 | `dea18c3`, zeros limited | 21, refused, 25 | 388, 354, 386 | 247, 214, 229 | 32.7, 36.8, 33.7 |
+
+**Zeros.** Until the first trim, preallocation at any load doubled the bytes, on a disk that falls to 500 MB/s. The pause between
+chunks does not help, because the disk takes a burst at full speed and throttles later. A file is now not filled while the log grows
+faster than 64 MiB/s. A node of a cluster on separate machines, at 48 MB/s, stays below that. "Write and fsync" takes 1.3 ms
+in the median instead of 0.8 ms with zeros, and 2 ms among the slowest 1% either way, so storage does not explain the p99.
+
+**CPU.** To exclude the disk and the host's drift, two clusters ran at the same time on `tmpfs`, on 14 CPUs each, in a closed loop.
+Equal builds differed by 1 and 2%. Old against new gave 232 and 217, 236 and 213, 192 and 189, and 187 and 185 thousand commits/s,
+the last two with much steal time. A profile of a further pair, in microseconds per commit:
+
+| Process | Part | Old | New |
+|---|---|--:|--:|
+| Readers | Event loop and other threads with Java frames | 11.6 | 11.2 |
+| | Compiler | 1.1 | 1.7 |
+| | Other stacks without the project's frames; probably Zstandard | 0.2 | 0.9 |
+| Gateways | All | 11.1 | 11.0 |
+| Load generator | `LastCommit` | 0 | 0.9 |
+| | Compiler | 0 | 0.4 |
+| | The rest | 8.8 | 10.1 |
+
+- Removing `LastCommit` was the wrong guess: it gave 177,000 commits/s against 185,000 with it (one pair), since it saves reads.
+- The client's additional 2 us put the three generator threads near 90% at 280,000 visits/s. In the refused run of series 2 they
+  took 14.9 us, which is 98%, while the servers' budget showed no stage above 5 ms. So the client is the next thing to make cheaper.

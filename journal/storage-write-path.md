@@ -66,3 +66,4 @@ slowest 1% spent at most 7 ms in that stage in either variant.
   300 MB/s over all stripes. If restarts on one host suffer, the next step is several reads in flight.
 - **Zeros** double the bytes written until the first trim. They need no copy or page now, and still take at most a quarter of the time.
   Saturated, a node wrote 499-525 MB/s, against 473-578 before.
+  On a quiet host they took three replicas from 430 to 740 MB/s, so [they now stop above 64 MiB/s](single-host.md#against-8954518).
