@@ -128,3 +128,10 @@ the last two with much steal time. A profile of a further pair, in microseconds 
 - Removing `LastCommit` was the wrong guess: it gave 177,000 commits/s against 185,000 with it (one pair), since it saves reads.
 - The client's additional 2 us put the three generator threads near 90% at 280,000 visits/s. In the refused run of series 2 they
   took 14.9 us, which is 98%, while the servers' budget showed no stage above 5 ms. So the client is the next thing to make cheaper.
+
+**40M records.** One pair of `shared` at 430,000 visits/s, 60 s after 30 s of warm-up, both audited. Both had a phase of refusals.
+
+| Build | Commits/s | Cold p50, ms | Refusals/s | Seconds within the objective | Written, MB/s | Server CPU per commit, us |
+|---|--:|--:|--:|--:|--:|--:|
+| `8954518` | 242,631 | 15.2 | 9,179 | 15 | 575 | 56.4 |
+| `dea18c3`, zeros limited | 244,063 | 11.3 | 27,928 | 19 | 520 | 57.5 |
