@@ -16,7 +16,6 @@ import io.sealstore.transport.security.Access;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -134,7 +133,6 @@ final class BackupCommands {
                 () -> config.loadClientConfig(Access.ADMIN),
                 new BackupSeries(directory),
                 settings,
-                InstantSource.system(),
                 progress)
             .runBackup();
       } else {

@@ -10,6 +10,8 @@ import io.sealstore.log.storage.StorageNode;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.AdminMessage.MetricsReply;
 import io.sealstore.protocol.message.AdminMessage.MetricsRequest;
+import io.sealstore.protocol.message.AdminMessage.TimeReply;
+import io.sealstore.protocol.message.AdminMessage.TimeRequest;
 import io.sealstore.protocol.message.AdminMessage.TraceReply;
 import io.sealstore.protocol.message.AdminMessage.TraceRequest;
 import io.sealstore.protocol.runtime.Environment;
@@ -61,6 +63,10 @@ public final class NodeRoles {
       }
     }
     ClusterClock.startSource(environment);
+    environment.addMessageHandler(
+        TimeRequest.class,
+        (sender, request) ->
+            sender.send(new TimeReply(request.requestId(), environment.getWallClockMillis())));
     RoleReadiness.registerGauges(context);
     var _ = new HeartbeatSender(context, settings.layout());
   }

@@ -19,7 +19,6 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -124,20 +123,15 @@ class ContinuousBackupTest {
 
   @Test
   void replacesALongGenerationWithoutAGapAndDeletesExpiredOnes() throws Exception {
-    runBackupUntil(
-        Duration.ofHours(1), InstantSource.system(), generations -> generations.size() >= 2);
+    Instant start = Instant.now();
+    runBackupUntil(Duration.ofHours(1), generations -> generations.size() >= 2);
     List<Generation> kept = new BackupSeries(backup).readGenerations();
     assertThat(BackupSeries.mergeRanges(kept)).hasSize(1);
-
-    // A jump of the host's clock expires nothing.
-    var jumpedClock = InstantSource.offset(InstantSource.system(), Duration.ofDays(1));
-    runBackupUntil(Duration.ofHours(1), jumpedClock, _ -> true);
-    assertThat(new BackupSeries(backup).readGenerations().getFirst().manifest().backupId())
-        .isEqualTo(kept.getFirst().manifest().backupId());
+    assertThat(BackupSeries.mergeRanges(kept).getFirst().lastTime())
+        .isBetween(start, Instant.now());
 
     runBackupUntil(
         Duration.ZERO,
-        InstantSource.system(),
         generations ->
             generations.getFirst().manifest().backupId() != kept.getFirst().manifest().backupId());
 
@@ -146,15 +140,13 @@ class ContinuousBackupTest {
   }
 
   /** The first generation has no checkpoint, so any log is too long for it. */
-  private void runBackupUntil(
-      Duration retention, InstantSource clock, Predicate<List<Generation>> condition)
+  private void runBackupUntil(Duration retention, Predicate<List<Generation>> condition)
       throws Exception {
     var continuous =
         new ContinuousBackup(
             () -> ClientConfig.load(source.getClusterFile()),
             new BackupSeries(backup),
             new ContinuousBackup.Settings(retention, /* minGenerationBytes= */ 1),
-            clock,
             new Progress());
     try (var executor = Executors.newSingleThreadExecutor()) {
       Future<?> run =

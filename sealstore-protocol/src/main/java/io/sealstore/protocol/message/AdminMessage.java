@@ -18,6 +18,14 @@ public sealed interface AdminMessage extends Message {
   /** Returns the id that pairs a request with its reply. */
   long requestId();
 
+  /** Asks a node for its wall clock. */
+  @WireId(165)
+  record TimeRequest(long requestId) implements AdminMessage {}
+
+  /** The wall clock of the node when it received the request. */
+  @WireId(166)
+  record TimeReply(long requestId, long wallClockMillis) implements AdminMessage {}
+
   /** Asks a node for its metrics. */
   @WireId(160)
   record MetricsRequest(long requestId) implements AdminMessage {}

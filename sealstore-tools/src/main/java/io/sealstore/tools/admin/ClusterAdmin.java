@@ -17,12 +17,15 @@ import io.sealstore.protocol.message.AdminMessage.MetricsReply;
 import io.sealstore.protocol.message.AdminMessage.MetricsRequest;
 import io.sealstore.protocol.message.AdminMessage.StatusReply;
 import io.sealstore.protocol.message.AdminMessage.StatusRequest;
+import io.sealstore.protocol.message.AdminMessage.TimeReply;
+import io.sealstore.protocol.message.AdminMessage.TimeRequest;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.transport.AdminClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -102,6 +105,18 @@ public final class ClusterAdmin implements AutoCloseable {
               : status.flatMap(findPendingReason);
         });
     return Objects.requireNonNull(result.get());
+  }
+
+  /** Returns a time that the clocks of a majority of the layout servers have passed (rule 13). */
+  public long fetchTimeMillis() throws IOException {
+    int majorityCount = config.toTopology().getNodeIds(Role.LAYOUT).size() / 2 + 1;
+    return collectLayoutReplies(TimeRequest::new, TimeReply.class).stream()
+        .map(TimeReply::wallClockMillis)
+        .sorted(Comparator.reverseOrder())
+        .skip(majorityCount - 1L)
+        .findFirst()
+        .orElseThrow(
+            () -> new IOException("fewer than " + majorityCount + " layout servers answer"));
   }
 
   /** Returns the replies of the nodes with the layout role that answer. */

@@ -6,7 +6,6 @@ import io.sealstore.protocol.Topology;
 import io.sealstore.tools.admin.ClusterAdmin;
 import io.sealstore.tools.bulk.Progress;
 import java.io.IOException;
-import java.time.InstantSource;
 import org.jspecify.annotations.Nullable;
 
 /** Copies the current checkpoints and the log above them, or extends such a copy. */
@@ -62,14 +61,13 @@ public final class Backup {
 
   private BackupManifest copyLog() throws IOException, InterruptedException {
     Topology topology = config.cluster().toTopology();
-    InstantSource clock = InstantSource.system();
     BackupManifest manifest;
     try (var client = SealstoreClient.connect(config);
         var admin = new ClusterAdmin(config);
         var writer =
             BackupWriter.startWriter(
-                config, directory, progress, LogEnd.fetchEnd(client, admin, topology, clock))) {
-      manifest = writer.syncThrough(LogEnd.fetchEnd(client, admin, topology, clock));
+                config, directory, progress, LogEnd.fetchEnd(client, admin, topology))) {
+      manifest = writer.syncThrough(LogEnd.fetchEnd(client, admin, topology));
     }
     directory.truncateLastSegment(manifest);
     return manifest;

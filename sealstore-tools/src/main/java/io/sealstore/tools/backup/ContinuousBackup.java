@@ -12,7 +12,6 @@ import io.sealstore.tools.bulk.Progress;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +51,6 @@ public final class ContinuousBackup {
   private final Supplier<ClientConfig> configLoader;
   private final BackupSeries series;
   private final Settings settings;
-  private final InstantSource clock;
   private final Progress progress;
   private boolean hasReachedCluster;
   private boolean needsGeneration;
@@ -62,12 +60,10 @@ public final class ContinuousBackup {
       Supplier<ClientConfig> configLoader,
       BackupSeries series,
       Settings settings,
-      InstantSource clock,
       Progress progress) {
     this.configLoader = configLoader;
     this.series = series;
     this.settings = settings;
-    this.clock = clock;
     this.progress = progress;
   }
 
@@ -128,7 +124,7 @@ public final class ContinuousBackup {
           nextReportNanos = System.nanoTime() + REPORT_INTERVAL.toNanos();
           progress.printLine("directory=" + writer.getDirectory() + " has " + manifest.getRange());
         }
-        // A jump of either this host's clock or the cluster's must not expire the history.
+        // The history before the last commit stays, however long the cluster is idle.
         long nowMillis = Math.min(end.timeMillis(), writer.getLastCommitTimeMillis());
         series.deleteGenerationsBefore(nowMillis - settings.retention().toMillis());
         Thread.sleep(SYNC_INTERVAL);
@@ -175,7 +171,7 @@ public final class ContinuousBackup {
 
     private LogEnd fetchEnd() throws UnavailableException, InterruptedException {
       try {
-        return LogEnd.fetchEnd(client, admin, config.cluster().toTopology(), clock);
+        return LogEnd.fetchEnd(client, admin, config.cluster().toTopology());
       } catch (IOException | SealstoreException e) {
         throw new UnavailableException(String.valueOf(e.getMessage()), e);
       }

@@ -5,14 +5,15 @@ import io.sealstore.client.SealstoreClient;
 import io.sealstore.protocol.Topology;
 import io.sealstore.tools.admin.ClusterAdmin;
 import java.io.IOException;
-import java.time.InstantSource;
 
-/** A position that includes every commit that was acknowledged until {@code timeMillis}. */
+/**
+ * A position that includes every commit that was acknowledged until {@code timeMillis}. That is the
+ * cluster's time, like commit times, so the clock of this host affects no restore.
+ */
 record LogEnd(long timeMillis, ClusterDigests digests) {
-  static LogEnd fetchEnd(
-      SealstoreClient client, ClusterAdmin admin, Topology topology, InstantSource clock)
+  static LogEnd fetchEnd(SealstoreClient client, ClusterAdmin admin, Topology topology)
       throws IOException, InterruptedException {
-    long timeMillis = clock.millis();
+    long timeMillis = admin.fetchTimeMillis();
     return new LogEnd(
         timeMillis, ClusterDigests.fetchDigests(admin, topology, client.fetchLatestPosition()));
   }

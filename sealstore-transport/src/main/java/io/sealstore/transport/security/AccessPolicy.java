@@ -22,6 +22,7 @@ public final class AccessPolicy {
           entry(ClientMessage.ValidateRequest.class, READ_ONLY),
           entry(ClientMessage.ChangeRequest.class, READ_ONLY),
           entry(AdminMessage.MetricsRequest.class, READ_ONLY),
+          entry(AdminMessage.TimeRequest.class, READ_ONLY),
           entry(AdminMessage.TraceRequest.class, READ_ONLY),
           entry(AdminMessage.StatusRequest.class, READ_ONLY),
           entry(AdminMessage.HotKeysRequest.class, READ_ONLY),
