@@ -41,10 +41,11 @@ class YcsbTest {
 
   @Test
   void passesIntegrityCheckInAllWorkloads() throws Exception {
-    Path script = Path.of(System.getProperty("sealstore.launcher"), "../../scripts/ycsb");
+    Path script = Path.of(System.getProperty("sealstore.launcher"), "../../scripts/benchmark");
     var command =
         new ProcessBuilder(
             script.normalize().toString(),
+            "ycsb",
             "--config",
             cluster.getClusterFile().toString(),
             "--records",

@@ -29,7 +29,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 
 /**
- * A fault of scripts/fault-benchmark: a log client that takes offsets of a local cluster under
+ * A fault of `scripts/benchmark faults`: a log client that takes offsets of a local cluster under
  * load, writes none of them, and kills the sequencer before that fills them.
  */
 public final class HoleInjector implements AutoCloseable {

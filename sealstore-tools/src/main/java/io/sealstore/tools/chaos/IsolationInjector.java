@@ -13,8 +13,8 @@ import java.nio.file.Path;
 import java.util.List;
 
 /**
- * A fault of scripts/fault-benchmark: proxies that can cut off a sequencer of a local cluster. All
- * other links stay direct, so the cluster keeps most of its capacity.
+ * A fault of `scripts/benchmark faults`: proxies that can cut off a sequencer of a local cluster.
+ * All other links stay direct, so the cluster keeps most of its capacity.
  */
 public final class IsolationInjector {
   private IsolationInjector() {}

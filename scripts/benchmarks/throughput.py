@@ -1,11 +1,9 @@
-#!/usr/bin/env python3
-"""Runs onsale on a new local cluster, and prints its latency and the CPU per commit of each role."""
+"""Runs onsale, and prints its latency and the CPU per commit of each role."""
 
 import argparse
 import collections
 import json
 import os
-import shlex
 import shutil
 import statistics
 import subprocess
@@ -13,8 +11,9 @@ import sys
 import tempfile
 from pathlib import Path
 
-import local_cluster
-from local_cluster import list_arguments
+from .cluster import read_memory_bytes
+from .options import list_arguments
+from .workload import format_outcomes, meets_objective
 
 # By name: the CPU count, the options of `local start` and those of `bench`.
 SETUPS = {
@@ -51,11 +50,14 @@ Usage = collections.namedtuple("Usage", "resident_bytes disk_bytes free_bytes")
 GENERATOR_JAVA_OPTIONS = "-Xmn3g"
 
 
-def merge_options(defaults, overrides):
-    """Both are strings of options with values. The value `none` removes an option."""
-    words = shlex.split(f"{defaults} {overrides}")
-    options = dict(zip(words[::2], words[1::2], strict=True))
-    return {name: value for name, value in options.items() if value != "none"}
+class SelectSetup(argparse.Action):
+    def __call__(self, parser, arguments, name, option_string=None):
+        cpu_count, arguments.local_options, arguments.bench_options = SETUPS[name]
+        arguments.cpu_count = arguments.cpu_count or cpu_count
+
+
+def add_arguments(parser):
+    parser.add_argument("setup", choices=SETUPS, action=SelectSetup)
 
 
 def read_cpu_micros(pids_by_role):
@@ -70,25 +72,21 @@ def read_cpu_micros(pids_by_role):
 
 def read_usage(directory, pids):
     """Returns the resident memory of `pids`, and the used and free disk space of `directory`."""
-    page_count = sum(int(Path(f"/proc/{pid}/statm").read_text().split()[1]) for pid in pids)
     du_output = subprocess.run(["du", "-sB1", directory], capture_output=True, text=True).stdout
     return Usage(
-        resident_bytes=page_count * os.sysconf("SC_PAGE_SIZE"),
+        resident_bytes=sum(map(read_memory_bytes, pids)),
         disk_bytes=int(du_output.split()[0]),
         free_bytes=shutil.disk_usage(directory).free,
     )
 
 
-def start_generators(config_file, options, report_file):
-    command = [local_cluster.SEALSTORE, "bench", "onsale", "--config", config_file, "--json"]
-    command += list_arguments(options)
+def start_generators(cluster, options, report_file):
+    command = ["bench", "onsale", "--json", *list_arguments(options)]
     java_options = f"{GENERATOR_JAVA_OPTIONS} {os.environ.get('SEALSTORE_JAVA_OPTIONS', '')}"
     environment = {**os.environ, "SEALSTORE_JAVA_OPTIONS": java_options}
 
     def start_process(arguments, stdout, stderr):
-        return subprocess.Popen(
-            command + arguments, env=environment, stdout=stdout, stderr=stderr, text=True
-        )
+        return cluster.start_command(*command, *arguments, env=environment, stdout=stdout, stderr=stderr)
 
     return [start_process([], report_file, subprocess.PIPE)] + [
         start_process(["--generator", str(index)], subprocess.DEVNULL, subprocess.DEVNULL)
@@ -96,27 +94,23 @@ def start_generators(config_file, options, report_file):
     ]
 
 
-def run_onsale(config_file, options):
+def run_onsale(cluster, options):
     """Returns the report, the CPU microseconds by role, and the servers' usage in each second."""
     pids_by_role = collections.defaultdict(list)
-    for pid_file in sorted((config_file.parent / "pids").glob("*.pid")):
+    for pid_file in sorted((cluster.directory / "pids").glob("*.pid")):
         pids_by_role[pid_file.name.split("-")[0]].append(pid_file.read_text().split()[0])
     server_pids = [pid for pids in pids_by_role.values() for pid in pids]
     cpu_samples, usages = [], []
     # A long run's report exceeds a pipe's capacity, and would block while stderr is being read.
     with tempfile.TemporaryFile() as report_file:
-        generators = start_generators(config_file, options, report_file)
+        generators = start_generators(cluster, options, report_file)
         pids_by_role["generator"] = [process.pid for process in generators]
-        try:
-            for line in generators[0].stderr:
-                sys.stderr.write(line)
-                if len(cpu_samples) == 1:
-                    usages.append(read_usage(config_file.parent, server_pids))
-                if line.strip() in ("measurement started", "auditing"):
-                    cpu_samples.append(read_cpu_micros(pids_by_role))
-        finally:
-            for process in generators:
-                process.terminate()
+        for line in generators[0].stderr:
+            sys.stderr.write(line)
+            if len(cpu_samples) == 1:
+                usages.append(read_usage(cluster.directory, server_pids))
+            if line.strip() in ("measurement started", "auditing"):
+                cpu_samples.append(read_cpu_micros(pids_by_role))
         report_file.seek(0)
         output = report_file.read()
     if not output:
@@ -136,7 +130,7 @@ def print_timeline(seconds):
     rates = [second["commitCount"] / 1000 for second in seconds]
     print_series("1,000 commits/s", rates, statistics.mean)
     print_series("worst cold p99", [second["coldP99Millis"] for second in seconds], max)
-    met_count = sum(map(local_cluster.meets_objective, seconds))
+    met_count = sum(map(meets_objective, seconds))
     print(f"{met_count} of {len(seconds)} seconds met the objective")
 
 
@@ -155,39 +149,19 @@ def print_result(report, cpu_micros, duration_seconds):
         ", ".join(f"{role} {micros / commit_count:.1f}" for role, micros in cpu_micros.items()),
         f"; servers {report['serverCpuMicrosPerCommit']:.1f}",
     )
-    is_met = local_cluster.meets_objective({**report, "commitCount": report["commitsPerSecond"]})
+    is_met = meets_objective({**report, "commitCount": report["commitsPerSecond"]})
     print(
-        f"{report['commitsPerSecond']} commits/s, cold p50 {report['coldP50Millis']:.1f},"
-        f" cold p99 {report['coldP99Millis']:.1f}, hot p99 {report['hotP99Millis']:.1f},"
-        f" p99.9 {report['p999Millis']:.1f} ms, objective {'met' if is_met else 'MISSED'},"
-        f" {report['rejectionsPerSecond']} rejections/s, {report['timeoutCount']} timeouts,"
-        f" {report['unknownOutcomeCount']} unknown,"
-        f" audit {'passed' if report['auditPassed'] else 'FAILED'}"
+        f"cold p50 {report['coldP50Millis']:.1f}, cold p99 {report['coldP99Millis']:.1f},"
+        f" hot p99 {report['hotP99Millis']:.1f}, p99.9 {report['p999Millis']:.1f} ms,"
+        f" objective {'met' if is_met else 'MISSED'}, {format_outcomes(report)}"
     )
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("setup", choices=SETUPS)
-    parser.add_argument("--local-options", default="", help="replace those of the setup")
-    parser.add_argument("--bench-options", default="", help="likewise; `--rate none` removes one")
-    parser.add_argument("--launcher", type=Path, help="bin/sealstore of another checkout")
-    arguments = parser.parse_args()
-    cpu_count, local_options, bench_options = SETUPS[arguments.setup]
-    if arguments.launcher:
-        local_cluster.SEALSTORE = arguments.launcher.resolve()
-    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:cpu_count])
-    local_options = merge_options(local_options, arguments.local_options)
-    bench_options = merge_options(bench_options, arguments.bench_options)
-    with local_cluster.start_cluster(*list_arguments(local_options)) as config_file:
-        report, cpu_micros, usages = run_onsale(config_file, bench_options)
-        epoch = local_cluster.get_status(config_file)["epoch"]
-    print(f"{len(os.sched_getaffinity(0))} CPUs:", *list_arguments(local_options | bench_options))
-    print(f"{epoch - 1} epoch changes")
+def run_benchmark(cluster, arguments):
+    report, cpu_micros, usages = run_onsale(cluster, arguments.bench_options)
+    options = list_arguments(arguments.local_options | arguments.bench_options)
+    print(f"{len(os.sched_getaffinity(0))} CPUs:", *options)
+    print(f"{cluster.fetch_status()['epoch'] - 1} epoch changes")
     print_usage(usages)
-    print_result(report, cpu_micros, int(bench_options["--duration"]))
+    print_result(report, cpu_micros, int(arguments.bench_options["--duration"]))
     sys.exit(0 if report["auditPassed"] else 1)
-
-
-if __name__ == "__main__":
-    main()

@@ -1,4 +1,4 @@
--- The requests of scripts/http-benchmark. Arguments: the request's name and the number of events.
+-- The requests of http_api.py. Arguments: the request's name and the number of events.
 local value = string.rep("x", 100)
 local event_count, create_request
 
@@ -58,7 +58,7 @@ end
 
 function done(summary, latency)
   local errors = summary.errors
-  print(("result requestsPerSecond=%.0f p50Millis=%.2f p99Millis=%.2f errorCount=%d"):format(
+  print(("%.0f %.2f %.2f %d"):format(
     summary.requests / summary.duration * 1e6, latency:percentile(50) / 1000,
     latency:percentile(99) / 1000,
     errors.connect + errors.read + errors.write + errors.status + errors.timeout))

@@ -1,0 +1,1 @@
+"""The benchmarks of scripts/benchmark, and what they share."""

@@ -1,0 +1,74 @@
+"""Runs `sealstore bench`, and evaluates its JSON report."""
+
+import json
+import threading
+
+from .options import list_arguments
+
+LOAD_FRACTION = 0.7
+
+
+def run_workload(cluster, name, options):
+    return json.loads(cluster.run_command("bench", name, *list_arguments(options), "--json"))
+
+
+def start_measurement(cluster, options):
+    """Starts onsale, and returns its process when the warm-up is over."""
+    process = cluster.start_command("bench", "onsale", *list_arguments(options), "--json")
+    if "measurement started\n" not in process.stderr:
+        raise SystemExit("bench ended before its measurement: " + process.stdout.read())
+    # A full pipe would block the benchmark's progress output.
+    threading.Thread(target=process.stderr.read, daemon=True).start()
+    return process
+
+
+def start_below_capacity(cluster, options, duration_seconds):
+    """Measures onsale's capacity in a closed loop, and starts it at LOAD_FRACTION of that."""
+    capacity = run_workload(cluster, "onsale", options | {"--warm-up": 15, "--duration": 10})
+    print(f"capacity {capacity['commitsPerSecond']} commits/s")
+    rate = round(LOAD_FRACTION * capacity["finishedVisitsPerSecond"])
+    return start_measurement(
+        cluster, options | {"--rate": rate, "--warm-up": 10, "--duration": duration_seconds}
+    )
+
+
+def wait_for_report(process, report_file=None):
+    """Ends the benchmark if the audit failed, but saves the report in `report_file` before."""
+    output = process.stdout.read()
+    if report_file:
+        report_file.write_text(output)
+    report = json.loads(output or "{}")
+    if process.wait() != 0:
+        raise SystemExit(f"bench failed: {report.get('violations', report)}")
+    return report
+
+
+def format_outcomes(report):
+    return (
+        f"{report['commitsPerSecond']} commits/s, {report['rejectionsPerSecond']} rejections/s,"
+        f" {report['timeoutCount']} timeouts, {report['unknownOutcomeCount']} unknown outcomes,"
+        f" audit {'passed' if report['auditPassed'] else 'FAILED'}"
+    )
+
+
+def meets_objective(second):
+    return (
+        second["commitCount"] > 0
+        and second["coldP99Millis"] <= 25
+        and second["hotP99Millis"] <= 50
+        and second["p999Millis"] <= 250
+    )
+
+
+def count_seconds_until_objective(seconds):
+    """Returns the index of the first second that meets the latency objective, or a dash."""
+    return next((index for index, second in enumerate(seconds) if meets_objective(second)), "-")
+
+
+def find_longest_gap(report, from_second, to_second, thread_index=None):
+    """Returns the longest commit gap that starts in the given seconds of the measurement."""
+    gaps = report["commitGaps"] if thread_index is None else report["commitGapsByThread"][thread_index]
+    return max(
+        (gap for gap in gaps if from_second <= gap["startMillis"] / 1000 < to_second),
+        key=lambda gap: gap["durationMillis"],
+    )
