@@ -1,7 +1,8 @@
 package io.sealstore.client;
 
 import io.netty.channel.EventLoop;
-import io.sealstore.client.internal.GatewayConnection;
+import io.sealstore.client.internal.ClientCore;
+import io.sealstore.client.internal.request.RequestChannel;
 import io.sealstore.transport.ClusterAddresses;
 import java.util.concurrent.ScheduledExecutorService;
 
@@ -11,11 +12,13 @@ import java.util.concurrent.ScheduledExecutorService;
  */
 @SuppressWarnings("InvalidBlockTag") // Error Prone does not know the standard tag hidden.
 public final class ClientConnection implements AutoCloseable {
-  private final GatewayConnection connection;
+  private final ClientCore core;
+  private final RequestChannel channel;
   private final ScheduledExecutorService eventLoop;
 
-  ClientConnection(GatewayConnection connection, ScheduledExecutorService eventLoop) {
-    this.connection = connection;
+  ClientConnection(ClientCore core, RequestChannel channel, ScheduledExecutorService eventLoop) {
+    this.core = core;
+    this.channel = channel;
     this.eventLoop = eventLoop;
   }
 
@@ -36,7 +39,7 @@ public final class ClientConnection implements AutoCloseable {
    * object that holds no resources, and ends with this connection.
    */
   public AsyncSealstoreClient createClient() {
-    return connection.createClient();
+    return core.createClient(channel);
   }
 
   /**
@@ -54,6 +57,6 @@ public final class ClientConnection implements AutoCloseable {
    */
   @Override
   public void close() {
-    connection.close();
+    channel.close();
   }
 }

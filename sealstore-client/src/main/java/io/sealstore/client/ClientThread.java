@@ -3,7 +3,7 @@ package io.sealstore.client;
 import io.netty.channel.EventLoop;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.internal.ClientCore;
-import io.sealstore.client.internal.ClientHost;
+import io.sealstore.client.internal.connection.ClientHost;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.GatewayWeight;
 import io.sealstore.protocol.message.ClientMessage.Pong;
@@ -38,7 +38,8 @@ final class ClientThread implements ClientHost {
   }
 
   ClientConnection createConnection(int gatewayIndex, @Nullable String preferredGatewayId) {
-    return new ClientConnection(core.createConnection(gatewayIndex, preferredGatewayId), eventLoop);
+    return new ClientConnection(
+        core, core.createChannel(gatewayIndex, preferredGatewayId), eventLoop);
   }
 
   void updateCluster(ClusterConfig cluster) {

@@ -3,7 +3,7 @@ package io.sealstore.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.sealstore.Limits;
-import io.sealstore.client.internal.Fingerprints;
+import io.sealstore.client.internal.transaction.Fingerprints;
 import io.sealstore.protocol.transaction.Mutation;
 import java.time.Duration;
 import java.util.OptionalLong;

@@ -2,7 +2,7 @@ package io.sealstore.simulator;
 
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.internal.ClientCore;
-import io.sealstore.client.internal.ClientHost;
+import io.sealstore.client.internal.connection.ClientHost;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.simulator.runtime.Host;
 import io.sealstore.simulator.runtime.Property;
@@ -34,10 +34,8 @@ public final class SimulatedClient {
             process.runEvent(task);
           }
         };
-    this.api =
-        new ClientCore(process.getEnvironment(), clientHost, gatewayIds)
-            .createConnection(gatewayIndex)
-            .createClient();
+    var core = new ClientCore(process.getEnvironment(), clientHost, gatewayIds);
+    this.api = core.createClient(core.createChannel(gatewayIndex, null));
   }
 
   public String getId() {

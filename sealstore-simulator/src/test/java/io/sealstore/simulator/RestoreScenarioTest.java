@@ -14,7 +14,7 @@ import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.WriteOperations;
-import io.sealstore.client.internal.PrintableIds;
+import io.sealstore.client.internal.transaction.PrintableIds;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.AdminMessage.AdvanceRequest;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;

@@ -6,7 +6,9 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPac
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -15,7 +17,10 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.syntax.elements.ClassesShould;
+import com.tngtech.archunit.library.dependencies.SliceAssignment;
+import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Timer;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -29,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Enforces the dependency directions and the determinism of the protocol state machines. */
 class ArchitectureTest {
+  private static final String CLIENT_INTERNAL = "io.sealstore.client.internal";
   private static final JavaClasses PRODUCTION_CLASSES =
       new ClassFileImporter()
           .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
@@ -60,6 +66,81 @@ class ArchitectureTest {
         .dependOnClassesThat(
             resideInAPackage("io.sealstore..")
                 .and(resideOutsideOfPackages(getPackagePatterns(module + " " + allowedModules))))
+        .check(PRODUCTION_CLASSES);
+  }
+
+  @Test
+  void ordersLayersOfClient() {
+    layeredArchitecture()
+        .consideringOnlyDependenciesInLayers()
+        .layer("core")
+        .definedBy(CLIENT_INTERNAL)
+        .layer("transaction")
+        .definedBy(CLIENT_INTERNAL + ".transaction")
+        .layer("request")
+        .definedBy(CLIENT_INTERNAL + ".request")
+        .layer("connection")
+        .definedBy(CLIENT_INTERNAL + ".connection")
+        .whereLayer("core")
+        .mayNotBeAccessedByAnyLayer()
+        .whereLayer("transaction")
+        .mayOnlyBeAccessedByLayers("core")
+        .whereLayer("request")
+        .mayOnlyBeAccessedByLayers("core", "transaction")
+        .check(PRODUCTION_CLASSES);
+  }
+
+  /** An owner and the objects that it queues may refer to each other, and count as one class. */
+  @Test
+  void keepsClassesOfClientFreeOfCycles() {
+    Map<String, String> ownersByClassName =
+        Map.of(
+            "Request", "Throttle",
+            "Requester", "Throttle",
+            "AttemptRead", "Attempt",
+            "KeyRead", "Attempt",
+            "KeyReadGroup", "Attempt",
+            "ReuseConfirmation", "Attempt");
+    var topLevelClasses =
+        new SliceAssignment() {
+          @Override
+          public SliceIdentifier getIdentifierOf(JavaClass type) {
+            if (!type.getPackageName().startsWith(CLIENT_INTERNAL)) {
+              return SliceIdentifier.ignore();
+            }
+            String name = type.getName().replaceAll(".*\\.|\\$.*", "");
+            return SliceIdentifier.of(ownersByClassName.getOrDefault(name, name));
+          }
+
+          @Override
+          public String getDescription() {
+            return "the top-level classes of " + CLIENT_INTERNAL;
+          }
+        };
+    slices().assignedFrom(topLevelClasses).should().beFreeOfCycles().check(PRODUCTION_CLASSES);
+  }
+
+  @Test
+  void forbidsSharedMutableFieldsInClient() {
+    fields()
+        .that()
+        .areDeclaredInClassesThat()
+        .resideInAPackage(CLIENT_INTERNAL + "..")
+        .and()
+        .areNotFinal()
+        .should()
+        .bePrivate()
+        .check(PRODUCTION_CLASSES);
+  }
+
+  /** The simulator is the only other host of the client's state machine. */
+  @Test
+  void hidesInternalsOfClient() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackages(getPackagePatterns("client simulator"))
+        .should()
+        .dependOnClassesThat(resideInAPackage(CLIENT_INTERNAL + ".."))
         .check(PRODUCTION_CLASSES);
   }
 

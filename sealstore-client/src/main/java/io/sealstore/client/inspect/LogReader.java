@@ -2,7 +2,7 @@ package io.sealstore.client.inspect;
 
 import io.sealstore.Position;
 import io.sealstore.client.inspect.LogEntry.LogRecord;
-import io.sealstore.client.internal.PrintableIds;
+import io.sealstore.client.internal.transaction.PrintableIds;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.Entries;

@@ -1,4 +1,7 @@
-/** The client as a deterministic state machine. Applications must not use this package. */
+/**
+ * The client as a deterministic state machine, in three layers: {@code transaction} uses {@code
+ * request}, which uses {@code connection}. Applications must not use these packages.
+ */
 @NullMarked
 package io.sealstore.client.internal;
 

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.internal.connection.ClientHost;
+import io.sealstore.client.internal.request.RequestChannel;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.Backlog;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
@@ -30,10 +32,10 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 
 /** A client on a virtual clock, whose requests the test receives and answers one by one. */
-final class ScriptedCluster implements Scheduler, ClientHost {
-  static final long SNAPSHOT = Position.getSnapshotAt(10);
-  static final long LATER_SNAPSHOT = Position.getSnapshotAt(20);
-  static final long POSITION = Position.pack(15, 3);
+public final class ScriptedCluster implements Scheduler, ClientHost {
+  public static final long SNAPSHOT = Position.getSnapshotAt(10);
+  public static final long LATER_SNAPSHOT = Position.getSnapshotAt(20);
+  public static final long POSITION = Position.pack(15, 3);
 
   private record Timer(long dueNanos, Runnable task) {}
 
@@ -66,6 +68,7 @@ final class ScriptedCluster implements Scheduler, ClientHost {
 
     @Override
     public void disconnect() {
+      openPeers.remove(this);
       schedule(0, () -> environment.deliverDisconnect(this));
     }
   }
@@ -73,30 +76,34 @@ final class ScriptedCluster implements Scheduler, ClientHost {
   private final Queue<Timer> timers =
       new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos));
   private final Queue<Delivery> deliveries = new ArrayDeque<>();
-  final Environment environment =
+  public final Environment environment =
       new Environment("client", this, this::createPeer, new SplittableRandom(1));
-  final GatewayConnection connection =
-      new ClientCore(environment, this, List.of("g0", "g1")).createConnection(0);
-  final AsyncSealstoreClient client = connection.createClient();
+  public final ClientCore core = new ClientCore(environment, this, List.of("g0", "g1"));
+  public final RequestChannel channel = core.createChannel(0, null);
+  public final AsyncSealstoreClient client = core.createClient(channel);
   private GatewayPeer lastPeer = new GatewayPeer("none");
   private long nowNanos;
-  boolean isHandshakePending;
-  final List<Backlog> backlogs = new ArrayList<>();
+  public boolean isHandshakePending;
 
-  static byte[] encodeText(String text) {
+  /** The peers that the client has created and not disconnected. */
+  public final List<Peer> openPeers = new ArrayList<>();
+
+  public final List<Backlog> backlogs = new ArrayList<>();
+
+  public static byte[] encodeText(String text) {
     return text.getBytes(UTF_8);
   }
 
-  static VersionedValue createValue(String text) {
+  public static VersionedValue createValue(String text) {
     return new VersionedValue(Position.pack(5, 0), encodeText(text));
   }
 
-  static <T> T getValue(CompletableFuture<T> future) {
+  public static <T> T getValue(CompletableFuture<T> future) {
     assertThat(future).isCompleted();
     return future.join();
   }
 
-  static <E extends Throwable> E getFailure(CompletableFuture<?> future, Class<E> type) {
+  public static <E extends Throwable> E getFailure(CompletableFuture<?> future, Class<E> type) {
     assertThat(future).isCompletedExceptionally();
     Throwable failure = future.handle((value, error) -> error).join();
     return type.cast(type.isInstance(failure) ? failure : failure.getCause());
@@ -114,7 +121,9 @@ final class ScriptedCluster implements Scheduler, ClientHost {
 
   @Override
   public Peer createPeer(String gatewayId) {
-    return new GatewayPeer(gatewayId);
+    var peer = new GatewayPeer(gatewayId);
+    openPeers.add(peer);
+    return peer;
   }
 
   @Override
@@ -128,7 +137,7 @@ final class ScriptedCluster implements Scheduler, ClientHost {
   }
 
   /** Runs timers until the client sends something, which must have {@code type}. */
-  <M extends ClientMessage> M receiveRequest(Class<M> type) {
+  public <M extends ClientMessage> M receiveRequest(Class<M> type) {
     while (deliveries.isEmpty()) {
       runNextTimer();
     }
@@ -137,55 +146,60 @@ final class ScriptedCluster implements Scheduler, ClientHost {
     return type.cast(delivery.message());
   }
 
-  boolean hasRequests() {
+  public boolean hasRequests() {
     return !deliveries.isEmpty();
   }
 
-  int getTimerCount() {
+  /** Returns whether a request of {@code type} is the next, without running timers. */
+  public boolean isNextRequest(Class<? extends ClientMessage> type) {
+    return hasRequests() && type.isInstance(deliveries.element().message());
+  }
+
+  public int getTimerCount() {
     return timers.size();
   }
 
-  Peer getLastPeer() {
+  public Peer getLastPeer() {
     return lastPeer;
   }
 
-  String getLastGatewayId() {
+  public String getLastGatewayId() {
     return lastPeer.gatewayId;
   }
 
-  void sendReply(ClientMessage reply) {
+  public void sendReply(ClientMessage reply) {
     environment.deliverMessage(lastPeer, reply);
   }
 
-  void disconnectGateway() {
+  public void disconnectGateway() {
     environment.deliverDisconnect(lastPeer);
   }
 
-  ReadRequest answerRead(long snapshot, VersionedValue... values) {
+  public ReadRequest answerRead(long snapshot, VersionedValue... values) {
     ReadRequest request = receiveRequest(ReadRequest.class);
     assertThat(request.keys()).hasSameSizeAs(values);
     sendReply(new ReadReply(request.requestId(), snapshot, List.of(values)));
     return request;
   }
 
-  CommitRequest answerCommit(Verdict verdict, long causeHash, boolean isFromLog) {
+  public CommitRequest answerCommit(Verdict verdict, long causeHash, boolean isFromLog) {
     CommitRequest request = receiveRequest(CommitRequest.class);
     sendReply(
         new CommitReply(request.requestId(), new Outcome(verdict, POSITION, causeHash), isFromLog));
     return request;
   }
 
-  CommitRequest acceptCommit() {
+  public CommitRequest acceptCommit() {
     return answerCommit(Verdict.COMMITTED, 0, true);
   }
 
-  <M extends ClientMessage> M refuseRequest(Class<M> type, Refusal.Reason reason) {
+  public <M extends ClientMessage> M refuseRequest(Class<M> type, Refusal.Reason reason) {
     M request = receiveRequest(type);
     sendReply(new Refusal(request.requestId(), reason, "scripted refusal"));
     return request;
   }
 
-  void advanceTime(long durationMillis) {
+  public void advanceTime(long durationMillis) {
     long endNanos = nowNanos + MILLISECONDS.toNanos(durationMillis);
     while (!timers.isEmpty() && timers.element().dueNanos() <= endNanos) {
       runNextTimer();
@@ -194,7 +208,7 @@ final class ScriptedCluster implements Scheduler, ClientHost {
   }
 
   /** Moves the clock without running timers, as a pause of the client's process does. */
-  void pauseClient(long durationMillis) {
+  public void pauseClient(long durationMillis) {
     nowNanos += MILLISECONDS.toNanos(durationMillis);
   }
 

@@ -8,7 +8,7 @@ import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.client.ReadMode;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
-import io.sealstore.client.internal.PrintableIds;
+import io.sealstore.client.internal.transaction.PrintableIds;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.simulator.SimulatedClient;
 import io.sealstore.simulator.SimulatedCluster;

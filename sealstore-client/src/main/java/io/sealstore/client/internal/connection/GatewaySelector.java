@@ -1,0 +1,96 @@
+package io.sealstore.client.internal.connection;
+
+import io.sealstore.protocol.log.GatewayWeight;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ranks the gateways for one connection: its assigned gateway first, and the others by rendezvous
+ * hashing. It has a fixed random threshold for each gateway, and uses the first whose weight is
+ * above that. So a change of one weight moves only that share of the connections, and always the
+ * same ones.
+ */
+final class GatewaySelector {
+  /** Bounds the gateways to which one machine's connections move, because each peer costs CPU. */
+  private static final int RANKINGS_PER_PREFERRED_GATEWAY = 8;
+
+  private final GatewayRegistry registry;
+  private final int assignedIndex;
+  private final @Nullable String preferredGatewayId;
+  private final long thresholdSeed;
+  private final long rankingSeed;
+
+  /** The gateways that the connection has left since a request was last served. */
+  private final Set<String> failedIds = new HashSet<>(0);
+
+  private List<GatewayWeight> weights = List.of();
+
+  GatewaySelector(
+      GatewayRegistry registry, int assignedIndex, @Nullable String preferredGatewayId) {
+    this.registry = registry;
+    this.assignedIndex = assignedIndex;
+    this.preferredGatewayId = preferredGatewayId;
+    RandomGenerator random = registry.environment.getRandom();
+    this.thresholdSeed = random.nextLong();
+    this.rankingSeed =
+        preferredGatewayId == null
+            ? random.nextLong()
+            : (long) preferredGatewayId.hashCode() * RANKINGS_PER_PREFERRED_GATEWAY
+                + random.nextInt(RANKINGS_PER_PREFERRED_GATEWAY);
+  }
+
+  void setWeights(List<GatewayWeight> newWeights) {
+    weights = newWeights;
+  }
+
+  boolean isUnavailable(String gatewayId) {
+    return GatewayWeight.findWeight(weights, gatewayId) == GatewayWeight.UNAVAILABLE;
+  }
+
+  boolean acceptsConnection(String gatewayId) {
+    return acceptsConnection(gatewayId, weights);
+  }
+
+  boolean acceptsConnection(String gatewayId, List<GatewayWeight> reportedWeights) {
+    return GatewayWeight.findWeight(reportedWeights, gatewayId)
+        > createRandom(thresholdSeed, gatewayId).nextInt(GatewayWeight.LOWEST, GatewayWeight.FULL);
+  }
+
+  /** Ranks {@code gatewayId} last, until all gateways have failed or one has served a request. */
+  void recordFailure(String gatewayId) {
+    failedIds.add(gatewayId);
+    if (failedIds.containsAll(registry.getGatewayIds())) {
+      failedIds.retainAll(Set.of(gatewayId));
+    }
+  }
+
+  void clearFailures() {
+    failedIds.clear();
+  }
+
+  String selectGateway() {
+    String assignedId =
+        preferredGatewayId != null && registry.getGatewayIds().contains(preferredGatewayId)
+            ? preferredGatewayId
+            : registry
+                .getGatewayIds()
+                .get(Math.floorMod(assignedIndex, registry.getGatewayIds().size()));
+    return registry.getGatewayIds().stream()
+        .max(
+            Comparator.comparing((String id) -> !failedIds.contains(id))
+                .thenComparing(id -> !isUnavailable(id))
+                .thenComparing(id -> acceptsConnection(id, weights))
+                .thenComparing(assignedId::equals)
+                .thenComparingLong(id -> createRandom(rankingSeed, id).nextLong()))
+        .orElseThrow();
+  }
+
+  private static RandomGenerator createRandom(long seed, String gatewayId) {
+    return new SplittableRandom(new SplittableRandom(seed).nextLong() + gatewayId.hashCode());
+  }
+}

@@ -1,0 +1,192 @@
+package io.sealstore.client.internal.request;
+
+import io.sealstore.client.NotAppliedException.Reason;
+import io.sealstore.client.internal.connection.Backoff;
+import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.transaction.Priority;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A message that the dispatcher sends, as often as needed, until it calls either {@link
+ * #handleReply} or {@link #handleFailure}. After that the request can be submitted again.
+ */
+public abstract class Request {
+  /** Every transition leads from or to {@link #UNSENT}. */
+  enum State {
+    /** Not submitted, or waiting for a connection or for the end of a backoff. */
+    UNSENT,
+
+    /** In the queue of the {@link Throttle}. */
+    WAITING_FOR_WINDOW,
+
+    /** Refused by the {@link Throttle}. It fails on the next tick. */
+    THROTTLED,
+
+    IN_FLIGHT
+  }
+
+  /** Covers a message that was lost although its connection works. Doubles with each resend. */
+  private static final long RESEND_TICKS = 200;
+
+  private static final int MAX_RESEND_SHIFT = 3;
+
+  protected final Priority priority;
+  final Requester requester;
+  private long deadlineNanos;
+  private State state = State.UNSENT;
+  private long requestId;
+
+  /** Null unless the request is in flight. */
+  private @Nullable Peer recipient;
+
+  private int connectionGeneration;
+  private long sendTick;
+  private int resendCount;
+  private int refusalCount;
+  private @Nullable Refusal lastRefusal;
+  private boolean isThrottleable;
+  private boolean hasUnansweredCopy;
+
+  protected Request(Requester requester, Priority priority, long deadlineNanos) {
+    this.requester = requester;
+    this.priority = priority;
+    this.deadlineNanos = deadlineNanos;
+  }
+
+  protected abstract ClientMessage createMessage(long requestId);
+
+  protected abstract void handleReply(ClientMessage reply);
+
+  protected abstract void handleFailure(Reason reason, String detail);
+
+  /** Returns whether a refusal of one copy proves that the request had no effect. */
+  protected boolean isRefusalFinal() {
+    return true;
+  }
+
+  /** Returns whether a copy was given up without an answer, and so may still take effect. */
+  protected final boolean hasUnansweredCopy() {
+    return hasUnansweredCopy;
+  }
+
+  /** For a request whose next submission sends a different message. */
+  protected final void forgetUnansweredCopies() {
+    hasUnansweredCopy = false;
+  }
+
+  /** Sets the deadline of the next submission. */
+  protected final void setDeadlineNanos(long newDeadlineNanos) {
+    deadlineNanos = newDeadlineNanos;
+  }
+
+  final long getDeadlineNanos() {
+    return deadlineNanos;
+  }
+
+  final State getState() {
+    return state;
+  }
+
+  final long getRequestId() {
+    return requestId;
+  }
+
+  final void setRequestId(long newRequestId) {
+    requestId = newRequestId;
+  }
+
+  final long getSendTick() {
+    return sendTick;
+  }
+
+  final @Nullable Refusal getLastRefusal() {
+    return lastRefusal;
+  }
+
+  /** Returns whether the request is subject to its connection's {@link Throttle}. */
+  final boolean isThrottleable() {
+    return isThrottleable;
+  }
+
+  final void setThrottleable(boolean isThrottleable) {
+    this.isThrottleable = isThrottleable;
+  }
+
+  final void resetFailures() {
+    resendCount = 0;
+    refusalCount = 0;
+    lastRefusal = null;
+  }
+
+  final void recordRefusal(Refusal refusal) {
+    lastRefusal = refusal;
+  }
+
+  final long drawBackoffNanos(RandomGenerator random) {
+    return Backoff.drawDelayNanos(random, refusalCount++);
+  }
+
+  final boolean isInOutage() {
+    return lastRefusal != null
+        && lastRefusal.reason() == Refusal.Reason.UNAVAILABLE
+        && Backoff.hasReachedLimit(refusalCount);
+  }
+
+  final boolean isInFlightTo(Peer peer) {
+    return peer.equals(recipient);
+  }
+
+  /** Returns whether the copy in flight can still be answered. If not, it must be sent again. */
+  final boolean checkReplyExpected(long tick) {
+    if (recipient == null
+        || !requester.connection.canReceiveReply(recipient, connectionGeneration)) {
+      return false;
+    }
+    boolean isLost = tick - sendTick >= RESEND_TICKS << Math.min(resendCount, MAX_RESEND_SHIFT);
+    resendCount += isLost ? 1 : 0;
+    return !isLost;
+  }
+
+  final void transitionToThrottled() {
+    leaveUnsent(State.THROTTLED);
+  }
+
+  final void transitionToWaitingForWindow() {
+    leaveUnsent(State.WAITING_FOR_WINDOW);
+    requester.throttle.addWaitingRequest(this);
+  }
+
+  final void transitionToInFlight(Peer peer, long tick) {
+    leaveUnsent(State.IN_FLIGHT);
+    recipient = peer;
+    connectionGeneration = requester.connection.getGeneration();
+    sendTick = tick;
+    lastRefusal = null;
+    if (isThrottleable) {
+      requester.throttle.addUnanswered(1);
+    }
+  }
+
+  final void transitionToUnsent(boolean isAnswered) {
+    if (state == State.WAITING_FOR_WINDOW) {
+      requester.throttle.removeWaitingRequest(this);
+    } else if (state == State.IN_FLIGHT) {
+      hasUnansweredCopy |= !isAnswered;
+      recipient = null;
+      if (isThrottleable) {
+        requester.throttle.addUnanswered(-1);
+      }
+    }
+    state = State.UNSENT;
+  }
+
+  private void leaveUnsent(State newState) {
+    if (state != State.UNSENT) {
+      throw new IllegalStateException("a request in state=" + state + " cannot become " + newState);
+    }
+    state = newState;
+  }
+}

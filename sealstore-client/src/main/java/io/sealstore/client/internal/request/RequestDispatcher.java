@@ -1,0 +1,328 @@
+package io.sealstore.client.internal.request;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.NotAppliedException.Reason;
+import io.sealstore.client.internal.connection.Backoff;
+import io.sealstore.client.internal.connection.ClientHost;
+import io.sealstore.client.internal.connection.GatewayConnection;
+import io.sealstore.client.internal.connection.TickClock;
+import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.ChangeReply;
+import io.sealstore.protocol.message.ClientMessage.CommitReply;
+import io.sealstore.protocol.message.ClientMessage.ReadReply;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.ClientMessage.ReserveReply;
+import io.sealstore.protocol.message.ClientMessage.ScanReply;
+import io.sealstore.protocol.message.ClientMessage.TableScanReply;
+import io.sealstore.protocol.message.ClientMessage.ValidateReply;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.runtime.Metrics.Counter;
+import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.transaction.Priority;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+
+/**
+ * Sends requests through their connection's {@link Throttle}, and pairs them with replies. While
+ * any are outstanding, a timer visits those that are slow or waiting.
+ */
+public final class RequestDispatcher {
+  private static final String CLOSED_DETAIL = "the client is closed";
+
+  private static final long SLOW_REQUEST_NANOS = MILLISECONDS.toNanos(50);
+
+  /** Outlasts the failover from a paused gateway or sequencer. */
+  private static final long MAX_WINDOW_WAIT_NANOS = MILLISECONDS.toNanos(1500);
+
+  /** With one more frame this stays below the size at which the transport closes a connection. */
+  private static final long MAX_QUEUED_BYTES = 32 << 20;
+
+  private final Environment environment;
+  private final ClientHost host;
+  private final TickClock clock;
+  private final RequestTable table;
+  private final Map<String, OverloadNotice> noticesByGatewayId = new HashMap<>();
+  private final Counter resentRequests;
+  private final Counter refusals;
+  private final Counter throttledRequests;
+  private final Counter timeouts;
+  private long recentNanos;
+  private boolean isTickScheduled;
+  private boolean hasNewConnectionLoss;
+  private boolean isClosed;
+
+  public RequestDispatcher(Environment environment, ClientHost host, TickClock clock) {
+    this.environment = environment;
+    this.host = host;
+    this.clock = clock;
+    this.table = new RequestTable(environment);
+    Metrics metrics = environment.getMetrics();
+    resentRequests = metrics.getCounter("client_resent_requests", "Unanswered requests sent again");
+    refusals = metrics.getCounter("client_refusals", "Refusals received");
+    throttledRequests =
+        metrics.getCounter("client_throttled_requests", "Transactions refused without a request");
+    timeouts = metrics.getCounter("client_timeouts", "Requests whose deadline passed");
+    environment.addMessageHandler(ReadReply.class, this::handleReply);
+    environment.addMessageHandler(ScanReply.class, this::handleReply);
+    environment.addMessageHandler(TableScanReply.class, this::handleReply);
+    environment.addMessageHandler(ChangeReply.class, this::handleReply);
+    environment.addMessageHandler(CommitReply.class, this::handleReply);
+    environment.addMessageHandler(ValidateReply.class, this::handleReply);
+    environment.addMessageHandler(ReserveReply.class, this::handleReply);
+    environment.addMessageHandler(Refusal.class, this::handleReply);
+  }
+
+  /** Runs {@code task} on the environment's thread, or fails {@code result} if that has ended. */
+  public void dispatchTask(Runnable task, CompletableFuture<?> result) {
+    try {
+      host.dispatchTask(task);
+    } catch (RejectedExecutionException e) {
+      result.completeExceptionally(new NotAppliedException(Reason.CLOSED, null, CLOSED_DETAIL));
+    }
+  }
+
+  /** Submits {@code request} from any thread. */
+  public void dispatchRequest(Request request) {
+    try {
+      host.dispatchTask(() -> submitRequest(request));
+    } catch (RejectedExecutionException e) {
+      request.handleFailure(Reason.CLOSED, CLOSED_DETAIL);
+    }
+  }
+
+  public long readClock() {
+    recentNanos = environment.getNanoTime();
+    return recentNanos;
+  }
+
+  /** Returns the time of the last submission or tick, which saves a clock read per reply. */
+  public long getRecentNanos() {
+    return recentNanos;
+  }
+
+  public void submitRequest(Request request) {
+    request.resetFailures();
+    readClock();
+    sendRequest(request);
+  }
+
+  /** Submits the read that starts an attempt, whose refusal wastes no earlier work. */
+  public void submitFirstRead(Request request) {
+    request.setThrottleable(request.priority != Priority.HIGH);
+    submitRequest(request);
+  }
+
+  /** Sends {@code notice}, which has no reply, once if the connection is open. */
+  public void sendNotice(Requester requester, ClientMessage notice) {
+    Peer peer = isClosed ? null : requester.connection.getPeer(readClock());
+    if (peer != null) {
+      peer.send(notice);
+    }
+  }
+
+  /** Sends {@code request} again after a {@link Backoff}. */
+  public void resendAfterBackoff(Request request) {
+    long delayNanos = request.drawBackoffNanos(environment.getRandom());
+    addRequest(request, environment.getNanoTime() + delayNanos);
+  }
+
+  /** Counts a deadline that has passed between two requests. */
+  public void recordTimeout() {
+    timeouts.increment();
+  }
+
+  /** Fails all outstanding and future requests. */
+  public void close() {
+    isClosed = true;
+    table.collectAllRequests().forEach(this::failAsClosed);
+  }
+
+  /** Any thread may call this. */
+  void closeConnection(GatewayConnection connection) {
+    connection.markClosed();
+    Runnable closeTask =
+        () -> {
+          for (Request request : table.collectAllRequests()) {
+            if (request.requester.connection.equals(connection)) {
+              failAsClosed(request);
+            }
+          }
+          connection.closePeers();
+        };
+    // An event of its own, because the caller can be a callback within a pass over the requests.
+    dispatchTask(() -> environment.schedule(0, closeTask), new CompletableFuture<>());
+  }
+
+  OverloadNotice getOverloadNotice(String gatewayId) {
+    return noticesByGatewayId.computeIfAbsent(gatewayId, id -> new OverloadNotice());
+  }
+
+  /** Makes the next tick visit all slow requests, because some may have to be sent again. */
+  void recordConnectionLoss() {
+    hasNewConnectionLoss = true;
+  }
+
+  void sendWaitingRequests(Throttle throttle) {
+    for (Request request = throttle.findReadyRequest(recentNanos);
+        request != null;
+        request = throttle.findReadyRequest(recentNanos)) {
+      withdrawRequest(request);
+      sendRequest(request);
+    }
+  }
+
+  private void sendRequest(Request request) {
+    GatewayConnection connection = request.requester.connection;
+    if (isClosed || connection.isClosed()) {
+      request.handleFailure(Reason.CLOSED, CLOSED_DETAIL);
+      return;
+    }
+    if (recentNanos >= request.getDeadlineNanos()) {
+      timeouts.increment();
+      RefusalPolicy.failAtDeadline(request);
+      return;
+    }
+    Peer peer = connection.getPeer(recentNanos);
+    Throttle throttle = request.requester.throttle;
+    boolean isHeldBack = request.isThrottleable() && holdBackRequest(request, throttle);
+    // A report shares the packet of a request, unless the window lets none through.
+    if (peer != null && (!isHeldBack || throttle.isWindowFull())) {
+      throttle.reportBacklog(environment, peer, recentNanos);
+    }
+    if (isHeldBack) {
+      return;
+    }
+    if (peer == null || peer.getQueuedBytes() > MAX_QUEUED_BYTES) {
+      addRequest(request, recentNanos);
+    } else if (request.isInOutage() && !connection.tryAcquireResend(recentNanos)) {
+      resendAfterBackoff(request);
+    } else {
+      addRequest(request, recentNanos + SLOW_REQUEST_NANOS);
+      request.transitionToInFlight(peer, clock.getTick());
+      peer.send(request.createMessage(request.getRequestId()));
+    }
+  }
+
+  /** Returns whether {@code request} must not be sent now, and then delays or refuses it. */
+  private boolean holdBackRequest(Request request, Throttle throttle) {
+    if (!throttle.allowsRequest(recentNanos, environment.getRandom())) {
+      // A caller that retries from its callback must not keep the event loop from its sockets.
+      request.transitionToThrottled();
+      addRequest(request, recentNanos);
+      return true;
+    }
+    if (throttle.isWindowFull()) {
+      request.transitionToWaitingForWindow();
+      addRequest(request, recentNanos + MAX_WINDOW_WAIT_NANOS);
+      return true;
+    }
+    return false;
+  }
+
+  private void addRequest(Request request, long dueNanos) {
+    table.addRequest(request, Math.min(dueNanos, request.getDeadlineNanos()));
+    scheduleTick();
+  }
+
+  /** Removes {@code request} before an answer, so a late reply to its copy matches nothing. */
+  private void withdrawRequest(Request request) {
+    table.removeRequest(request);
+    request.transitionToUnsent(/* isAnswered= */ false);
+  }
+
+  private void failAsClosed(Request request) {
+    withdrawRequest(request);
+    request.handleFailure(Reason.CLOSED, CLOSED_DETAIL);
+  }
+
+  private void handleReply(Peer sender, ClientMessage reply) {
+    Request request = table.findRequest(reply.requestId());
+    if (request == null || !request.isInFlightTo(sender)) {
+      return;
+    }
+    table.removeRequest(request);
+    request.transitionToUnsent(/* isAnswered= */ true);
+    Requester requester = request.requester;
+    Refusal refusal = reply instanceof Refusal refused ? refused : null;
+    // After a migration, the previous gateway's replies say nothing about the current one.
+    if (requester.connection.isCurrent(sender)) {
+      requester.connection.recordReply(clock.getTick(), refusal == null);
+    }
+    if (request.isThrottleable()) {
+      if (refusal == null) {
+        requester.throttle.recordServedRequest(
+            (clock.getTick() - request.getSendTick()) * TickClock.TICK_NANOS);
+      }
+      request.setThrottleable(refusal != null && refusal.reason() == Refusal.Reason.OVERLOADED);
+      sendWaitingRequests(requester.throttle);
+    }
+    if (refusal == null) {
+      requester.refillRetryBudget();
+      request.handleReply(reply);
+    } else {
+      handleRefusal(request, refusal);
+    }
+  }
+
+  private void handleRefusal(Request request, Refusal refusal) {
+    refusals.increment();
+    request.recordRefusal(refusal);
+    if (!RefusalPolicy.failIfFinal(request, refusal)) {
+      resendAfterBackoff(request);
+    }
+  }
+
+  private void scheduleTick() {
+    if (!isTickScheduled) {
+      isTickScheduled = true;
+      environment.schedule(TickClock.TICK_NANOS, this::handleTick);
+    }
+  }
+
+  private void handleTick() {
+    isTickScheduled = false;
+    clock.advanceTick();
+    List<Request> dueRequests = table.collectDueRequests(readClock(), hasNewConnectionLoss);
+    hasNewConnectionLoss = false;
+    dueRequests.forEach(this::checkRequest);
+    // Only now, because sending can complete a request that the first loop has yet to visit.
+    for (Request request : dueRequests) {
+      sendWaitingRequests(request.requester.throttle);
+    }
+    if (!table.isEmpty()) {
+      scheduleTick();
+    }
+  }
+
+  private void checkRequest(Request request) {
+    Request.State state = request.getState();
+    boolean isBeforeDeadline = recentNanos < request.getDeadlineNanos();
+    if (state == Request.State.THROTTLED
+        || (state == Request.State.WAITING_FOR_WINDOW && isBeforeDeadline)) {
+      throttledRequests.increment();
+      request.requester.throttle.recordLocalRefusal();
+      withdrawRequest(request);
+      request.handleFailure(Reason.OVERLOADED, "the gateway cannot take more new transactions");
+      return;
+    }
+    if (state == Request.State.IN_FLIGHT && isBeforeDeadline) {
+      if (request.checkReplyExpected(clock.getTick())) {
+        // Under overload most requests are slow, and visiting each on every tick would add to it.
+        long idleTicks =
+            request.requester.connection.checkHealth(clock.getTick(), request.getSendTick());
+        long dueNanos = recentNanos + idleTicks * TickClock.TICK_NANOS;
+        table.postponeRequest(request, Math.min(dueNanos, request.getDeadlineNanos()));
+        return;
+      }
+      resentRequests.increment();
+    }
+    withdrawRequest(request);
+    sendRequest(request);
+  }
+}

@@ -1,0 +1,34 @@
+package io.sealstore.client.internal.request;
+
+import io.sealstore.client.internal.connection.GatewayConnection;
+
+/** The origin of requests on a connection: one client, with its retry budget. */
+public final class Requester {
+  /**
+   * A reply earns one token, so lasting overload is retried for at most a tenth of the requests.
+   */
+  private static final int TOKENS_PER_RETRY = 10;
+
+  private static final int MAX_RETRY_TOKENS = 20 * TOKENS_PER_RETRY;
+
+  final GatewayConnection connection;
+  final Throttle throttle;
+  private int retryTokens = MAX_RETRY_TOKENS;
+
+  Requester(GatewayConnection connection, Throttle throttle) {
+    this.connection = connection;
+    this.throttle = throttle;
+  }
+
+  void refillRetryBudget() {
+    retryTokens = Math.min(retryTokens + 1, MAX_RETRY_TOKENS);
+  }
+
+  boolean trySpendRetryBudget() {
+    if (retryTokens < TOKENS_PER_RETRY) {
+      return false;
+    }
+    retryTokens -= TOKENS_PER_RETRY;
+    return true;
+  }
+}

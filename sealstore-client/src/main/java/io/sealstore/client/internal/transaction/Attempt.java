@@ -1,0 +1,290 @@
+package io.sealstore.client.internal.transaction;
+
+import static io.sealstore.client.internal.transaction.RecentPosition.NO_POSITION;
+import static java.util.Objects.requireNonNull;
+
+import io.sealstore.Key;
+import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.internal.request.RequestDispatcher;
+import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.SnapshotSelector;
+import io.sealstore.protocol.transaction.VersionedValue;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One run of a transaction's function: its snapshot (rule 8), its reads and its writes. */
+final class Attempt {
+  static final String ENDED_DETAIL = "the transaction attempt has ended";
+
+  final TransactionContext transaction;
+  final WriteBuffer writes = new WriteBuffer();
+  final ReadTracker reads = new ReadTracker();
+  private long snapshot = NO_POSITION;
+  private long firstReadNanos;
+
+  /** The versions that were taken from {@link LastCommit}, until a reader confirms them. */
+  private List<Condition> reusedVersions = List.of();
+
+  private boolean hasReusedWrites;
+
+  /** The values at {@link #snapshot} that arrived with the previous attempt's conflict. */
+  private Map<Key, VersionedValue> prefetchedValues = Map.of();
+
+  private boolean isSelectingSnapshot;
+  private @Nullable List<AttemptRead<?>> waitingReads;
+
+  /** The number of calls of {@link #holdReads} that have not been released. */
+  private int holdCount;
+
+  /** A read that is sent together with the function's first. */
+  private @Nullable AttemptRead<?> deferredRead;
+
+  private boolean hasUntrackedReads;
+  private @Nullable NotAppliedException failure;
+  private boolean hasEnded;
+
+  Attempt(TransactionContext transaction) {
+    this.transaction = transaction;
+  }
+
+  boolean hasSnapshot() {
+    return snapshot != NO_POSITION;
+  }
+
+  long getSnapshot() {
+    return snapshot;
+  }
+
+  long getFirstReadNanos() {
+    return firstReadNanos;
+  }
+
+  boolean hasUntrackedReads() {
+    return hasUntrackedReads;
+  }
+
+  /** Returns the failure of a read, which decides the attempt whatever the function did with it. */
+  @Nullable NotAppliedException getFailure() {
+    return failure;
+  }
+
+  /** Tells {@link LastCommit} whether this attempt was successful, if it has used it. */
+  void recordResult(boolean isSuccessful) {
+    if (hasReusedWrites) {
+      transaction.getSession().lastCommit.recordResult(isSuccessful);
+    }
+  }
+
+  /** Starts this attempt at the snapshot of the {@code values} of the keys of {@code writes}. */
+  void acceptPrefetchedValues(
+      long valueSnapshot, List<Mutation> writes, List<VersionedValue> values) {
+    prefetchedValues = new HashMap<>();
+    for (int index = 0; index < values.size(); index++) {
+      if (!values.get(index).isOmitted()) {
+        prefetchedValues.put(writes.get(index).key(), values.get(index));
+      }
+    }
+    firstReadNanos = transaction.getSession().dispatcher.readClock();
+    selectSnapshot(valueSnapshot);
+  }
+
+  /** Returns the values of all {@code keys} if {@code read} needs no round trip, or else null. */
+  @Nullable List<VersionedValue> findLocalValues(AttemptRead<?> read, List<Key> keys) {
+    if (failure != null || hasEnded || !read.isTracked) {
+      return null;
+    }
+    if (prefetchedValues.isEmpty()) {
+      return reuseWrites(keys);
+    }
+    if (!prefetchedValues.keySet().containsAll(keys)) {
+      return null;
+    }
+    List<VersionedValue> values = new ArrayList<>(keys.size());
+    for (Key key : keys) {
+      VersionedValue value = requireNonNull(prefetchedValues.get(key));
+      values.add(new VersionedValue(value.version(), value.value().clone(), value.expiryMillis()));
+    }
+    return values;
+  }
+
+  /** Collects the reads until {@link #releaseReads}, so that those of keys share a request. */
+  void holdReads() {
+    holdCount++;
+  }
+
+  void releaseReads() {
+    holdCount--;
+    if (!mustReadsWait()) {
+      restartWaitingReads();
+    }
+  }
+
+  /** Runs {@code read} just before the next other read, or in {@link #runDeferredRead}. */
+  void deferRead(AttemptRead<?> read) {
+    deferredRead = read;
+  }
+
+  void runDeferredRead() {
+    AttemptRead<?> read = deferredRead;
+    deferredRead = null;
+    if (read != null) {
+      read.run();
+    }
+  }
+
+  /** Runs a read of the function. */
+  void runRead(AttemptRead<?> read) {
+    holdReads();
+    try {
+      runDeferredRead();
+      read.run();
+    } finally {
+      releaseReads();
+    }
+  }
+
+  /** Sends {@code read}, unless reads are held or the first has yet to select the snapshot. */
+  void startRead(AttemptRead<?> read) {
+    if (rejectRead(read)) {
+      return;
+    }
+    hasUntrackedReads |= !read.isTracked;
+    if (mustReadsWait()) {
+      if (waitingReads == null) {
+        waitingReads = new ArrayList<>(1);
+      }
+      waitingReads.add(read);
+      return;
+    }
+    RequestDispatcher dispatcher = transaction.getSession().dispatcher;
+    if (!reusedVersions.isEmpty()) {
+      if (!read.isTracked) {
+        transaction.getSnapshotPolicy().avoidValidation();
+      }
+      isSelectingSnapshot = true;
+      dispatcher.submitFirstRead(new ReuseConfirmation(this, reusedVersions));
+      startRead(read);
+    } else if (hasServedSnapshot()) {
+      dispatcher.submitRequest(read);
+    } else {
+      isSelectingSnapshot = true;
+      if (!read.isTracked) {
+        transaction.getSnapshotPolicy().avoidValidation();
+      }
+      dispatcher.submitFirstRead(read);
+      firstReadNanos = dispatcher.getRecentNanos();
+    }
+  }
+
+  SnapshotSelector createSelector() {
+    return hasServedSnapshot()
+        ? SnapshotSelector.ofExact(snapshot)
+        : transaction.getSnapshotPolicy().createSelector();
+  }
+
+  /** Returns whether {@code read} may use its reply. If not, this method has failed the read. */
+  boolean acceptReply(AttemptRead<?> read, long replySnapshot) {
+    if (rejectRead(read)) {
+      return false;
+    }
+    if (!hasServedSnapshot()) {
+      selectSnapshot(replySnapshot);
+    } else if (replySnapshot != snapshot) {
+      throw new IllegalStateException(
+          "a read at snapshot=" + snapshot + " was served at " + replySnapshot);
+    }
+    return true;
+  }
+
+  void failRead(AttemptRead<?> read, NotAppliedException readFailure) {
+    if (failure == null && !hasEnded) {
+      failure = readFailure;
+    }
+    restartWaitingReads();
+    read.result.completeExceptionally(readFailure);
+  }
+
+  /** A later read would be missing from the read set, so it fails instead of returning a value. */
+  void endAttempt() {
+    hasEnded = true;
+    restartWaitingReads();
+  }
+
+  private boolean mustReadsWait() {
+    return holdCount > 0 || (isSelectingSnapshot && !hasServedSnapshot());
+  }
+
+  private boolean hasServedSnapshot() {
+    return hasSnapshot() && reusedVersions.isEmpty();
+  }
+
+  private void selectSnapshot(long servedSnapshot) {
+    if (!reusedVersions.isEmpty()) {
+      reusedVersions = List.of();
+      firstReadNanos = transaction.getSession().dispatcher.getRecentNanos();
+    }
+    snapshot = servedSnapshot;
+    transaction.getSnapshotPolicy().acceptSnapshot(servedSnapshot);
+  }
+
+  /**
+   * All reused values come from one commit, whose position is then the snapshot (rule 8). Like any
+   * snapshot, it must include everything that the client has seen, and be recent enough for replay
+   * to validate it.
+   */
+  private @Nullable List<VersionedValue> reuseWrites(List<Key> keys) {
+    LastCommit lastCommit = transaction.getSession().lastCommit;
+    long position = lastCommit.getPosition();
+    long minimumPosition =
+        Math.max(
+            transaction.getSession().getKnownPosition(),
+            transaction.getOptions().minimumPosition().value());
+    long ageNanos =
+        transaction.getSession().environment.getNanoTime() - lastCommit.getAcknowledgeNanos();
+    if (ageNanos >= RecentPosition.MAX_ORIGIN_AGE_NANOS
+        || isSelectingSnapshot
+        || waitingReads != null
+        || hasServedSnapshot()
+        || !transaction.mayReuseWrites()
+        || reusedVersions.size() + keys.size() > LastCommit.MAX_KEY_COUNT
+        || (hasSnapshot() ? position != snapshot : position < minimumPosition)) {
+      return null;
+    }
+    List<VersionedValue> values = lastCommit.findValues(keys);
+    if (values == null || values.isEmpty()) {
+      return null;
+    }
+    if (!hasReusedWrites) {
+      hasReusedWrites = true;
+      reusedVersions = new ArrayList<>(keys.size());
+      snapshot = position;
+      firstReadNanos = lastCommit.getAcknowledgeNanos();
+      transaction.getSession().counters.reusedReads.increment();
+    }
+    for (int index = 0; index < keys.size(); index++) {
+      reusedVersions.add(Condition.ofVersion(keys.get(index), values.get(index).version()));
+    }
+    return values;
+  }
+
+  private boolean rejectRead(AttemptRead<?> read) {
+    if (failure == null && !hasEnded) {
+      return false;
+    }
+    read.result.completeExceptionally(
+        failure != null ? failure : new IllegalStateException(ENDED_DETAIL));
+    return true;
+  }
+
+  private void restartWaitingReads() {
+    List<AttemptRead<?>> restartedReads = waitingReads;
+    waitingReads = null;
+    if (restartedReads != null) {
+      KeyReadGroup.mergeReads(restartedReads).forEach(this::startRead);
+    }
+  }
+}

@@ -1,0 +1,232 @@
+package io.sealstore.client.internal.transaction;
+
+import static io.sealstore.client.internal.transaction.RecentPosition.NO_POSITION;
+
+import io.sealstore.Key;
+import io.sealstore.Position;
+import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.NotAppliedException.Reason;
+import io.sealstore.client.OutcomeUnknownException;
+import io.sealstore.client.internal.request.Request;
+import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.CommitReply;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.ReadReply;
+import io.sealstore.protocol.message.ClientMessage.ReadRequest;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.protocol.transaction.Contention;
+import io.sealstore.protocol.transaction.CounterUpdate;
+import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.Priority;
+import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.RetryRead;
+import io.sealstore.protocol.transaction.SnapshotSelector;
+import io.sealstore.protocol.transaction.TransactionId;
+import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.protocol.transaction.Verdict;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Appends one record exactly once (rule 9). If the client knows no recent released position, a
+ * keyless read fetches the record's origin position first.
+ */
+final class Commit extends Request {
+  /** Receives exactly one call. */
+  interface Listener {
+    /** The verdict is final and not {@code UNKNOWN}. */
+    void handleOutcome(CommitReply reply);
+
+    void handleFailure(RuntimeException failure);
+  }
+
+  private final Session session;
+  private final Listener listener;
+  private final WriteBuffer writes;
+  private final Contention contention;
+  private ReadSet reads = ReadSet.EMPTY;
+  private long snapshot = NO_POSITION;
+  private List<Condition> conditions = List.of();
+  private boolean isBarrierFirst;
+  private RetryRead retryRead = RetryRead.NONE;
+  private @Nullable TransactionRecord record;
+
+  /** {@code writes} must be sealed. */
+  Commit(
+      Session session,
+      Priority priority,
+      long deadlineNanos,
+      WriteBuffer writes,
+      Contention contention,
+      Listener listener) {
+    super(session.requester, priority, deadlineNanos);
+    this.session = session;
+    this.writes = writes;
+    this.contention = contention;
+    this.listener = listener;
+  }
+
+  /** Commits without reads, if {@code conditions} hold. */
+  void commitWithConditions(List<Condition> conditions, boolean isBarrierFirst) {
+    this.isBarrierFirst = isBarrierFirst;
+    this.conditions = conditions;
+    selectOrigin();
+  }
+
+  /**
+   * Commits if {@code reads} are unchanged since {@code snapshot}, which was read {@code ageNanos}
+   * ago.
+   */
+  void commitWithReads(long snapshot, long ageNanos, ReadSet reads, RetryRead retryRead) {
+    this.retryRead = retryRead;
+    this.snapshot = snapshot;
+    this.reads = reads;
+    if (ageNanos < RecentPosition.MAX_ORIGIN_AGE_NANOS) {
+      sendRecord(snapshot);
+    } else {
+      // An origin below the client table's evicted position would make the verdict UNKNOWN.
+      selectOrigin();
+    }
+  }
+
+  /** Returns the exception for an {@code OUT_OF_BOUNDS} or {@code MEMORY_FULL} outcome. */
+  static NotAppliedException createCounterFailure(WriteBuffer writes, Outcome outcome) {
+    CounterUpdate update =
+        writes.getCounterUpdates().stream()
+            .filter(candidate -> candidate.key().getHash() == outcome.causeHash())
+            .findFirst()
+            .orElseThrow();
+    Key name = update.key().toCounterName();
+    if (outcome.verdict() == Verdict.MEMORY_FULL) {
+      return new NotAppliedException(
+          Reason.MEMORY_FULL,
+          name,
+          "a reader has no memory for a new counter; see the cluster's status");
+    }
+    String detail =
+        "adding delta=%d would pass minimum=%d or maximum=%d"
+            .formatted(update.delta(), update.minimum(), update.maximum());
+    return new NotAppliedException(Reason.OUT_OF_BOUNDS, name, detail);
+  }
+
+  @Override
+  protected ClientMessage createMessage(long requestId) {
+    if (record == null) {
+      var selector =
+          new SnapshotSelector(SnapshotSelector.Mode.FRESH, session.getKnownPosition(), 0);
+      return new ReadRequest(requestId, priority, selector, List.of());
+    }
+    return new CommitRequest(
+        requestId,
+        priority,
+        hasUnansweredCopy(),
+        record,
+        conditions,
+        contention,
+        retryRead,
+        isBarrierFirst);
+  }
+
+  @Override
+  protected boolean isRefusalFinal() {
+    return record == null || !hasUnansweredCopy();
+  }
+
+  @Override
+  protected void handleReply(ClientMessage message) {
+    if (record == null) {
+      long originPosition = ((ReadReply) message).snapshot();
+      session.recordRecentPosition(originPosition);
+      sendRecord(originPosition);
+      return;
+    }
+    var reply = (CommitReply) message;
+    Outcome outcome = reply.outcome();
+    if (!reply.isFromLog() && !isRefusalFinal()) {
+      session.dispatcher.resendAfterBackoff(this);
+    } else if (outcome.isReserved()
+        && contention.isLastAttempt()
+        && Arrays.stream(reads.keyHashes()).anyMatch(hash -> hash == outcome.causeHash())) {
+      // The holder is about to write the key or to release it, and either decides this record.
+      session.dispatcher.resendAfterBackoff(this);
+    } else if (outcome.verdict() == Verdict.RESTORING) {
+      session.releaseSlot(record.id().slot());
+      listener.handleFailure(
+          new NotAppliedException(Reason.INVALID_REQUEST, null, Refusal.RESTORE_DETAIL));
+    } else if (outcome.verdict() == Verdict.UNKNOWN) {
+      // Even if this client sent one copy, the gateway may have appended two.
+      reportUnknownOutcome(
+          record, "the cluster no longer knows whether an earlier copy took effect");
+    } else {
+      if (reply.isFromLog()) {
+        session.advanceKnownPosition(outcome.position());
+      }
+      if (!reply.mismatches().isEmpty()) {
+        session.advanceKnownPosition(reply.snapshot());
+        session.recordRecentPosition(reply.snapshot());
+      }
+      if (outcome.verdict() == Verdict.COMMITTED) {
+        session.lastCommit.replaceCommit(
+            outcome.position(), session.dispatcher.getRecentNanos(), writes);
+      }
+      // A resubmission can return the position of a much earlier copy.
+      if (outcome.verdict() == Verdict.COMMITTED && !hasUnansweredCopy()) {
+        session.recordRecentPosition(
+            Position.getSnapshotAt(Position.getOffset(outcome.position())));
+      }
+      session.releaseSlot(record.id().slot());
+      listener.handleOutcome(reply);
+    }
+  }
+
+  @Override
+  protected void handleFailure(Reason reason, String detail) {
+    if (record != null) {
+      if (hasUnansweredCopy()) {
+        reportUnknownOutcome(record, detail);
+        return;
+      }
+      session.releaseSlot(record.id().slot());
+    }
+    listener.handleFailure(new NotAppliedException(reason, null, detail));
+  }
+
+  private void selectOrigin() {
+    long recentPosition = session.recentPosition.getPosition(session.environment.getNanoTime());
+    if (recentPosition == NO_POSITION) {
+      session.dispatcher.submitRequest(this);
+    } else {
+      sendRecord(recentPosition);
+    }
+  }
+
+  private void sendRecord(long originPosition) {
+    TransactionId id = session.acquireTransactionId();
+    try {
+      record =
+          new TransactionRecord(
+              id,
+              Math.max(originPosition, snapshot),
+              snapshot == NO_POSITION ? originPosition : snapshot,
+              reads,
+              writes.getMutations(),
+              writes.getCounterUpdates());
+    } catch (IllegalArgumentException limitFailure) {
+      session.releaseSlot(id.slot());
+      listener.handleFailure(limitFailure);
+      return;
+    }
+    forgetUnansweredCopies();
+    session.dispatcher.submitRequest(this);
+  }
+
+  /**
+   * The slot is never reused, because a later sequence would replace the row that a lookup needs.
+   */
+  private void reportUnknownOutcome(TransactionRecord sentRecord, String detail) {
+    session.counters.unknownOutcomes.increment();
+    listener.handleFailure(new OutcomeUnknownException(PrintableIds.formatId(sentRecord), detail));
+  }
+}

@@ -1,0 +1,248 @@
+package io.sealstore.client.internal.transaction;
+
+import io.sealstore.Key;
+import io.sealstore.Position;
+import io.sealstore.client.FailedPrecondition;
+import io.sealstore.client.IdempotencyKey;
+import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.NotAppliedException.Reason;
+import io.sealstore.client.Precondition;
+import io.sealstore.client.ReadMode;
+import io.sealstore.client.Retry;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.TransactionResult;
+import io.sealstore.client.TransactionResult.Kind;
+import io.sealstore.client.VersionedRecord;
+import io.sealstore.client.WriteOperations;
+import io.sealstore.protocol.message.ClientMessage.CommitReply;
+import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.protocol.transaction.Contention;
+import io.sealstore.protocol.transaction.IdempotencyRecord;
+import io.sealstore.protocol.transaction.Mismatch;
+import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.Verdict;
+import io.sealstore.protocol.transaction.VersionedValue;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Commits fixed writes if preconditions hold, which the readers compare. */
+final class ConditionalCommit implements Commit.Listener {
+  private final Session session;
+  private final TransactionOptions options;
+  private final long deadlineNanos;
+
+  /** The absence of the idempotency key, if there is one, and then the preconditions. */
+  private final List<Condition> conditions;
+
+  private final WriteBuffer writes = new WriteBuffer();
+  private final CompletableFuture<TransactionResult<@Nullable Void>> result =
+      new CompletableFuture<>();
+  private final @Nullable IdempotencyKey idempotencyKey;
+  private final Contender contender;
+  private final List<Retry> retries = new ArrayList<>();
+  private Retry.Cause lastCause = Retry.Cause.CONFLICT;
+  private long lastCauseHash;
+
+  ConditionalCommit(
+      Session session,
+      TransactionOptions options,
+      List<Precondition> preconditions,
+      Consumer<WriteOperations> writer) {
+    this.session = session;
+    this.options = options;
+    this.deadlineNanos = session.computeDeadlineNanos(options);
+    this.contender = new Contender(session, options, deadlineNanos);
+    writer.accept(writes);
+    if (writes.isEmpty()) {
+      throw new IllegalArgumentException("the writer of a conditional transaction wrote nothing");
+    }
+    this.idempotencyKey = addFingerprint(options.idempotencyKey(), writes);
+    this.conditions = new ArrayList<>(preconditions.size() + 1);
+    if (idempotencyKey != null) {
+      Key key = IdempotencyRecord.createKey(idempotencyKey.name());
+      conditions.add(Condition.ofVersion(key, VersionedRecord.ABSENT_VERSION));
+    }
+    for (Precondition precondition : preconditions) {
+      conditions.add(precondition.getCondition());
+    }
+    IdempotencyRecords.putRecord(writes, idempotencyKey);
+    Condition.checkLimits(conditions, writes.getSizeBytes());
+    writes.trySeal();
+  }
+
+  CompletableFuture<TransactionResult<@Nullable Void>> startCommit() {
+    session.dispatcher.dispatchTask(this::sendCommit, result);
+    return result;
+  }
+
+  @Override
+  public void handleOutcome(CommitReply reply) {
+    Outcome outcome = reply.outcome();
+    contender.finishAttempt(reply.isFromLog());
+    switch (outcome.verdict()) {
+      case COMMITTED ->
+          result.complete(
+              new TransactionResult<>(
+                  Kind.COMMITTED,
+                  null,
+                  new Position(outcome.position()),
+                  retries,
+                  writes.getStoredResult()));
+      case OUT_OF_BOUNDS, MEMORY_FULL ->
+          handleFailure(Commit.createCounterFailure(writes, outcome));
+      default -> {
+        lastCauseHash = outcome.causeHash();
+        lastCause =
+            outcome.verdict() == Verdict.CONFLICT
+                ? Retry.Cause.CONFLICT
+                : Retry.Cause.SNAPSHOT_TOO_OLD;
+        if (!reply.mismatches().isEmpty()) {
+          handleMismatches(reply.mismatches());
+        } else if (outcome.verdict() != Verdict.CONFLICT || !contender.recordConflict(outcome)) {
+          retryOrFail();
+        } else if (outcome.isReserved()) {
+          awaitTurn(this::sendCommit); // No attempt was lost to a write.
+        } else if (retries.size() + 1 < options.maxAttemptCount()) {
+          awaitTurn(this::retryOrFail);
+        } else {
+          retryOrFail();
+        }
+      }
+    }
+  }
+
+  @Override
+  public void handleFailure(RuntimeException failure) {
+    contender.finishAttempt(/* isInLog= */ false);
+    result.completeExceptionally(
+        failure instanceof NotAppliedException notApplied && !retries.isEmpty()
+            ? notApplied.withRetries(retries)
+            : failure);
+  }
+
+  /**
+   * The conditions are no part of it, because a repeat may have read the first commit's versions.
+   */
+  private static @Nullable IdempotencyKey addFingerprint(
+      @Nullable IdempotencyKey key, WriteBuffer writes) {
+    return key == null || key.fingerprint().isPresent()
+        ? key
+        : new IdempotencyKey(
+            key.name(), key.lifetime(), OptionalLong.of(Fingerprints.hashWrites(writes)));
+  }
+
+  private void awaitTurn(Runnable onTurn) {
+    contender.awaitTurn(
+        Condition.createReadSet(conditions),
+        writes,
+        0,
+        findConflictKey(),
+        position -> onTurn.run(),
+        this::handleFailure);
+  }
+
+  private void sendCommit() {
+    var contention = new Contention(contender.getReservationId(), /* isLastAttempt= */ false);
+    new Commit(session, options.priority(), deadlineNanos, writes, contention, this)
+        .commitWithConditions(conditions, options.readMode() == ReadMode.BARRIER);
+  }
+
+  private void handleMismatches(List<Mismatch> mismatches) {
+    Mismatch first = mismatches.get(0);
+    if (idempotencyKey != null && first.index() == 0) {
+      Optional<VersionedRecord> record = createRecord(first);
+      if (record.isPresent()) {
+        IdempotencyRecords.completeRepeat(idempotencyKey, record.get(), retries, result);
+      } else {
+        lookUpDuplicate(idempotencyKey, this::retryOrFail);
+      }
+      return;
+    }
+    List<FailedPrecondition> failures = new ArrayList<>(mismatches.size());
+    for (Mismatch mismatch : mismatches) {
+      Key key = conditions.get(mismatch.index()).key();
+      if (mismatch.record().isOmitted()) {
+        var position = new Position(conditions.get(mismatch.index()).version());
+        String detail = "the writes since position=" + position + " are no longer known";
+        handleFailure(new NotAppliedException(Reason.SNAPSHOT_TOO_OLD, key, detail));
+        return;
+      }
+      int index = mismatch.index() - (idempotencyKey == null ? 0 : 1);
+      failures.add(
+          new FailedPrecondition(index, key, mismatch.record().version(), createRecord(mismatch)));
+    }
+    handleFailure(new NotAppliedException(failures));
+  }
+
+  private Optional<VersionedRecord> createRecord(Mismatch mismatch) {
+    VersionedValue stored = mismatch.record();
+    return mismatch.hasValue()
+        ? Optional.of(
+            new VersionedRecord(
+                conditions.get(mismatch.index()).key(),
+                stored.value(),
+                stored.version(),
+                Mutation.toExpiryTime(stored.expiryMillis())))
+        : Optional.empty();
+  }
+
+  /** A conflict does not prove that a condition fails, and the other write may be discarded. */
+  private void retryOrFail() {
+    if (retries.size() + 1 < options.maxAttemptCount()) {
+      session.counters.retries.increment();
+      retries.add(new Retry(lastCause, Optional.ofNullable(findConflictKey())));
+      sendCommit();
+    } else if (idempotencyKey != null) {
+      lookUpDuplicate(idempotencyKey, this::failWithConflict);
+    } else {
+      failWithConflict();
+    }
+  }
+
+  /** Completes this transaction as a repeat, or runs {@code onAbsence} if the key is unused. */
+  private void lookUpDuplicate(IdempotencyKey idempotencyKey, Runnable onAbsence) {
+    Key key = IdempotencyRecord.createKey(idempotencyKey.name());
+    long remainingNanos = Math.max(1, deadlineNanos - session.environment.getNanoTime());
+    TransactionOptions lookupOptions =
+        TransactionOptions.DEFAULT
+            .withPriority(options.priority())
+            .withTimeout(Duration.ofNanos(remainingNanos));
+    var unused =
+        new TransactionRunner<>(session, lookupOptions, tx -> tx.getSnapshotView().getRecord(key))
+            .startTransaction()
+            .handle((lookup, error) -> {
+              if (error != null) {
+                result.completeExceptionally(error);
+              } else if (lookup.value().isPresent()) {
+                IdempotencyRecords.completeRepeat(
+                    idempotencyKey, lookup.value().get(), retries, result);
+              } else {
+                onAbsence.run();
+              }
+              return null;
+            });
+  }
+
+  private void failWithConflict() {
+    handleFailure(
+        new NotAppliedException(
+            Reason.CONFLICT, findConflictKey(), "a concurrent write followed the comparison"));
+  }
+
+  private @Nullable Key findConflictKey() {
+    // The record of the idempotency key is not the caller's.
+    return conditions.stream()
+        .skip(idempotencyKey == null ? 0 : 1)
+        .filter(condition -> condition.getCauseHash() == lastCauseHash)
+        .map(Condition::key)
+        .findFirst()
+        .orElse(null);
+  }
+}

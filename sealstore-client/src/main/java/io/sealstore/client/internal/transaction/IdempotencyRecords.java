@@ -1,0 +1,61 @@
+package io.sealstore.client.internal.transaction;
+
+import io.sealstore.Position;
+import io.sealstore.client.IdempotencyKey;
+import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.Retry;
+import io.sealstore.client.TransactionResult;
+import io.sealstore.client.VersionedRecord;
+import io.sealstore.protocol.transaction.IdempotencyRecord;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Writes and interprets the {@link IdempotencyRecord} of a transaction. */
+final class IdempotencyRecords {
+  private IdempotencyRecords() {}
+
+  /**
+   * Adds the record of {@code key} to {@code writes}, unless there is no key or nothing is written.
+   *
+   * @throws IllegalArgumentException if a result cannot be stored, or a limit is exceeded
+   */
+  static void putRecord(WriteBuffer writes, @Nullable IdempotencyKey key) {
+    byte[] result = writes.getStoredResult();
+    if (key != null && !writes.isEmpty()) {
+      byte[] value = new IdempotencyRecord(key.fingerprint(), result).encodeValue();
+      writes.put(IdempotencyRecord.createKey(key.name()), value, key.lifetime());
+    } else if (key == null && result != null) {
+      throw new IllegalArgumentException("setStoredResult needs options with an idempotency key");
+    }
+  }
+
+  /** Completes a transaction that found {@code record}, the record of its {@code key}. */
+  static <T extends @Nullable Object> void completeRepeat(
+      IdempotencyKey key,
+      VersionedRecord record,
+      List<Retry> retries,
+      CompletableFuture<TransactionResult<T>> result) {
+    IdempotencyRecord first;
+    try {
+      first = IdempotencyRecord.decodeValue(record.value());
+    } catch (RuntimeException e) {
+      result.completeExceptionally(e);
+      return;
+    }
+    var position = new Position(record.version());
+    if (first.fingerprint().isPresent()
+        && key.fingerprint().isPresent()
+        && !first.fingerprint().equals(key.fingerprint())) {
+      String detail =
+          "a different request with idempotencyKey=%s was committed at position=%d"
+              .formatted(key.name(), position.value());
+      result.completeExceptionally(
+          new NotAppliedException(NotAppliedException.Reason.IDEMPOTENCY_KEY_REUSED, null, detail));
+    } else {
+      result.complete(
+          new TransactionResult<T>(
+              TransactionResult.Kind.DUPLICATE, null, position, retries, first.result()));
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package io.sealstore.client.internal.transaction;
+
+import static io.sealstore.client.VersionedRecord.UNCOMMITTED_VERSION;
+
+import io.sealstore.Key;
+import io.sealstore.Limits;
+import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.ReadReply;
+import io.sealstore.protocol.message.ClientMessage.ReadRequest;
+import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.VersionedValue;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads single keys, in as many round trips as the sizes of keys and values require. */
+final class KeyRead<T> extends AttemptRead<T> {
+  /** Converts the values of all keys to the caller's type. */
+  interface Converter<T> {
+    T convertValues(List<Key> keys, VersionedValue[] values);
+  }
+
+  /** Keeps a request with keys of the maximum size below {@link Limits#MAX_TRANSACTION_BYTES}. */
+  static final int MAX_KEYS_PER_REQUEST = 2048;
+
+  private final List<Key> keys;
+  private final Converter<T> converter;
+
+  /** An element is null until the value of its key is known. */
+  private final VersionedValue[] values;
+
+  private int missingCount;
+  private int firstMissingIndex;
+  private long receivedBytes;
+
+  /** {@code keys} must be immutable. */
+  KeyRead(Attempt attempt, boolean isTracked, List<Key> keys, Converter<T> converter) {
+    super(attempt, isTracked);
+    this.keys = keys;
+    this.converter = converter;
+    this.values = new VersionedValue[keys.size()];
+    this.missingCount = values.length;
+    @Nullable Mutation[] ownWrites = attempt.writes.findMutations(keys);
+    for (int index = 0; ownWrites != null && index < values.length; index++) {
+      Mutation write = ownWrites[index];
+      if (write != null) {
+        values[index] =
+            write.isDelete()
+                ? VersionedValue.ABSENT
+                : new VersionedValue(
+                    UNCOMMITTED_VERSION, write.value().clone(), write.getFixedExpiryMillis());
+        missingCount--;
+      }
+    }
+  }
+
+  @Override
+  public void run() {
+    if (missingCount == 0) {
+      result.complete(converter.convertValues(keys, values));
+      return;
+    }
+    List<VersionedValue> localValues = attempt.findLocalValues(this, collectMissingKeys());
+    if (localValues == null) {
+      attempt.startRead(this);
+    } else {
+      acceptValues(localValues);
+    }
+  }
+
+  @Override
+  protected ClientMessage createMessage(long requestId) {
+    return new ReadRequest(requestId, priority, attempt.createSelector(), collectMissingKeys());
+  }
+
+  @Override
+  void processReply(ClientMessage message) {
+    var reply = (ReadReply) message;
+    if (attempt.acceptReply(this, reply.snapshot())) {
+      acceptValues(reply.values());
+    }
+  }
+
+  /** {@code replyValues} belong to the keys of {@link #collectMissingKeys}. */
+  private void acceptValues(List<VersionedValue> replyValues) {
+    int index = firstMissingIndex;
+    for (int replyIndex = 0; replyIndex < replyValues.size(); replyIndex++, index++) {
+      while (values[index] != null) {
+        index++;
+      }
+      if (!replyValues.get(replyIndex).isOmitted()) {
+        values[index] = replyValues.get(replyIndex);
+        receivedBytes += values[index].value().length;
+        missingCount--;
+        if (isTracked) {
+          attempt.reads.addKey(keys.get(index));
+        }
+      }
+    }
+    long maxBytes = attempt.transaction.getOptions().maxReadBytes();
+    if (receivedBytes > maxBytes) {
+      result.completeExceptionally(
+          new IllegalArgumentException(
+              "the values of keyCount=" + keys.size() + " keys exceed maxReadBytes=" + maxBytes));
+    } else {
+      run();
+    }
+  }
+
+  /** Returns the keys of this read's next request. */
+  List<Key> collectMissingKeys() {
+    if (missingCount == values.length && missingCount <= MAX_KEYS_PER_REQUEST) {
+      return keys;
+    }
+    while (values[firstMissingIndex] != null) {
+      firstMissingIndex++;
+    }
+    int keyCount = Math.min(missingCount, MAX_KEYS_PER_REQUEST);
+    List<Key> missingKeys = new ArrayList<>(keyCount);
+    for (int index = firstMissingIndex; missingKeys.size() < keyCount; index++) {
+      if (values[index] == null) {
+        missingKeys.add(keys.get(index));
+      }
+    }
+    return missingKeys;
+  }
+}

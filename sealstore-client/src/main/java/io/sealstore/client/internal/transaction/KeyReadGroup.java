@@ -1,0 +1,82 @@
+package io.sealstore.client.internal.transaction;
+
+import io.sealstore.Key;
+import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.ReadReply;
+import io.sealstore.protocol.message.ClientMessage.ReadRequest;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One request for several {@link KeyRead}s of an attempt. Each continues by itself afterwards. */
+final class KeyReadGroup extends AttemptRead<Void> {
+  private final List<KeyRead<?>> members;
+  private final List<Key> keys;
+
+  private KeyReadGroup(List<KeyRead<?>> members, List<Key> keys) {
+    super(members.get(0).attempt, members.stream().allMatch(member -> member.isTracked));
+    this.members = members;
+    this.keys = keys;
+    var unused =
+        result.exceptionally(failure -> {
+          members.forEach(member -> member.result.completeExceptionally(failure));
+          return null;
+        });
+  }
+
+  /** Returns {@code reads}, with each {@link KeyRead} that fits merged into an earlier one. */
+  static List<AttemptRead<?>> mergeReads(List<AttemptRead<?>> reads) {
+    if (reads.size() == 1) {
+      return reads;
+    }
+    List<AttemptRead<?>> requests = new ArrayList<>();
+    List<KeyRead<?>> members = new ArrayList<>();
+    List<Key> keys = new ArrayList<>();
+    int groupIndex = 0;
+    for (AttemptRead<?> read : reads) {
+      if (!(read instanceof KeyRead<?> keyRead)) {
+        requests.add(read);
+        continue;
+      }
+      List<Key> missingKeys = keyRead.collectMissingKeys();
+      if (keys.size() + missingKeys.size() > KeyRead.MAX_KEYS_PER_REQUEST) {
+        requests.add(groupIndex, createRequest(members, keys));
+        members = new ArrayList<>();
+        keys = new ArrayList<>();
+      }
+      groupIndex = members.isEmpty() ? requests.size() : groupIndex;
+      members.add(keyRead);
+      keys.addAll(missingKeys);
+    }
+    if (!members.isEmpty()) {
+      requests.add(groupIndex, createRequest(members, keys));
+    }
+    return requests;
+  }
+
+  @Override
+  public void run() {
+    attempt.startRead(this);
+  }
+
+  @Override
+  protected ClientMessage createMessage(long requestId) {
+    return new ReadRequest(requestId, priority, attempt.createSelector(), keys);
+  }
+
+  @Override
+  void processReply(ClientMessage message) {
+    var reply = (ReadReply) message;
+    int startIndex = 0;
+    for (KeyRead<?> member : members) {
+      int endIndex = startIndex + member.collectMissingKeys().size();
+      member.processReply(
+          new ReadReply(
+              reply.requestId(), reply.snapshot(), reply.values().subList(startIndex, endIndex)));
+      startIndex = endIndex;
+    }
+  }
+
+  private static AttemptRead<?> createRequest(List<KeyRead<?>> members, List<Key> keys) {
+    return members.size() == 1 ? members.get(0) : new KeyReadGroup(members, keys);
+  }
+}

@@ -1,0 +1,29 @@
+package io.sealstore.client.internal.transaction;
+
+import io.sealstore.Position;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.ReadReply;
+import io.sealstore.protocol.message.ClientMessage.ReadRequest;
+import io.sealstore.protocol.transaction.SnapshotSelector;
+import java.util.List;
+
+/** Asks for a snapshot that includes every commit acknowledged so far (rule 7). */
+final class LatestPositionRead extends SingleRequest<Position> {
+  LatestPositionRead(Session session, TransactionOptions options) {
+    super(session, options);
+  }
+
+  @Override
+  protected ClientMessage createMessage(long requestId) {
+    var selector = new SnapshotSelector(SnapshotSelector.Mode.FRESH, 0, 0);
+    return new ReadRequest(requestId, priority, selector, List.of());
+  }
+
+  @Override
+  protected void handleReply(ClientMessage reply) {
+    long snapshot = ((ReadReply) reply).snapshot();
+    session.advanceKnownPosition(snapshot);
+    result.complete(new Position(snapshot));
+  }
+}

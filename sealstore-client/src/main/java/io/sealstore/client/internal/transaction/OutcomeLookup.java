@@ -1,0 +1,63 @@
+package io.sealstore.client.internal.transaction;
+
+import io.sealstore.Position;
+import io.sealstore.client.NotAppliedException.Reason;
+import io.sealstore.client.OutcomeUnknownException;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.internal.request.Request;
+import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.CommitReply;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.protocol.transaction.Verdict;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Appends a cancellation, which gets the verdict of the first copy of its record (rule 9). */
+final class OutcomeLookup extends Request {
+  private final Session session;
+  private final String transactionId;
+  private final TransactionRecord cancellation;
+  private final CompletableFuture<Optional<Position>> result = new CompletableFuture<>();
+
+  OutcomeLookup(Session session, TransactionOptions options, String transactionId) {
+    super(session.requester, options.priority(), session.computeDeadlineNanos(options));
+    this.session = session;
+    this.transactionId = transactionId;
+    this.cancellation = PrintableIds.parseCancellation(transactionId);
+  }
+
+  CompletableFuture<Optional<Position>> startLookup() {
+    session.dispatcher.dispatchRequest(this);
+    return result;
+  }
+
+  @Override
+  protected ClientMessage createMessage(long requestId) {
+    return new CommitRequest(requestId, priority, true, cancellation, List.of());
+  }
+
+  @Override
+  protected void handleReply(ClientMessage message) {
+    var reply = (CommitReply) message;
+    Outcome outcome = reply.outcome();
+    if (!reply.isFromLog()) {
+      session.dispatcher.resendAfterBackoff(this);
+    } else if (outcome.verdict() == Verdict.UNKNOWN) {
+      result.completeExceptionally(
+          new OutcomeUnknownException(transactionId, "the cluster has forgotten it"));
+    } else {
+      session.advanceKnownPosition(outcome.position());
+      boolean isCommitted = outcome.verdict() == Verdict.COMMITTED;
+      result.complete(
+          isCommitted ? Optional.of(new Position(outcome.position())) : Optional.empty());
+    }
+  }
+
+  @Override
+  protected void handleFailure(Reason reason, String detail) {
+    result.completeExceptionally(new OutcomeUnknownException(transactionId, detail));
+  }
+}

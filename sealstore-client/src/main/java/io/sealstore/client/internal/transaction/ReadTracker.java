@@ -1,0 +1,89 @@
+package io.sealstore.client.internal.transaction;
+
+import io.sealstore.Key;
+import io.sealstore.Limits;
+import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.RangeRead;
+import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.SortKeyRange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What one attempt has read. It keeps whole keys so that a conflict can name one. */
+final class ReadTracker {
+  private record ScannedRange(Key partition, SortKeyRange range) {}
+
+  private List<Key> keys = new ArrayList<>();
+  private @Nullable List<ScannedRange> ranges;
+
+  void addKey(Key key) {
+    keys.add(key);
+  }
+
+  void addRange(Key partition, SortKeyRange range) {
+    if (ranges == null) {
+      ranges = new ArrayList<>();
+    }
+    ranges.add(new ScannedRange(partition, range));
+  }
+
+  /** Returns whether every read is of a key that {@code writes} has written. */
+  boolean isCoveredBy(WriteBuffer writes) {
+    @Nullable Mutation[] mutations = writes.findMutations(keys);
+    return ranges == null && mutations != null && !Arrays.asList(mutations).contains(null);
+  }
+
+  /** Returns whether {@link #createReadSet} would succeed and its result fits a request. */
+  boolean isWithinLimit() {
+    return countReads() <= Limits.MAX_TRANSACTION_KEYS
+        && (ranges == null || createReadSet().getSizeBytes() <= Limits.MAX_TRANSACTION_BYTES);
+  }
+
+  /** Throws {@link IllegalArgumentException} if there are too many reads. */
+  ReadSet createReadSet() {
+    if (countReads() == 0) {
+      return ReadSet.EMPTY;
+    }
+    long[] keyHashes = new long[keys.size()];
+    for (int index = 0; index < keyHashes.length; index++) {
+      keyHashes[index] = keys.get(index).getHash();
+    }
+    if (ranges == null) {
+      return new ReadSet(keyHashes, List.of());
+    }
+    List<RangeRead> rangeReads = new ArrayList<>(ranges.size());
+    for (ScannedRange scanned : ranges) {
+      rangeReads.add(new RangeRead(scanned.partition().getPartitionHash(), scanned.range()));
+    }
+    return new ReadSet(keyHashes, rangeReads);
+  }
+
+  /** Returns the key or the scanned partition with {@code causeHash}. */
+  @Nullable Key findKey(long causeHash) {
+    for (Key key : keys) {
+      if (key.getHash() == causeHash) {
+        return key;
+      }
+    }
+    if (ranges != null) {
+      for (ScannedRange scanned : ranges) {
+        if (scanned.partition().getPartitionHash() == causeHash) {
+          return scanned.partition();
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Repeated keys are harmless, so they are removed only if they would exceed the limit. */
+  private int countReads() {
+    int rangeCount = ranges == null ? 0 : ranges.size();
+    if (keys.size() + rangeCount > Limits.MAX_TRANSACTION_KEYS) {
+      keys = new ArrayList<>(new LinkedHashSet<>(keys));
+    }
+    return keys.size() + rangeCount;
+  }
+}

@@ -1,0 +1,28 @@
+package io.sealstore.client.internal.transaction;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+/**
+ * The latest released snapshot that a thread has seen, which saves a commit the read of its origin.
+ */
+final class RecentPosition {
+  /** Far less than the time for which replay's client table keeps a row at full load. */
+  static final long MAX_ORIGIN_AGE_NANOS = SECONDS.toNanos(1);
+
+  static final long NO_POSITION = -1;
+
+  private long position = NO_POSITION;
+  private long recordNanos;
+
+  void recordPosition(long snapshot, long nowNanos) {
+    if (snapshot >= position) {
+      position = snapshot;
+      recordNanos = nowNanos;
+    }
+  }
+
+  /** Returns a released snapshot that is recent enough to be an origin, or {@link #NO_POSITION}. */
+  long getPosition(long nowNanos) {
+    return nowNanos - recordNanos < MAX_ORIGIN_AGE_NANOS ? position : NO_POSITION;
+  }
+}

@@ -1,0 +1,81 @@
+package io.sealstore.client.internal.transaction;
+
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.internal.request.RequestDispatcher;
+import io.sealstore.client.internal.request.Requester;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.transaction.TransactionId;
+import java.util.Arrays;
+import java.util.random.RandomGenerator;
+
+/**
+ * One client: its id and slots (rule 9) and its read-your-writes position (rule 10). Only the
+ * environment's thread accesses that state.
+ */
+final class Session {
+  private static final int[] NO_SLOTS = {};
+
+  final Environment environment;
+  final RequestDispatcher dispatcher;
+  final Requester requester;
+  final RecentPosition recentPosition;
+  final TransactionCounters counters;
+  final LastCommit lastCommit = new LastCommit();
+  private long clientId;
+  private long lastSequence;
+  private int slotCount;
+  private int[] freeSlots = NO_SLOTS;
+  private int freeSlotCount;
+  private long knownPosition;
+
+  Session(
+      Environment environment,
+      RequestDispatcher dispatcher,
+      Requester requester,
+      RecentPosition recentPosition,
+      TransactionCounters counters) {
+    this.environment = environment;
+    this.dispatcher = dispatcher;
+    this.requester = requester;
+    this.recentPosition = recentPosition;
+    this.counters = counters;
+  }
+
+  /** Returns the deadline of a call that starts now. Any thread may call this. */
+  long computeDeadlineNanos(TransactionOptions options) {
+    return environment.getNanoTime() + options.timeout().toNanos();
+  }
+
+  /** Returns the highest released position that this client has seen. */
+  long getKnownPosition() {
+    return knownPosition;
+  }
+
+  void advanceKnownPosition(long releasedPosition) {
+    knownPosition = Math.max(knownPosition, releasedPosition);
+  }
+
+  /** Returns a new id in a slot that has no other attempt in flight. */
+  TransactionId acquireTransactionId() {
+    if (slotCount == 0) {
+      // Replay hashes client id and slot. After a collision, random sequences are still distinct.
+      RandomGenerator random = environment.getRandom();
+      clientId = random.nextLong();
+      lastSequence = random.nextLong(Long.MAX_VALUE / 2);
+    }
+    int slot = freeSlotCount > 0 ? freeSlots[--freeSlotCount] : slotCount++;
+    return new TransactionId(clientId, slot, ++lastSequence);
+  }
+
+  void releaseSlot(int slot) {
+    if (freeSlotCount == freeSlots.length) {
+      freeSlots = Arrays.copyOf(freeSlots, 2 * freeSlotCount + 2);
+    }
+    freeSlots[freeSlotCount++] = slot;
+  }
+
+  /** Records a snapshot that was at the head of the released log a moment ago. */
+  void recordRecentPosition(long snapshot) {
+    recentPosition.recordPosition(snapshot, dispatcher.getRecentNanos());
+  }
+}

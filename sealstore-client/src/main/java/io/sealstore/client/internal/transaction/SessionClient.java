@@ -1,0 +1,138 @@
+package io.sealstore.client.internal.transaction;
+
+import io.sealstore.Key;
+import io.sealstore.Position;
+import io.sealstore.client.AsyncReadTransaction;
+import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.AsyncTransaction;
+import io.sealstore.client.ChangePage;
+import io.sealstore.client.CounterValue;
+import io.sealstore.client.IdempotencyKey;
+import io.sealstore.client.Precondition;
+import io.sealstore.client.ScanQuery;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.TransactionResult;
+import io.sealstore.client.VersionedRecord;
+import io.sealstore.client.WriteOperations;
+import io.sealstore.protocol.transaction.IdempotencyRecord;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Maps each call of the client API to an operation of one {@link Session}. */
+final class SessionClient implements AsyncSealstoreClient {
+  private final Session session;
+
+  SessionClient(Session session) {
+    this.session = session;
+  }
+
+  @Override
+  public <T extends @Nullable Object> CompletableFuture<TransactionResult<T>> runTransaction(
+      TransactionOptions options, Function<AsyncTransaction, CompletionStage<T>> function) {
+    return new TransactionRunner<T>(session, options, function).startTransaction();
+  }
+
+  @Override
+  public <T extends @Nullable Object> CompletableFuture<TransactionResult<T>> runReadOnly(
+      TransactionOptions options, Function<AsyncReadTransaction, CompletionStage<T>> function) {
+    rejectIdempotencyKey("runReadOnly", options);
+    return new TransactionRunner<T>(session, options, tx -> function.apply(tx.getSnapshotView()))
+        .startTransaction();
+  }
+
+  @Override
+  public AsyncTransaction beginTransaction(TransactionOptions options) {
+    rejectIdempotencyKey("beginTransaction", options);
+    return TransactionRunner.beginSingleAttempt(session, options);
+  }
+
+  @Override
+  public CompletableFuture<TransactionResult<@Nullable Void>> commitConditionally(
+      TransactionOptions options,
+      List<Precondition> preconditions,
+      Consumer<WriteOperations> writer) {
+    return new ConditionalCommit(session, options, preconditions, writer).startCommit();
+  }
+
+  @Override
+  public CompletableFuture<Optional<Position>> resolveOutcome(
+      TransactionOptions options, String transactionId) {
+    return new OutcomeLookup(session, options, transactionId).startLookup();
+  }
+
+  @Override
+  public CompletableFuture<Position> scanTables(
+      TransactionOptions options,
+      List<String> tables,
+      Function<List<VersionedRecord>, CompletionStage<?>> pageHandler) {
+    return new TableScan(session, options, tables, pageHandler).startScan();
+  }
+
+  @Override
+  public CompletableFuture<Position> scanCounterTable(
+      TransactionOptions options,
+      String table,
+      Function<List<CounterValue>, CompletionStage<?>> pageHandler) {
+    return scanTable(
+        options,
+        Key.of(table, "").toCounterKey().getTable(),
+        page -> pageHandler.apply(page.stream().map(CounterScan::decodeCounter).toList()));
+  }
+
+  @Override
+  public CompletableFuture<Long> deleteRange(TransactionOptions options, ScanQuery query) {
+    return deleteRanges(options, List.of(query));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> deleteIdempotencyKey(TransactionOptions options, String name) {
+    Key key = IdempotencyRecord.createKey(IdempotencyKey.of(name).name());
+    byte[] successor = Arrays.copyOf(key.getSortKeyBytes(), key.getSortKeySize() + 1);
+    return deleteRange(
+            options, ScanQuery.ofPartition(key).withRange(key.getSortKeyBytes(), successor))
+        .thenApply(count -> count > 0);
+  }
+
+  @Override
+  public CompletableFuture<Long> deleteIdempotencyKeys(TransactionOptions options, String prefix) {
+    return deleteRanges(
+        options,
+        IdempotencyRecord.listPartitions().stream()
+            .map(partition -> ScanQuery.ofPartition(partition).withPrefix(prefix))
+            .toList());
+  }
+
+  @Override
+  public CompletableFuture<ChangePage> readChanges(
+      TransactionOptions options, Position after, Position through, Set<String> tables) {
+    return new ChangeRead(session, options, after, through, tables).startRequest();
+  }
+
+  @Override
+  public CompletableFuture<Position> fetchLatestPosition(TransactionOptions options) {
+    return new LatestPositionRead(session, options).startRequest();
+  }
+
+  private CompletableFuture<Long> deleteRanges(
+      TransactionOptions options, List<ScanQuery> queries) {
+    rejectIdempotencyKey("a deletion in several transactions", options);
+    return new RangeDeleter(session, options, queries).startDeletion();
+  }
+
+  private static void rejectIdempotencyKey(String method, TransactionOptions options) {
+    if (options.idempotencyKey() != null) {
+      throw new IllegalArgumentException(
+          method
+              + " does not support idempotencyKey="
+              + options.idempotencyKey().name()
+              + "; use runTransaction");
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package io.sealstore.client.internal.transaction;
+
+import io.sealstore.client.ReadMode;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.protocol.transaction.SnapshotSelector;
+import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
+
+/**
+ * Selects the snapshots of one transaction's attempts and knows if they need validation (rule 10).
+ */
+final class SnapshotPolicy {
+  private final Session session;
+  private final boolean allowsStaleReads;
+  private long minimumPosition;
+  private long preferredPosition;
+  private boolean needsBarrier;
+
+  /** Whether {@link #minimumPosition} includes a barrier taken during this transaction. */
+  private boolean hasBarrier;
+
+  SnapshotPolicy(Session session, TransactionOptions options) {
+    this.session = session;
+    this.allowsStaleReads = options.readMode() == ReadMode.STALE;
+    this.needsBarrier = options.readMode() == ReadMode.BARRIER;
+    this.minimumPosition = options.minimumPosition().value();
+  }
+
+  /** Returns the selector of an attempt's first read. */
+  SnapshotSelector createSelector() {
+    return new SnapshotSelector(
+        needsBarrier ? Mode.FRESH : Mode.AT_LEAST,
+        Math.max(minimumPosition, session.getKnownPosition()),
+        preferredPosition);
+  }
+
+  /** Records the snapshot that the last selector has led to. */
+  void acceptSnapshot(long snapshot) {
+    preferredPosition = 0;
+    if (needsBarrier) {
+      acceptBarrierSnapshot(snapshot);
+    }
+    session.advanceKnownPosition(snapshot);
+  }
+
+  void acceptBarrierSnapshot(long snapshot) {
+    needsBarrier = false;
+    hasBarrier = true;
+    minimumPosition = Math.max(minimumPosition, snapshot);
+    session.recordRecentPosition(snapshot);
+  }
+
+  /** Returns whether an attempt that writes nothing may return without a validation. */
+  boolean isFreshEnough() {
+    return hasBarrier || allowsStaleReads;
+  }
+
+  /** Makes the next snapshot one that needs no validation. */
+  void avoidValidation() {
+    needsBarrier |= !isFreshEnough();
+  }
+
+  /** Makes the next snapshot current, even if a lagging reader serves it. */
+  void requireBarrier() {
+    needsBarrier = true;
+  }
+
+  /** Makes the next read wait briefly for a position that may never be released (rule 9). */
+  void preferPosition(long position) {
+    preferredPosition = position;
+  }
+}

@@ -1,0 +1,22 @@
+package io.sealstore.client.internal.transaction;
+
+import io.sealstore.Position;
+import io.sealstore.client.TransactionOptions;
+import java.util.concurrent.CompletableFuture;
+
+/** A transaction as its attempts see it. */
+interface TransactionContext {
+  Session getSession();
+
+  TransactionOptions getOptions();
+
+  long getDeadlineNanos();
+
+  SnapshotPolicy getSnapshotPolicy();
+
+  /** Returns whether the current attempt may read from the session's {@link LastCommit}. */
+  boolean mayReuseWrites();
+
+  /** Commits the attempt of a transaction that has no function. */
+  CompletableFuture<Position> commitSingleAttempt();
+}

@@ -1,0 +1,411 @@
+package io.sealstore.client.internal.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import io.sealstore.Key;
+import io.sealstore.Position;
+import io.sealstore.client.AsyncTransaction;
+import io.sealstore.client.IdempotencyKey;
+import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.NotAppliedException.Reason;
+import io.sealstore.client.ReadMode;
+import io.sealstore.client.Retry;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.TransactionResult;
+import io.sealstore.client.TransactionResult.Kind;
+import io.sealstore.client.VersionedRecord;
+import io.sealstore.protocol.message.ClientMessage.CommitReply;
+import io.sealstore.protocol.transaction.Contention;
+import io.sealstore.protocol.transaction.IdempotencyRecord;
+import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.RetryRead;
+import io.sealstore.protocol.transaction.Verdict;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Runs attempts until one commits or is validated (rule 10), or the transaction fails. */
+final class TransactionRunner<T extends @Nullable Object>
+    implements TransactionContext, Commit.Listener, Validation.Listener {
+  private final Session session;
+  private final TransactionOptions options;
+  private final long deadlineNanos;
+  private final SnapshotPolicy snapshotPolicy;
+
+  /** Null if the caller runs and commits a single attempt itself. */
+  private final @Nullable Function<AsyncTransaction, CompletionStage<T>> function;
+
+  private final CompletableFuture<TransactionResult<T>> result = new CompletableFuture<>();
+  private Attempt attempt = new Attempt(this);
+  private final Contender contender;
+  private final List<Retry> retries = new ArrayList<>();
+
+  /** From the first read of the last attempt to its commit request. */
+  private long attemptNanos;
+
+  private @Nullable CompletableFuture<Optional<VersionedRecord>> idempotencyLookup;
+  private @Nullable VersionedRecord idempotencyRecord;
+  private @Nullable CommitReply conflictReply;
+  private @Nullable T functionValue;
+  private @Nullable Throwable functionError;
+
+  TransactionRunner(
+      Session session,
+      TransactionOptions options,
+      @Nullable Function<AsyncTransaction, CompletionStage<T>> function) {
+    this.session = session;
+    this.options = options;
+    this.deadlineNanos = session.computeDeadlineNanos(options);
+    this.snapshotPolicy = new SnapshotPolicy(session, options);
+    this.contender = new Contender(session, options, deadlineNanos);
+    this.function = function;
+  }
+
+  /** The caller sees each value as it is read, so no later validation could make it current. */
+  static AsyncTransaction beginSingleAttempt(Session session, TransactionOptions options) {
+    ReadMode readMode = options.readMode() == ReadMode.STALE ? ReadMode.STALE : ReadMode.BARRIER;
+    TransactionOptions singleOptions = options.withMaxAttemptCount(1).withReadMode(readMode);
+    return new ReadWriteView(
+        new TransactionRunner<@Nullable Void>(session, singleOptions, null).attempt);
+  }
+
+  CompletableFuture<TransactionResult<T>> startTransaction() {
+    session.dispatcher.dispatchTask(this::startAttempt, result);
+    return result;
+  }
+
+  @Override
+  public Session getSession() {
+    return session;
+  }
+
+  @Override
+  public TransactionOptions getOptions() {
+    return options;
+  }
+
+  @Override
+  public long getDeadlineNanos() {
+    return deadlineNanos;
+  }
+
+  @Override
+  public SnapshotPolicy getSnapshotPolicy() {
+    return snapshotPolicy;
+  }
+
+  @Override
+  public CompletableFuture<Position> commitSingleAttempt() {
+    if (function != null) {
+      throw new IllegalStateException("runTransaction commits when its function returns");
+    }
+    IdempotencyRecords.putRecord(attempt.writes, options.idempotencyKey());
+    if (!attempt.writes.trySeal()) {
+      throw new IllegalStateException(Attempt.ENDED_DETAIL);
+    }
+    session.dispatcher.dispatchTask(this::finishAttempt, result);
+    return result.thenApply(TransactionResult::position);
+  }
+
+  @Override
+  public void handleOutcome(CommitReply reply) {
+    Outcome outcome = reply.outcome();
+    contender.finishAttempt(reply.isFromLog());
+    switch (outcome.verdict()) {
+      case COMMITTED -> completeTransaction(Kind.COMMITTED, outcome.position());
+      case OUT_OF_BOUNDS, MEMORY_FULL ->
+          handleFailure(Commit.createCounterFailure(attempt.writes, outcome));
+      case CANCELLED ->
+          handleFailure(
+              new NotAppliedException(Reason.CANCELLED, null, "the log cancelled the record"));
+      default -> {
+        // A position from the log is already the session's known position.
+        if (!reply.isFromLog() && outcome.verdict() == Verdict.CONFLICT) {
+          snapshotPolicy.preferPosition(outcome.position());
+        }
+        conflictReply = reply.values().isEmpty() ? null : reply;
+        retryAfterAbort(outcome, /* isCommitConflict= */ true);
+      }
+    }
+  }
+
+  @Override
+  public void handleFailure(RuntimeException failure) {
+    contender.finishAttempt(/* isInLog= */ false);
+    if (!(failure instanceof NotAppliedException notApplied)) {
+      result.completeExceptionally(failure);
+    } else if (notApplied.getReason() == Reason.SNAPSHOT_TOO_OLD && canRetry()) {
+      snapshotPolicy.requireBarrier();
+      retryTransaction(new Retry(Retry.Cause.SNAPSHOT_TOO_OLD, Optional.empty()));
+    } else {
+      result.completeExceptionally(retries.isEmpty() ? failure : notApplied.withRetries(retries));
+    }
+  }
+
+  /** A caller that limits the attempts gets none that is likely to be wasted. */
+  @Override
+  public boolean mayReuseWrites() {
+    return retries.isEmpty()
+        && options.idempotencyKey() == null
+        && options.readMode() == ReadMode.OPTIMISTIC
+        && options.maxAttemptCount() == Integer.MAX_VALUE;
+  }
+
+  @Override
+  public void handleValidation(long barrierSnapshot, Outcome outcome) {
+    snapshotPolicy.acceptBarrierSnapshot(barrierSnapshot);
+    session.advanceKnownPosition(barrierSnapshot);
+    if (outcome.verdict() == Verdict.COMMITTED) {
+      returnWithoutWrites(barrierSnapshot);
+    } else {
+      retryAfterAbort(outcome, /* isCommitConflict= */ false);
+    }
+  }
+
+  private void startAttempt() {
+    Attempt started = attempt;
+    idempotencyRecord = null;
+    if (options.idempotencyKey() != null) {
+      idempotencyLookup = deferIdempotencyRead(started, options.idempotencyKey());
+    }
+    started.holdReads();
+    try {
+      // Unlike whenComplete, handle creates no exception with a stack trace for a failed stage.
+      var unused =
+          requireNonNull(function)
+              .apply(new ReadWriteView(started))
+              .handle(this::handleFunctionResult);
+    } catch (Throwable error) {
+      handleFunctionResult(null, error);
+    } finally {
+      started.releaseReads();
+    }
+  }
+
+  /**
+   * The function of a repeat sees no value, because the attempt ends before its first read does.
+   */
+  private static CompletableFuture<Optional<VersionedRecord>> deferIdempotencyRead(
+      Attempt attempt, IdempotencyKey key) {
+    var read =
+        new KeyRead<>(
+            attempt,
+            /* isTracked= */ true,
+            List.of(IdempotencyRecord.createKey(key.name())),
+            (keys, values) -> ReadView.convertRecords(keys, values).get(0));
+    attempt.deferRead(read);
+    return read.result.whenComplete((record, error) -> {
+      if (error != null || record.isPresent()) {
+        attempt.endAttempt();
+      }
+    });
+  }
+
+  /** Runs on the thread that completed the function's stage. */
+  private @Nullable Void handleFunctionResult(@Nullable T value, @Nullable Throwable error) {
+    functionValue = value;
+    functionError = unwrapError(error);
+    if (error == null) {
+      try {
+        IdempotencyRecords.putRecord(attempt.writes, options.idempotencyKey());
+      } catch (IllegalArgumentException limitFailure) {
+        functionError = limitFailure;
+      }
+    }
+    attempt.writes.trySeal();
+    session.dispatcher.dispatchTask(this::awaitIdempotencyLookup, result);
+    return null;
+  }
+
+  private static @Nullable Throwable unwrapError(@Nullable Throwable error) {
+    return error instanceof CompletionException && error.getCause() != null
+        ? error.getCause()
+        : error;
+  }
+
+  private void awaitIdempotencyLookup() {
+    CompletableFuture<Optional<VersionedRecord>> lookup = idempotencyLookup;
+    if (lookup == null) {
+      finishAttempt();
+      return;
+    }
+    attempt.runDeferredRead();
+    var unused =
+        lookup.handle((record, error) -> {
+          if (error != null || record.isPresent()) {
+            // The key may have been deleted since the snapshot, so its read is validated too.
+            idempotencyRecord = error == null ? record.get() : null;
+            functionError = unwrapError(error);
+          }
+          finishAttempt();
+          return null;
+        });
+  }
+
+  private void finishAttempt() {
+    attempt.endAttempt();
+    NotAppliedException readFailure = attempt.getFailure();
+    if (readFailure != null) {
+      handleFailure(readFailure);
+    } else if (functionError == null && idempotencyRecord == null && !attempt.writes.isEmpty()) {
+      commitAttempt();
+    } else {
+      contender.finishAttempt(/* isInLog= */ false);
+      finishWithoutWrites();
+    }
+  }
+
+  private void finishWithoutWrites() {
+    if (!attempt.hasSnapshot()) {
+      returnWithoutWrites(session.getKnownPosition());
+    } else if (snapshotPolicy.isFreshEnough()) {
+      returnWithoutWrites(attempt.getSnapshot());
+    } else if (!attempt.hasUntrackedReads() && attempt.reads.isWithinLimit()) {
+      session.counters.validations.increment();
+      session.dispatcher.submitRequest(new Validation(attempt, this));
+    } else if (canRetry()) {
+      retryTransaction(new Retry(Retry.Cause.UNVALIDATED_READS, Optional.empty()));
+    } else {
+      handleFailure(
+          new NotAppliedException(
+              Reason.SNAPSHOT_TOO_OLD,
+              null,
+              "the reads cannot be validated; use ReadMode.BARRIER"));
+    }
+  }
+
+  private void commitAttempt() {
+    var contention = new Contention(contender.getReservationId(), !canRetry());
+    var commit =
+        new Commit(session, options.priority(), deadlineNanos, attempt.writes, contention, this);
+    if (!attempt.hasSnapshot()) {
+      commit.commitWithConditions(List.of(), /* isBarrierFirst= */ false);
+      return;
+    }
+    attemptNanos = session.environment.getNanoTime() - attempt.getFirstReadNanos();
+    ReadSet reads;
+    try {
+      reads = attempt.reads.createReadSet();
+    } catch (IllegalArgumentException limitFailure) {
+      handleFailure(limitFailure);
+      return;
+    }
+    commit.commitWithReads(attempt.getSnapshot(), attemptNanos, reads, selectRetryRead());
+  }
+
+  /** The values of the written keys help only if the retry is likely to read nothing else. */
+  private RetryRead selectRetryRead() {
+    if (!canRetry()
+        || attempt.writes.getSizeBytes() > RetryRead.MAX_TRANSACTION_BYTES
+        || !attempt.reads.isCoveredBy(attempt.writes)) {
+      return RetryRead.NONE;
+    }
+    return snapshotPolicy.isFreshEnough() ? RetryRead.AT_LEAST : RetryRead.FRESH;
+  }
+
+  private void retryAfterAbort(Outcome outcome, boolean isCommitConflict) {
+    if (outcome.verdict() != Verdict.CONFLICT) {
+      String detail =
+          "the writes since snapshot="
+              + new Position(attempt.getSnapshot())
+              + " are no longer known";
+      handleFailure(new NotAppliedException(Reason.SNAPSHOT_TOO_OLD, null, detail));
+      return;
+    }
+    Key conflictKey = attempt.reads.findKey(outcome.causeHash());
+    var retry =
+        new Retry(
+            outcome.isReserved() ? Retry.Cause.RESERVED : Retry.Cause.CONFLICT,
+            Optional.ofNullable(conflictKey));
+    boolean needsTurn = contender.recordConflict(outcome);
+    if (outcome.isReserved() && (!attempt.hasSnapshot() || !canRetry())) {
+      // No write has invalidated this attempt, so its record is sent again.
+      contender.awaitTurn(
+          ReadSet.EMPTY,
+          attempt.writes,
+          0,
+          conflictKey,
+          position -> commitAttempt(),
+          this::handleFailure);
+    } else if (needsTurn && isCommitConflict && canRetry()) {
+      conflictReply = null;
+      contender.awaitTurn(
+          attempt.reads.createReadSet(),
+          attempt.writes,
+          attemptNanos,
+          conflictKey,
+          position -> retryInTurn(position, retry),
+          this::handleFailure);
+    } else if (canRetry()) {
+      retryTransaction(retry);
+    } else {
+      String detail =
+          "a concurrent transaction wrote the key; attemptCount=" + (retries.size() + 1);
+      handleFailure(new NotAppliedException(Reason.CONFLICT, conflictKey, detail));
+    }
+  }
+
+  private void retryInTurn(long position, Retry retry) {
+    snapshotPolicy.preferPosition(position);
+    retryTransaction(retry);
+  }
+
+  private boolean canRetry() {
+    return retries.size() + 1 < options.maxAttemptCount();
+  }
+
+  /**
+   * A retry often decides to write nothing, and a barrier now is cheaper than a validation then.
+   */
+  private void retryTransaction(Retry retry) {
+    if (session.environment.getNanoTime() >= deadlineNanos) {
+      session.dispatcher.recordTimeout();
+      String detail = "the deadline has passed; the last attempt ended with " + retry.cause();
+      handleFailure(new NotAppliedException(Reason.TIMEOUT, retry.key().orElse(null), detail));
+      return;
+    }
+    session.counters.retries.increment();
+    // Others wait for a holder, which is likely to write.
+    if (contender.getReservationId() == Contention.NO_RESERVATION) {
+      snapshotPolicy.avoidValidation();
+    }
+    retries.add(retry);
+    Attempt failedAttempt = attempt;
+    failedAttempt.recordResult(/* isSuccessful= */ false);
+    attempt = new Attempt(this);
+    if (conflictReply != null) {
+      attempt.acceptPrefetchedValues(
+          conflictReply.snapshot(), failedAttempt.writes.getMutations(), conflictReply.values());
+    }
+    conflictReply = null;
+    startAttempt();
+  }
+
+  private void returnWithoutWrites(long snapshot) {
+    if (functionError != null) {
+      result.completeExceptionally(functionError);
+    } else if (idempotencyRecord != null) {
+      IdempotencyRecords.completeRepeat(
+          requireNonNull(options.idempotencyKey()), idempotencyRecord, retries, result);
+    } else {
+      completeTransaction(Kind.READ_ONLY, snapshot);
+    }
+  }
+
+  private void completeTransaction(Kind kind, long position) {
+    attempt.recordResult(/* isSuccessful= */ true);
+    result.complete(
+        new TransactionResult<T>(
+            kind,
+            functionValue,
+            new Position(position),
+            retries,
+            kind == Kind.COMMITTED ? attempt.writes.getStoredResult() : null));
+  }
+}

@@ -1,0 +1,48 @@
+package io.sealstore.client.internal.transaction;
+
+import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.NotAppliedException.Reason;
+import io.sealstore.client.internal.request.Request;
+import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.ValidateReply;
+import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
+import io.sealstore.protocol.transaction.Outcome;
+
+/** Checks after a barrier that the reads of an attempt without writes are still current. */
+final class Validation extends Request {
+  /** Receives exactly one call. */
+  interface Listener {
+    void handleValidation(long barrierSnapshot, Outcome outcome);
+
+    void handleFailure(RuntimeException failure);
+  }
+
+  private final Attempt attempt;
+  private final Listener listener;
+
+  Validation(Attempt attempt, Listener listener) {
+    super(
+        attempt.transaction.getSession().requester,
+        attempt.transaction.getOptions().priority(),
+        attempt.transaction.getDeadlineNanos());
+    this.attempt = attempt;
+    this.listener = listener;
+  }
+
+  @Override
+  protected ClientMessage createMessage(long requestId) {
+    return new ValidateRequest(
+        requestId, priority, attempt.getSnapshot(), attempt.reads.createReadSet());
+  }
+
+  @Override
+  protected void handleReply(ClientMessage message) {
+    var reply = (ValidateReply) message;
+    listener.handleValidation(reply.snapshot(), reply.outcome());
+  }
+
+  @Override
+  protected void handleFailure(Reason reason, String detail) {
+    listener.handleFailure(new NotAppliedException(reason, null, detail));
+  }
+}

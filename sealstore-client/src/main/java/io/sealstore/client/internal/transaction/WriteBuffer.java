@@ -1,0 +1,223 @@
+package io.sealstore.client.internal.transaction;
+
+import io.sealstore.Key;
+import io.sealstore.Limits;
+import io.sealstore.client.WriteOperations;
+import io.sealstore.protocol.transaction.CounterUpdate;
+import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.SortKeyRange;
+import java.math.BigInteger;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The last write of each key in one attempt. It is the only state that the caller's threads access
+ * directly: a write must be visible to the next read, and report its error, when its call returns.
+ */
+final class WriteBuffer implements WriteOperations {
+  /** Up to this size, comparing hashes in a list is faster than building an index. */
+  private static final int MAX_UNINDEXED_COUNT = 24;
+
+  private final List<Mutation> mutations = new ArrayList<>();
+  private @Nullable Map<Key, Integer> indexesByKey;
+  private @Nullable Map<Key, CounterUpdate> counterUpdates;
+  private byte @Nullable [] storedResult;
+  private int writeCount;
+  private long sizeBytes;
+  private boolean isSealed;
+
+  @Override
+  public void put(Key key, byte[] value) {
+    addMutation(Mutation.ofPut(key, value.clone()));
+  }
+
+  @Override
+  public void put(Key key, byte[] value, Duration timeToLive) {
+    addMutation(Mutation.ofPut(key, value.clone(), timeToLive));
+  }
+
+  @Override
+  public void put(Key key, byte[] value, Instant expiryTime) {
+    addMutation(Mutation.ofPut(key, value.clone(), expiryTime));
+  }
+
+  @Override
+  public void delete(Key key) {
+    addMutation(Mutation.ofDelete(key));
+  }
+
+  @Override
+  public synchronized void addToCounter(Key key, long delta, long minimum, long maximum) {
+    checkUnsealed();
+    if (minimum > maximum) {
+      throw new IllegalArgumentException("minimum=" + minimum + " exceeds maximum=" + maximum);
+    }
+    var update = new CounterUpdate(key.toCounterKey(), delta, minimum, maximum);
+    if (counterUpdates == null) {
+      counterUpdates = new LinkedHashMap<>();
+    }
+    CounterUpdate previous = counterUpdates.get(update.key());
+    if (previous == null) {
+      reserveCapacity(1, update.getSizeBytes());
+    }
+    counterUpdates.put(update.key(), previous == null ? update : mergeUpdates(previous, update));
+  }
+
+  @Override
+  public synchronized void setStoredResult(byte[] result) {
+    checkUnsealed();
+    Limits.checkLimit("resultBytes", result.length, Limits.MAX_STORED_RESULT_BYTES);
+    storedResult = result.clone();
+  }
+
+  synchronized byte @Nullable [] getStoredResult() {
+    return storedResult;
+  }
+
+  /** Deletes all of the distinct {@code keys}, or none if that would exceed a limit. */
+  synchronized void deleteAll(List<Key> keys) {
+    checkUnsealed();
+    List<Key> addedKeys = keys.stream().filter(key -> findIndex(key) < 0).toList();
+    checkCapacity(
+        addedKeys.size(), addedKeys.stream().mapToLong(key -> key.getEncoded().length).sum());
+    keys.forEach(this::delete);
+  }
+
+  /** Rejects all later writes. Returns whether this call was the first. */
+  synchronized boolean trySeal() {
+    boolean wasSealed = isSealed;
+    isSealed = true;
+    return !wasSealed;
+  }
+
+  synchronized boolean isEmpty() {
+    return writeCount == 0;
+  }
+
+  synchronized long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Returns the internal list, which no longer changes after {@link #trySeal}. */
+  List<Mutation> getMutations() {
+    return mutations;
+  }
+
+  synchronized List<CounterUpdate> getCounterUpdates() {
+    return counterUpdates == null ? List.of() : List.copyOf(counterUpdates.values());
+  }
+
+  synchronized long getCounterDelta(Key counterKey) {
+    CounterUpdate update = counterUpdates == null ? null : counterUpdates.get(counterKey);
+    return update == null ? 0 : update.delta();
+  }
+
+  /** Returns the write of each of {@code keys} or null, or just null if there are no writes. */
+  synchronized @Nullable Mutation @Nullable [] findMutations(List<Key> keys) {
+    if (mutations.isEmpty()) {
+      return null;
+    }
+    @Nullable Mutation[] result = new Mutation[keys.size()];
+    for (int keyIndex = 0; keyIndex < result.length; keyIndex++) {
+      int index = findIndex(keys.get(keyIndex));
+      result[keyIndex] = index < 0 ? null : mutations.get(index);
+    }
+    return result;
+  }
+
+  /** Returns the writes in {@code range} of {@code partition}, sorted by {@code order}. */
+  synchronized List<Mutation> collectMutations(
+      Key partition, SortKeyRange range, Comparator<Key> order) {
+    List<Mutation> result = new ArrayList<>();
+    int offset = partition.getSortKeyOffset();
+    for (Mutation mutation : mutations) {
+      Key key = mutation.key();
+      if (key.getSortKeyOffset() == offset
+          && Arrays.equals(key.getEncoded(), 0, offset, partition.getEncoded(), 0, offset)
+          && range.contains(key.getEncoded(), offset, key.getSortKeySize())) {
+        result.add(mutation);
+      }
+    }
+    result.sort(Comparator.comparing(Mutation::key, order));
+    return result;
+  }
+
+  private synchronized void addMutation(Mutation mutation) {
+    checkUnsealed();
+    int index = findIndex(mutation.key());
+    if (index >= 0) {
+      reserveCapacity(0, mutation.getSizeBytes() - mutations.get(index).getSizeBytes());
+      mutations.set(index, mutation);
+      return;
+    }
+    reserveCapacity(1, mutation.getSizeBytes());
+    mutations.add(mutation);
+    if (mutations.size() > MAX_UNINDEXED_COUNT) {
+      if (indexesByKey == null) {
+        indexesByKey = new HashMap<>();
+      }
+      for (int nextIndex = indexesByKey.size(); nextIndex < mutations.size(); nextIndex++) {
+        indexesByKey.put(mutations.get(nextIndex).key(), nextIndex);
+      }
+    }
+  }
+
+  private int findIndex(Key key) {
+    if (indexesByKey != null) {
+      return indexesByKey.getOrDefault(key, -1);
+    }
+    for (int index = 0; index < mutations.size(); index++) {
+      if (mutations.get(index).key().equals(key)) {
+        return index;
+      }
+    }
+    return -1;
+  }
+
+  private void checkUnsealed() {
+    if (isSealed) {
+      throw new IllegalStateException(Attempt.ENDED_DETAIL);
+    }
+  }
+
+  private void reserveCapacity(int addedCount, long addedBytes) {
+    checkCapacity(addedCount, addedBytes);
+    writeCount += addedCount;
+    sizeBytes += addedBytes;
+  }
+
+  private void checkCapacity(int addedCount, long addedBytes) {
+    Limits.checkLimit("writeCount", (long) writeCount + addedCount, Limits.MAX_TRANSACTION_KEYS);
+    Limits.checkLimit("transactionBytes", sizeBytes + addedBytes, Limits.MAX_TRANSACTION_BYTES);
+  }
+
+  /** Returns one update that respects the bounds after {@code first} and those after both. */
+  private static CounterUpdate mergeUpdates(CounterUpdate first, CounterUpdate second) {
+    BigInteger secondDelta = BigInteger.valueOf(second.delta());
+    BigInteger delta = secondDelta.add(BigInteger.valueOf(first.delta()));
+    BigInteger minimum =
+        secondDelta
+            .add(BigInteger.valueOf(first.minimum()))
+            .max(BigInteger.valueOf(second.minimum()));
+    BigInteger maximum = BigInteger.valueOf(second.maximum());
+    if (first.maximum() != Long.MAX_VALUE) {
+      maximum = maximum.min(secondDelta.add(BigInteger.valueOf(first.maximum())));
+    }
+    if (Stream.of(delta, minimum, maximum).anyMatch(number -> number.bitLength() >= Long.SIZE)) {
+      throw new IllegalArgumentException(
+          "the combined delta=%d, minimum=%d or maximum=%d of key=%s overflows"
+              .formatted(delta, minimum, maximum, first.key()));
+    }
+    return new CounterUpdate(
+        first.key(), delta.longValue(), minimum.longValue(), maximum.longValue());
+  }
+}
