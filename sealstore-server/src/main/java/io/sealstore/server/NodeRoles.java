@@ -56,7 +56,6 @@ public final class NodeRoles {
         .setReadinessGauge(
             "process", "The process is not stopping", () -> !context.health().isStopping);
     var node = context.getTopology().getNode(environment.getSelf().nodeId());
-    // Flush handlers run in reverse, so the order of Role lets a gateway flush before the log does.
     for (Role role : Role.values()) {
       if (node.hasRole(role)) {
         var _ = createRole(role, context.withStaging(settings.gateway().staging()), disk, settings);

@@ -14,6 +14,7 @@ import io.sealstore.Limits;
 import io.sealstore.protocol.message.LogMessage.Filled;
 import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.transport.HostFixture.RecordingHost;
 import java.io.IOException;
@@ -65,14 +66,16 @@ class NetworkHostTest {
     Environment environment = client.host.getEnvironment();
     Queue<Long> pendingHops = new ArrayDeque<>();
     environment.addMessageHandler(Filled.class, (sender, hop) -> pendingHops.add(hop.offset() + 1));
-    environment.addFlushHandler(() -> {
-      Long hop = pendingHops.poll();
-      if (hop != null && hop < 100) {
-        environment.getPeer("client").send(new Filled(1, hop));
-      } else if (hop != null) {
-        environment.getPeer(SERVER_ID).send(createWrite(hop, 0));
-      }
-    });
+    environment.addFlushHandler(
+        FlushStage.READ_REPLIES,
+        () -> {
+          Long hop = pendingHops.poll();
+          if (hop != null && hop < 100) {
+            environment.getPeer("client").send(new Filled(1, hop));
+          } else if (hop != null) {
+            environment.getPeer(SERVER_ID).send(createWrite(hop, 0));
+          }
+        });
 
     client.host.execute(() -> environment.schedule(1000, () -> pendingHops.add(0L)));
 

@@ -19,6 +19,7 @@ import io.sealstore.protocol.message.LogMessage.Stage;
 import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
 import java.util.ArrayDeque;
@@ -82,7 +83,7 @@ public final class LogAppender {
     environment.addMessageHandler(Bound.class, (_, bound) -> handleBound(bound));
     environment.addMessageHandler(Grant.class, this::handleGrant);
     environment.addMessageHandler(Filled.class, (_, filled) -> handleFilled(filled));
-    environment.addFlushHandler(this::sendWaitingAppends);
+    environment.addFlushHandler(FlushStage.APPENDS, this::sendWaitingAppends);
     context.layouts().addListener(this::handleLayout);
   }
 

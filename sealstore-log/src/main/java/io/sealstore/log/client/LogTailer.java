@@ -9,6 +9,7 @@ import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.TagRange;
 import io.sealstore.protocol.message.LogMessage.PushEntry;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.TraceStage;
 import io.sealstore.protocol.runtime.Tracer;
@@ -100,7 +101,7 @@ public final class LogTailer {
     this.graceTimer =
         new OnDemandTimer(environment, () -> overdueEndOffset = endOffsetAtGraceStart);
     environment.addMessageHandler(PushEntry.class, this::handlePushEntry);
-    environment.addFlushHandler(this::runStep);
+    environment.addFlushHandler(FlushStage.LOG_DELIVERY, this::runStep);
   }
 
   /** Delivers the log from {@code offset} on. */

@@ -13,6 +13,7 @@ import io.sealstore.protocol.message.LogMessage.ConfirmRequest;
 import io.sealstore.protocol.message.LogMessage.Watermark;
 import io.sealstore.protocol.message.LogMessage.WatermarkRequest;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
 import java.util.ArrayDeque;
@@ -86,7 +87,7 @@ public final class ReadBarrier {
             .getCounter("barrier_stripe_changes", "Rounds restarted at another stripe");
     environment.addMessageHandler(Watermark.class, this::handleWatermark);
     environment.addMessageHandler(Confirm.class, this::handleConfirm);
-    environment.addFlushHandler(this::startRoundIfDue);
+    environment.addFlushHandler(FlushStage.BARRIER_ROUNDS, this::startRoundIfDue);
     context.layouts().addListener(_ -> abandonRounds());
   }
 

@@ -10,6 +10,7 @@ import io.sealstore.protocol.message.LogMessage.Trim;
 import io.sealstore.protocol.message.LogMessage.WatermarkRequest;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.Peer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -45,7 +46,8 @@ public final class Sequencer {
     Environment environment = context.environment();
     environment.addMessageHandler(Trim.class, (_, trim) -> runIfActive(s -> s.handleTrim(trim)));
     environment.addDisconnectHandler(peer -> runIfActive(s -> s.handleDisconnect(peer)));
-    environment.addFlushHandler(() -> runIfActive(ActiveSequencer::flushMessages));
+    environment.addFlushHandler(
+        FlushStage.RELEASES, () -> runIfActive(ActiveSequencer::flushMessages));
   }
 
   private void handleLayout(Layout layout) {

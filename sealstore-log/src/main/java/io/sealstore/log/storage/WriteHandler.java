@@ -12,6 +12,7 @@ import io.sealstore.protocol.message.LogMessage.ConfirmRequest;
 import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.protocol.message.LogMessage.WriteMarkers;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
@@ -67,7 +68,7 @@ final class WriteHandler {
     environment.addMessageHandler(Write.class, (_, write) -> handleWrite(write));
     environment.addMessageHandler(WriteMarkers.class, (_, write) -> handleMarkers(write));
     environment.addMessageHandler(ConfirmRequest.class, this::handleConfirmRequest);
-    environment.addFlushHandler(this::sendAcknowledge);
+    environment.addFlushHandler(FlushStage.ACKNOWLEDGEMENTS, this::sendAcknowledge);
     log.addGroupListener(this::handleDurableGroup);
     layouts.addListener(this::handleLayout);
     handleLayout(layouts.getLayout());

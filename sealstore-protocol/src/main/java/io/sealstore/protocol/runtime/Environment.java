@@ -4,6 +4,7 @@ import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.Message;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +30,10 @@ public final class Environment {
   private final Tracer tracer;
   private final Map<Class<?>, BiConsumer<Peer, Message>> messageHandlers = new HashMap<>();
   private final List<Consumer<Peer>> disconnectHandlers = new ArrayList<>();
-  private final List<Runnable> flushHandlers = new ArrayList<>();
+  private final Map<FlushStage, List<Runnable>> flushHandlersByStage =
+      new EnumMap<>(FlushStage.class);
   private final List<Runnable> shutdownHandlers = new ArrayList<>();
+  private Runnable[] orderedFlushHandlers = {};
   private long lastRequestId;
 
   public Environment(String nodeId, Scheduler scheduler, Network network, RandomGenerator random) {
@@ -112,11 +115,13 @@ public final class Environment {
   }
 
   /**
-   * Calls {@code handler} after each batch of events, to send what the batch has accumulated.
-   * Handlers run in reverse order of registration, so a component runs before those it is built on.
+   * Calls {@code handler} in {@code stage} after each batch of events, to send what the batch has
+   * accumulated.
    */
-  public void addFlushHandler(Runnable handler) {
-    flushHandlers.add(handler);
+  public void addFlushHandler(FlushStage stage, Runnable handler) {
+    flushHandlersByStage.computeIfAbsent(stage, unused -> new ArrayList<>()).add(handler);
+    orderedFlushHandlers =
+        flushHandlersByStage.values().stream().flatMap(List::stream).toArray(Runnable[]::new);
   }
 
   /** Calls {@code handler} after the last event, to free memory outside the heap. */
@@ -141,8 +146,8 @@ public final class Environment {
 
   /** For the host, which then transmits the queued messages. */
   public void flush() {
-    for (int index = flushHandlers.size() - 1; index >= 0; index--) {
-      flushHandlers.get(index).run();
+    for (Runnable handler : orderedFlushHandlers) {
+      handler.run();
     }
   }
 

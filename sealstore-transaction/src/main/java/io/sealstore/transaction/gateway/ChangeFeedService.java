@@ -16,6 +16,7 @@ import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.VerdictReply;
 import io.sealstore.protocol.message.ReaderMessage.VerdictRequest;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.transaction.format.BatchEntry;
 import java.util.ArrayDeque;
@@ -64,7 +65,7 @@ final class ChangeFeedService {
     this.trimmedCount = metrics.getCounter("feed_trimmed", "Requests for a trimmed position");
     this.historyMissCount =
         metrics.getCounter("feed_history_misses", "Replies of readers that lacked the verdicts");
-    environment.addFlushHandler(this::startReads);
+    environment.addFlushHandler(FlushStage.FEED_READS, this::startReads);
   }
 
   /** Passes a {@link ChangeReply} or a {@link Refusal} to {@code onReply}. */

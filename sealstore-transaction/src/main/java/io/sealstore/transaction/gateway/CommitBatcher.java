@@ -10,6 +10,7 @@ import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ReaderMessage.Verdicts;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.TraceStage;
@@ -91,7 +92,7 @@ final class CommitBatcher {
     this.filteredCount =
         environment.getMetrics().getCounter("gateway_filtered", "Commits that the filter refused");
     environment.addMessageHandler(Verdicts.class, this::handleVerdicts);
-    environment.addFlushHandler(this::startBatches);
+    environment.addFlushHandler(FlushStage.COMMIT_BATCHES, this::startBatches);
     environment.scheduleRepeatedly(
         ReaderPool.POLL_INTERVAL_NANOS,
         () -> appender.recordAppliedOffset(Position.getOffset(readers.getVerdictSnapshot())));

@@ -14,6 +14,7 @@ import io.sealstore.protocol.message.ClientMessage.ScanRequest;
 import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
 import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.transaction.Condition;
@@ -75,7 +76,7 @@ public final class Gateway {
     environment.addMessageHandler(ValidateRequest.class, this::handleValidateRequest);
     environment.addMessageHandler(CommitRequest.class, this::handleCommitRequest);
     environment.addMessageHandler(Ping.class, this::handlePing);
-    environment.addFlushHandler(this::updateAvailability);
+    environment.addFlushHandler(FlushStage.AVAILABILITY, this::updateAvailability);
   }
 
   private void updateAvailability() {

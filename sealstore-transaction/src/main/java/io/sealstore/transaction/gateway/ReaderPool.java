@@ -9,6 +9,7 @@ import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.message.ReaderMessage.PollReader;
 import io.sealstore.protocol.message.ReaderMessage.ReaderProgress;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.transaction.gateway.RemoteReader.Health;
@@ -58,7 +59,7 @@ final class ReaderPool {
     context.topologies().addListener(() -> updateReaders(context.getTopology()));
     environment.addMessageHandler(ReaderProgress.class, this::handleReaderProgress);
     environment.addDisconnectHandler(this::handleDisconnect);
-    environment.addFlushHandler(this::chooseReaders);
+    environment.addFlushHandler(FlushStage.READER_SELECTION, this::chooseReaders);
     environment.scheduleRepeatedly(POLL_INTERVAL_NANOS, this::checkReaders);
   }
 

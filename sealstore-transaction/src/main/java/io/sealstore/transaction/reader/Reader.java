@@ -9,6 +9,7 @@ import io.sealstore.protocol.log.TagRange;
 import io.sealstore.protocol.message.ReaderMessage.PollReader;
 import io.sealstore.protocol.message.ReaderMessage.ReaderProgress;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.transaction.checkpoint.Checkpoints;
 import io.sealstore.transaction.format.EntryKind;
@@ -59,8 +60,7 @@ public final class Reader {
     this.verdicts = new VerdictPublisher(environment);
     this.sweeper = new ExpirySweeper(context, shard);
     var auditor = new DigestAuditor(context, () -> state, () -> reloadState(Layout.FIRST_OFFSET));
-    // Added before the tailer's flush handler so that it runs after it, on the newest snapshot.
-    environment.addFlushHandler(this::answerRequests);
+    environment.addFlushHandler(FlushStage.READ_REPLIES, this::answerRequests);
     this.releases = new ReleaseTracker(context, /* isContinuous= */ true);
     this.verdictService = new VerdictService(environment, releases, () -> state);
     var tags = new TagRange(shard.buckets().from(), shard.buckets().to());

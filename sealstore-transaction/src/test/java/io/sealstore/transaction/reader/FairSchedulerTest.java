@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.transaction.TestNetwork;
 import io.sealstore.transaction.reader.ReaderCluster.TestPeer;
 import io.sealstore.transaction.store.ReadCost;
@@ -29,13 +30,15 @@ class FairSchedulerTest {
 
   @BeforeEach
   void addFlushHandler() {
-    environment.addFlushHandler(() ->
-        scheduler.runRequests(
-            cost,
-            request -> {
-              cost.addSteps(request.stepCount());
-              return finishedRequests.add(request);
-            }));
+    environment.addFlushHandler(
+        FlushStage.READ_REPLIES,
+        () ->
+            scheduler.runRequests(
+                cost,
+                request -> {
+                  cost.addSteps(request.stepCount());
+                  return finishedRequests.add(request);
+                }));
   }
 
   @Test

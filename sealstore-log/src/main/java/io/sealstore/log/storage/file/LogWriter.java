@@ -4,6 +4,7 @@ import io.sealstore.log.disk.Disk;
 import io.sealstore.log.storage.file.FileAllocator.EmptyFile;
 import io.sealstore.log.storage.file.FileAppender.Group;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import java.util.ArrayDeque;
@@ -72,7 +73,7 @@ final class LogWriter {
     this.groupCount = metrics.getCounter("storage_fsyncs", "Groups written to the log");
     this.writtenBytes = metrics.getCounter("storage_written_bytes", "Bytes written to the log");
     this.writeMicros = metrics.getCounter("storage_fsync_micros", "Time to write and sync groups");
-    environment.addFlushHandler(this::submitRecords);
+    environment.addFlushHandler(FlushStage.DISK_WRITES, this::submitRecords);
   }
 
   void addListener(Consumer<List<LogRecord>> listener) {
