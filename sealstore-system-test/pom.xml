@@ -59,6 +59,9 @@
           <systemPropertyVariables>
             <sealstore.launcher>${maven.multiModuleProjectDirectory}/bin/sealstore</sealstore.launcher>
           </systemPropertyVariables>
+          <environmentVariables>
+            <SEALSTORE_WARM_UP>false</SEALSTORE_WARM_UP>
+          </environmentVariables>
         </configuration>
       </plugin>
     </plugins>

@@ -76,7 +76,7 @@ public record BenchReport(
           statistics.getPercentileMillis(99, Result.REJECTED));
     }
 
-    String formatText() {
+    public String formatText() {
       return String.format(Locale.ROOT, "%,9d commits/s   ", commitCount)
           + (rejectionCount == 0
               ? String.format(

@@ -91,16 +91,25 @@ final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
+    return runBenchmark(loadClientConfig(), output);
+  }
+
+  ClientConfig loadClientConfig() {
     ClientConfig clientConfig = config.loadClientConfig(Access.READ_WRITE);
-    if (preferredGatewayId != null) {
-      clientConfig = clientConfig.withPreferredGateway(preferredGatewayId);
-    }
-    return runBenchmark(clientConfig, output);
+    return preferredGatewayId == null
+        ? clientConfig
+        : clientConfig.withPreferredGateway(preferredGatewayId);
   }
 
   /** Runs this benchmark, prints its report and returns the exit code. */
   int runBenchmark(ClientConfig clientConfig, OutputOption reportOutput)
       throws InterruptedException {
+    BenchReport report = measureReport(clientConfig);
+    reportOutput.printResult(report, report.formatText());
+    return report.auditPassed() ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  BenchReport measureReport(ClientConfig clientConfig) throws InterruptedException {
     if (isOneRoundTrip && workloadType != WorkloadType.ONSALE) {
       throw new IllegalArgumentException(
           "--one-round-trip needs the workload onsale, not workload=" + workloadType);
@@ -118,16 +127,9 @@ final class BenchCommand implements Callable<Integer> {
             seed);
     var generator = new Generator(generatorIndex, generatorCount);
     try (var store = new SealstoreStore(clientConfig, threadCount, readMode, isOneRoundTrip)) {
-      BenchReport report =
-          new Benchmark(
-                  store,
-                  workloadType.createWorkload(options),
-                  options,
-                  generator,
-                  System.err::println)
-              .runBenchmark();
-      reportOutput.printResult(report, report.formatText());
-      return report.auditPassed() ? ExitCode.OK : ExitCode.SOFTWARE;
+      return new Benchmark(
+              store, workloadType.createWorkload(options), options, generator, System.err::println)
+          .runBenchmark();
     }
   }
 }

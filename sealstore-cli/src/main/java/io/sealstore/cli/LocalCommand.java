@@ -42,6 +42,11 @@ final class LocalCommand {
     @Option(names = "--tls", description = "Create the cluster with credentials and mutual TLS.")
     boolean isTlsRequired;
 
+    @Option(
+        names = "--warm-up",
+        description = "Let the nodes compile their code before returning, as for a load test.")
+    boolean isWarmUpEnabled;
+
     @Mixin OutputOption output;
 
     @Override
@@ -49,7 +54,11 @@ final class LocalCommand {
       var cluster = new LocalCluster(location.directory);
       LocalTopology defaults =
           cluster.readTopology().orElseGet(() -> LocalTopology.createDefault(shape.getTolerance()));
+      cluster.setWarmUpEnabled(isWarmUpEnabled);
       cluster.startNodes(shape.applyTo(defaults), isTlsRequired, System.err::println);
+      if (isWarmUpEnabled) {
+        cluster.waitUntilWarm();
+      }
       String clusterFile = cluster.getClusterFile().toString();
       Map<String, String> result = new TreeMap<>(Map.of("config", clusterFile));
       String text = "The cluster is serving: --config " + clusterFile;

@@ -54,6 +54,7 @@ public final class SealstoreCommand implements IVersionProvider {
           BenchApiCommand.class,
           BenchContentionCommand.class,
           BenchIsolationCommand.class,
+          BenchStartCommand.class,
           CheckCommand.class,
           ChaosCommand.class,
           LogCommand.class,

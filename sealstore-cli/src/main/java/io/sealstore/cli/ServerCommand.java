@@ -6,6 +6,7 @@ import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.server.NodeRoles;
 import io.sealstore.server.NodeServer;
 import io.sealstore.server.NodeSettings;
+import io.sealstore.tools.warmup.WarmUp;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -32,14 +33,18 @@ final class ServerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    NodeSettings settings =
-        NodeSettings.createForNode(ClusterConfig.load(config.clusterFile), nodeId);
+    ClusterConfig cluster = ClusterConfig.load(config.clusterFile);
+    NodeSettings settings = NodeSettings.createForNode(cluster, nodeId);
+    var warmUp = WarmUp.startWarmUp(cluster, cluster.getNode(nodeId));
     var server =
         new NodeServer(
             config.clusterFile,
             nodeId,
             isInsecureAllowed,
-            (context, disk) -> NodeRoles.start(context, disk, settings));
+            (context, disk) -> {
+              NodeRoles.start(context, disk, settings);
+              warmUp.attachTo(context.environment());
+            });
     var stopped = new CountDownLatch(1);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server, stopped), "stop"));
     try {

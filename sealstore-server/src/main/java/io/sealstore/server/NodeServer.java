@@ -8,6 +8,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.config.Address;
+import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.http.HttpService;
 import io.sealstore.http.server.HttpLimits;
@@ -154,7 +155,7 @@ public final class NodeServer {
       throws IOException, InterruptedException {
     try (var host = new NetworkHost(eventLoop, node.id(), addresses);
         var disk = new FileDisk(dataDirectory, host, host::abort)) {
-      if (usesIoThread()) {
+      if (usesIoThread(reloader.getCluster(), node)) {
         host.offloadSockets(ioLoop);
       }
       if (!node.hasRole(Role.GATEWAY)) {
@@ -170,9 +171,9 @@ public final class NodeServer {
   }
 
   /** These roles saturate one thread, and gain from a spare CPU. See journal/gateway-cost.md. */
-  private boolean usesIoThread() {
+  public static boolean usesIoThread(ClusterConfig cluster, NodeConfig node) {
     return (node.roles().contains(Role.READER) || node.roles().contains(Role.SEQUENCER))
-        && !reloader.getCluster().usesOneHost()
+        && !cluster.usesOneHost()
         && Runtime.getRuntime().availableProcessors() >= MIN_IO_THREAD_CPU_COUNT;
   }
 

@@ -141,6 +141,7 @@ public final class TestStore implements AutoCloseable {
         .environment()
         .merge(
             "SEALSTORE_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1", (own, added) -> added + " " + own);
+    builder.environment().put("SEALSTORE_WARM_UP", "false");
     Process process =
         builder
             .redirectErrorStream(true)

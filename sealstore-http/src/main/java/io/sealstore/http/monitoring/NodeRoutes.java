@@ -73,7 +73,7 @@ public final class NodeRoutes {
   private static Response formatReadiness(MetricsReply reply) {
     Map<String, String> unmetConditions = new TreeMap<>();
     for (Sample sample : reply.samples()) {
-      if (sample.name().endsWith(Metrics.READINESS_SUFFIX) && sample.value() == 0) {
+      if (sample.isUnmetCondition()) {
         unmetConditions.put(sample.name(), sample.description());
       }
     }

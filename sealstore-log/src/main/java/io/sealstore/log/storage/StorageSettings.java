@@ -33,4 +33,16 @@ public record StorageSettings(
           /* maxPeerQueueBytes= */ 16 << 20,
           /* repairBytesPerSecond= */ 100 << 20,
           /* scrubBytesPerSecond= */ 4 << 20);
+
+  public StorageSettings withFiles(FileSettings newFiles) {
+    return new StorageSettings(
+        newFiles,
+        maxBacklogBytes,
+        cacheBytes,
+        maxReplyBytes,
+        maxReadBytes,
+        maxPeerQueueBytes,
+        repairBytesPerSecond,
+        scrubBytesPerSecond);
+  }
 }

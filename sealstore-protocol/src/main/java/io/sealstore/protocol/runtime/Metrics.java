@@ -16,7 +16,12 @@ public final class Metrics {
   private record Metric(String description, LongSupplier value) {}
 
   /** The value of one metric. The name of a counter ends in {@code _total}. */
-  public record Sample(String name, String description, long value) {}
+  public record Sample(String name, String description, long value) {
+    /** Returns whether this is a {@linkplain #setReadinessGauge readiness gauge} that is 0. */
+    public boolean isUnmetCondition() {
+      return name.endsWith(READINESS_SUFFIX) && value == 0;
+    }
+  }
 
   /** A count of events since the start of this incarnation. */
   public static final class Counter {

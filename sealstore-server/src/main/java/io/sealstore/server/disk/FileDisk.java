@@ -3,6 +3,7 @@ package io.sealstore.server.disk;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.Disk;
 import java.io.Closeable;
 import java.io.IOException;
@@ -24,8 +25,8 @@ public final class FileDisk implements Disk, Closeable {
 
   private final Executor eventLoop;
   private final Consumer<Throwable> onFailure;
-  private final FileChannel lockChannel;
-  private final FileDirectory directory;
+  private final Directory directory;
+  private final Closeable resources;
   private final Map<Queue, ExecutorService> executors = new EnumMap<>(Queue.class);
   private final AtomicBoolean isStopped = new AtomicBoolean();
 
@@ -37,11 +38,29 @@ public final class FileDisk implements Disk, Closeable {
    * @throws IOException if the directory is unusable or another node has locked it
    */
   public FileDisk(Path path, Executor eventLoop, Consumer<Throwable> onFailure) throws IOException {
+    createDirectory(path.toAbsolutePath());
+    FileChannel lockChannel = lockDirectory(path);
+    var files = new FileDirectory(path);
+    Closeable resources =
+        () -> {
+          try (lockChannel) {
+            files.closeFiles();
+          }
+        };
+    this(files, resources, eventLoop, onFailure);
+  }
+
+  /** Uses a {@code directory} that needs neither a lock nor closing. */
+  public FileDisk(Directory directory, Executor eventLoop, Consumer<Throwable> onFailure) {
+    this(directory, () -> {}, eventLoop, onFailure);
+  }
+
+  private FileDisk(
+      Directory directory, Closeable resources, Executor eventLoop, Consumer<Throwable> onFailure) {
+    this.directory = directory;
+    this.resources = resources;
     this.eventLoop = eventLoop;
     this.onFailure = onFailure;
-    createDirectory(path.toAbsolutePath());
-    this.lockChannel = lockDirectory(path);
-    this.directory = new FileDirectory(path);
     for (Queue queue : Queue.values()) {
       var threadFactory = Thread.ofPlatform().name("disk-" + queue).daemon().factory();
       executors.put(queue, Executors.newSingleThreadExecutor(threadFactory));
@@ -66,9 +85,7 @@ public final class FileDisk implements Disk, Closeable {
       executors.clear();
     }
     closingExecutors.values().forEach(ExecutorService::close);
-    try (lockChannel) {
-      directory.closeFiles();
-    }
+    resources.close();
   }
 
   private <T> void runTask(Task<T> task, Consumer<T> onCompletion) {

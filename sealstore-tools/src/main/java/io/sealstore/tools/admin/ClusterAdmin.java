@@ -20,6 +20,7 @@ import io.sealstore.protocol.message.AdminMessage.StatusRequest;
 import io.sealstore.protocol.message.AdminMessage.TimeReply;
 import io.sealstore.protocol.message.AdminMessage.TimeRequest;
 import io.sealstore.protocol.message.Message;
+import io.sealstore.tools.warmup.WarmUp;
 import io.sealstore.transport.AdminClient;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -71,6 +72,23 @@ public final class ClusterAdmin implements AutoCloseable {
   /** Returns when the cluster has all of its configured nodes and its full redundancy. */
   public ClusterStatus waitUntilHealthy(Duration timeout) throws IOException, InterruptedException {
     return waitForStatus(timeout, status -> Redundancy.findDeficit(config, status));
+  }
+
+  /** Describes a node whose warm-up has not ended, or that does not answer. */
+  public Optional<String> findPendingWarmUp() {
+    return config.nodes().stream()
+        .flatMap(node -> findPendingWarmUp(node.id()).stream())
+        .findFirst();
+  }
+
+  private Optional<String> findPendingWarmUp(String nodeId) {
+    return fetchMetrics(nodeId)
+        .thenApply(reply ->
+            getSampleValue(reply, WarmUp.PENDING_GAUGE_NAME) == 0
+                ? Optional.<String>empty()
+                : Optional.of("node=" + nodeId + " is warming up"))
+        .exceptionally(failure -> Optional.of(describeFailure(failure)))
+        .join();
   }
 
   /** Returns when the running epoch starts at or above {@code minStartOffset}. */
@@ -207,7 +225,7 @@ public final class ClusterAdmin implements AutoCloseable {
         node.id(),
         node.roles().stream().map(role -> role.name().toLowerCase(Locale.ROOT)).toList(),
         error == null,
-        reply == null ? null : getProcessId(reply),
+        reply == null ? null : getSampleValue(reply, "process_id"),
         reply == null ? null : reply.version(),
         node.address().toString(),
         node.resolveDataDirectory(clusterFile).toString(),
@@ -217,9 +235,9 @@ public final class ClusterAdmin implements AutoCloseable {
         error);
   }
 
-  private static long getProcessId(MetricsReply reply) {
+  private static long getSampleValue(MetricsReply reply, String name) {
     return reply.samples().stream()
-        .filter(sample -> sample.name().equals("process_id"))
+        .filter(sample -> sample.name().equals(name))
         .findFirst()
         .orElseThrow()
         .value();

@@ -36,6 +36,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public final class LocalCluster {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration WARM_UP_TIMEOUT = Duration.ofMinutes(15);
   private static final Duration GRACEFUL_STOP_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
 
@@ -52,6 +53,8 @@ public final class LocalCluster {
    */
   private final Path resizeMarker;
 
+  private boolean isWarmUpEnabled;
+
   public LocalCluster(Path directory) throws IOException {
     // Processes are recognized by their command line, so every spelling must give the same path.
     this.directory = directory.toFile().getCanonicalFile().toPath();
@@ -62,6 +65,14 @@ public final class LocalCluster {
 
   public Path getClusterFile() {
     return clusterFile;
+  }
+
+  /**
+   * Applies to the nodes that are launched from now on. It is off by default, because it takes a
+   * minute of CPU time per node, all on one machine. See journal/cold-start.md.
+   */
+  public void setWarmUpEnabled(boolean isEnabled) {
+    isWarmUpEnabled = isEnabled;
   }
 
   public NodeProcess getNodeProcess(String nodeId) {
@@ -77,7 +88,8 @@ public final class LocalCluster {
   /** Starts the process of a stopped node, and does not wait for it. */
   public void launchNode(String nodeId) throws IOException, InterruptedException {
     ClusterConfig config = ClusterConfig.load(clusterFile);
-    getNodeProcess(nodeId).launchProcess(JvmSizing.getJvmOptions(config, config.getNode(nodeId)));
+    getNodeProcess(nodeId)
+        .launchProcess(JvmSizing.getJvmOptions(config, config.getNode(nodeId)), isWarmUpEnabled);
   }
 
   /** Starts a stopping node again after its exit, if it is one that this directory launched. */
@@ -172,6 +184,20 @@ public final class LocalCluster {
         DurableFiles.deleteFile(resizeMarker);
       }
       commitProbeTransaction();
+    }
+  }
+
+  /** Returns when every node has ended its warm-up. */
+  public void waitUntilWarm() throws IOException, InterruptedException {
+    try (var admin = openAdmin()) {
+      Polling.waitUntil(WARM_UP_TIMEOUT, admin::findPendingWarmUp);
+    }
+  }
+
+  /** Checkpoints all shards and trims the log. */
+  public void runCheckpoint() throws IOException {
+    try (var admin = openAdmin()) {
+      admin.runCheckpoint(START_TIMEOUT);
     }
   }
 
@@ -283,7 +309,8 @@ public final class LocalCluster {
         if (failedProcess != null) {
           throw failedProcess.createStartFailure();
         }
-        process.launchProcess(JvmSizing.getJvmOptions(config, config.getNode(node.id())));
+        process.launchProcess(
+            JvmSizing.getJvmOptions(config, config.getNode(node.id())), isWarmUpEnabled);
       }
     }
     return pendingReason;

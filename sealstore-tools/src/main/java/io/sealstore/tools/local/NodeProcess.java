@@ -3,6 +3,7 @@ package io.sealstore.tools.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.sealstore.tools.warmup.WarmUp;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -96,7 +97,8 @@ public final class NodeProcess {
   }
 
   /** Starts the node through {@code bin/sealstore}. The user's JVM options take precedence. */
-  void launchProcess(String jvmOptions) throws IOException, InterruptedException {
+  void launchProcess(String jvmOptions, boolean isWarmUpEnabled)
+      throws IOException, InterruptedException {
     String launcher = getLauncher();
     Files.createDirectories(pidFile.getParent());
     Files.createDirectories(logFile.getParent());
@@ -110,6 +112,7 @@ public final class NodeProcess {
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(logFile.toFile()));
     builder.environment().merge(JVM_OPTIONS_VARIABLE, jvmOptions, (user, own) -> own + " " + user);
+    builder.environment().put(WarmUp.VARIABLE_NAME, Boolean.toString(isWarmUpEnabled));
     if (builder.start().waitFor() != 0) {
       throw createStartFailure();
     }

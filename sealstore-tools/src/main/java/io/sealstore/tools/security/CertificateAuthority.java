@@ -18,7 +18,7 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 
 /** A key that signs certificates. All keys are ECDSA P-256. */
-final class CertificateAuthority {
+public final class CertificateAuthority {
   private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(10 * 365);
   private static final Duration IDENTITY_VALIDITY = Duration.ofDays(2 * 365);
 
@@ -32,7 +32,7 @@ final class CertificateAuthority {
   }
 
   /** The subject is unique, because certificates refer to their issuer by it. */
-  static CertificateAuthority createAuthority() {
+  public static CertificateAuthority createAuthority() {
     return new CertificateAuthority(
         buildBundle(
             createBuilder(AUTHORITY_VALIDITY)
@@ -53,7 +53,7 @@ final class CertificateAuthority {
     return bundle.getCertificate();
   }
 
-  String formatCertificate() {
+  public String formatCertificate() {
     return bundle.getCertificatePEM();
   }
 
@@ -66,7 +66,7 @@ final class CertificateAuthority {
    *
    * @param hosts the names under which HTTP clients reach a node
    */
-  String issueCertificateAndKey(Identity identity, Collection<String> hosts) {
+  public String issueCertificateAndKey(Identity identity, Collection<String> hosts) {
     CertificateBuilder builder =
         createBuilder(IDENTITY_VALIDITY)
             .subject(identity.toSubject())

@@ -44,6 +44,19 @@ public record ReaderSettings(
     return withMemory(store, limitBytes);
   }
 
+  public ReaderSettings withReplayFormat(ReplayFormat newFormat) {
+    return new ReaderSettings(
+        newFormat,
+        store,
+        checkpoints,
+        maxReplyBytes,
+        maxQueuedBytes,
+        snapshotRetentionNanos,
+        digestHistorySize,
+        memoryLimitBytes,
+        counterLimitBytes);
+  }
+
   public ReaderSettings withCheckpoints(CheckpointSettings newCheckpoints) {
     return new ReaderSettings(
         replayFormat,

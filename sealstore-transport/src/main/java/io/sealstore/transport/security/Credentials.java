@@ -25,8 +25,9 @@ public final class Credentials {
   private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
   private static final long CHECK_INTERVAL_NANOS = SECONDS.toNanos(1);
 
-  private final Path authoritiesFile;
-  private final Path identityFile;
+  /** The file of the authorities and that of the identity, or none for credentials in memory. */
+  private final List<Path> files;
+
   private List<Long> modificationTimes;
   private long lastCheckNanos = System.nanoTime();
   private volatile TlsContexts contexts;
@@ -38,10 +39,30 @@ public final class Credentials {
    * @throws IllegalArgumentException if a file is missing, invalid or expired
    */
   public Credentials(Path directory, String identityName) {
-    authoritiesFile = directory.resolve(AUTHORITIES_FILE_NAME);
-    identityFile = directory.resolve(identityName + IDENTITY_FILE_SUFFIX);
+    files =
+        List.of(
+            directory.resolve(AUTHORITIES_FILE_NAME),
+            directory.resolve(identityName + IDENTITY_FILE_SUFFIX));
     modificationTimes = readModificationTimes();
     contexts = loadContexts();
+  }
+
+  private Credentials(TlsContexts contexts) {
+    this.files = List.of();
+    this.modificationTimes = List.of();
+    this.contexts = contexts;
+  }
+
+  /** Returns credentials that never change, from the contents of the two files. */
+  public static Credentials parseCredentials(String authoritiesText, String identityText) {
+    try {
+      return new Credentials(
+          TlsContexts.parseFiles(
+              new PemFile(Path.of("authorities"), authoritiesText),
+              new PemFile(Path.of("identity"), identityText)));
+    } catch (IOException | GeneralSecurityException e) {
+      throw new IllegalArgumentException("cannot use the credentials: " + e.getMessage(), e);
+    }
   }
 
   public Identity getIdentity() {
@@ -100,15 +121,16 @@ public final class Credentials {
   private void reloadContexts() {
     try {
       contexts = loadContexts();
-      LOG.info("Reloaded credentials file={}", identityFile);
+      LOG.info("Reloaded credentials file={}", files.get(1));
     } catch (IllegalArgumentException e) {
       LOG.warn("Keeping the previous credentials: {}", e.getMessage());
     }
   }
 
   private TlsContexts loadContexts() {
+    Path identityFile = files.get(1);
     try {
-      return TlsContexts.loadFiles(authoritiesFile, identityFile);
+      return TlsContexts.loadFiles(files.get(0), identityFile);
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
       // The message of a FileSystemException is often only a path.
       String detail = e instanceof FileSystemException ? e.toString() : e.getMessage();
@@ -118,6 +140,6 @@ public final class Credentials {
   }
 
   private List<Long> readModificationTimes() {
-    return List.of(authoritiesFile.toFile().lastModified(), identityFile.toFile().lastModified());
+    return files.stream().map(file -> file.toFile().lastModified()).toList();
   }
 }

@@ -24,7 +24,12 @@ record TlsContexts(
   static TlsContexts loadFiles(Path authoritiesFile, Path identityFile)
       throws IOException, GeneralSecurityException {
     PemFile identity = PemFile.readFile(identityFile);
-    List<X509Certificate> authorities = PemFile.readFile(authoritiesFile).parseCertificates();
+    return parseFiles(PemFile.readFile(authoritiesFile), identity);
+  }
+
+  static TlsContexts parseFiles(PemFile authoritiesFile, PemFile identity)
+      throws IOException, GeneralSecurityException {
+    List<X509Certificate> authorities = authoritiesFile.parseCertificates();
     X509Certificate certificate = identity.parseCertificates().get(0);
     PrivateKey key = identity.parsePrivateKey();
     checkCertificate(certificate, authorities);
