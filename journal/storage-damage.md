@@ -23,9 +23,27 @@ The options below were compared by reasoning.
 | Option | Verdict |
 |---|---|
 | Rewrite the scanned tail and sync it | Rewrites acknowledged blocks, which is the third bug |
-| `posix_fadvise(DONTNEED)` before the scan | Only advice, and needs native code |
+| `posix_fadvise(DONTNEED)` before the scan | Only advice, and needs native code. Added later, [beside `O_DIRECT`](#file-systems-that-ignore-o_direct). |
 | Exit the process instead of restarting | The page cache outlives the process |
 | **Sync, then scan with `O_DIRECT`** | Chosen. It costs one uncached read of at most two files per start. |
+
+## File systems that ignore O_DIRECT
+
+It was a wrong assumption that a file system either honours `O_DIRECT` or refuses it. ext4 with `data=journal` accepts the flag and uses the page
+cache. On such a mount `scripts/device-damage-check` lost its commit: each scrub read the cache, and all three replicas were damaged in turn.
+
+| Option | Verdict |
+|---|---|
+| A warning in the manual | The first answer, and no fix |
+| Refuse the mount option | Misses `chattr +j`, encrypted files and compressed Btrfs extents, and stops clusters that version 1 ran |
+| Refuse unless a test read shows in `/proc/self/io` | Also refuses kernels without I/O accounting, and network file systems |
+| **Also evict the file with `posix_fadvise(DONTNEED)` before each read** | Chosen. Three system calls per read of the device, and none on the commit path. |
+
+Linux keeps a page that is dirty or in the journal. Both are still to be written, so the cache then shows what the device will hold.
+It also keeps a page that another program has mapped, and the advice does not reach a cache below the page cache: that of ZFS, which verifies its own
+checksums, or of a hypervisor or a controller.
+
+`scripts/write-error-check` passed on `data=journal` even without the eviction, because the journal held the block whose write in place had failed.
 
 ## Evidence that a record was durable
 

@@ -62,7 +62,10 @@ public final class FileDirectory implements Directory {
       return openFile(name);
     }
     int blockBytes = Math.toIntExact(getFileStore().getBlockSize());
-    return register(new UncachedFile(openDirectChannel(name), blockBytes));
+    DiskFile file = register(new UncachedFile(openDirectChannel(name), blockBytes));
+    // In this order, a sync of the handle reports a write error of any page that stays.
+    PageCache.evictFile(path.resolve(name));
+    return file;
   }
 
   @Override

@@ -1,8 +1,11 @@
 package io.sealstore.server.disk;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.sealstore.log.disk.Disk.Queue;
 import io.sealstore.log.disk.Disk.Task;
@@ -11,7 +14,10 @@ import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.log.disk.IncompatibleDiskException;
 import io.sealstore.log.disk.StateFile;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -70,6 +76,22 @@ class FileDiskTest {
 
     assertThat(target.flip())
         .isEqualTo(ByteBuffer.wrap(bytes, position, Math.min(sizeBytes, bytes.length - position)));
+  }
+
+  /** The scripts that use loop-device.sh show the effect where O_DIRECT has none. */
+  @Test
+  void evictsCachedPagesBeforeReadingDevice() throws Exception {
+    assumeFalse(Files.getFileStore(path).type().equals("tmpfs"));
+    Path file = Files.write(path.resolve("file"), new byte[4096], CREATE, SYNC);
+    try (var channel = FileChannel.open(file);
+        var arena = Arena.ofConfined()) {
+      MemorySegment mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, 4096, arena);
+      assertThat(mapping.isLoaded()).isTrue();
+
+      new FileDirectory(path).openUncachedFile("file").close();
+
+      assertThat(mapping.isLoaded()).isFalse();
+    }
   }
 
   @Test

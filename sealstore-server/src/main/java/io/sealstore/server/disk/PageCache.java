@@ -1,0 +1,77 @@
+package io.sealstore.server.disk;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout.PathElement;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
+
+/**
+ * Linux's page cache. Some file systems accept {@code O_DIRECT} and read through the cache anyway,
+ * such as ext4 with {@code data=journal}, and Btrfs for compressed extents.
+ */
+final class PageCache {
+  private static final int O_RDONLY = 0;
+  private static final int POSIX_FADV_DONTNEED = 4;
+  private static final int ENOENT = 2;
+  private static final long ERRNO_OFFSET =
+      Linker.Option.captureStateLayout().byteOffset(PathElement.groupElement("errno"));
+
+  private static final MethodHandle OPEN =
+      findFunction(
+          "open",
+          FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT),
+          Linker.Option.firstVariadicArg(2),
+          Linker.Option.captureCallState("errno"));
+  private static final MethodHandle ADVISE =
+      findFunction(
+          "posix_fadvise",
+          FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+  private static final MethodHandle CLOSE =
+      findFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+
+  private PageCache() {}
+
+  /**
+   * Drops the clean pages of {@code file}, including those that a failed fsync marked clean. A page
+   * stays if it is dirty or in the journal, and is then still to be written to the device. The
+   * range is the whole file, because Linux keeps a large folio that a range covers only in part.
+   */
+  static void evictFile(Path file) throws IOException {
+    int errorNumber = adviseEviction(file);
+    // A trim may delete the file at any time.
+    if (errorNumber != 0 && errorNumber != ENOENT) {
+      throw new IOException("cannot evict file=" + file + " from the cache: errno=" + errorNumber);
+    }
+  }
+
+  /** Returns an error number, or 0. The JDK does not reveal the descriptor of a channel. */
+  private static int adviseEviction(Path file) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment state = arena.allocate(Linker.Option.captureStateLayout());
+      int descriptor = (int) OPEN.invokeExact(state, arena.allocateFrom(file.toString()), O_RDONLY);
+      if (descriptor < 0) {
+        return state.get(JAVA_INT, ERRNO_OFFSET);
+      }
+      int errorNumber = (int) ADVISE.invokeExact(descriptor, 0L, 0L, POSIX_FADV_DONTNEED);
+      var _ = (int) CLOSE.invokeExact(descriptor);
+      return errorNumber;
+    } catch (Throwable e) {
+      throw new IllegalStateException("posix_fadvise failed for file=" + file, e);
+    }
+  }
+
+  @SuppressWarnings("restricted") // The launcher enables native access.
+  private static MethodHandle findFunction(
+      String name, FunctionDescriptor descriptor, Linker.Option... options) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
+  }
+}
