@@ -35,17 +35,27 @@ At 97% the gateways keep exchanging up to 2.5 of 160 clients a second. The test'
 With 24 gateways whose delays are redrawn from 2 to 30 ms every 500 ms, a threshold of 40 gave one needless step in 2 of 12
 runs of 75 s, so it is 50. A step moves a tenth of one gateway's clients and loses no request.
 
-### What became slower
+### Faults against load
 
-| In the simulator, with two gateways | Redirects | Weights |
-|---|---|---|
-| All clients have left a process that runs for 1 ms of every 30 | within 3 s | within 5 s |
-| All have left one with a congested network | within 3 s | within 4 s |
-| All have returned after the fault | within 15 s | within 55 s |
+The controller above was slower than the redirects that it replaced, and the test's limits had been raised to fit it. The guess was that any
+faster step oscillates. That holds for slowness from load, but a fault can be recognized. Times are ranges over 16 seeds, with two gateways.
 
-The test's limits were raised accordingly. A rule that acts at 1.5 times the median needs more evidence against noise than one
-that acted at three times, and each faster step or raise in the first table oscillated. A gateway that stalled, stopped or
-restarted has its full weight again at once, so only a slow one returns slowly.
+| Time until all clients have | Redirects (limit) | Steps of 10, 20, 40, 80 | Now |
+|---|---|---|---|
+| Left a process that runs for 1 ms of every 30 | 3 s | 4.2-5.4 s | 2.0-2.8 s |
+| Left one with a congested network | 3 s | 2.8-3.6 s | 1.6-1.8 s |
+| Returned after the fault | 15 s | 37-50 s | 8.9-10.5 s |
+
+| Change | Gain by itself |
+|---|---|
+| A gateway that stays slow at the lowest weight has a fault, and gets its whole weight back at once | The return |
+| Above five times the median, the first step is half | Starved: 2.6-3.6 s |
+| The part of a ratio above 5 counts seven times, not that above 4 three times | 11 samples instead of 17 for the starved process. No false step in 576 noisy gateway-minutes, from the third second on. |
+| The latency is smoothed with 0.4, not 0.2 | The median follows a rise of all latencies sooner. With 0.2, one of 8 noisy runs had a false step. |
+| For 6 s after another gateway has come back, steps are as slow as in a busy cluster | A gateway with all clients kept 70% of them, instead of giving all to an empty one that was no faster and taking 20 s to regain them |
+
+Waiting a second after every half step would also halve the migrations of a saturated gateway's first minute (40-86 instead of 76-121), but misses the 3 s.
+At 97% utilization 16 to 47 of 160 clients still migrate in 30 s.
 
 ## The sequencer
 

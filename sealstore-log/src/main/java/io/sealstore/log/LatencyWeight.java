@@ -8,7 +8,8 @@ import io.sealstore.protocol.log.GatewayWeight;
  * The percentage of its load that a node should keep, given its latency and a reference. It sums
  * the logarithms of their ratios (CUSUM), so noise cancels out and a large ratio acts sooner than a
  * small one. Near saturation the latency falls steeply with the load, so the weight moves one step
- * at a time and is then measured anew. See journal/slow-machines.md.
+ * at a time and is then measured anew. A node that is slow even without load has a fault instead,
+ * and gets its whole weight back when that ends. See journal/slow-machines.md.
  */
 public final class LatencyWeight {
   /** Added to both latencies, because a smaller difference is of no consequence. */
@@ -17,16 +18,20 @@ public final class LatencyWeight {
   private static final double LOG_FAST_RATIO = StrictMath.log(1.25);
   private static final double LOG_SLOW_RATIO = StrictMath.log(1.5);
 
-  /** Noise rarely exceeds this ratio, so the part above it counts three times. */
-  private static final double LOG_SEVERE_RATIO = StrictMath.log(4);
+  /** Noise rarely exceeds this ratio, so the part above it counts more. */
+  private static final double LOG_SEVERE_RATIO = StrictMath.log(5);
+
+  private static final int SEVERITY_FACTOR = 6;
 
   /** Bounds the effect of one sample. */
   private static final double LOG_MAX_RATIO = StrictMath.log(12);
 
-  /** A ratio of 2 reaches this after 174 samples, one of 3 after 73, and one of 12 after 12. */
+  /** A ratio of 2 reaches this after 174 samples, one of 3 after 73, and one of 12 after 7. */
   private static final double SLOW_EVIDENCE = 50;
 
-  private static final double SMOOTHING_FACTOR = 0.2;
+  /** The reference consists of such means, and must follow a rise of all latencies in time. */
+  private static final double SMOOTHING_FACTOR = 0.4;
+
   private static final int STEP = 10;
 
   /** Clients need several samples' time to leave, and the queues to drain. */
@@ -47,6 +52,7 @@ public final class LatencyWeight {
   private long sampleCount;
   private double slowEvidence;
   private long fastEvidence;
+  private boolean wasSlowWithoutLoad;
 
   public int getWeight() {
     return weight;
@@ -60,33 +66,56 @@ public final class LatencyWeight {
   /**
    * Adds one of about ten samples a second.
    *
-   * @param isClusterBusy whether many others have reduced their weights too. Quick steps would then
-   *     pass the same clients around.
+   * @param isLoadShifting whether clients are already moving between the others. Quick steps would
+   *     then pass the same clients around.
    */
-  public void addSample(long latencyNanos, long referenceNanos, boolean isClusterBusy) {
+  public void addSample(long latencyNanos, long referenceNanos, boolean isLoadShifting) {
     double logLatency = getLogLatency(latencyNanos);
     meanLogLatency += SMOOTHING_FACTOR * (logLatency - meanLogLatency);
     if (++sampleCount <= SETTLING_SAMPLES) {
       return;
     }
-    addEvidence(logLatency, getLogLatency(referenceNanos));
+    double logReference = getLogLatency(referenceNanos);
+    addEvidence(logLatency, logReference);
     boolean isReduced = weight < GatewayWeight.FULL;
-    if (slowEvidence >= (isReduced && !isClusterBusy ? SLOW_EVIDENCE / 10 : SLOW_EVIDENCE)) {
-      // A node that is slow again at once has a fault, or far too much load.
-      boolean isRepeated = !wasRaised && sampleCount <= 3 * SETTLING_SAMPLES;
-      reduction = isRepeated ? Math.min(2 * reduction, GatewayWeight.FULL) : STEP;
-      raiseDoublingCount = Math.min(raiseDoublingCount + (wasRaised ? 1 : 0), MAX_RAISE_DOUBLINGS);
-      setWeight(weight - reduction);
+    boolean isSlow =
+        slowEvidence >= (isReduced && !isLoadShifting ? SLOW_EVIDENCE / 10 : SLOW_EVIDENCE);
+    if (isSlow && weight == GatewayWeight.LOWEST) {
+      wasSlowWithoutLoad |= !isLastStepRecent();
+      slowEvidence = 0;
+      fastEvidence = 0;
+    } else if (isSlow) {
+      reduceWeight(
+          /* isSevere= */ !isReduced
+              && !isLoadShifting
+              && meanLogLatency - logReference > LOG_SEVERE_RATIO);
     } else if (isReduced && fastEvidence >= MIN_RAISE_SAMPLES << raiseDoublingCount) {
       raiseDoublingCount -= wasRaised && raiseDoublingCount > 0 ? 1 : 0;
-      setWeight(weight / STEP * STEP + STEP);
+      setWeight(wasSlowWithoutLoad ? GatewayWeight.FULL : weight / STEP * STEP + STEP);
     }
+  }
+
+  /** A severely slow node keeps half at first, because the others may not have room for more. */
+  private void reduceWeight(boolean isSevere) {
+    if (weight < GatewayWeight.FULL && !wasRaised && isLastStepRecent()) {
+      // A node that is slow again at once has a fault, or far too much load.
+      reduction = Math.min(2 * reduction, GatewayWeight.FULL);
+    } else {
+      reduction = isSevere ? GatewayWeight.FULL / 2 : STEP;
+    }
+    raiseDoublingCount = Math.min(raiseDoublingCount + (wasRaised ? 1 : 0), MAX_RAISE_DOUBLINGS);
+    setWeight(weight - reduction);
+  }
+
+  private boolean isLastStepRecent() {
+    return sampleCount <= 3 * SETTLING_SAMPLES;
   }
 
   private void addEvidence(double logLatency, double logReference) {
     double logRatio = Math.min(logLatency - logReference, LOG_MAX_RATIO);
     double severity = Math.max(0, logRatio - LOG_SEVERE_RATIO);
-    slowEvidence = Math.max(0, slowEvidence + logRatio - LOG_SLOW_RATIO + 2 * severity);
+    slowEvidence =
+        Math.max(0, slowEvidence + logRatio - LOG_SLOW_RATIO + SEVERITY_FACTOR * severity);
     boolean isFast = meanLogLatency - logReference < LOG_FAST_RATIO;
     fastEvidence = Math.max(0, fastEvidence + (isFast ? 1 : -1));
   }
@@ -95,6 +124,7 @@ public final class LatencyWeight {
     wasRaised = newWeight > weight;
     weight = Math.clamp(newWeight, GatewayWeight.LOWEST, GatewayWeight.FULL);
     sampleCount = 0;
+    wasSlowWithoutLoad = false;
     slowEvidence = 0;
     fastEvidence = 0;
   }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.GatewayWeight;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import java.time.Duration;
 import java.util.Collections;
@@ -32,13 +33,13 @@ class SlowGatewayScenarioTest {
   void leavesStarvedGatewayUntilItRecovers() {
     startLoad(/* gatewayCount= */ 2, /* clientsPerGateway= */ 10);
 
-    starveNodes(List.of(gateway), Duration.ofSeconds(5));
+    starveNodes(List.of(gateway), Duration.ofSeconds(3));
     assertThat(countClients(gateway)).isZero();
 
     starveNodes(List.of(gateway), Duration.ofSeconds(15));
     assertThat(moveCount).isEqualTo(10);
 
-    cluster.waitUntil(() -> countClients(gateway) == 10, Duration.ofSeconds(55));
+    cluster.waitUntil(() -> countClients(gateway) == 10, Duration.ofSeconds(15));
     assertThat(moveCount).isEqualTo(20);
   }
 
@@ -48,7 +49,33 @@ class SlowGatewayScenarioTest {
 
     gateway.getHost().setCongestion(MILLISECONDS.toNanos(30));
 
-    cluster.waitUntil(() -> countClients(gateway) == 0, Duration.ofSeconds(4));
+    cluster.waitUntil(() -> countClients(gateway) == 0, Duration.ofSeconds(3));
+  }
+
+  @Test
+  void leavesSlowGatewayForEmptyOneInSteps() {
+    startLoadOnOneOfTwoGateways();
+    gateway.getHost().setCongestion(MILLISECONDS.toNanos(30));
+    gateways.getLast().start();
+
+    cluster.waitUntil(() -> countClients(gateway) <= 11, Duration.ofSeconds(4));
+    assertThat(getWeight(gateway)).isGreaterThan(GatewayWeight.LOWEST);
+    cluster.waitUntil(() -> countClients(gateway) == 0, Duration.ofSeconds(6));
+  }
+
+  /** The latency of a gateway without clients does not show how many it can serve. */
+  @Test
+  void givesOnlyHalfOfItsClientsToEmptyGatewayThatIsNoFaster() {
+    startLoadOnOneOfTwoGateways();
+    gateways.getLast().start();
+
+    for (int step = 0; step < 40; step++) {
+      varyDelays(
+          index -> MICROSECONDS.toNanos(1500) * countClients(gateways.get(index)),
+          Duration.ofMillis(500));
+      assertThat(getWeight(gateway)).isGreaterThanOrEqualTo(50);
+    }
+    assertThat(countClients(gateway)).isBetween(8, 11);
   }
 
   @Test
@@ -76,11 +103,7 @@ class SlowGatewayScenarioTest {
     IntToLongFunction drawDelayWithFault =
         index -> index == 0 ? MILLISECONDS.toNanos(100) : drawDelay.applyAsLong(index);
     varyDelays(drawDelayWithFault, Duration.ofSeconds(5));
-    assertThat(gateways)
-        .filteredOn(node -> node.getHealth().gateway().weight() < 100)
-        .containsOnly(gateway);
-
-    varyDelays(drawDelayWithFault, Duration.ofSeconds(10));
+    assertThat(gateways).filteredOn(node -> getWeight(node) < 100).containsOnly(gateway);
     assertThat(countClients(gateway)).isZero();
     assertThat(moveCount).isOne();
   }
@@ -127,6 +150,16 @@ class SlowGatewayScenarioTest {
       commitRepeatedly(cluster.connectClient());
     }
     cluster.runFor(Duration.ofSeconds(1));
+  }
+
+  private void startLoadOnOneOfTwoGateways() {
+    startLoad(/* gatewayCount= */ 2, /* clientsPerGateway= */ 10);
+    gateways.getLast().kill();
+    cluster.waitUntil(() -> countClients(gateway) == 20, Duration.ofSeconds(1));
+  }
+
+  private static int getWeight(SimulatedNode node) {
+    return node.getHealth().gateway().weight();
   }
 
   private int countClients(SimulatedNode node) {

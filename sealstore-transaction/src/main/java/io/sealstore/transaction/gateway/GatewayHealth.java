@@ -12,6 +12,7 @@ import io.sealstore.protocol.log.GatewayWeight;
 import io.sealstore.protocol.message.LayoutMessage.GatewaySummary;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -29,6 +30,9 @@ final class GatewayHealth {
   /** Within this time the other gateways report a stall that they share, or their recovery. */
   private static final int REPORT_TICKS = 5;
 
+  /** A gateway that has come back has its own clients again after this time. */
+  private static final int RETURN_TICKS = 60;
+
   private record ReceivedSummary(long tick, GatewaySummary summary) {}
 
   private final NodeContext context;
@@ -44,6 +48,9 @@ final class GatewayHealth {
   private long tick;
   private long stallTicks = Integer.MAX_VALUE;
   private long lastOutageNanos;
+
+  /** Until then the median may be that of a gateway without clients. */
+  private long returnEndTick;
 
   /** The ticks in a row at which this gateway was stalled and another may have worked. */
   private int lagTicks;
@@ -146,7 +153,7 @@ final class GatewayHealth {
 
   /** A gateway is down if no layout server hears it. */
   private void mergeWeights(List<GatewaySummary> summaries) {
-
+    int unavailableCount = countUnavailableGateways();
     weightsByGatewayId.clear();
     for (GatewaySummary summary : summaries) {
       for (GatewayWeight entry : summary.weights()) {
@@ -158,6 +165,15 @@ final class GatewayHealth {
         weightsByGatewayId.put(gatewayId, GatewayWeight.UNAVAILABLE);
       }
     }
+    // After an outage of all gateways, each still has its own clients.
+    if (countUnavailableGateways() < unavailableCount
+        && environment.getNanoTime() - lastOutageNanos > REPORT_TICKS * TICK_NANOS) {
+      returnEndTick = tick + RETURN_TICKS;
+    }
+  }
+
+  private int countUnavailableGateways() {
+    return Collections.frequency(weightsByGatewayId.values(), GatewayWeight.UNAVAILABLE);
   }
 
   private boolean isClusterBusy() {
@@ -179,7 +195,8 @@ final class GatewayHealth {
               .mapToLong(GatewaySummary::medianLatencyNanos)
               .max()
               .orElse(latencyNanos);
-      latencyWeight.addSample(latencyNanos, medianNanos, isClusterBusy());
+      latencyWeight.addSample(
+          latencyNanos, medianNanos, /* isLoadShifting= */ tick < returnEndTick || isClusterBusy());
     }
   }
 }

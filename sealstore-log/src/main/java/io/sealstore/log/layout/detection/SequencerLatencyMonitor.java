@@ -131,7 +131,7 @@ public final class SequencerLatencyMonitor {
                 .filter(_ -> nodeId.equals(sequencerId))
                 .map(this::estimateLatencyNanos)
                 .orElse(latencyNanos);
-        measurement.latency.addSample(latencyNanos, referenceNanos, /* isClusterBusy= */ false);
+        measurement.latency.addSample(latencyNanos, referenceNanos, /* isLoadShifting= */ false);
       }
     }
   }
