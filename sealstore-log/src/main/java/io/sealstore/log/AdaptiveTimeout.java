@@ -1,17 +1,17 @@
 package io.sealstore.log;
 
+import io.sealstore.protocol.runtime.Backoff;
+
 /** A timeout that follows observed latency and backs off on expiry, as in RFC 6298. */
 public final class AdaptiveTimeout {
-  private final long minimumNanos;
-  private final long maximumNanos;
+  private final Backoff backoff;
   private long meanNanos;
   private long deviationNanos;
   private long timeoutNanos;
 
-  public AdaptiveTimeout(long minimumNanos, long maximumNanos) {
-    this.minimumNanos = minimumNanos;
-    this.maximumNanos = maximumNanos;
-    this.timeoutNanos = minimumNanos;
+  public AdaptiveTimeout(Backoff backoff) {
+    this.backoff = backoff;
+    this.timeoutNanos = backoff.initialNanos();
   }
 
   public long getTimeoutNanos() {
@@ -19,14 +19,15 @@ public final class AdaptiveTimeout {
   }
 
   public void recordLatency(long latencyNanos) {
-    long errorNanos = Math.min(latencyNanos, maximumNanos) - meanNanos;
+    long errorNanos = Math.min(latencyNanos, backoff.maximumNanos()) - meanNanos;
     meanNanos += errorNanos / 8;
     deviationNanos += (Math.abs(errorNanos) - deviationNanos) / 4;
-    timeoutNanos = Math.clamp(meanNanos + 4 * deviationNanos, minimumNanos, maximumNanos);
+    timeoutNanos =
+        Math.clamp(meanNanos + 4 * deviationNanos, backoff.initialNanos(), backoff.maximumNanos());
   }
 
   /** Doubles the timeout until the next {@link #recordLatency}. */
   public void backOff() {
-    timeoutNanos = Math.min(2 * timeoutNanos, maximumNanos);
+    timeoutNanos = backoff.getNextDelayNanos(timeoutNanos);
   }
 }

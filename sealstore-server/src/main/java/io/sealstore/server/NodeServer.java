@@ -1,7 +1,9 @@
 package io.sealstore.server;
 
 import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.EventLoop;
@@ -21,6 +23,7 @@ import io.sealstore.protocol.codec.MessageCodec;
 import io.sealstore.protocol.codec.RecordCodec;
 import io.sealstore.protocol.message.AdminMessage.AdminSuccess;
 import io.sealstore.protocol.message.AdminMessage.RestartRequest;
+import io.sealstore.protocol.runtime.Backoff;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.server.disk.FileDisk;
 import io.sealstore.transport.ClusterAddresses;
@@ -34,7 +37,6 @@ import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BiConsumer;
@@ -48,8 +50,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class NodeServer {
   private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
-  private static final Duration MIN_BACKOFF = Duration.ofMillis(50);
-  private static final Duration MAX_BACKOFF = Duration.ofSeconds(10);
+  private static final Backoff RESTART_BACKOFF =
+      new Backoff(MILLISECONDS.toNanos(50), SECONDS.toNanos(10));
   private static final int RESERVED_DESCRIPTOR_COUNT = 512;
   private static final int MIN_IO_THREAD_CPU_COUNT = 4;
 
@@ -114,7 +116,7 @@ public final class NodeServer {
       }
     }
     try (var _ = startHttpService()) {
-      Duration backoff = MIN_BACKOFF;
+      long backoffNanos = 0;
       while (true) {
         long startNanos = System.nanoTime();
         Throwable failure = runIncarnation(eventLoops.next(), ioLoops.next());
@@ -125,16 +127,16 @@ public final class NodeServer {
         if (failure instanceof IncompatibleDiskException incompatibility) {
           throw incompatibility;
         }
-        if (System.nanoTime() - startNanos > MAX_BACKOFF.toNanos()) {
-          backoff = MIN_BACKOFF;
-        }
+        boolean isRepeated = System.nanoTime() - startNanos <= RESTART_BACKOFF.maximumNanos();
+        backoffNanos = RESTART_BACKOFF.getNextDelayNanos(isRepeated ? backoffNanos : 0);
         LOG.error(
-            "Incarnation failed; restarting in backoffMillis={}", backoff.toMillis(), failure);
+            "Incarnation failed; restarting in backoffMillis={}",
+            NANOSECONDS.toMillis(backoffNanos),
+            failure);
         restartCount++;
-        if (stopRequest.await(backoff.toNanos(), NANOSECONDS)) {
+        if (stopRequest.await(backoffNanos, NANOSECONDS)) {
           return;
         }
-        backoff = Duration.ofMillis(Math.min(2 * backoff.toMillis(), MAX_BACKOFF.toMillis()));
       }
     } finally {
       EventLoops.shutDownGroup(ioLoops).awaitUninterruptibly();

@@ -7,6 +7,7 @@ import io.netty.channel.ChannelException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.sealstore.protocol.runtime.Backoff;
 import io.sealstore.transport.security.Access;
 import io.sealstore.transport.security.Credentials;
 import io.sealstore.transport.security.Identity;
@@ -19,9 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A configured node. The first message after a disconnect opens a new connection. */
 final class OutboundPeer extends SocketPeer {
-  private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(5);
-  private static final long MAX_BACKOFF_NANOS = MILLISECONDS.toNanos(100);
-
+  private static final Backoff RECONNECT_BACKOFF =
+      new Backoff(MILLISECONDS.toNanos(5), MILLISECONDS.toNanos(100));
   private static final int RESOLVER_THREAD_COUNT = 4;
 
   /** Each peer queues at most one task. */
@@ -92,7 +92,7 @@ final class OutboundPeer extends SocketPeer {
     lastFailure = cause;
     isEstablished = false;
     nextAttemptNanos = host.getNanoTime() + backoffNanos;
-    backoffNanos = Math.min(MAX_BACKOFF_NANOS, Math.max(MIN_BACKOFF_NANOS, 2 * backoffNanos));
+    backoffNanos = RECONNECT_BACKOFF.getNextDelayNanos(backoffNanos);
   }
 
   /** After an idle period, Linux would acknowledge a reply just before the next request does. */

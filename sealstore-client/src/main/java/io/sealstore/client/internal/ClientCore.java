@@ -3,11 +3,11 @@ package io.sealstore.client.internal;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.internal.connection.ClientHost;
 import io.sealstore.client.internal.connection.GatewayRegistry;
-import io.sealstore.client.internal.connection.TickClock;
 import io.sealstore.client.internal.request.RequestChannel;
 import io.sealstore.client.internal.request.RequestDispatcher;
 import io.sealstore.client.internal.transaction.SessionFactory;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.PauseAwareClock;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,7 @@ public final class ClientCore {
 
   /** Registers the client's handlers. The environment's shutdown fails all outstanding calls. */
   public ClientCore(Environment environment, ClientHost host, List<String> gatewayIds) {
-    var clock = new TickClock();
+    var clock = new PauseAwareClock(environment, RequestDispatcher.TICK_NANOS);
     this.gateways = new GatewayRegistry(environment, host, clock, gatewayIds);
     this.dispatcher = new RequestDispatcher(environment, host, clock);
     this.sessions = new SessionFactory(environment, dispatcher);

@@ -9,6 +9,7 @@ import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.TagRange;
 import io.sealstore.protocol.message.LogMessage.ReadEntries;
 import io.sealstore.protocol.message.LogMessage.StoredEntries;
+import io.sealstore.protocol.runtime.Backoff;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
@@ -29,8 +30,8 @@ import java.util.Set;
  * storage node, and starts over until it succeeds or is cancelled.
  */
 public final class EntryFetcher {
-  private static final long MIN_TIMEOUT_NANOS = MILLISECONDS.toNanos(25);
-  private static final long MAX_TIMEOUT_NANOS = MILLISECONDS.toNanos(2000);
+  private static final Backoff TIMEOUT_RANGE =
+      new Backoff(MILLISECONDS.toNanos(25), MILLISECONDS.toNanos(2000));
   private static final long ROUND_DELAY_NANOS = MILLISECONDS.toNanos(20);
 
   /**
@@ -102,7 +103,7 @@ public final class EntryFetcher {
   private final Environment environment;
   private final Map<Long, Request> requests = new LinkedHashMap<>();
   private final Set<Peer> unresponsivePeers = new HashSet<>();
-  private final AdaptiveTimeout timeout = new AdaptiveTimeout(MIN_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS);
+  private final AdaptiveTimeout timeout = new AdaptiveTimeout(TIMEOUT_RANGE);
   private final Counter retryCount;
 
   public EntryFetcher(NodeContext context) {

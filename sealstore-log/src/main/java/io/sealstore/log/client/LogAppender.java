@@ -18,6 +18,7 @@ import io.sealstore.protocol.message.LogMessage.GrantRequest;
 import io.sealstore.protocol.message.LogMessage.Stage;
 import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.runtime.Backoff;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.Metrics.Counter;
@@ -41,8 +42,8 @@ import java.util.function.Predicate;
  */
 public final class LogAppender {
   private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
-  private static final long MIN_GRANT_TIMEOUT_NANOS = MILLISECONDS.toNanos(200);
-  private static final long MAX_GRANT_TIMEOUT_NANOS = MILLISECONDS.toNanos(1600);
+  private static final Backoff GRANT_TIMEOUT =
+      new Backoff(MILLISECONDS.toNanos(200), MILLISECONDS.toNanos(1600));
 
   /** Extends the timeout of a transfer as for a link of 20 MB/s. */
   private static final long TRANSFER_NANOS_PER_BYTE = 50;
@@ -61,8 +62,7 @@ public final class LogAppender {
   private final Queue<WaitingAppend> waitingAppends = new ArrayDeque<>();
   private final Map<Long, PendingRequest> requests = new LinkedHashMap<>();
   private final Map<Append, LogPosition> writes = new LinkedHashMap<>();
-  private final AdaptiveTimeout bindTimeout =
-      new AdaptiveTimeout(MIN_GRANT_TIMEOUT_NANOS, MAX_GRANT_TIMEOUT_NANOS);
+  private final AdaptiveTimeout bindTimeout = new AdaptiveTimeout(GRANT_TIMEOUT);
   private final OnDemandTimer timer;
   private final Counter lossCount;
   private final int gatewayIndex;
@@ -88,7 +88,7 @@ public final class LogAppender {
   }
 
   public void startAppend(Append append) {
-    submitAppend(new WaitingAppend(append, MIN_GRANT_TIMEOUT_NANOS));
+    submitAppend(new WaitingAppend(append, GRANT_TIMEOUT.initialNanos()));
   }
 
   /** Forgets {@code append}, because it has been applied or is no longer needed. */
@@ -269,7 +269,7 @@ public final class LogAppender {
 
   private void handleLayout(Layout layout) {
     for (PendingRequest request : removeRequests(_ -> true)) {
-      retryRequest(request, MIN_GRANT_TIMEOUT_NANOS);
+      retryRequest(request, GRANT_TIMEOUT.initialNanos());
     }
     reportLosses(position -> {
       Segment segment = layout.findSegment(position.offset());
@@ -288,7 +288,7 @@ public final class LogAppender {
       if (request.isStaged() && request.timeoutNanos() >= bindTimeout.getTimeoutNanos()) {
         bindTimeout.backOff();
       }
-      retryRequest(request, Math.min(2 * request.timeoutNanos(), MAX_GRANT_TIMEOUT_NANOS));
+      retryRequest(request, GRANT_TIMEOUT.getNextDelayNanos(request.timeoutNanos()));
     }
     // The delay of one check lets a completion arrive from a second, slightly slower source.
     long overdueOffset = appliedOffsetAtLastCheck;

@@ -7,7 +7,6 @@ import io.sealstore.log.layout.cluster.LayoutSettings;
 import io.sealstore.log.layout.detection.FailureDetector;
 import io.sealstore.log.layout.detection.LinkMonitor;
 import io.sealstore.log.layout.detection.NodeMonitor;
-import io.sealstore.log.layout.detection.ObserverClock;
 import io.sealstore.log.layout.detection.ProgressMonitor;
 import io.sealstore.log.layout.detection.SequencerLatencyMonitor;
 import io.sealstore.log.layout.paxos.Acceptor;
@@ -30,6 +29,7 @@ import io.sealstore.protocol.message.AdminMessage.StatusReply;
 import io.sealstore.protocol.message.AdminMessage.StatusRequest;
 import io.sealstore.protocol.message.LayoutMessage.CleanStart;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.PauseAwareClock;
 
 /** The layout role: a Paxos acceptor, a failure detector and a controller, wired together. */
 public final class LayoutServer {
@@ -40,7 +40,7 @@ public final class LayoutServer {
     var restartQuery = new RestartQuery(context, cluster, store, settings);
     new Acceptor(environment, store, restartQuery);
 
-    var clock = new ObserverClock(environment, settings);
+    var clock = new PauseAwareClock(environment, /* maxStepNanos= */ 2 * settings.tickNanos());
     var monitor = new NodeMonitor(environment, cluster, clock, settings);
     var links = new LinkMonitor(environment, cluster, monitor, clock, settings);
     var progress = new ProgressMonitor(context, cluster, monitor, links, clock, settings);

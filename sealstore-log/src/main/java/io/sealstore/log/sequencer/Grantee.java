@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.AdaptiveTimeout;
 import io.sealstore.protocol.message.LogMessage.Filled;
+import io.sealstore.protocol.runtime.Backoff;
 
 /**
  * How long the sequencer waits for the writes of one log client. The timeout doubles while the
@@ -27,7 +28,8 @@ final class Grantee {
    */
   Grantee(long minHoleTimeoutNanos, Runnable stallListener) {
     this.stallListener = stallListener;
-    this.holeTimeout = new AdaptiveTimeout(minHoleTimeoutNanos, MAX_HOLE_TIMEOUT_NANOS);
+    this.holeTimeout =
+        new AdaptiveTimeout(new Backoff(minHoleTimeoutNanos, MAX_HOLE_TIMEOUT_NANOS));
   }
 
   long getHoleTimeoutNanos() {

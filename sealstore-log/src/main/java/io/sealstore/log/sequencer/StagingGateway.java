@@ -3,6 +3,7 @@ package io.sealstore.log.sequencer;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.sealstore.protocol.runtime.Backoff;
 import java.util.BitSet;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -16,8 +17,8 @@ import java.util.random.RandomGenerator;
  * could name the one that it does not reach.
  */
 final class StagingGateway {
-  private static final long MIN_EXCLUSION_NANOS = MILLISECONDS.toNanos(50);
-  private static final long MAX_EXCLUSION_NANOS = SECONDS.toNanos(10);
+  private static final Backoff EXCLUSION =
+      new Backoff(MILLISECONDS.toNanos(50), SECONDS.toNanos(10));
 
   /** A hole within this time after an exclusion doubles the next one. */
   private static final long BACKOFF_RESET_NANOS = SECONDS.toNanos(1);
@@ -47,10 +48,8 @@ final class StagingGateway {
   void recordHole(int stripeIndex, long nowNanos, RandomGenerator random) {
     if (nowNanos >= exclusionEndNanos) {
       excludedStripes.clear();
-      exclusionNanos =
-          nowNanos < exclusionEndNanos + BACKOFF_RESET_NANOS
-              ? Math.min(2 * exclusionNanos, MAX_EXCLUSION_NANOS)
-              : MIN_EXCLUSION_NANOS;
+      boolean isRepeated = nowNanos < exclusionEndNanos + BACKOFF_RESET_NANOS;
+      exclusionNanos = EXCLUSION.getNextDelayNanos(isRepeated ? exclusionNanos : 0);
       exclusionEndNanos = nowNanos + random.nextLong(exclusionNanos, 3 * exclusionNanos);
     }
     excludedStripes.set(stripeIndex);

@@ -1,16 +1,9 @@
 package io.sealstore.protocol.runtime;
 
-import java.util.Comparator;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.SplittableRandom;
 
-/** A virtual clock and its timers. */
+/** A virtual clock without timers. */
 final class ManualScheduler implements Scheduler {
-  private record Timer(long dueNanos, Runnable task) {}
-
-  private final Queue<Timer> timers =
-      new PriorityQueue<>(Comparator.comparingLong(Timer::dueNanos));
   private long nowNanos;
 
   Environment createEnvironment() {
@@ -19,6 +12,10 @@ final class ManualScheduler implements Scheduler {
           throw new AssertionError("unexpected peer with nodeId=" + nodeId);
         };
     return new Environment("node", this, network, new SplittableRandom(1));
+  }
+
+  void advanceTime(long durationNanos) {
+    nowNanos += durationNanos;
   }
 
   @Override
@@ -33,6 +30,6 @@ final class ManualScheduler implements Scheduler {
 
   @Override
   public void schedule(long delayNanos, Runnable task) {
-    timers.add(new Timer(nowNanos + delayNanos, task));
+    throw new AssertionError("unexpected timer with delayNanos=" + delayNanos);
   }
 }

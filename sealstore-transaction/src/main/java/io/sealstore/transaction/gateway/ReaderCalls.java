@@ -14,6 +14,7 @@ import io.sealstore.protocol.message.ClientMessage.VerdictReply;
 import io.sealstore.protocol.message.ReaderMessage;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
+import io.sealstore.protocol.runtime.PauseAwareClock;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.TraceStage;
 import io.sealstore.protocol.runtime.Tracer;
@@ -33,17 +34,17 @@ final class ReaderCalls {
    * A reader that answers polls has 40 to 60 ms for a request. It still executes a request that has
    * moved, so moving one that it is about to answer only adds load.
    */
-  private static final int MIN_WAIT_CHECKS = 3;
+  private static final long MIN_WAIT_NANOS = 3 * ReaderPool.POLL_INTERVAL_NANOS;
 
-  private static final class Call {
+  private final class Call {
     final long requestId;
     final ReaderMessage message;
     final BucketRange buckets;
     final Consumer<ClientMessage> onReply;
     RemoteReader reader;
     List<RemoteReader> refusingReaders = List.of();
-    int checkCount;
-    int checkCountAtMove;
+    final long startNanos = clock.getTickNanos();
+    long sendNanos = startNanos;
 
     Call(
         long requestId,
@@ -60,12 +61,14 @@ final class ReaderCalls {
   }
 
   private final Tracer tracer;
+  private final PauseAwareClock clock;
   private final ReaderPool readers;
   private final Long2ObjectHashMap<Call> calls = new Long2ObjectHashMap<>();
   private final Counter moveCount;
 
   ReaderCalls(Environment environment, ReaderPool readers) {
     this.tracer = environment.getTracer();
+    this.clock = new PauseAwareClock(environment, ReaderPool.POLL_INTERVAL_NANOS);
     this.readers = readers;
     this.moveCount =
         environment.getMetrics().getCounter("gateway_read_moves", "Reads moved to another replica");
@@ -139,7 +142,7 @@ final class ReaderCalls {
     moveCount.increment();
     call.reader.callCount--;
     call.reader = reader;
-    call.checkCountAtMove = call.checkCount;
+    call.sendNanos = clock.getTickNanos();
     sendCall(call);
   }
 
@@ -153,12 +156,13 @@ final class ReaderCalls {
   }
 
   private void checkCalls() {
+    clock.advanceTime();
     if (calls.isEmpty()) {
       return;
     }
     for (Call call : List.copyOf(calls.values())) {
       RemoteReader best = readers.findReader(call.buckets, call.refusingReaders);
-      if (best == null || ++call.checkCount > TIMEOUT_NANOS / ReaderPool.POLL_INTERVAL_NANOS) {
+      if (best == null || clock.getTickNanos() - call.startNanos > TIMEOUT_NANOS) {
         finishCall(call.requestId, createUnavailableRefusal(call.buckets));
       } else if (isMoveUseful(call, best)) {
         moveCall(call, best);
@@ -166,13 +170,13 @@ final class ReaderCalls {
     }
   }
 
-  private static boolean isMoveUseful(Call call, RemoteReader best) {
+  private boolean isMoveUseful(Call call, RemoteReader best) {
     if (!call.reader.buckets.contains(call.buckets)) {
       return true;
     }
     return best.isHealthierThan(call.reader)
         && (!call.reader.isResponsive()
-            || (call.checkCount - call.checkCountAtMove >= MIN_WAIT_CHECKS
+            || (clock.getTickNanos() - call.sendNanos >= MIN_WAIT_NANOS
                 && best.isClearlyAheadOf(call.reader)));
   }
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.sealstore.log.OnDemandTimer;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
+import io.sealstore.protocol.runtime.PauseAwareClock;
 import io.sealstore.protocol.runtime.Peer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,8 +25,8 @@ final class RequestQueue<R> {
     /** The preferred position until its timeout, and then {@code position}. */
     private long awaitedPosition;
 
-    /** The queue's {@code tickCount} on arrival. */
-    private long arrivalTick;
+    /** By the queue's clock. */
+    private long arrivalNanos;
 
     Waiter(Peer peer, R request, long position, long preferredPosition, long payloadBytes) {
       this.peer = peer;
@@ -43,13 +44,14 @@ final class RequestQueue<R> {
    * Exceeds the time from a grant to its release even under load, because a retry that reads any
    * earlier loses the same conflict again. See journal/fairness.md.
    */
-  private static final long PREFERRED_TIMEOUT_TICKS = 20;
+  private static final long PREFERRED_TIMEOUT_NANOS = MILLISECONDS.toNanos(100);
 
-  private static final long TIMEOUT_TICKS = 200;
+  private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(1000);
 
   private final long maxBytes;
   private final Consumer<Waiter<R>> timeoutHandler;
   private final OnDemandTimer timer;
+  private final PauseAwareClock clock;
   private final Counter waitCounter;
   private final Counter preferredTimeoutCounter;
 
@@ -62,12 +64,12 @@ final class RequestQueue<R> {
   private long arrivalBytes;
   private long waiterBytes;
   private long lastSnapshot;
-  private long tickCount;
 
   RequestQueue(Environment environment, long maxBytes, Consumer<Waiter<R>> timeoutHandler) {
     this.maxBytes = maxBytes;
     this.timeoutHandler = timeoutHandler;
     this.timer = new OnDemandTimer(environment, this::handleTick);
+    this.clock = new PauseAwareClock(environment, TICK_NANOS);
     this.waitCounter =
         environment.getMetrics().getCounter("reader_waits", "Requests that waited for a position");
     this.preferredTimeoutCounter =
@@ -87,7 +89,7 @@ final class RequestQueue<R> {
       return false;
     }
     arrivalBytes += waiter.sizeBytes;
-    waiter.arrivalTick = tickCount;
+    waiter.arrivalNanos = clock.getTickNanos();
     arrivals.add(waiter);
     return true;
   }
@@ -121,7 +123,7 @@ final class RequestQueue<R> {
   }
 
   private void handleTick() {
-    tickCount++;
+    clock.advanceTime();
     List<Waiter<R>> overdueWaiters = waiters.stream().filter(this::isOverdue).toList();
     waiters.removeIf(this::isOverdue);
     for (Waiter<R> waiter : overdueWaiters) {
@@ -137,7 +139,7 @@ final class RequestQueue<R> {
   }
 
   private boolean isOverdue(Waiter<R> waiter) {
-    return tickCount - waiter.arrivalTick
-        >= (waiter.awaitedPosition > waiter.position ? PREFERRED_TIMEOUT_TICKS : TIMEOUT_TICKS);
+    return clock.getTickNanos() - waiter.arrivalNanos
+        >= (waiter.awaitedPosition > waiter.position ? PREFERRED_TIMEOUT_NANOS : TIMEOUT_NANOS);
   }
 }

@@ -9,6 +9,7 @@ import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.message.ReaderMessage.ClockReply;
 import io.sealstore.protocol.message.ReaderMessage.ClockRequest;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.PauseAwareClock;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -32,16 +33,18 @@ public final class ClusterClock {
 
   private final NodeContext context;
   private final Environment environment;
+
+  /** Omits most of a pause, which this node cannot tell from a jump of its monotonic clock. */
+  private final PauseAwareClock steadyClock;
+
   private final Map<String, Reading> readings = new HashMap<>();
   private List<String> sourceIds = List.of();
-  private long pollNanos;
-  private long pollSteadyNanos;
   private boolean isSynchronized;
 
   public ClusterClock(NodeContext context) {
     this.context = context;
     this.environment = context.environment();
-    this.pollNanos = environment.getNanoTime();
+    this.steadyClock = new PauseAwareClock(environment, POLL_INTERVAL_NANOS * 5 / 4);
     environment.addMessageHandler(ClockReply.class, (_, reply) -> handleReply(reply));
     environment.scheduleRepeatedly(POLL_INTERVAL_NANOS, this::pollSources);
     pollSources();
@@ -66,7 +69,9 @@ public final class ClusterClock {
   public long getEarliestMillis() {
     long[] offsets = sortOffsets(Reading::lowerOffsetMillis);
     int index = offsets.length - getMajorityCount();
-    return index < 0 ? 0 : Math.max(0, offsets[index] + NANOSECONDS.toMillis(getSteadyNanos()));
+    return index < 0
+        ? 0
+        : Math.max(0, offsets[index] + NANOSECONDS.toMillis(steadyClock.getNanoTime()));
   }
 
   /** Returns a time that has not passed, if this clock {@link #isSynchronized}. */
@@ -83,8 +88,7 @@ public final class ClusterClock {
   }
 
   private void pollSources() {
-    pollSteadyNanos = getSteadyNanos();
-    pollNanos = environment.getNanoTime();
+    steadyClock.advanceTime();
     Topology topology = context.getTopology();
     List<String> layoutIds = topology.getNodeIds(Role.LAYOUT);
     sourceIds =
@@ -94,7 +98,7 @@ public final class ClusterClock {
             .toList();
     readings.keySet().retainAll(sourceIds);
     isSynchronized |= layoutIds.equals(List.of(environment.getSelf().nodeId()));
-    var request = new ClockRequest(environment.getSelf().incarnation(), pollNanos);
+    var request = new ClockRequest(environment.getSelf().incarnation(), environment.getNanoTime());
     sourceIds.forEach(sourceId -> environment.getPeer(sourceId).send(request));
   }
 
@@ -109,16 +113,10 @@ public final class ClusterClock {
           reply.nodeId(),
           new Reading(
               sendNanos,
-              reply.wallClockMillis() - NANOSECONDS.toMillis(getSteadyNanos()) - 1,
+              reply.wallClockMillis() - NANOSECONDS.toMillis(steadyClock.getNanoTime()) - 1,
               reply.wallClockMillis() - NANOSECONDS.toMillis(sendNanos) + 2));
       isSynchronized |= !reply.nodeId().equals(environment.getSelf().nodeId());
     }
-  }
-
-  /** Omits most of a pause, which this node cannot tell from a jump of its monotonic clock. */
-  private long getSteadyNanos() {
-    return pollSteadyNanos
-        + Math.min(environment.getNanoTime() - pollNanos, POLL_INTERVAL_NANOS * 5 / 4);
   }
 
   private int getMajorityCount() {

@@ -1,10 +1,12 @@
 package io.sealstore.client.internal.connection;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.protocol.message.ClientMessage.Overload;
 import io.sealstore.protocol.message.ClientMessage.Ping;
 import io.sealstore.protocol.message.ClientMessage.Pong;
+import io.sealstore.protocol.runtime.Backoff;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import java.util.List;
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Uses one gateway at a time. It <em>fails over</em> when that gateway is silent, disconnects or
  * reports itself unavailable, and then sends its requests again. It <em>migrates</em> when the
  * {@link GatewaySelector} prefers another that has answered a ping, and then no request is lost.
- * Silence is measured in the timer's ticks, which stop while this process is paused.
+ * Silence is measured by a clock that stops while this process is paused.
  */
 public final class GatewayConnection implements GatewayRegistry.PeerOwner {
   /** The layer that sends requests on the connection. */
@@ -41,20 +43,26 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
     UNAVAILABLE
   }
 
-  private static final int PING_DELAY_TICKS = 15;
-  private static final int PING_TIMEOUT_TICKS = 45;
+  /** The delay of a reconnect, and of the next copy of a refused request. */
+  public static final Backoff RETRY_BACKOFF = Backoff.ofDoublings(MILLISECONDS.toNanos(20), 5);
 
-  /** A gateway queues handshakes when many clients connect at once; leaving would waste them. */
-  private static final int HANDSHAKE_TIMEOUT_TICKS = 300;
-
-  /** After this many failovers in a row, the cause is probably not the gateway. */
-  private static final int MAX_IMMEDIATE_FAILOVERS = 2;
-
-  /** Timeouts double with further failovers, and the migration interval with failed migrations. */
   private static final int MAX_DOUBLINGS = 4;
+  private static final Backoff PING_DELAY =
+      Backoff.ofDoublings(MILLISECONDS.toNanos(150), MAX_DOUBLINGS);
+  private static final Backoff PING_TIMEOUT =
+      Backoff.ofDoublings(MILLISECONDS.toNanos(450), MAX_DOUBLINGS);
 
-  /** Also how long a peer that is not the current one stays open for its replies. */
-  private static final long MIGRATION_INTERVAL_NANOS = SECONDS.toNanos(3);
+  /**
+   * A gateway queues handshakes when many clients connect at once; leaving would waste them. A
+   * migration needs a handshake, so this is also the interval between migrations.
+   */
+  private static final Backoff HANDSHAKE_TIMEOUT =
+      Backoff.ofDoublings(SECONDS.toNanos(3), MAX_DOUBLINGS);
+
+  /**
+   * After this many failovers in a row the cause is probably not the gateway, and timeouts double.
+   */
+  private static final int MAX_IMMEDIATE_FAILOVERS = 2;
 
   private static final long NO_PING = 0;
 
@@ -99,11 +107,13 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
   /** Until its first reply, such a gateway is probably busy with the handshakes of others. */
   private boolean wasHandshakeSlow;
 
-  private long connectTick;
   private long connectNanos;
-  private long lastReplyTick;
   private long pingId = NO_PING;
-  private long pingTick;
+
+  // By the pause-aware clock.
+  private long connectTickNanos;
+  private long lastReplyTickNanos;
+  private long pingTickNanos;
 
   /** Any thread may call this. */
   public GatewayConnection(
@@ -182,15 +192,14 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
     if (nowNanos < nextResendNanos) {
       return false;
     }
-    nextResendNanos =
-        wasLastReplyServed ? nowNanos : nowNanos + PING_TIMEOUT_TICKS * TickClock.TICK_NANOS;
+    nextResendNanos = wasLastReplyServed ? nowNanos : nowNanos + PING_TIMEOUT.initialNanos();
     return true;
   }
 
-  public void recordReply(long tick, boolean isServed) {
+  public void recordReply(long tickNanos, boolean isServed) {
     nextResendNanos = isServed ? Long.MIN_VALUE : nextResendNanos;
     wasLastReplyServed = isServed;
-    lastReplyTick = tick;
+    lastReplyTickNanos = tickNanos;
     wasHandshakeSlow = false;
     pingId = NO_PING;
     if (isServed && failureCount > 0 && state == State.CONNECTED) {
@@ -202,31 +211,31 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
   }
 
   /**
-   * Called for each slow request, which has been in flight since {@code sendTick}. Returns for how
-   * many ticks further calls would have no effect.
+   * Called for each slow request, which has been in flight since {@code sendTickNanos}. Returns for
+   * how long further calls would have no effect.
    */
-  public long checkHealth(long tick, long sendTick) {
-    int doublings = getTimeoutDoublings();
+  public long checkHealth(long tickNanos, long sendTickNanos) {
+    int doublingCount = timeoutCount - MAX_IMMEDIATE_FAILOVERS;
     if (peer != null && registry.host.isAuthenticating(peer)) {
       wasHandshakeSlow = true;
-      if (tick - connectTick > HANDSHAKE_TIMEOUT_TICKS << doublings) {
+      if (tickNanos - connectTickNanos > HANDSHAKE_TIMEOUT.getDelayNanos(doublingCount)) {
         timeoutCount++;
         failOver("did not complete the TLS handshake");
       }
     } else if (pingId != NO_PING) {
-      if (tick - pingTick
-          > (wasHandshakeSlow ? HANDSHAKE_TIMEOUT_TICKS : PING_TIMEOUT_TICKS) << doublings) {
+      Backoff timeout = wasHandshakeSlow ? HANDSHAKE_TIMEOUT : PING_TIMEOUT;
+      if (tickNanos - pingTickNanos > timeout.getDelayNanos(doublingCount)) {
         registry.counters.pingTimeouts().increment();
         timeoutCount++;
         failOver("did not answer a ping");
       }
     } else if (peer != null) {
-      long silentTicks = tick - Math.max(lastReplyTick, sendTick);
-      if (silentTicks <= PING_DELAY_TICKS << doublings) {
-        return Math.max(0, PING_DELAY_TICKS - silentTicks);
+      long silenceNanos = tickNanos - Math.max(lastReplyTickNanos, sendTickNanos);
+      if (silenceNanos <= PING_DELAY.getDelayNanos(doublingCount)) {
+        return Math.max(0, PING_DELAY.initialNanos() - silenceNanos);
       }
       pingId = environment.createRequestId();
-      pingTick = tick;
+      pingTickNanos = tickNanos;
       peer.send(new Ping(pingId));
     }
     return 0;
@@ -238,7 +247,7 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
     if (candidate != null && sender.equals(candidate.peer())) {
       finishMigration(candidate, pong, nowNanos);
     } else if (isCurrent(sender)) {
-      recordReply(registry.clock.getTick(), false);
+      recordReply(registry.clock.getTickNanos(), false);
       getSelector().setWeights(pong.weights());
       state = getSelector().isUnavailable(gatewayId) ? State.UNAVAILABLE : State.CONNECTED;
       if (state == State.UNAVAILABLE) {
@@ -282,7 +291,8 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
     wasLastReplyServed = true; // The next gateway gets the whole backlog.
     listener.handleConnectionLoss();
     reconnectNanos =
-        environment.getNanoTime() + Backoff.drawDelayNanos(environment.getRandom(), failureCount++);
+        environment.getNanoTime()
+            + RETRY_BACKOFF.drawDelayNanos(environment.getRandom(), failureCount++);
   }
 
   /** Is created on the environment's thread, because it draws random numbers. */
@@ -293,20 +303,15 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
     return selector;
   }
 
-  private int getTimeoutDoublings() {
-    return Math.min(Math.max(0, timeoutCount - MAX_IMMEDIATE_FAILOVERS), MAX_DOUBLINGS);
-  }
-
   /**
    * If every gateway is unavailable, the handshakes of all clients must not add to the outage. So
    * the connection stays for as long as it had been failing before.
    */
   private void leaveUnavailableGateway(long nowNanos) {
-    long maxUseNanos = TickClock.TICK_NANOS * (PING_TIMEOUT_TICKS << MAX_DOUBLINGS);
     long minUseNanos =
         failureCount <= MAX_IMMEDIATE_FAILOVERS
             ? 0
-            : Math.min(connectNanos - firstFailureNanos, maxUseNanos);
+            : Math.min(connectNanos - firstFailureNanos, PING_TIMEOUT.maximumNanos());
     if (registry.getGatewayIds().size() > 1 && nowNanos - connectNanos >= minUseNanos) {
       failOver("cannot serve requests");
     }
@@ -321,7 +326,7 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
   }
 
   private void startMigration(long nowNanos) {
-    if (nowNanos - lastMigrationNanos > MIGRATION_INTERVAL_NANOS << (MAX_DOUBLINGS + 2)) {
+    if (nowNanos - lastMigrationNanos > 4 * HANDSHAKE_TIMEOUT.maximumNanos()) {
       failedMigrationCount = 0;
     }
     String targetId = getSelector().selectGateway();
@@ -348,19 +353,16 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
     }
   }
 
-  private long getMigrationIntervalNanos() {
-    return MIGRATION_INTERVAL_NANOS << Math.min(failedMigrationCount, MAX_DOUBLINGS);
-  }
-
   /** The jitter spreads the handshakes of the clients that return to a recovered gateway. */
   private void scheduleMigration(long nowNanos) {
-    long intervalNanos = getMigrationIntervalNanos();
+    long intervalNanos = HANDSHAKE_TIMEOUT.getDelayNanos(failedMigrationCount);
     nextMigrationNanos = nowNanos + intervalNanos + environment.getRandom().nextLong(intervalNanos);
   }
 
+  /** A candidate has that time for its pong, and a previous gateway for its replies. */
   private void closePeerLater(Peer oldPeer) {
     environment.schedule(
-        MIGRATION_INTERVAL_NANOS,
+        HANDSHAKE_TIMEOUT.initialNanos(),
         () -> {
           candidate = candidate != null && oldPeer.equals(candidate.peer()) ? null : candidate;
           if (!isCurrent(oldPeer)) {
@@ -374,7 +376,7 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
     peer = newPeer;
     state = State.CONNECTED;
     pingId = NO_PING;
-    connectTick = registry.clock.getTick();
+    connectTickNanos = registry.clock.getTickNanos();
     connectNanos = nowNanos;
     listener.handleGatewayChange(gatewayId);
     scheduleMigration(nowNanos);

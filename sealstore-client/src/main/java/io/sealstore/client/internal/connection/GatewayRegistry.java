@@ -5,6 +5,7 @@ import io.sealstore.protocol.message.ClientMessage.Pong;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
+import io.sealstore.protocol.runtime.PauseAwareClock;
 import io.sealstore.protocol.runtime.Peer;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,13 +29,13 @@ public final class GatewayRegistry {
 
   final Environment environment;
   final ClientHost host;
-  final TickClock clock;
+  final PauseAwareClock clock;
   final Counters counters;
   private final Map<Peer, PeerOwner> ownersByPeer = new LinkedHashMap<>();
   private List<String> gatewayIds;
 
   public GatewayRegistry(
-      Environment environment, ClientHost host, TickClock clock, List<String> gatewayIds) {
+      Environment environment, ClientHost host, PauseAwareClock clock, List<String> gatewayIds) {
     this.environment = environment;
     this.host = host;
     this.clock = clock;

@@ -1,9 +1,12 @@
 package io.sealstore.client.internal.request;
 
+import static io.sealstore.client.internal.connection.GatewayConnection.RETRY_BACKOFF;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.sealstore.client.NotAppliedException.Reason;
-import io.sealstore.client.internal.connection.Backoff;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.runtime.Backoff;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.transaction.Priority;
 import java.util.random.RandomGenerator;
@@ -28,10 +31,8 @@ public abstract class Request {
     IN_FLIGHT
   }
 
-  /** Covers a message that was lost although its connection works. Doubles with each resend. */
-  private static final long RESEND_TICKS = 200;
-
-  private static final int MAX_RESEND_SHIFT = 3;
+  /** Covers a message that was lost although its connection works. */
+  private static final Backoff RESEND_TIMEOUT = Backoff.ofDoublings(SECONDS.toNanos(2), 3);
 
   protected final Priority priority;
   final Requester requester;
@@ -43,7 +44,7 @@ public abstract class Request {
   private @Nullable Peer recipient;
 
   private int connectionGeneration;
-  private long sendTick;
+  private long sendTickNanos;
   private int resendCount;
   private int refusalCount;
   private @Nullable Refusal lastRefusal;
@@ -98,8 +99,8 @@ public abstract class Request {
     requestId = newRequestId;
   }
 
-  final long getSendTick() {
-    return sendTick;
+  final long getSendTickNanos() {
+    return sendTickNanos;
   }
 
   final @Nullable Refusal getLastRefusal() {
@@ -126,13 +127,13 @@ public abstract class Request {
   }
 
   final long drawBackoffNanos(RandomGenerator random) {
-    return Backoff.drawDelayNanos(random, refusalCount++);
+    return RETRY_BACKOFF.drawDelayNanos(random, refusalCount++);
   }
 
   final boolean isInOutage() {
     return lastRefusal != null
         && lastRefusal.reason() == Refusal.Reason.UNAVAILABLE
-        && Backoff.hasReachedLimit(refusalCount);
+        && RETRY_BACKOFF.hasReachedMaximum(refusalCount);
   }
 
   final boolean isInFlightTo(Peer peer) {
@@ -140,12 +141,12 @@ public abstract class Request {
   }
 
   /** Returns whether the copy in flight can still be answered. If not, it must be sent again. */
-  final boolean checkReplyExpected(long tick) {
+  final boolean checkReplyExpected(long tickNanos) {
     if (recipient == null
         || !requester.connection.canReceiveReply(recipient, connectionGeneration)) {
       return false;
     }
-    boolean isLost = tick - sendTick >= RESEND_TICKS << Math.min(resendCount, MAX_RESEND_SHIFT);
+    boolean isLost = tickNanos - sendTickNanos >= RESEND_TIMEOUT.getDelayNanos(resendCount);
     resendCount += isLost ? 1 : 0;
     return !isLost;
   }
@@ -159,11 +160,11 @@ public abstract class Request {
     requester.throttle.addWaitingRequest(this);
   }
 
-  final void transitionToInFlight(Peer peer, long tick) {
+  final void transitionToInFlight(Peer peer, long tickNanos) {
     leaveUnsent(State.IN_FLIGHT);
     recipient = peer;
     connectionGeneration = requester.connection.getGeneration();
-    sendTick = tick;
+    sendTickNanos = tickNanos;
     lastRefusal = null;
     if (isThrottleable) {
       requester.throttle.addUnanswered(1);

@@ -4,10 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
-import io.sealstore.client.internal.connection.Backoff;
 import io.sealstore.client.internal.connection.ClientHost;
 import io.sealstore.client.internal.connection.GatewayConnection;
-import io.sealstore.client.internal.connection.TickClock;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.ChangeReply;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
@@ -20,6 +18,7 @@ import io.sealstore.protocol.message.ClientMessage.ValidateReply;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
+import io.sealstore.protocol.runtime.PauseAwareClock;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.transaction.Priority;
 import java.util.HashMap;
@@ -33,6 +32,9 @@ import java.util.concurrent.RejectedExecutionException;
  * any are outstanding, a timer visits those that are slow or waiting.
  */
 public final class RequestDispatcher {
+  /** The period of the timer, which advances the clock. */
+  public static final long TICK_NANOS = MILLISECONDS.toNanos(10);
+
   private static final String CLOSED_DETAIL = "the client is closed";
 
   private static final long SLOW_REQUEST_NANOS = MILLISECONDS.toNanos(50);
@@ -45,7 +47,7 @@ public final class RequestDispatcher {
 
   private final Environment environment;
   private final ClientHost host;
-  private final TickClock clock;
+  private final PauseAwareClock clock;
   private final RequestTable table;
   private final Map<String, OverloadNotice> noticesByGatewayId = new HashMap<>();
   private final Counter resentRequests;
@@ -57,7 +59,7 @@ public final class RequestDispatcher {
   private boolean hasNewConnectionLoss;
   private boolean isClosed;
 
-  public RequestDispatcher(Environment environment, ClientHost host, TickClock clock) {
+  public RequestDispatcher(Environment environment, ClientHost host, PauseAwareClock clock) {
     this.environment = environment;
     this.host = host;
     this.clock = clock;
@@ -126,7 +128,7 @@ public final class RequestDispatcher {
     }
   }
 
-  /** Sends {@code request} again after a {@link Backoff}. */
+  /** Sends {@code request} again after a backoff. */
   public void resendAfterBackoff(Request request) {
     long delayNanos = request.drawBackoffNanos(environment.getRandom());
     addRequest(request, environment.getNanoTime() + delayNanos);
@@ -204,7 +206,7 @@ public final class RequestDispatcher {
       resendAfterBackoff(request);
     } else {
       addRequest(request, recentNanos + SLOW_REQUEST_NANOS);
-      request.transitionToInFlight(peer, clock.getTick());
+      request.transitionToInFlight(peer, clock.getTickNanos());
       peer.send(request.createMessage(request.getRequestId()));
     }
   }
@@ -252,12 +254,11 @@ public final class RequestDispatcher {
     Refusal refusal = reply instanceof Refusal refused ? refused : null;
     // After a migration, the previous gateway's replies say nothing about the current one.
     if (requester.connection.isCurrent(sender)) {
-      requester.connection.recordReply(clock.getTick(), refusal == null);
+      requester.connection.recordReply(clock.getTickNanos(), refusal == null);
     }
     if (request.isThrottleable()) {
       if (refusal == null) {
-        requester.throttle.recordServedRequest(
-            (clock.getTick() - request.getSendTick()) * TickClock.TICK_NANOS);
+        requester.throttle.recordServedRequest(clock.getTickNanos() - request.getSendTickNanos());
       }
       request.setThrottleable(refusal != null && refusal.reason() == Refusal.Reason.OVERLOADED);
       sendWaitingRequests(requester.throttle);
@@ -281,13 +282,13 @@ public final class RequestDispatcher {
   private void scheduleTick() {
     if (!isTickScheduled) {
       isTickScheduled = true;
-      environment.schedule(TickClock.TICK_NANOS, this::handleTick);
+      environment.schedule(TICK_NANOS, this::handleTick);
     }
   }
 
   private void handleTick() {
     isTickScheduled = false;
-    clock.advanceTick();
+    clock.advanceTime();
     List<Request> dueRequests = table.collectDueRequests(readClock(), hasNewConnectionLoss);
     hasNewConnectionLoss = false;
     dueRequests.forEach(this::checkRequest);
@@ -312,11 +313,12 @@ public final class RequestDispatcher {
       return;
     }
     if (state == Request.State.IN_FLIGHT && isBeforeDeadline) {
-      if (request.checkReplyExpected(clock.getTick())) {
+      if (request.checkReplyExpected(clock.getTickNanos())) {
         // Under overload most requests are slow, and visiting each on every tick would add to it.
-        long idleTicks =
-            request.requester.connection.checkHealth(clock.getTick(), request.getSendTick());
-        long dueNanos = recentNanos + idleTicks * TickClock.TICK_NANOS;
+        long idleNanos =
+            request.requester.connection.checkHealth(
+                clock.getTickNanos(), request.getSendTickNanos());
+        long dueNanos = recentNanos + idleNanos;
         table.postponeRequest(request, Math.min(dueNanos, request.getDeadlineNanos()));
         return;
       }

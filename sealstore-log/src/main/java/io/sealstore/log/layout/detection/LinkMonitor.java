@@ -12,6 +12,7 @@ import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.message.LayoutMessage.LinkReport;
 import io.sealstore.protocol.message.LayoutMessage.LinkTest;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.PauseAwareClock;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -36,7 +37,7 @@ public final class LinkMonitor {
   private final String selfId;
   private final ClusterView cluster;
   private final NodeMonitor monitor;
-  private final ObserverClock clock;
+  private final PauseAwareClock clock;
   private final LayoutSettings settings;
   private final Map<String, Report> reportsByNodeId = new TreeMap<>();
   private long nextTestNanos;
@@ -45,7 +46,7 @@ public final class LinkMonitor {
       Environment environment,
       ClusterView cluster,
       NodeMonitor monitor,
-      ObserverClock clock,
+      PauseAwareClock clock,
       LayoutSettings settings) {
     this.selfId = environment.getSelf().nodeId();
     this.cluster = cluster;

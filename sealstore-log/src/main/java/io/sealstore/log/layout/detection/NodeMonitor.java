@@ -16,6 +16,7 @@ import io.sealstore.protocol.message.LayoutMessage.Probe;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.runtime.PauseAwareClock;
 import io.sealstore.protocol.runtime.Peer;
 import java.util.HashMap;
 import java.util.List;
@@ -56,7 +57,7 @@ public final class NodeMonitor {
 
   private final Environment environment;
   private final ClusterView cluster;
-  private final ObserverClock clock;
+  private final PauseAwareClock clock;
   private final long silenceTimeoutNanos;
   private final Map<String, Observation> observations = new HashMap<>();
   private final Map<Peer, Observation> observationsByPeer = new HashMap<>();
@@ -67,7 +68,10 @@ public final class NodeMonitor {
   private long isolatedNanos;
 
   public NodeMonitor(
-      Environment environment, ClusterView cluster, ObserverClock clock, LayoutSettings settings) {
+      Environment environment,
+      ClusterView cluster,
+      PauseAwareClock clock,
+      LayoutSettings settings) {
     this.environment = environment;
     this.cluster = cluster;
     this.clock = clock;

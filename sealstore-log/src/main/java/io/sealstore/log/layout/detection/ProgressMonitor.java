@@ -16,6 +16,8 @@ import io.sealstore.protocol.log.Health;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.LayoutMessage.GatewaySummary;
 import io.sealstore.protocol.message.LayoutMessage.Heartbeat;
+import io.sealstore.protocol.runtime.Backoff;
+import io.sealstore.protocol.runtime.PauseAwareClock;
 import io.sealstore.protocol.runtime.Peer;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +39,7 @@ public final class ProgressMonitor {
   private final ClusterView cluster;
   private final NodeMonitor monitor;
   private final LinkMonitor links;
-  private final ObserverClock clock;
+  private final PauseAwareClock clock;
   private final LayoutSettings settings;
   private long watermark = Layout.FIRST_OFFSET;
 
@@ -61,14 +63,14 @@ public final class ProgressMonitor {
   private boolean isMoveExpected;
 
   /** If new epochs do not help, they become rarer. */
-  private int timeoutDoublingCount;
+  private int endedEpochCount;
 
   public ProgressMonitor(
       NodeContext context,
       ClusterView cluster,
       NodeMonitor monitor,
       LinkMonitor links,
-      ObserverClock clock,
+      PauseAwareClock clock,
       LayoutSettings settings) {
     this.selfId = context.environment().getSelf().nodeId();
     this.cluster = cluster;
@@ -121,7 +123,7 @@ public final class ProgressMonitor {
     if (!isStalled) {
       progressNanos = nowNanos;
       if (nowNanos - epochStartNanos > settings.stallTimeoutNanos()) {
-        timeoutDoublingCount = 0;
+        endedEpochCount = 0;
       }
     }
     if (!isStalled || !workingGatewayIds.isEmpty() || (!isLogStalled() && !isEveryShardServed())) {
@@ -148,7 +150,7 @@ public final class ProgressMonitor {
 
   private boolean hasTimedOut(long startNanos, long timeoutNanos) {
     return getStallNanos(Math.max(startNanos, epochStartNanos))
-        >= timeoutNanos << timeoutDoublingCount;
+        >= Backoff.ofDoublings(timeoutNanos, MAX_TIMEOUT_DOUBLINGS).getDelayNanos(endedEpochCount);
   }
 
   /** Includes the time that passed before the stall was reported. */
@@ -186,7 +188,7 @@ public final class ProgressMonitor {
 
   private void startEpoch(Layout layout) {
     if (shouldEndEpoch) {
-      timeoutDoublingCount = Math.min(timeoutDoublingCount + 1, MAX_TIMEOUT_DOUBLINGS);
+      endedEpochCount++;
     }
     shouldEndEpoch = false;
     epochStartNanos = clock.getNanoTime();

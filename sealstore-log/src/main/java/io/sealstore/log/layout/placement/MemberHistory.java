@@ -5,6 +5,7 @@ import io.sealstore.log.layout.cluster.LayoutSettings;
 import io.sealstore.log.layout.cluster.Membership;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.runtime.Backoff;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import java.util.HashMap;
@@ -21,13 +22,10 @@ public final class MemberHistory {
   private static final int REMOVALS_WITHOUT_QUARANTINE = 2;
   private static final int MAX_QUARANTINE_DOUBLINGS = 4;
 
-  /** Longer than the longest quarantine, in units of the replacement delay like it. */
-  private static final int REMOVAL_EXPIRY_FACTOR = 2 << MAX_QUARANTINE_DOUBLINGS;
-
   private record Removals(int count, long lastNanos) {}
 
   private final Environment environment;
-  private final long baseDelayNanos;
+  private final Backoff quarantine;
   private final Map<String, Removals> removalsByNode = new HashMap<>();
   private final Map<String, Integer> lastStripeIndexes = new HashMap<>();
   private final Metrics.Counter quarantineCounter;
@@ -35,7 +33,7 @@ public final class MemberHistory {
 
   public MemberHistory(NodeContext context, LayoutSettings settings) {
     environment = context.environment();
-    baseDelayNanos = settings.replacementDelayNanos();
+    quarantine = Backoff.ofDoublings(settings.replacementDelayNanos(), MAX_QUARANTINE_DOUBLINGS);
     quarantineCounter =
         environment
             .getMetrics()
@@ -49,9 +47,8 @@ public final class MemberHistory {
     if (removals == null || removals.count() <= REMOVALS_WITHOUT_QUARANTINE) {
       return false;
     }
-    int doublingCount =
-        Math.min(removals.count() - REMOVALS_WITHOUT_QUARANTINE, MAX_QUARANTINE_DOUBLINGS);
-    return environment.getNanoTime() - removals.lastNanos() < baseDelayNanos << doublingCount;
+    return environment.getNanoTime() - removals.lastNanos()
+        < quarantine.getDelayNanos(removals.count() - REMOVALS_WITHOUT_QUARANTINE);
   }
 
   /** Quarantines a node that sends heartbeats but does not answer, so that another is tried. */
@@ -82,7 +79,7 @@ public final class MemberHistory {
     long nowNanos = environment.getNanoTime();
     Removals previous = removalsByNode.get(nodeId);
     int previousCount =
-        previous != null && nowNanos - previous.lastNanos() < REMOVAL_EXPIRY_FACTOR * baseDelayNanos
+        previous != null && nowNanos - previous.lastNanos() < 2 * quarantine.maximumNanos()
             ? previous.count()
             : 0;
     removalsByNode.put(nodeId, new Removals(Math.max(previousCount + 1, minimumCount), nowNanos));

@@ -5,6 +5,7 @@ import io.sealstore.log.layout.cluster.LayoutSettings;
 import io.sealstore.log.layout.detection.FailureDetector;
 import io.sealstore.log.layout.detection.NodeMonitor;
 import io.sealstore.log.layout.placement.Planner;
+import io.sealstore.protocol.runtime.Backoff;
 import io.sealstore.protocol.runtime.Environment;
 import java.util.Comparator;
 import java.util.List;
@@ -78,7 +79,8 @@ final class ControllerTurn {
   }
 
   long getPhaseTimeoutNanos() {
-    return settings.phaseTimeoutNanos() << backoffStepCount;
+    return Backoff.ofDoublings(settings.phaseTimeoutNanos(), MAX_BACKOFF_STEPS)
+        .getDelayNanos(backoffStepCount);
   }
 
   /**
