@@ -165,7 +165,8 @@ final class Rendezvous {
   private void writeRecord(Key key, long token, ByteBuffer content) {
     var value = ByteBuffer.allocate(Long.BYTES + content.remaining());
     value.putLong(token).put(content.duplicate());
-    operations.runTransaction(List.of(), (_, writes) -> writes.put(key, value.array()));
+    // The PostgreSQL adapters can overwrite only a record that they have read.
+    operations.runTransaction(List.of(key), (_, writes) -> writes.put(key, value.array()));
   }
 
   private Optional<ByteBuffer> readRecord(Key key, long token) {

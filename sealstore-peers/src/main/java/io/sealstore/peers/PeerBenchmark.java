@@ -4,6 +4,7 @@ import io.etcd.jetcd.KV;
 import io.sealstore.bench.BenchOptions;
 import io.sealstore.bench.BenchReport;
 import io.sealstore.bench.Benchmark;
+import io.sealstore.bench.Generator;
 import io.sealstore.bench.onsale.OnsaleWorkload;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -19,24 +20,38 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Runs onsale in a closed loop on a store that scripts/compare has started, and prints JSON. */
+/** Runs onsale on a store that is set up as in scripts/peers.sh, and prints JSON. */
 @Command(name = "peer-benchmark")
 public final class PeerBenchmark implements Callable<Integer> {
-  private static final String HOST = "127.0.0.1";
   private static final double HOT_SHARE = 0.3;
   private static final int ETCD_CHANNEL_COUNT = 4;
 
   @Parameters(paramLabel = "STORE")
   String storeName;
 
+  @Option(names = "--host")
+  String host = "127.0.0.1";
+
   @Option(names = "--port", required = true)
   int port;
 
-  @Option(names = "--server-pids", required = true, split = ",")
-  List<Long> serverPids;
+  @Option(names = "--server-pids", split = ",")
+  List<Long> serverPids = List.of();
 
   @Option(names = "--clients", required = true)
   int clientCount;
+
+  @Option(names = "--pool-size", description = "Connections per generator (one per client).")
+  int poolSize;
+
+  @Option(names = "--rate", description = "Visits per second of all generators (closed loop).")
+  double visitsPerSecond;
+
+  @Option(names = "--generators")
+  int generatorCount = 1;
+
+  @Option(names = "--generator")
+  int generatorIndex;
 
   @Option(names = "--scale", required = true)
   double scale;
@@ -60,18 +75,20 @@ public final class PeerBenchmark implements Callable<Integer> {
         new BenchOptions(
             scale,
             clientCount,
-            /* connectionCount= */ clientCount,
-            /* visitsPerSecond= */ 0,
+            /* connectionCount= */ poolSize == 0 ? clientCount : poolSize * generatorCount,
+            visitsPerSecond,
             BenchOptions.Burst.NONE,
             HOT_SHARE,
             Duration.ofSeconds(warmUpSeconds),
             Duration.ofSeconds(durationSeconds),
             seed);
+    var generator = new Generator(generatorIndex, generatorCount);
     List<ProcessHandle> servers = serverPids.stream().map(PeerBenchmark::findProcess).toList();
     try (var store =
-        new PeerStore(createConnector(), servers, storeName.equals("postgres-function"))) {
+        new PeerStore(
+            createConnector(), servers, storeName.equals("postgres-function"), poolSize)) {
       BenchReport report =
-          new Benchmark(store, new OnsaleWorkload(scale), options, System.err::println)
+          new Benchmark(store, new OnsaleWorkload(scale), options, generator, System.err::println)
               .runBenchmark();
       System.out.println(JsonMapper.shared().writeValueAsString(report));
       return report.auditPassed() ? ExitCode.OK : ExitCode.SOFTWARE;
@@ -80,17 +97,17 @@ public final class PeerBenchmark implements Callable<Integer> {
 
   private Callable<PeerConnection> createConnector() throws IOException, SQLException {
     if (storeName.startsWith("postgres")) {
-      var connection = new PostgresFunctionConnection(HOST, port);
+      var connection = new PostgresFunctionConnection(host, port);
       connection.createSchema();
       connection.close();
     }
     return switch (storeName) {
-      case "valkey" -> () -> new ValkeyConnection(HOST, port);
-      case "postgres-function" -> () -> new PostgresFunctionConnection(HOST, port);
-      case "postgres-serializable" -> () -> new PostgresSerializableConnection(HOST, port);
+      case "valkey" -> () -> new ValkeyConnection(host, port);
+      case "postgres-function" -> () -> new PostgresFunctionConnection(host, port);
+      case "postgres-serializable" -> () -> new PostgresSerializableConnection(host, port);
       case "etcd" -> {
         List<KV> channels =
-            Stream.generate(() -> EtcdConnection.openChannel(HOST, port))
+            Stream.generate(() -> EtcdConnection.openChannel(host, port))
                 .limit(ETCD_CHANNEL_COUNT)
                 .toList();
         var connectionCount = new AtomicInteger();

@@ -15,18 +15,31 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Runs operations on blocking connections, each with a virtual thread as its event loop. */
+/** Runs operations on blocking connections: in a pool, or each as an event loop of its own. */
 final class PeerStore implements Store {
   private final Callable<PeerConnection> connector;
   private final List<ProcessHandle> servers;
   private final boolean isOneRoundTrip;
   private final Queue<ConnectionThread> connections = new ConcurrentLinkedQueue<>();
   private final Map<Long, Duration> cpuTimesByPid = new HashMap<>();
+  private final @Nullable ConnectionPool pool;
 
-  /** The CPU time of {@code servers} and of their descendants counts as usage. */
+  /**
+   * @param servers their CPU time and that of their descendants counts as usage
+   * @param poolSize the connections that all clients share, or 0 for a connection per client
+   */
   PeerStore(
-      Callable<PeerConnection> connector, List<ProcessHandle> servers, boolean isOneRoundTrip) {
+      Callable<PeerConnection> connector,
+      List<ProcessHandle> servers,
+      boolean isOneRoundTrip,
+      int poolSize) {
+    this.pool =
+        poolSize == 0
+            ? null
+            : new ConnectionPool(
+                Stream.generate(() -> callUnchecked(connector)).limit(poolSize).toList());
     this.isOneRoundTrip = isOneRoundTrip;
     this.connector = connector;
     this.servers = servers;
@@ -34,6 +47,9 @@ final class PeerStore implements Store {
 
   @Override
   public Connection createConnection() {
+    if (pool != null) {
+      return pool;
+    }
     var thread =
         new ConnectionThread(
             callUnchecked(connector),
@@ -72,6 +88,12 @@ final class PeerStore implements Store {
 
   @Override
   public void close() {
+    if (pool != null) {
+      callUnchecked(() -> {
+        pool.close();
+        return true;
+      });
+    }
     for (ConnectionThread thread : connections) {
       thread.eventLoop().shutdownNow();
       callUnchecked(() -> {

@@ -37,7 +37,7 @@ abstract class PostgresConnection implements PeerConnection {
                 .formatted(host, port));
   }
 
-  /** Creates the table and the function, unless they exist. */
+  /** Creates the table and the function, unless they exist. Generators may call this at once. */
   final void createSchema() throws IOException, SQLException {
     try (InputStream schema =
             requireNonNull(PostgresConnection.class.getResourceAsStream("schema.sql"));

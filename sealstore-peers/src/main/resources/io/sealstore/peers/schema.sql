@@ -1,3 +1,6 @@
+-- Concurrent definitions of one table or function would fail.
+SELECT pg_advisory_xact_lock(0);
+
 -- The free space in each page lets an update skip the index.
 CREATE TABLE IF NOT EXISTS records (key bytea PRIMARY KEY, value bytea NOT NULL)
   WITH (fillfactor = 85);

@@ -16,7 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PeerStoreTest {
   /** Like compare_and_write, it decides on the expected prefixes whenever they match. */
@@ -64,13 +65,24 @@ class PeerStoreTest {
     public void close() {}
   }
 
-  @Test
-  void onsaleWritesExactlyWhenExpectedPrefixesMatch() throws InterruptedException {
+  @ParameterizedTest
+  @CsvSource({"0, 0", "2, 500"})
+  void onsaleWritesExactlyWhenExpectedPrefixesMatch(int poolSize, int visitsPerSecond)
+      throws InterruptedException {
     var connection = new PrefixConnection();
     var options =
         new BenchOptions(
-            0.001, 4, 4, 0, BenchOptions.Burst.NONE, 0.3, Duration.ZERO, Duration.ofSeconds(1), 1);
-    try (var store = new PeerStore(() -> connection, List.of(), /* isOneRoundTrip= */ false)) {
+            0.001,
+            4,
+            4,
+            visitsPerSecond,
+            BenchOptions.Burst.NONE,
+            0.3,
+            Duration.ZERO,
+            Duration.ofSeconds(1),
+            1);
+    try (var store =
+        new PeerStore(() -> connection, List.of(), /* isOneRoundTrip= */ false, poolSize)) {
       BenchReport report =
           new Benchmark(store, new OnsaleWorkload(options.scale()), options, _ -> {})
               .runBenchmark();
