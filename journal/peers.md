@@ -2,6 +2,7 @@
 
 A ratio is worth only as much as its denominator. The aim was to run the one `onsale` implementation, with its audit, on
 Valkey, PostgreSQL and etcd, and to give each the cheapest protocol that still keeps a commit on two of three disks.
+The runs [on separate machines](peers-on-separate-machines.md) have their own entry.
 
 All figures here are single runs on a shared machine with a load average of 40 to 125 on 32 CPUs. They show causes, and
 are no comparison of the stores. CPU time per commit moved less than throughput, so it decided most questions.
