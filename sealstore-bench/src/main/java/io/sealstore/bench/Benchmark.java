@@ -7,6 +7,7 @@ import io.sealstore.Key;
 import io.sealstore.bench.store.BlockingOperations;
 import io.sealstore.bench.store.Store;
 import io.sealstore.bench.trace.LatencyBudget;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -66,7 +67,6 @@ public final class Benchmark {
     var rendezvous = new Rendezvous(store, generator);
     prepareData(rendezvous);
     measureUsage();
-    rendezvous.waitForPhase("prepared");
     long connectMillis = connectClients();
     rendezvous.waitForPhase("connected");
 
@@ -121,7 +121,7 @@ public final class Benchmark {
         Measurement.decode(rendezvous.waitForData("follower-results", 0)));
   }
 
-  /** The leader prepares before it admits the others, which then find nothing to load. */
+  /** Returns once the leader has prepared the data and all generators have joined. */
   private void prepareData(Rendezvous rendezvous) throws InterruptedException {
     if (generator.isLeader()) {
       workload.prepareData(store, progress);
@@ -135,9 +135,20 @@ public final class Benchmark {
                   store.isOneRoundTrip(),
                   generator.count(),
                   options));
+      distributeRunNumbers(rendezvous);
     }
-    if (!generator.isLeader()) {
-      workload.prepareData(store, progress);
+  }
+
+  /** One transaction allocates for all followers, whose own would conflict with each other. */
+  private void distributeRunNumbers(Rendezvous rendezvous) throws InterruptedException {
+    if (generator.isLeader()) {
+      int firstNumber =
+          RunIds.allocateRunNumbers(new BlockingOperations(store), generator.count() - 1);
+      rendezvous.publishData("first-run-number", BlockingOperations.encodeCount(firstNumber));
+    } else {
+      int firstNumber = ByteBuffer.wrap(rendezvous.waitForData("first-run-number", 0)).getInt();
+      ((Workload.Divisible) workload)
+          .prepareFollower(new RunIds(firstNumber + generator.index() - 1));
     }
   }
 

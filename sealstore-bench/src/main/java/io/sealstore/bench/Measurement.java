@@ -52,6 +52,7 @@ record Measurement(
         first.usage,
         List.of(commitMillis),
         IntStream.range(0, first.seconds.size())
+            .parallel()
             .mapToObj(second -> addSecond(measurements, second).encode())
             .toList(),
         measurements.stream().flatMap(other -> other.violations.stream()).toList());

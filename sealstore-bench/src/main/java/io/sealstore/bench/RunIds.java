@@ -1,5 +1,8 @@
 package io.sealstore.bench;
 
+import static io.sealstore.bench.store.BlockingOperations.decodeCount;
+import static io.sealstore.bench.store.BlockingOperations.encodeCount;
+
 import io.sealstore.Key;
 import io.sealstore.bench.store.BlockingOperations;
 import java.util.HashMap;
@@ -19,16 +22,21 @@ public final class RunIds {
 
   /** Allocates the next run number, from 1. The initial data has the ids of run 0. */
   public RunIds(BlockingOperations operations) {
-    this.runNumber =
-        1
-            + BlockingOperations.decodeCount(
-                operations.runTransaction(
-                    List.of(RUN_COUNT_KEY),
-                    (values, writes) ->
-                        writes.put(
-                            RUN_COUNT_KEY,
-                            BlockingOperations.encodeCount(
-                                BlockingOperations.decodeCount(values) + 1))));
+    this(allocateRunNumbers(operations, 1));
+  }
+
+  RunIds(int runNumber) {
+    this.runNumber = runNumber;
+  }
+
+  /** Allocates {@code count} consecutive run numbers, and returns the first. */
+  static int allocateRunNumbers(BlockingOperations operations, int count) {
+    return 1
+        + decodeCount(
+            operations.runTransaction(
+                List.of(RUN_COUNT_KEY),
+                (values, writes) ->
+                    writes.put(RUN_COUNT_KEY, encodeCount(decodeCount(values) + count))));
   }
 
   public static int decodeRunNumber(long id) {

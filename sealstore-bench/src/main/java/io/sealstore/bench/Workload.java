@@ -13,6 +13,9 @@ public interface Workload {
 
   /** A workload whose clients can be divided among several generators. */
   interface Divisible extends Workload {
+    /** Replaces {@link #prepareData} on a follower, whose leader has allocated {@code ids}. */
+    void prepareFollower(RunIds ids);
+
     /** Returns what this generator's visitors were told, after their last visit. */
     byte[] encodeAcknowledgements();
 

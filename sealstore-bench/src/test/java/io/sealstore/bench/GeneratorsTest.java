@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
 import io.sealstore.bench.BenchReport.CommitGap;
+import io.sealstore.bench.store.BlockingOperations;
 import io.sealstore.bench.store.MemoryStore;
 import io.sealstore.bench.store.Store;
 import io.sealstore.bench.store.Store.Result;
@@ -16,11 +17,15 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -76,6 +81,34 @@ class GeneratorsTest {
     var _ = startGenerator(1, OPTIONS);
     assertThat(startGenerator(0, OPTIONS).get().violations())
         .anyMatch(violation -> violation.contains("is HELD, but its client was told"));
+  }
+
+  @Test
+  void allocatesDistinctRunNumbersOfAllFollowersInOneTransaction() throws Exception {
+    int generatorCount = 5;
+    var allocationCount = new AtomicInteger();
+    Set<Integer> runNumbers = ConcurrentHashMap.newKeySet();
+    var allPaid = new CountDownLatch(generatorCount);
+    store.setCommitPolicy((writes, applyWrites) -> {
+      if (writes.containsKey(Key.of("bench", "onsale-run-count"))) {
+        allocationCount.incrementAndGet();
+      }
+      IntStream.rangeClosed(1, generatorCount)
+          .filter(runNumber -> isPaymentOfRun(writes, runNumber) && runNumbers.add(runNumber))
+          .forEach(_ -> allPaid.countDown());
+      return MemoryStore.commitCorrectly(writes, applyWrites);
+    });
+    var options =
+        new BenchOptions(
+            0.001, 5, 5, 500, BenchOptions.Burst.NONE, 0, Duration.ZERO, Duration.ofHours(1), 1);
+    for (int index = 0; index < generatorCount; index++) {
+      var _ = startGenerator(store, new Generator(index, generatorCount), options);
+    }
+
+    allPaid.await();
+    assertThat(allocationCount).as("the leader's own and the followers'").hasValue(2);
+    assertThat(new RunIds(new BlockingOperations(store)).getRunNumber())
+        .isEqualTo(generatorCount + 1);
   }
 
   @Test
@@ -168,9 +201,14 @@ class GeneratorsTest {
   }
 
   private Future<BenchReport> startGenerator(Store target, int index, BenchOptions options) {
+    return startGenerator(target, new Generator(index, 2), options);
+  }
+
+  private Future<BenchReport> startGenerator(
+      Store target, Generator generator, BenchOptions options) {
     Workload workload = WorkloadType.ONSALE.createWorkload(options);
     return executor.submit(
-        new Benchmark(target, workload, options, new Generator(index, 2), _ -> {})::runBenchmark);
+        new Benchmark(target, workload, options, generator, _ -> {})::runBenchmark);
   }
 
   private static BenchOptions createOptions(int clientCount) {

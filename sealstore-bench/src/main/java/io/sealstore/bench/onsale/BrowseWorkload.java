@@ -1,6 +1,7 @@
 package io.sealstore.bench.onsale;
 
 import io.sealstore.bench.Driver;
+import io.sealstore.bench.RunIds;
 import io.sealstore.bench.Session;
 import io.sealstore.bench.Violations;
 import io.sealstore.bench.Workload;
@@ -29,6 +30,11 @@ public final class BrowseWorkload implements Workload.Divisible {
   @Override
   public void prepareData(Store store, Consumer<String> progress) {
     onsale.prepareData(store, progress);
+  }
+
+  @Override
+  public void prepareFollower(RunIds ids) {
+    onsale.prepareFollower(ids);
   }
 
   @Override

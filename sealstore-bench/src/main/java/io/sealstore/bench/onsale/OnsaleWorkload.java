@@ -48,6 +48,11 @@ public final class OnsaleWorkload implements Workload.Divisible {
   }
 
   @Override
+  public void prepareFollower(RunIds ids) {
+    holdIds = ids;
+  }
+
+  @Override
   public Booker createVisitor(Session session) {
     bookers.add(
         new Booker(stadium, session, requireNonNull(holdIds).getIdSupplier(session.getDriver())));
