@@ -68,7 +68,7 @@ public final class Benchmark {
     prepareData(rendezvous);
     measureUsage();
     long connectMillis = connectClients();
-    rendezvous.waitForPhase("connected");
+    rendezvous.waitForStart();
 
     long warmUpStartNanos = System.nanoTime();
     double visitsPerClientSecond = options.visitsPerSecond() / options.clientCount();

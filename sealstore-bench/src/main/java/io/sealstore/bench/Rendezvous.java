@@ -28,10 +28,12 @@ final class Rendezvous {
   /** Covers the leader's loading or auditing of a large data set. */
   private static final long TIMEOUT_MINUTES = 30;
 
-  /** With one read's latency, this bounds how far apart the generators leave a barrier. */
-  private static final long POLL_INTERVAL_MILLIS = 5;
+  private static final long MIN_POLL_INTERVAL_MILLIS = 5;
 
-  /** Limits the polls of all followers together while the leader loads or audits. */
+  /** The start is this many of a follower's poll intervals after its announcement. */
+  private static final int START_DELAY_POLL_COUNT = 50;
+
+  /** Limits the polls of all followers together. */
   private static final int MAX_POLLS_PER_MILLISECOND = 10;
 
   private static final int LEADER_THREAD_COUNT = 32;
@@ -76,20 +78,25 @@ final class Rendezvous {
     writeRecord(createKey("joined", generator.index()), runToken, ByteBuffer.allocate(0));
   }
 
-  /** Returns once all generators have reached {@code phase}. */
-  void waitForPhase(String phase) throws InterruptedException {
+  /**
+   * Returns at the same time on all generators, once all have called this. The leader announces
+   * that time ahead, because polls that are frequent enough to synchronize would overload the
+   * store. A follower whose clock is wrong deviates by at most the announcement's delay.
+   */
+  void waitForStart() throws InterruptedException {
     if (generator.count() == 1) {
       return;
     }
+    long delayMillis = START_DELAY_POLL_COUNT * getFollowerPollIntervalMillis();
     if (generator.isLeader()) {
-      var _ = collectData(phase);
-      publishData(phase, new byte[1]);
+      var _ = collectData("ready");
+      long startMillis = System.currentTimeMillis() + delayMillis;
+      publishData("start", ByteBuffer.allocate(Long.BYTES).putLong(startMillis).array());
     } else {
-      publishData(phase, new byte[1]);
-      Key key = createKey(phase + "-0", 0);
-      waitUntilPresent(
-          "generator=0 in phase=" + phase, POLL_INTERVAL_MILLIS, () -> readRecord(key, runToken));
+      publishData("ready", new byte[1]);
     }
+    long startMillis = ByteBuffer.wrap(waitForData("start", 0)).getLong();
+    MILLISECONDS.sleep(Math.min(delayMillis, startMillis - System.currentTimeMillis()));
   }
 
   /** Returns what each follower publishes as {@code name}, by index. */
@@ -181,15 +188,14 @@ final class Rendezvous {
     return Key.of("bench", "generator-" + generatorIndex + "/" + name);
   }
 
-  private <T> T waitUntilPresent(String subject, Supplier<Optional<T>> query)
-      throws InterruptedException {
-    long intervalMillis = generator.isLeader() ? 0 : generator.count() / MAX_POLLS_PER_MILLISECOND;
-    return waitUntilPresent(subject, Math.max(POLL_INTERVAL_MILLIS, intervalMillis), query);
+  private long getFollowerPollIntervalMillis() {
+    return Math.max(MIN_POLL_INTERVAL_MILLIS, generator.count() / MAX_POLLS_PER_MILLISECOND);
   }
 
-  private static <T> T waitUntilPresent(
-      String subject, long intervalMillis, Supplier<Optional<T>> query)
+  private <T> T waitUntilPresent(String subject, Supplier<Optional<T>> query)
       throws InterruptedException {
+    long intervalMillis =
+        generator.isLeader() ? MIN_POLL_INTERVAL_MILLIS : getFollowerPollIntervalMillis();
     long deadlineNanos = System.nanoTime() + MINUTES.toNanos(TIMEOUT_MINUTES);
     while (System.nanoTime() - deadlineNanos < 0) {
       Optional<T> result = query.get();

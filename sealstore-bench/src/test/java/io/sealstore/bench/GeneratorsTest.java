@@ -166,7 +166,7 @@ class GeneratorsTest {
   private Rendezvous joinRun(Generator generator) throws InterruptedException {
     var rendezvous = new Rendezvous(store, generator);
     rendezvous.joinRun("options");
-    rendezvous.waitForPhase("joined-all");
+    rendezvous.waitForStart();
     return rendezvous;
   }
 
