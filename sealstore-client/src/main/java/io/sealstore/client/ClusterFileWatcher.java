@@ -1,9 +1,10 @@
 package io.sealstore.client;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.sealstore.client.config.ClusterConfig;
+import io.sealstore.protocol.runtime.Timing;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -14,7 +15,6 @@ import org.slf4j.LoggerFactory;
 /** Follows changes of the cluster file, so that a running client finds added gateways. */
 final class ClusterFileWatcher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterFileWatcher.class);
-  private static final long INTERVAL_MILLIS = 1000;
 
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(
@@ -29,7 +29,10 @@ final class ClusterFileWatcher implements AutoCloseable {
     this.modifiedMillis = config.clusterFile().toFile().lastModified();
     var unused =
         executor.scheduleWithFixedDelay(
-            this::checkFile, INTERVAL_MILLIS, INTERVAL_MILLIS, MILLISECONDS);
+            this::checkFile,
+            Timing.REFRESH_INTERVAL_NANOS,
+            Timing.REFRESH_INTERVAL_NANOS,
+            NANOSECONDS);
   }
 
   @Override

@@ -1,8 +1,5 @@
 package io.sealstore.log;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.DiskOwner;
@@ -12,6 +9,7 @@ import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.LayoutMessage.CleanStart;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Timing;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,10 +24,6 @@ import java.util.stream.LongStream;
  * first of the next.
  */
 public final class StopRecorder implements Disk {
-  /** Until then a recovery waits for all members, which needs no assumption about snapshots. */
-  public static final long ANNOUNCEMENT_DELAY_NANOS = SECONDS.toNanos(10);
-
-  private static final long ANNOUNCEMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
   private static final int MAX_INCARNATION_COUNT = 64;
   private static final int FORMAT_VERSION = 1;
   private static final String FILE_NAME = "stop";
@@ -114,9 +108,10 @@ public final class StopRecorder implements Disk {
     deferredCalls.forEach(Runnable::run);
     deferredCalls.clear();
     if (incarnations.length > 0) {
+      // Until then a recovery waits for all members, which needs no assumption about snapshots.
       environment.schedule(
-          ANNOUNCEMENT_DELAY_NANOS,
-          () -> environment.scheduleRepeatedly(ANNOUNCEMENT_INTERVAL_NANOS, this::announceStart));
+          Timing.SETTLING_TIME_NANOS,
+          () -> environment.scheduleRepeatedly(Timing.RETRY_INTERVAL_NANOS, this::announceStart));
     }
   }
 

@@ -1,9 +1,7 @@
 package io.sealstore.server;
 
 import static java.util.Objects.requireNonNullElse;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.EventLoop;
@@ -23,8 +21,8 @@ import io.sealstore.protocol.codec.MessageCodec;
 import io.sealstore.protocol.codec.RecordCodec;
 import io.sealstore.protocol.message.AdminMessage.AdminSuccess;
 import io.sealstore.protocol.message.AdminMessage.RestartRequest;
-import io.sealstore.protocol.runtime.Backoff;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.server.disk.FileDisk;
 import io.sealstore.transport.ClusterAddresses;
 import io.sealstore.transport.EventLoops;
@@ -50,8 +48,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class NodeServer {
   private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
-  private static final Backoff RESTART_BACKOFF =
-      new Backoff(MILLISECONDS.toNanos(50), SECONDS.toNanos(10));
   private static final int RESERVED_DESCRIPTOR_COUNT = 512;
   private static final int MIN_IO_THREAD_CPU_COUNT = 4;
 
@@ -127,8 +123,8 @@ public final class NodeServer {
         if (failure instanceof IncompatibleDiskException incompatibility) {
           throw incompatibility;
         }
-        boolean isRepeated = System.nanoTime() - startNanos <= RESTART_BACKOFF.maximumNanos();
-        backoffNanos = RESTART_BACKOFF.getNextDelayNanos(isRepeated ? backoffNanos : 0);
+        boolean isRepeated = System.nanoTime() - startNanos <= Timing.FAULT_BACKOFF.maximumNanos();
+        backoffNanos = Timing.FAULT_BACKOFF.getNextDelayNanos(isRepeated ? backoffNanos : 0);
         LOG.error(
             "Incarnation failed; restarting in backoffMillis={}",
             NANOSECONDS.toMillis(backoffNanos),

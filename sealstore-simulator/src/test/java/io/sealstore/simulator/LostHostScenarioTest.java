@@ -3,7 +3,6 @@ package io.sealstore.simulator;
 import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.sealstore.log.StopRecorder;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
@@ -14,6 +13,7 @@ import io.sealstore.protocol.message.AdminMessage.DeclareLostRequest;
 import io.sealstore.protocol.message.AdminMessage.StatusReply;
 import io.sealstore.protocol.message.AdminMessage.StatusRequest;
 import io.sealstore.protocol.message.LayoutMessage.Prepare;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.simulator.disk.SimulatedDirectory;
 import io.sealstore.simulator.runtime.MessageRule;
 import io.sealstore.simulator.runtime.Simulation;
@@ -35,7 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** All nodes stop under load, and some do not return (rule 4). */
 class LostHostScenarioTest {
   private static final Duration PROOF_TIMEOUT =
-      Duration.ofNanos(StopRecorder.ANNOUNCEMENT_DELAY_NANOS).plusSeconds(3);
+      Duration.ofNanos(Timing.SETTLING_TIME_NANOS).plusSeconds(3);
   private static final Pattern COMMAND_PATTERN =
       Pattern.compile("'sealstore declare-lost --config FILE (.+?)'. This assumes");
 

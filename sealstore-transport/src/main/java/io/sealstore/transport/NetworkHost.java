@@ -1,7 +1,6 @@
 package io.sealstore.transport;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.SingleThreadEventLoop;
@@ -10,6 +9,7 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Network;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Scheduler;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.transport.security.Credentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -40,7 +40,6 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
 
   private static final Logger LOG = LoggerFactory.getLogger(NetworkHost.class);
   private static final SecureRandom SEEDS = new SecureRandom();
-  private static final long WARNING_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   /** For all accepted connections together. The number of nodes bounds the outbound ones. */
   private static final long MAX_INBOUND_BUFFER_BYTES = 1 << 30;
@@ -281,7 +280,7 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   void recordProtocolError(SocketPeer peer, Throwable cause) {
     counters.protocolErrors.increment();
     if (getNanoTime() >= nextWarningNanos) {
-      nextWarningNanos = getNanoTime() + WARNING_INTERVAL_NANOS;
+      nextWarningNanos = getNanoTime() + Timing.REFRESH_INTERVAL_NANOS;
       LOG.warn("Closing the connection to {}: {}", peer, cause.getMessage());
     }
   }

@@ -1,13 +1,12 @@
 package io.sealstore.transport;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.sealstore.protocol.runtime.Backoff;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.transport.security.Access;
 import io.sealstore.transport.security.Credentials;
 import io.sealstore.transport.security.Identity;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** A configured node. The first message after a disconnect opens a new connection. */
 final class OutboundPeer extends SocketPeer {
   private static final Backoff RECONNECT_BACKOFF =
-      new Backoff(MILLISECONDS.toNanos(5), MILLISECONDS.toNanos(100));
+      new Backoff(Timing.FAST_TICK_NANOS, Timing.RETRY_INTERVAL_NANOS);
   private static final int RESOLVER_THREAD_COUNT = 4;
 
   /** Each peer queues at most one task. */

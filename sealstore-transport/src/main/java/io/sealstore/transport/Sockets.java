@@ -1,6 +1,7 @@
 package io.sealstore.transport;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufAllocator;
@@ -20,6 +21,7 @@ import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.sealstore.protocol.runtime.Timing;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.function.Consumer;
@@ -36,14 +38,6 @@ public final class Sockets {
 
   /** A new attempt replaces TCP's exponentially spaced retransmissions of the SYN. */
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
-
-  /**
-   * Closes a connection whose data stays unacknowledged. Otherwise the retransmission interval
-   * doubles during a partition, and the connection is silent for as long again after it heals.
-   */
-  private static final int UNACKNOWLEDGED_TIMEOUT_MILLIS = 2000;
-
-  private static final int KEEPALIVE_IDLE_SECONDS = 10;
 
   /** Reading at most 1 MiB from a connection per iteration bounds the delay of all others. */
   static final int MAX_READS_PER_ITERATION = 4;
@@ -99,8 +93,13 @@ public final class Sockets {
     config.setOption(ChannelOption.TCP_NODELAY, true);
     config.setOption(ChannelOption.SO_KEEPALIVE, true);
     if (Epoll.isAvailable()) {
-      config.setOption(EpollChannelOption.TCP_USER_TIMEOUT, UNACKNOWLEDGED_TIMEOUT_MILLIS);
-      config.setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
+      // Closes a connection whose data stays unacknowledged. Otherwise the retransmission interval
+      // doubles during a partition, and the connection is silent for as long again after it heals.
+      config.setOption(
+          EpollChannelOption.TCP_USER_TIMEOUT,
+          (int) NANOSECONDS.toMillis(Timing.LOSS_TIMEOUT_NANOS));
+      config.setOption(
+          EpollChannelOption.TCP_KEEPIDLE, (int) NANOSECONDS.toSeconds(Timing.SETTLING_TIME_NANOS));
       config.setOption(EpollChannelOption.TCP_KEEPINTVL, 1);
     }
   }

@@ -1,7 +1,6 @@
 package io.sealstore.transport;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.transport.security.Credentials;
 import java.security.cert.X509Certificate;
 import java.util.HashMap;
@@ -13,8 +12,6 @@ import java.util.Map;
  * retired. Otherwise a leaked key would keep those that are open.
  */
 final class TrustMonitor {
-  private static final long CHECK_INTERVAL_NANOS = SECONDS.toNanos(1);
-
   private final NetworkHost host;
   private final Credentials credentials;
   private final Map<SocketPeer, X509Certificate> certificatesByPeer = new HashMap<>();
@@ -31,7 +28,8 @@ final class TrustMonitor {
   void addPeer(SocketPeer peer, X509Certificate certificate) throws HandshakeException {
     if (authorities.isEmpty()) {
       authorities = credentials.getAuthorities();
-      host.getEnvironment().scheduleRepeatedly(CHECK_INTERVAL_NANOS, this::closeUntrustedPeers);
+      host.getEnvironment()
+          .scheduleRepeatedly(Timing.REFRESH_INTERVAL_NANOS, this::closeUntrustedPeers);
     }
     if (!credentials.isIssuerTrusted(certificate)) {
       throw createFailure(certificate);

@@ -7,6 +7,7 @@ import io.sealstore.protocol.message.AdminMessage.MetricsReply;
 import io.sealstore.protocol.message.AdminMessage.MetricsRequest;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Sample;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.transport.AdminClient;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,8 +22,6 @@ import java.util.function.Function;
  * if that port and the roles' event loop respond.
  */
 public final class NodeRoutes {
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
-
   private record Health(String node, String incarnation) {}
 
   /** {@code unmetConditions} describes each readiness gauge that is 0. */
@@ -53,7 +52,11 @@ public final class NodeRoutes {
             path,
             _ ->
                 admin
-                    .sendRequest(nodeId, MetricsRequest::new, MetricsReply.class, TIMEOUT)
+                    .sendRequest(
+                        nodeId,
+                        MetricsRequest::new,
+                        MetricsReply.class,
+                        Duration.ofNanos(Timing.LOSS_TIMEOUT_NANOS))
                     .thenApplyAsync(formatter, httpThread))
         .withKind(Route.Kind.PROBE);
   }

@@ -31,9 +31,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The status page, and the documents that it polls. */
 public final class StatusRoutes {
-  private static final Duration TIMEOUT = Duration.ofMillis(500);
-
+  /** Also the timeout of the queries for a document, so that a silent node does not age it more. */
   private static final Duration OVERVIEW_MAX_AGE = Duration.ofMillis(500);
+
   private static final Duration HOT_KEYS_MAX_AGE = Duration.ofSeconds(4);
   private static final int HOT_KEY_COUNT = 10;
 
@@ -80,9 +80,9 @@ public final class StatusRoutes {
             findNodes(cluster, Role.READER, Role.GATEWAY),
             MetricsRequest::new,
             MetricsReply.class,
-            TIMEOUT);
+            OVERVIEW_MAX_AGE);
     return admin
-        .collectReplies(layoutIds, StatusRequest::new, StatusReply.class, TIMEOUT)
+        .collectReplies(layoutIds, StatusRequest::new, StatusReply.class, OVERVIEW_MAX_AGE)
         .thenCombine(
             metrics,
             (statusReplies, metricsReplies) -> {
@@ -99,7 +99,9 @@ public final class StatusRoutes {
                           List.of(
                               Problem.ofSilentLayoutServers(
                                   layoutIds,
-                                  "this node has no reply within " + TIMEOUT.toMillis() + " ms"))),
+                                  "this node has no reply within "
+                                      + OVERVIEW_MAX_AGE.toMillis()
+                                      + " ms"))),
                   metricsReplies.stream().map(StatusRoutes::toNodeMetrics).toList(),
                   PrometheusFormat.getBoundsSeconds());
             });

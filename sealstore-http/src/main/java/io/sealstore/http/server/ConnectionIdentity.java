@@ -1,9 +1,8 @@
 package io.sealstore.http.server;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.transport.security.Access;
 import io.sealstore.transport.security.Credentials;
 import io.sealstore.transport.security.Identity;
@@ -14,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Authenticates one connection by its client certificate, if the cluster uses TLS. */
 final class ConnectionIdentity {
-  /** Verifying the issuer costs as much as many requests. */
-  private static final long TRUST_CHECK_INTERVAL_NANOS = SECONDS.toNanos(1);
-
   private final @Nullable Credentials credentials;
   private final Channel channel;
   private @Nullable Identity identity;
@@ -36,7 +32,8 @@ final class ConnectionIdentity {
     if (credentials == null) {
       return;
     }
-    if (identity == null || System.nanoTime() - trustCheckNanos > TRUST_CHECK_INTERVAL_NANOS) {
+    // Verifying the issuer costs as much as many requests.
+    if (identity == null || System.nanoTime() - trustCheckNanos > Timing.REFRESH_INTERVAL_NANOS) {
       identity = verifyIdentity(credentials);
       trustCheckNanos = System.nanoTime();
     }

@@ -1,17 +1,13 @@
 package io.sealstore.log.client;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.sealstore.protocol.message.LayoutMessage.DiskBudget;
 import io.sealstore.protocol.message.LayoutMessage.DiskPressure;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.List;
 
 /** The disk space of the log's replicas, as the layout servers have recently reported. */
 public final class DiskPressureTracker {
-  /** Several heartbeat intervals, each of which renews a report. */
-  private static final long EXPIRY_NANOS = MILLISECONDS.toNanos(350);
-
   private final Environment environment;
   private DiskPressure pressure = DiskPressure.NONE;
   private DiskBudget budget = DiskBudget.UNLIMITED;
@@ -55,6 +51,6 @@ public final class DiskPressureTracker {
 
   private void handleReport(DiskPressure report) {
     pressure = report;
-    fullUntilNanos = environment.getNanoTime() + EXPIRY_NANOS;
+    fullUntilNanos = environment.getNanoTime() + Timing.REPORT_EXPIRY_NANOS;
   }
 }

@@ -1,7 +1,5 @@
 package io.sealstore.log.client;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.sealstore.log.AdaptiveTimeout;
 import io.sealstore.log.NodeContext;
 import io.sealstore.protocol.Role;
@@ -9,10 +7,10 @@ import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.TagRange;
 import io.sealstore.protocol.message.LogMessage.ReadEntries;
 import io.sealstore.protocol.message.LogMessage.StoredEntries;
-import io.sealstore.protocol.runtime.Backoff;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -30,10 +28,6 @@ import java.util.Set;
  * storage node, and starts over until it succeeds or is cancelled.
  */
 public final class EntryFetcher {
-  private static final Backoff TIMEOUT_RANGE =
-      new Backoff(MILLISECONDS.toNanos(25), MILLISECONDS.toNanos(2000));
-  private static final long ROUND_DELAY_NANOS = MILLISECONDS.toNanos(20);
-
   /**
    * What to fetch.
    *
@@ -103,7 +97,7 @@ public final class EntryFetcher {
   private final Environment environment;
   private final Map<Long, Request> requests = new LinkedHashMap<>();
   private final Set<Peer> unresponsivePeers = new HashSet<>();
-  private final AdaptiveTimeout timeout = new AdaptiveTimeout(TIMEOUT_RANGE);
+  private final AdaptiveTimeout timeout = new AdaptiveTimeout(Timing.STORAGE_TIMEOUT);
   private final Counter retryCount;
 
   public EntryFetcher(NodeContext context) {
@@ -211,7 +205,7 @@ public final class EntryFetcher {
     retryCount.increment();
     if (fetch.candidateNodeIds.isEmpty()) {
       fetch.currentRequestId = 0;
-      environment.schedule(ROUND_DELAY_NANOS, () -> startRound(fetch));
+      environment.schedule(Timing.TICK_NANOS, () -> startRound(fetch));
     } else {
       sendRequest(fetch);
     }

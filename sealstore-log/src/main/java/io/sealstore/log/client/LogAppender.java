@@ -1,7 +1,5 @@
 package io.sealstore.log.client;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.sealstore.log.AdaptiveTimeout;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.OnDemandTimer;
@@ -23,6 +21,7 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -41,9 +40,8 @@ import java.util.function.Predicate;
  * stripes that have answered a {@link StripeProbe}.
  */
 public final class LogAppender {
-  private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
   private static final Backoff GRANT_TIMEOUT =
-      new Backoff(MILLISECONDS.toNanos(200), MILLISECONDS.toNanos(1600));
+      new Backoff(Timing.STALL_TIMEOUT_NANOS, Timing.STORAGE_TIMEOUT.maximumNanos());
 
   /** Extends the timeout of a transfer as for a link of 20 MB/s. */
   private static final long TRANSFER_NANOS_PER_BYTE = 50;
@@ -197,7 +195,7 @@ public final class LogAppender {
     long requestId = environment.createRequestId();
     requests.put(
         requestId, new PendingRequest(append, isStaged, environment.getNanoTime(), timeoutNanos));
-    timer.arm(CHECK_INTERVAL_NANOS);
+    timer.arm(Timing.TICK_NANOS);
     return requestId;
   }
 
@@ -295,7 +293,7 @@ public final class LogAppender {
     appliedOffsetAtLastCheck = appliedOffset;
     reportLosses(position -> position.offset() <= overdueOffset);
     if (!requests.isEmpty() || !writes.isEmpty()) {
-      timer.arm(CHECK_INTERVAL_NANOS);
+      timer.arm(Timing.TICK_NANOS);
     }
   }
 

@@ -1,21 +1,16 @@
 package io.sealstore.log.client;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.sealstore.log.NodeContext;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.TagRange;
 import io.sealstore.protocol.message.LogMessage.SubscribeEntries;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Keeps one replica of each stripe pushing its new entries to this node. */
 final class PushSubscriptions {
-  private static final long RENEW_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
-
-  /** A switch itself misses a few pushes, which must not cause the next switch. */
-  private static final long MIN_SWITCH_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
 
   private final NodeContext context;
   private final Environment environment;
@@ -31,7 +26,7 @@ final class PushSubscriptions {
     this.tags = tags;
     this.subscriptionId = environment.createRequestId();
     context.layouts().addListener(_ -> renewSubscriptions());
-    environment.scheduleRepeatedly(RENEW_INTERVAL_NANOS, this::renewSubscriptions);
+    environment.scheduleRepeatedly(Timing.RETRY_INTERVAL_NANOS, this::renewSubscriptions);
   }
 
   long getSubscriptionId() {
@@ -65,7 +60,8 @@ final class PushSubscriptions {
         && !sourceNodeId.equals(nodeId)
         && environment.getNanoTime() >= nextSwitchNanos
         && context.layouts().getLayout().stripes().get(stripeIndex).hasNode(nodeId)) {
-      nextSwitchNanos = environment.getNanoTime() + MIN_SWITCH_INTERVAL_NANOS;
+      // A switch itself misses a few pushes, which must not cause the next switch.
+      nextSwitchNanos = environment.getNanoTime() + Timing.POLL_INTERVAL_NANOS;
       sourceNodeIds.set(stripeIndex, nodeId);
       sendSubscription(nodeId, true);
       sendSubscription(sourceNodeId, false);

@@ -16,6 +16,7 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -34,7 +35,6 @@ public final class ReadBarrier {
   /** After this time without a result, every replica is asked instead of only f+1. */
   private static final long HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(10);
 
-  private static final long RESEND_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final int ALL_REPLICAS = -1;
 
   private static final class Round {
@@ -157,7 +157,7 @@ public final class ReadBarrier {
       return;
     }
     if (nowNanos >= oldest.resendNanos) {
-      oldest.resendNanos = nowNanos + RESEND_INTERVAL_NANOS;
+      oldest.resendNanos = nowNanos + Timing.RETRY_INTERVAL_NANOS;
       sendRequests(rounds.getLast(), ALL_REPLICAS);
     }
     resendTimer.arm(Math.min(HEDGE_DELAY_NANOS, oldest.resendNanos - nowNanos));
@@ -168,13 +168,13 @@ public final class ReadBarrier {
     return !isConfirmed(rounds.getLast())
         && rounds.stream()
             .anyMatch(round ->
-                !isConfirmed(round) && nowNanos - round.startNanos >= RESEND_INTERVAL_NANOS);
+                !isConfirmed(round) && nowNanos - round.startNanos >= Timing.RETRY_INTERVAL_NANOS);
   }
 
   /** A link can fail again after it has answered a probe, so such an answer expires. */
   private boolean tryLeaveStripe(long nowNanos) {
     if (probe.reachesStripe(rounds.getLast().stripeIndex)) {
-      var _ = probe.tryStartProbe(nowNanos - RESEND_INTERVAL_NANOS);
+      var _ = probe.tryStartProbe(nowNanos - Timing.RETRY_INTERVAL_NANOS);
       return false;
     }
     if (probe.findStripeIndex(gatewayIndex) == StripeProbe.NO_STRIPE) {

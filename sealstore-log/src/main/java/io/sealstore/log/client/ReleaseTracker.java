@@ -1,7 +1,5 @@
 package io.sealstore.log.client;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.sealstore.log.NodeContext;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Segment;
@@ -9,6 +7,7 @@ import io.sealstore.protocol.message.LogMessage.Release;
 import io.sealstore.protocol.message.LogMessage.SubscribeReleases;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  * (rule 6) followed by the current epoch's releases, applied without gaps (rule 2).
  */
 public final class ReleaseTracker {
-  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
-
   /** While the log is idle, a tracker that only polls skips this many intervals between polls. */
   private static final int IDLE_SKIP_COUNT = 3;
 
@@ -38,7 +35,7 @@ public final class ReleaseTracker {
     this.environment = context.environment();
     this.isContinuous = isContinuous;
     environment.addMessageHandler(Release.class, this::handleRelease);
-    environment.scheduleRepeatedly(POLL_INTERVAL_NANOS, this::pollIfDue);
+    environment.scheduleRepeatedly(Timing.POLL_INTERVAL_NANOS, this::pollIfDue);
     context.layouts().addListener(this::handleLayout);
     handleLayout(context.layouts().getLayout());
   }

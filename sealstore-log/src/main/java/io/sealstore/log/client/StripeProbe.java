@@ -1,7 +1,5 @@
 package io.sealstore.log.client;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.OnDemandTimer;
 import io.sealstore.protocol.log.Group;
@@ -10,6 +8,7 @@ import io.sealstore.protocol.message.LogMessage.Confirm;
 import io.sealstore.protocol.message.LogMessage.ConfirmRequest;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.List;
 
 /**
@@ -19,7 +18,6 @@ import java.util.List;
  */
 final class StripeProbe {
   static final int NO_STRIPE = -1;
-  private static final long RESEND_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
   private final NodeContext context;
   private final Environment environment;
@@ -95,7 +93,7 @@ final class StripeProbe {
       if (!reachesStripe(stripeIndex)) {
         environment.sendToGroup(
             stripes.get(stripeIndex), new ConfirmRequest(getLayout().epoch(), requestId));
-        resendTimer.arm(RESEND_INTERVAL_NANOS);
+        resendTimer.arm(Timing.RETRY_INTERVAL_NANOS);
       }
     }
   }

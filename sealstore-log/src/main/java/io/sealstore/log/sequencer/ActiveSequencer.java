@@ -1,7 +1,5 @@
 package io.sealstore.log.sequencer;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.sealstore.log.NodeContext;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.LogMessage.Acknowledge;
@@ -15,6 +13,7 @@ import io.sealstore.protocol.message.LogMessage.Watermark;
 import io.sealstore.protocol.message.LogMessage.WatermarkRequest;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.runtime.TraceStage;
 import io.sealstore.protocol.runtime.Tracer.Span;
 import java.util.HashMap;
@@ -22,8 +21,6 @@ import java.util.Map;
 
 /** Grants and releases the offsets of one epoch (rules 1 and 2). */
 final class ActiveSequencer {
-  private static final long MIN_HOLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(25);
-
   private final NodeContext context;
   private final Layout layout;
   private final GrantFilter filter;
@@ -61,7 +58,8 @@ final class ActiveSequencer {
   void handleGrantRequest(Peer sender, GrantRequest request) {
     long nowNanos = context.environment().getNanoTime();
     Grantee grantee =
-        grantees.computeIfAbsent(sender, _ -> new Grantee(MIN_HOLE_TIMEOUT_NANOS, () -> {}));
+        grantees.computeIfAbsent(
+            sender, _ -> new Grantee(Timing.STORAGE_TIMEOUT.initialNanos(), () -> {}));
     if (window.isFull() || grantee.isSuspended(nowNanos)) {
       return; // The grantee asks again after a timeout.
     }

@@ -1,10 +1,9 @@
 package io.sealstore.log.sequencer;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.sealstore.Position;
 import io.sealstore.protocol.message.LogMessage.BindRequest;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -22,8 +21,6 @@ final class BindQueues {
       return request.recordCount() >= Position.MAX_RECORDS_PER_ENTRY;
     }
   }
-
-  private static final long MAX_EXCLUSIVE_WAIT_NANOS = MILLISECONDS.toNanos(20);
 
   private final List<Queue<QueuedRequest>> dueQueues;
   private final List<Queue<QueuedRequest>> exclusiveQueues;
@@ -50,7 +47,7 @@ final class BindQueues {
 
   /** Starts a round. Without other requests, the stripes would not take turns. */
   void promoteExclusiveRequests(long nowNanos) {
-    long maxWaitNanos = hasDueRequests() ? MAX_EXCLUSIVE_WAIT_NANOS : 0;
+    long maxWaitNanos = hasDueRequests() ? Timing.TICK_NANOS : 0;
     for (int stripeIndex = 0; stripeIndex < dueQueues.size(); stripeIndex++) {
       Queue<QueuedRequest> queue = exclusiveQueues.get(stripeIndex);
       while (!queue.isEmpty() && nowNanos - queue.element().arrivalNanos >= maxWaitNanos) {

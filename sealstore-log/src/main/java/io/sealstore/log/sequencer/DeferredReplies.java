@@ -1,11 +1,10 @@
 package io.sealstore.log.sequencer;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.sealstore.log.OnDemandTimer;
 import io.sealstore.protocol.message.LogMessage.Bound;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,8 +15,6 @@ import java.util.SequencedMap;
  * only to detect a lost entry or lost verdicts.
  */
 final class DeferredReplies {
-  private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(20);
-
   private record PendingReplies(long deadlineNanos, List<Bound> replies) {}
 
   private final Environment environment;
@@ -33,10 +30,12 @@ final class DeferredReplies {
     pendingByPeer
         .computeIfAbsent(
             peer,
-            _ -> new PendingReplies(environment.getNanoTime() + MAX_DELAY_NANOS, new ArrayList<>()))
+            _ ->
+                new PendingReplies(
+                    environment.getNanoTime() + Timing.TICK_NANOS, new ArrayList<>()))
         .replies()
         .add(reply);
-    timer.arm(MAX_DELAY_NANOS);
+    timer.arm(Timing.TICK_NANOS);
   }
 
   void sendReplies(Peer peer) {

@@ -1,10 +1,9 @@
 package io.sealstore.log.sequencer;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.sealstore.log.AdaptiveTimeout;
 import io.sealstore.protocol.message.LogMessage.Filled;
 import io.sealstore.protocol.runtime.Backoff;
+import io.sealstore.protocol.runtime.Timing;
 
 /**
  * How long the sequencer waits for the writes of one log client. The timeout doubles while the
@@ -12,7 +11,6 @@ import io.sealstore.protocol.runtime.Backoff;
  * client, one that keeps leaving them is suspended in between.
  */
 final class Grantee {
-  private static final long MAX_HOLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(1600);
   private static final int FAILURES_BEFORE_SUSPENSION = 3;
 
   private final AdaptiveTimeout holeTimeout;
@@ -29,7 +27,8 @@ final class Grantee {
   Grantee(long minHoleTimeoutNanos, Runnable stallListener) {
     this.stallListener = stallListener;
     this.holeTimeout =
-        new AdaptiveTimeout(new Backoff(minHoleTimeoutNanos, MAX_HOLE_TIMEOUT_NANOS));
+        new AdaptiveTimeout(
+            new Backoff(minHoleTimeoutNanos, Timing.STORAGE_TIMEOUT.maximumNanos()));
   }
 
   long getHoleTimeoutNanos() {

@@ -1,22 +1,19 @@
 package io.sealstore.log.sequencer;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.OnDemandTimer;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.LogMessage.WriteMarkers;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.Map;
 import java.util.TreeMap;
 import org.agrona.collections.LongArrayList;
 
 /** Issues no-op markers for overdue offsets: one message per replica for any number of holes. */
 final class HoleFiller {
-  private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(5);
-  private static final long MARKER_RESEND_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
-
   /**
    * If a stripe has completed no later offset either, its disks may be stalled, and a marker would
    * only queue behind the entry. The sequencer then waits this many timeouts.
@@ -46,7 +43,7 @@ final class HoleFiller {
 
   /** Checks the window periodically until it is empty. */
   void watchWindow() {
-    timer.arm(CHECK_INTERVAL_NANOS);
+    timer.arm(Timing.FAST_TICK_NANOS);
   }
 
   void stop() {
@@ -84,7 +81,7 @@ final class HoleFiller {
 
   private boolean isOverdue(long offset, GrantedOffset granted, long nowNanos) {
     if (granted.hasMarker()) {
-      return nowNanos - granted.getLastMarkerNanos() > MARKER_RESEND_INTERVAL_NANOS;
+      return nowNanos - granted.getLastMarkerNanos() > Timing.RETRY_INTERVAL_NANOS;
     }
     int factor = isStripeProgressing(offset) ? 1 : STALLED_STRIPE_TIMEOUT_FACTOR;
     return granted.isDiscarded(offset) || granted.isOlderThanTimeouts(factor, nowNanos);

@@ -1,9 +1,8 @@
 package io.sealstore.log.sequencer;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.sealstore.protocol.runtime.Backoff;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.BitSet;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -17,9 +16,6 @@ import java.util.random.RandomGenerator;
  * could name the one that it does not reach.
  */
 final class StagingGateway {
-  private static final Backoff EXCLUSION =
-      new Backoff(MILLISECONDS.toNanos(50), SECONDS.toNanos(10));
-
   /** A hole within this time after an exclusion doubles the next one. */
   private static final long BACKOFF_RESET_NANOS = SECONDS.toNanos(1);
 
@@ -49,7 +45,7 @@ final class StagingGateway {
     if (nowNanos >= exclusionEndNanos) {
       excludedStripes.clear();
       boolean isRepeated = nowNanos < exclusionEndNanos + BACKOFF_RESET_NANOS;
-      exclusionNanos = EXCLUSION.getNextDelayNanos(isRepeated ? exclusionNanos : 0);
+      exclusionNanos = Timing.FAULT_BACKOFF.getNextDelayNanos(isRepeated ? exclusionNanos : 0);
       exclusionEndNanos = nowNanos + random.nextLong(exclusionNanos, 3 * exclusionNanos);
     }
     excludedStripes.set(stripeIndex);

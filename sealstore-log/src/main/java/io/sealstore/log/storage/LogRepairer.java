@@ -1,7 +1,6 @@
 package io.sealstore.log.storage;
 
 import static io.sealstore.log.Invariants.checkInvariant;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.client.EntryFetcher.Query;
@@ -10,6 +9,7 @@ import io.sealstore.log.storage.file.LocalLog;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.TagRange;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.LongSupplier;
@@ -20,13 +20,12 @@ import org.agrona.collections.LongArrayList;
  * in the current epoch, and reports when none is left and the disk is verified (rules 3 and 6).
  */
 final class LogRepairer {
-  private static final long TICK_NANOS = MILLISECONDS.toNanos(25);
-
   /** A release needs only f+1 replicas, so the write to this one may still be on its way. */
-  private static final int FETCH_DELAY_TICKS = 2;
+  private static final long FETCH_DELAY_TICKS =
+      Math.ceilDiv(Timing.POLL_INTERVAL_NANOS, Timing.TICK_NANOS);
 
   /** How long a released entry may be missing before the node no longer counts as repaired. */
-  private static final int GRACE_TICKS = 40;
+  private static final long GRACE_TICKS = Timing.MAX_LAG_NANOS / Timing.TICK_NANOS;
 
   /** Bounds the offsets that one step examines, and so the delay of other events. */
   private static final int MAX_OFFSETS_PER_STEP = 1 << 16;
@@ -78,7 +77,7 @@ final class LogRepairer {
     log.addGroupListener(_ -> continueRepair());
     context.layouts().addListener(this::handleLayout);
     handleLayout(context.layouts().getLayout());
-    environment.scheduleRepeatedly(TICK_NANOS, this::handleTick);
+    environment.scheduleRepeatedly(Timing.TICK_NANOS, this::handleTick);
   }
 
   private void handleLayout(Layout layout) {

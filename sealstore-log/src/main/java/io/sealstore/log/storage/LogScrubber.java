@@ -12,6 +12,7 @@ import io.sealstore.log.storage.file.LocalLog;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
+import io.sealstore.protocol.runtime.Timing;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,15 +25,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogScrubber {
   private static final int MIN_STEPS_PER_SECOND = 8;
-  private static final long IDLE_NANOS = SECONDS.toNanos(1) / MIN_STEPS_PER_SECOND;
 
   /**
-   * The delay after a read as a multiple of its duration, which leaves a slow device to commits.
+   * The delay after a read as a multiple of its duration, which leaves a slow device to commits. It
+   * is bounded, because the process may have been paused during the read.
    */
   private static final int DELAY_FACTOR = 3;
-
-  /** Bounds that delay after a read during which the process was paused. */
-  private static final long MAX_DELAY_NANOS = SECONDS.toNanos(1);
 
   private final NodeContext context;
   private final Environment environment;
@@ -73,7 +71,7 @@ final class LogScrubber {
         "Damage that is older has been found and dropped; -1 while the disk is unverified",
         () -> isVerified ? (environment.getNanoTime() - verifiedNanos) / SECONDS.toNanos(1) : -1);
     log.addDamageListener(_ -> handleDamage());
-    scheduleStep(IDLE_NANOS);
+    scheduleStep(Timing.RETRY_INTERVAL_NANOS);
   }
 
   /** Returns whether this incarnation has written or read every entry, with no damage since. */
@@ -105,7 +103,7 @@ final class LogScrubber {
   private void runStep() {
     // Damage in an undecided segment ends the incarnation, which would delay that decision.
     if (context.layouts().getLayout().epoch() <= inheritedEpoch) {
-      scheduleStep(IDLE_NANOS);
+      scheduleStep(Timing.RETRY_INTERVAL_NANOS);
       return;
     }
     if (scan == null) {
@@ -129,7 +127,7 @@ final class LogScrubber {
       isVerified = true;
       verifiedNanos = scanStartNanos;
     }
-    scheduleStep(IDLE_NANOS);
+    scheduleStep(Timing.RETRY_INTERVAL_NANOS);
   }
 
   private void startRead(List<EntryLocation> locations) {
@@ -147,7 +145,7 @@ final class LogScrubber {
           scheduleStep(
               Math.max(
                   SECONDS.toNanos(sizeBytes) / getBytesPerSecond() - readNanos,
-                  Math.min(DELAY_FACTOR * readNanos, MAX_DELAY_NANOS)));
+                  Math.min(DELAY_FACTOR * readNanos, Timing.REFRESH_INTERVAL_NANOS)));
         });
   }
 

@@ -3,6 +3,7 @@ package io.sealstore.log.storage;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.function.LongSupplier;
 
 /**
@@ -11,7 +12,6 @@ import java.util.function.LongSupplier;
  * milliseconds of appends. An idle log has nothing to delay and allows the full size.
  */
 final class ReadLimiter {
-  private static final long SAMPLE_NANOS = MILLISECONDS.toNanos(100);
   private static final long REPLY_NANOS = MILLISECONDS.toNanos(10);
   private static final double MIN_SHARE = 1.0 / 8;
 
@@ -23,7 +23,7 @@ final class ReadLimiter {
   ReadLimiter(Environment environment, StorageSettings settings, LongSupplier appendedBytes) {
     this.settings = settings;
     this.appendedBytes = appendedBytes;
-    environment.scheduleRepeatedly(SAMPLE_NANOS, this::sampleAppendRate);
+    environment.scheduleRepeatedly(Timing.HEARTBEAT_INTERVAL_NANOS, this::sampleAppendRate);
   }
 
   int getMaxReplyBytes() {
@@ -37,7 +37,7 @@ final class ReadLimiter {
   private void sampleAppendRate() {
     long growthBytes = appendedBytes.getAsLong() - sampledBytes;
     sampledBytes += growthBytes;
-    double replyBytes = (double) growthBytes * REPLY_NANOS / SAMPLE_NANOS;
+    double replyBytes = (double) growthBytes * REPLY_NANOS / Timing.HEARTBEAT_INTERVAL_NANOS;
     share = growthBytes == 0 ? 1 : Math.clamp(replyBytes / settings.maxReplyBytes(), MIN_SHARE, 1);
   }
 }

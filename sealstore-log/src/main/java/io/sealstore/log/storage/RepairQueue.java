@@ -12,6 +12,7 @@ import io.sealstore.log.storage.file.LogRecord;
 import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -26,9 +27,6 @@ import org.jspecify.annotations.Nullable;
 final class RepairQueue {
   private static final int MAX_BATCH_COUNT = 2;
   private static final int APPEND_RATE_FACTOR = 2;
-
-  /** Unused budget is kept for at most this long. */
-  private static final long MAX_BURST_NANOS = SECONDS.toNanos(1) / 10;
 
   private final class Batch implements EntryFetcher.Listener {
     final Query query;
@@ -109,10 +107,10 @@ final class RepairQueue {
     batches.clear();
   }
 
-  /** Adds the budget for the time and the appends since the last call. */
+  /** Adds the budget for the time and the appends since the last call, within a bound on bursts. */
   void refillBudget() {
     long nowNanos = environment.getNanoTime();
-    long elapsedNanos = Math.min(nowNanos - lastRefillNanos, MAX_BURST_NANOS);
+    long elapsedNanos = Math.min(nowNanos - lastRefillNanos, Timing.HEARTBEAT_INTERVAL_NANOS);
     long earnedBytes =
         Math.ceilDiv(settings.repairBytesPerSecond() * elapsedNanos, SECONDS.toNanos(1))
             + APPEND_RATE_FACTOR * (appendedBytes.getAsLong() - lastAppendedBytes);

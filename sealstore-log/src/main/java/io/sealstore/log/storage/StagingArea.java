@@ -1,7 +1,5 @@
 package io.sealstore.log.storage;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.message.LogMessage.Bind;
 import io.sealstore.protocol.message.LogMessage.Stage;
@@ -9,6 +7,7 @@ import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.runtime.TraceStage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -22,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * other replicas form the quorum, or the offset becomes a hole.
  */
 public final class StagingArea {
-  /** An entry that the filter refused whole is never named. */
-  private static final long MAX_AGE_NANOS = SECONDS.toNanos(2);
-
   private static final int SLOT_OVERHEAD_BYTES = 128;
 
   private record StageKey(long incarnation, long requestId) {}
@@ -92,9 +88,10 @@ public final class StagingArea {
       StageKey key, byte @Nullable [] entry, @Nullable Bind bind, long payloadBytes) {
     long nowNanos = environment.getNanoTime();
     var slot = new Slot(entry, bind, SLOT_OVERHEAD_BYTES + payloadBytes, nowNanos);
+    // An entry that the filter refused whole is never named, and leaves by its age.
     while (!slots.isEmpty()
         && (sizeBytes + slot.sizeBytes() > maxBytes
-            || nowNanos - slots.firstEntry().getValue().addNanos() > MAX_AGE_NANOS)) {
+            || nowNanos - slots.firstEntry().getValue().addNanos() > Timing.LOSS_TIMEOUT_NANOS)) {
       evictionCount.increment();
       removeSlot(slots.firstEntry().getKey());
     }

@@ -1,7 +1,5 @@
 package io.sealstore.log.storage;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.client.ReleaseTracker;
 import io.sealstore.log.storage.file.LocalLog;
@@ -12,6 +10,7 @@ import io.sealstore.protocol.message.LogMessage.AnchorRequest;
 import io.sealstore.protocol.message.LogMessage.Trim;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -21,8 +20,6 @@ import java.util.List;
  * lost as nodes are replaced, and no reader could restore.
  */
 final class TrimHandler {
-  private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
-
   /** A node that knows of no later trim asks only on every such tick. */
   private static final int IDLE_TICK_COUNT = 10;
 
@@ -46,7 +43,7 @@ final class TrimHandler {
         Anchor.class,
         (_, reply) -> log.trimBelow(reply.trimOffset(), reply.anchorOffset(), reply.anchor()));
     environment.addMessageHandler(AnchorRequest.class, this::handleAnchorRequest);
-    environment.scheduleRepeatedly(TICK_NANOS, this::pollAnotherNode);
+    environment.scheduleRepeatedly(Timing.RETRY_INTERVAL_NANOS, this::pollAnotherNode);
   }
 
   private void handleAnchorRequest(Peer sender, AnchorRequest request) {

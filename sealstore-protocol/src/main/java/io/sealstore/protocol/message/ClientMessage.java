@@ -5,6 +5,7 @@ import io.sealstore.Limits;
 import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.log.GatewayWeight;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.ChangeRow;
 import io.sealstore.protocol.transaction.Claim;
 import io.sealstore.protocol.transaction.Condition;
@@ -311,7 +312,7 @@ public sealed interface ClientMessage extends Message {
     /** While nothing is refused, both ends raise the share by this factor per interval. */
     public static final double GROWTH_FACTOR = 1.3;
 
-    public static final long GROWTH_INTERVAL_NANOS = 50_000_000;
+    public static final long GROWTH_INTERVAL_NANOS = 2 * Timing.LOAD_SAMPLE_INTERVAL_NANOS;
 
     /** Returns the share to send if no further notice has come for {@code ageNanos}. */
     public double getSendShare(long ageNanos) {
@@ -350,7 +351,7 @@ public sealed interface ClientMessage extends Message {
   @WireId(37)
   record ReserveReply(long requestId, Status status, long position) implements ClientMessage {
     /** A gateway answers within this time. */
-    public static final long MAX_POLL_NANOS = 1_000_000_000;
+    public static final long MAX_POLL_NANOS = Timing.REFRESH_INTERVAL_NANOS;
 
     /** What the client does next. */
     public enum Status {

@@ -1,7 +1,5 @@
 package io.sealstore.transaction.checkpoint;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.client.EntryFetcher;
 import io.sealstore.log.client.LogTailer;
@@ -15,6 +13,7 @@ import io.sealstore.protocol.message.LogMessage.AnchorRequest;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.transaction.format.EntryKind;
 import java.util.List;
 import java.util.function.Supplier;
@@ -25,7 +24,6 @@ import java.util.function.Supplier;
  * scan of the entry headers from the trim offset finds them.
  */
 final class CheckpointLocator implements LogTailer.Listener {
-  private static final long ANCHOR_TIMEOUT_NANOS = MILLISECONDS.toNanos(100);
   private static final long NO_REQUEST = 0;
 
   private final Environment environment;
@@ -90,7 +88,7 @@ final class CheckpointLocator implements LogTailer.Listener {
 
   private void sendRequests(long id) {
     storageNodeIds.get().forEach(nodeId -> environment.getPeer(nodeId).send(new AnchorRequest(id)));
-    environment.schedule(ANCHOR_TIMEOUT_NANOS, () -> handleTimeout(id));
+    environment.schedule(Timing.RETRY_INTERVAL_NANOS, () -> handleTimeout(id));
   }
 
   private void handleTimeout(long id) {

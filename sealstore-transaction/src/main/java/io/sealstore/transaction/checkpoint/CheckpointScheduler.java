@@ -2,7 +2,6 @@ package io.sealstore.transaction.checkpoint;
 
 import static io.sealstore.transaction.checkpoint.CheckpointPace.MAX_REPLAYED_CYCLES;
 import static io.sealstore.transaction.checkpoint.CheckpointPace.TABLE_CHECKPOINTS_PER_CYCLE;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.OnDemandTimer;
@@ -13,6 +12,7 @@ import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.transaction.checkpoint.CheckpointCatalog.Checkpoint;
 import io.sealstore.transaction.checkpoint.CheckpointCatalog.Source;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkHeader;
@@ -34,8 +34,6 @@ import java.util.function.Supplier;
 final class CheckpointScheduler {
   /** A replica that lags by more offsets would write a checkpoint that is already old. */
   private static final int MAX_LAG = 4096;
-
-  private static final long STEP_INTERVAL_NANOS = MILLISECONDS.toNanos(1);
 
   /** A failure wastes at most one slice of each stream. */
   private static final int SLICES_PER_STREAM = 16;
@@ -266,7 +264,7 @@ final class CheckpointScheduler {
     if (writers.isEmpty()) {
       return;
     }
-    stepTimer.arm(STEP_INTERVAL_NANOS);
+    stepTimer.arm(Timing.STEP_DELAY_NANOS);
     LogPoint now = getAppliedPoint();
     streams.forEach(stream -> stream.runStep(now, pace));
     // A second audit would end the first before its replies have arrived.

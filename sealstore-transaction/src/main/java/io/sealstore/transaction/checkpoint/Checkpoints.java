@@ -1,7 +1,5 @@
 package io.sealstore.transaction.checkpoint;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.NodeHealth;
 import io.sealstore.log.OnDemandTimer;
@@ -11,6 +9,7 @@ import io.sealstore.log.client.LogTailer;
 import io.sealstore.log.client.ReleaseTracker;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.transaction.checkpoint.CheckpointCatalog.Source;
 import io.sealstore.transaction.format.EntryKind;
 import io.sealstore.transaction.replay.Replayer;
@@ -20,8 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A reader's part in rule 11: it restores its shard, writes checkpoints and trims the log. */
 public final class Checkpoints {
-  private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(50);
-
   /** Receives the single result of a restore. */
   public interface Listener {
     /**
@@ -93,7 +90,7 @@ public final class Checkpoints {
         "checkpoint_start_offset",
         "Start of the tables from which this shard would replay",
         () -> catalog.getReplayOffset(buckets) - 1);
-    context.environment().scheduleRepeatedly(CHECK_INTERVAL_NANOS, this::runChecks);
+    context.environment().scheduleRepeatedly(Timing.POLL_INTERVAL_NANOS, this::runChecks);
   }
 
   /** Loads the empty {@code replayer} and {@code store}. The tailer must be stopped. */

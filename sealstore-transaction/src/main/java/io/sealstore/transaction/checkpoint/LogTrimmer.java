@@ -1,7 +1,5 @@
 package io.sealstore.transaction.checkpoint;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.client.DiskPressureTracker;
 import io.sealstore.log.client.ReleaseTracker;
@@ -10,6 +8,7 @@ import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.LogMessage.Trim;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -21,8 +20,6 @@ import java.util.Queue;
  * readers both grow with the shard count. If those are down, it copies the trim from its peers.
  */
 final class LogTrimmer {
-  private static final long RESEND_INTERVAL_NANOS = SECONDS.toNanos(1);
-
   /** The delay grows by the time to restore one shard at 50 MB/s. */
   private static final long DELAY_NANOS_PER_BYTE = 20;
 
@@ -102,7 +99,7 @@ final class LogTrimmer {
       anchoredTablesOffset = tablesOffset;
       sendTrim(new Trim(trimOffset, catalog.getAnchorOffset(), catalog.encodeAnchor()));
     } else if (trimOffset != sentTrim.trimOffset()
-        || nowNanos - sendNanos >= RESEND_INTERVAL_NANOS) {
+        || nowNanos - sendNanos >= Timing.REFRESH_INTERVAL_NANOS) {
       sendTrim(new Trim(trimOffset, sentTrim.anchorOffset(), sentTrim.anchor()));
     }
   }

@@ -11,6 +11,7 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.Priority;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -93,7 +94,7 @@ final class AdmissionControl {
         "gateway_client_waiting_requests", "Transactions that wait in clients", () -> waitingCount);
     environment.addMessageHandler(Backlog.class, this::handleBacklog);
     environment.addDisconnectHandler(this::handleDisconnect);
-    environment.scheduleRepeatedly(ConcurrencyLimit.SAMPLE_INTERVAL_NANOS, this::sampleLoad);
+    environment.scheduleRepeatedly(Timing.LOAD_SAMPLE_INTERVAL_NANOS, this::sampleLoad);
   }
 
   static long getKeyBytes(Key key) {

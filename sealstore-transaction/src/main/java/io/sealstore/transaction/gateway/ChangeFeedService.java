@@ -1,7 +1,5 @@
 package io.sealstore.transaction.gateway;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.sealstore.Position;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.OnDemandTimer;
@@ -18,6 +16,7 @@ import io.sealstore.protocol.message.ReaderMessage.VerdictRequest;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.transaction.format.BatchEntry;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
@@ -36,7 +35,6 @@ final class ChangeFeedService {
   private static final int MAX_ACTIVE_READS = 16;
 
   private static final long MAX_WAITING_BYTES = 16 << 20;
-  private static final long CHECK_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
   private final Environment environment;
   private final ReaderPool readers;
@@ -151,7 +149,7 @@ final class ChangeFeedService {
       read.startFetches(fetcher);
       if (!read.isFinished()) {
         startNanosByRead.put(read, environment.getNanoTime());
-        timer.arm(CHECK_INTERVAL_NANOS);
+        timer.arm(Timing.POLL_INTERVAL_NANOS);
       }
     }
   }
@@ -161,7 +159,7 @@ final class ChangeFeedService {
     startNanosByRead.forEach((read, startNanos) -> read.checkTimeout(nowNanos - startNanos));
     startNanosByRead.keySet().removeIf(ChangePageRead::isFinished);
     if (!startNanosByRead.isEmpty()) {
-      timer.arm(CHECK_INTERVAL_NANOS);
+      timer.arm(Timing.POLL_INTERVAL_NANOS);
     }
   }
 

@@ -1,7 +1,5 @@
 package io.sealstore.transaction.gateway;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.sealstore.Position;
 import io.sealstore.log.client.EntryFetcher;
 import io.sealstore.log.client.EntryFetcher.FetchedEntry;
@@ -13,6 +11,7 @@ import io.sealstore.protocol.message.ClientMessage.ChangeReply;
 import io.sealstore.protocol.message.ClientMessage.ChangeRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.VerdictReply;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.EntryVerdicts;
 import io.sealstore.protocol.transaction.VerdictRange;
 import io.sealstore.transaction.format.BatchEntry;
@@ -25,7 +24,6 @@ import org.agrona.collections.LongArrayList;
 
 /** Fetches one reply's worth of a range's entries from each stripe and turns them into a page. */
 final class ChangePageRead implements EntryFetcher.Listener {
-  private static final long TIMEOUT_NANOS = SECONDS.toNanos(3);
   private static final TagRange PAYLOAD_TAGS = new TagRange(0, BucketRange.BUCKET_COUNT);
 
   /** With the largest entry added, a page stays below the limits of a frame and of a list. */
@@ -92,7 +90,7 @@ final class ChangePageRead implements EntryFetcher.Listener {
 
   /** Ends this read if its fetches, which retry forever, have run for too long. */
   void checkTimeout(long elapsedNanos) {
-    if (!isFinished && elapsedNanos >= TIMEOUT_NANOS) {
+    if (!isFinished && elapsedNanos >= Timing.READ_TIMEOUT_NANOS) {
       String detail = "no storage node returned the entries from offset=" + range.fromOffset();
       finishRead(new Refusal(0, Refusal.Reason.UNAVAILABLE, detail));
     }

@@ -13,6 +13,7 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.runtime.TraceStage;
 import io.sealstore.protocol.runtime.Tracer;
 import io.sealstore.protocol.runtime.Tracer.Span;
@@ -94,7 +95,7 @@ final class CommitBatcher {
     environment.addMessageHandler(Verdicts.class, this::handleVerdicts);
     environment.addFlushHandler(FlushStage.COMMIT_BATCHES, this::startBatches);
     environment.scheduleRepeatedly(
-        ReaderPool.POLL_INTERVAL_NANOS,
+        Timing.TICK_NANOS,
         () -> appender.recordAppliedOffset(Position.getOffset(readers.getVerdictSnapshot())));
   }
 

@@ -4,25 +4,26 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * Measures for how many ticks a request has waited while none completed. A slow queue that moves is
+ * Measures for how long a request has waited while none completed. A slow queue that moves is
  * therefore no stall, and neither are requests that are refused at once.
  */
 final class CompletionTracker {
   /** The requests that started between two ticks. */
   final class Cohort {
-    private final long startTick = tick;
+    private final long startNanos = tickNanos;
     private int pendingCount;
 
     /** {@code isCompleted} is false for an answer that proves no progress, such as a refusal. */
     void finishRequest(boolean isCompleted) {
       pendingCount--;
-      completionTick = isCompleted ? tick : completionTick;
+      completionNanos = isCompleted ? tickNanos : completionNanos;
     }
   }
 
   private final Deque<Cohort> cohorts = new ArrayDeque<>();
-  private long tick;
-  private long completionTick;
+  private long tickNanos;
+  private long previousTickNanos;
+  private long completionNanos;
   private Cohort newestCohort = new Cohort();
 
   Cohort startRequest() {
@@ -30,19 +31,20 @@ final class CompletionTracker {
     return newestCohort;
   }
 
-  void advanceTick() {
+  void advanceTime(long newTickNanos) {
     cohorts.addLast(newestCohort);
     cohorts.removeIf(cohort -> cohort.pendingCount == 0);
-    tick++;
+    previousTickNanos = tickNanos;
+    tickNanos = newTickNanos;
     newestCohort = new Cohort();
   }
 
-  /** Returns the whole ticks for which the oldest request has waited, as of the last tick. */
-  long getWaitTicks() {
-    return cohorts.isEmpty() ? 0 : tick - 1 - cohorts.getFirst().startTick;
+  /** Returns how long the oldest request had waited at the last tick, in whole ticks. */
+  long getWaitNanos() {
+    return cohorts.isEmpty() ? 0 : previousTickNanos - cohorts.getFirst().startNanos;
   }
 
-  long getStallTicks() {
-    return Math.clamp(tick - 1 - completionTick, 0, getWaitTicks());
+  long getStallNanos() {
+    return Math.clamp(previousTickNanos - completionNanos, 0, getWaitNanos());
   }
 }

@@ -3,6 +3,7 @@ package io.sealstore.transaction.gateway;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.protocol.message.ClientMessage.Overload;
+import io.sealstore.protocol.runtime.Timing;
 
 /**
  * Computes how many requests may be in flight during an overload. By Little's law, the count in
@@ -12,7 +13,6 @@ import io.sealstore.protocol.message.ClientMessage.Overload;
  * <p>There is no limit until the {@link OverloadDetector} reports one. See journal/overload.md.
  */
 final class ConcurrencyLimit {
-  static final long SAMPLE_INTERVAL_NANOS = MILLISECONDS.toNanos(25);
   static final int UNLIMITED = Integer.MAX_VALUE;
 
   /** So few requests are no queue, so their delay is that of the network and the disks. */
@@ -20,9 +20,8 @@ final class ConcurrencyLimit {
 
   private static final long TARGET_QUEUE_NANOS = MILLISECONDS.toNanos(25);
   private static final long OVERLOAD_QUEUE_NANOS = 2 * TARGET_QUEUE_NANOS;
-  private static final long MAX_BASE_DELAY_NANOS = MILLISECONDS.toNanos(250);
 
-  private static final double SMOOTHING_NANOS = 4 * SAMPLE_INTERVAL_NANOS;
+  private static final double SMOOTHING_NANOS = 4 * Timing.LOAD_SAMPLE_INTERVAL_NANOS;
   private static final long BASE_WINDOW_NANOS = MILLISECONDS.toNanos(500);
 
   /** Covers the error of the base delay, which is a minimum of noisy means. */
@@ -120,7 +119,8 @@ final class ConcurrencyLimit {
     if (windowNanos >= BASE_WINDOW_NANOS) {
       double delayNanos = (double) windowRequestNanos / Math.max(1, windowCompletionCount);
       boolean hadNoQueue = windowRequestNanos <= MAX_UNQUEUED_COUNT * windowNanos;
-      baseDelayNanos = Math.min(delayNanos, hadNoQueue ? MAX_BASE_DELAY_NANOS : baseDelayNanos);
+      baseDelayNanos =
+          Math.min(delayNanos, hadNoQueue ? Timing.MAX_CLIENT_ROUND_TRIP_NANOS : baseDelayNanos);
       windowNanos = 0;
       windowRequestNanos = 0;
       windowCompletionCount = 0;

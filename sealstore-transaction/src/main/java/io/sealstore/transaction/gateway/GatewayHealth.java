@@ -1,7 +1,7 @@
 package io.sealstore.transaction.gateway;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.log.LatencyWeight;
 import io.sealstore.log.NodeContext;
@@ -12,6 +12,8 @@ import io.sealstore.protocol.log.GatewayWeight;
 import io.sealstore.protocol.message.LayoutMessage.GatewaySummary;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.runtime.PauseAwareClock;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -20,23 +22,20 @@ import java.util.TreeMap;
 /**
  * Sets this gateway's weight by one rule: it sends its clients away while it completes no commits,
  * or no reads of some shard, and another gateway does. The layout servers say whether another does.
- * In a failover none does, so no client reconnects. Durations are counted in ticks, which a pause
- * of this process cannot skew. See journal/end-to-end-failover.md.
+ * In a failover none does, so no client reconnects. See journal/end-to-end-failover.md.
  */
 final class GatewayHealth {
-  private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
-  private static final int STALL_TICKS = 2;
-
   /** Within this time the other gateways report a stall that they share, or their recovery. */
-  private static final int REPORT_TICKS = 5;
+  private static final long REPORT_DELAY_NANOS = 5 * Timing.HEARTBEAT_INTERVAL_NANOS;
 
   /** A gateway that has come back has its own clients again after this time. */
-  private static final int RETURN_TICKS = 60;
+  private static final long RETURN_DELAY_NANOS = SECONDS.toNanos(6);
 
-  private record ReceivedSummary(long tick, GatewaySummary summary) {}
+  private record ReceivedSummary(long receiveNanos, GatewaySummary summary) {}
 
   private final NodeContext context;
   private final Environment environment;
+  private final PauseAwareClock clock;
   private final AdmissionControl admission;
   private final CompletionTracker appends;
   private final DiskPressureTracker diskPressure;
@@ -45,15 +44,14 @@ final class GatewayHealth {
   private final Metrics.Counter exclusionCount;
   private final Map<String, ReceivedSummary> summariesByServerId = new TreeMap<>();
   private final Map<String, Integer> weightsByGatewayId = new TreeMap<>();
-  private long tick;
-  private long stallTicks = Integer.MAX_VALUE;
+  private long stallNanos = ReadProber.NEVER_ANSWERED_NANOS;
   private long lastOutageNanos;
 
   /** Until then the median may be that of a gateway without clients. */
-  private long returnEndTick;
+  private long returnEndNanos;
 
-  /** The ticks in a row at which this gateway was stalled and another may have worked. */
-  private int lagTicks;
+  /** The last time at which this gateway was not stalled, or no other may have worked. */
+  private long lagStartNanos;
 
   private boolean isExcluded;
 
@@ -65,6 +63,7 @@ final class GatewayHealth {
       DiskPressureTracker diskPressure) {
     this.context = context;
     this.environment = context.environment();
+    this.clock = new PauseAwareClock(environment, Timing.HEARTBEAT_INTERVAL_NANOS);
     this.admission = admission;
     this.appends = appends;
     this.diskPressure = diskPressure;
@@ -80,16 +79,19 @@ final class GatewayHealth {
     metrics.setReadinessGauge(
         "gateway",
         "Commits, and reads of every shard, complete",
-        () -> !context.health().isStopping && stallTicks < STALL_TICKS + REPORT_TICKS);
+        () ->
+            !context.health().isStopping
+                && stallNanos < Timing.STALL_TIMEOUT_NANOS + REPORT_DELAY_NANOS);
     environment.addMessageHandler(GatewaySummary.class, (_, summary) -> handleSummary(summary));
-    environment.scheduleRepeatedly(TICK_NANOS, this::checkHealth);
+    environment.scheduleRepeatedly(Timing.HEARTBEAT_INTERVAL_NANOS, this::checkHealth);
   }
 
   /** Tells the heartbeats and the clients of a change. */
   void publishWeights() {
     int weight = getWeight();
     context.health().gateway =
-        new GatewayState(stallTicks >= STALL_TICKS, weight, latencyWeight.getLatencyNanos());
+        new GatewayState(
+            stallNanos >= Timing.STALL_TIMEOUT_NANOS, weight, latencyWeight.getLatencyNanos());
     weightsByGatewayId.put(environment.getSelf().nodeId(), weight);
     admission.setWeights(
         weightsByGatewayId.entrySet().stream()
@@ -106,7 +108,7 @@ final class GatewayHealth {
   }
 
   private void handleSummary(GatewaySummary summary) {
-    summariesByServerId.put(summary.serverId(), new ReceivedSummary(tick, summary));
+    summariesByServerId.put(summary.serverId(), new ReceivedSummary(clock.getTickNanos(), summary));
   }
 
   private List<GatewaySummary> listSummaries() {
@@ -114,18 +116,22 @@ final class GatewayHealth {
   }
 
   private void checkHealth() {
-    tick++;
+    clock.advanceTime();
+    long tickNanos = clock.getTickNanos();
     // A summary from before a stall does not show that another gateway works now.
-    summariesByServerId.values().removeIf(received -> tick - received.tick() > STALL_TICKS);
-    appends.advanceTick();
-    admission.requests.advanceTick();
+    summariesByServerId
+        .values()
+        .removeIf(received -> tickNanos - received.receiveNanos() > Timing.STALL_TIMEOUT_NANOS);
+    appends.advanceTime(tickNanos);
+    admission.requests.advanceTime(tickNanos);
     // At a fixed time within the tick, a probe could always miss a periodic pause of this process.
-    prober.advanceTick(
-        environment.getRandom().nextLong(TICK_NANOS / 2),
-        /* probesAllShards= */ admission.requests.getWaitTicks() > 0);
+    prober.advanceTime(
+        tickNanos,
+        environment.getRandom().nextLong(Timing.HEARTBEAT_INTERVAL_NANOS / 2),
+        /* probesAllShards= */ admission.requests.getWaitNanos() > 0);
     // Commits that wait for disk space would wait at any gateway.
-    stallTicks =
-        Math.max(prober.getStallTicks(), diskPressure.isFull() ? 0 : appends.getStallTicks());
+    stallNanos =
+        Math.max(prober.getStallNanos(), diskPressure.isFull() ? 0 : appends.getStallNanos());
     List<GatewaySummary> summaries = listSummaries();
     // Any working gateway that a quorum hears is known to some member of another quorum.
     boolean hasQuorum = summaries.size() > context.getTopology().tolerance();
@@ -140,12 +146,12 @@ final class GatewayHealth {
     if (isOutage || isExcluded) {
       lastOutageNanos = environment.getNanoTime();
     }
-    if (stallTicks < STALL_TICKS || isOutage) {
-      lagTicks = 0;
+    if (stallNanos < Timing.STALL_TIMEOUT_NANOS || isOutage) {
+      lagStartNanos = clock.getTickNanos();
       isExcluded = false;
       return;
     }
-    if (++lagTicks >= REPORT_TICKS && !isExcluded) {
+    if (clock.getTickNanos() - lagStartNanos >= REPORT_DELAY_NANOS && !isExcluded) {
       isExcluded = true;
       exclusionCount.increment();
     }
@@ -167,8 +173,8 @@ final class GatewayHealth {
     }
     // After an outage of all gateways, each still has its own clients.
     if (countUnavailableGateways() < unavailableCount
-        && environment.getNanoTime() - lastOutageNanos > REPORT_TICKS * TICK_NANOS) {
-      returnEndTick = tick + RETURN_TICKS;
+        && environment.getNanoTime() - lastOutageNanos > REPORT_DELAY_NANOS) {
+      returnEndNanos = clock.getTickNanos() + RETURN_DELAY_NANOS;
     }
   }
 
@@ -196,7 +202,9 @@ final class GatewayHealth {
               .max()
               .orElse(latencyNanos);
       latencyWeight.addSample(
-          latencyNanos, medianNanos, /* isLoadShifting= */ tick < returnEndTick || isClusterBusy());
+          latencyNanos,
+          medianNanos,
+          /* isLoadShifting= */ clock.getTickNanos() < returnEndNanos || isClusterBusy());
     }
   }
 }

@@ -18,6 +18,9 @@ import java.util.stream.IntStream;
  * shards take turns, and one that has not answered is probed on every tick.
  */
 final class ReadProber {
+  /** A stall that exceeds every timeout, and can still grow without an overflow. */
+  static final long NEVER_ANSWERED_NANOS = Long.MAX_VALUE / 2;
+
   private static final ReadRouter.ReadOptions OPTIONS =
       new ReadRouter.ReadOptions(/* sessionId= */ 0, Priority.NORMAL);
   private static final SnapshotSelector SELECTOR =
@@ -30,11 +33,11 @@ final class ReadProber {
     final Key key;
     int pendingCount;
     boolean isAwaitingReply = true;
-    long stallTicks;
+    long stallNanos;
 
-    Shard(Key key, long stallTicks) {
+    Shard(Key key, long stallNanos) {
       this.key = key;
-      this.stallTicks = stallTicks;
+      this.stallNanos = stallNanos;
     }
   }
 
@@ -44,6 +47,7 @@ final class ReadProber {
   private final LongConsumer latencyListener;
   private List<Shard> shards;
   private int nextShardIndex;
+  private long lastTickNanos;
 
   /** Every shard counts as stalled until it has answered once. */
   ReadProber(NodeContext context, ReadRouter router, LongConsumer latencyListener) {
@@ -51,22 +55,23 @@ final class ReadProber {
     this.environment = context.environment();
     this.router = router;
     this.latencyListener = latencyListener;
-    this.shards = createShards(Integer.MAX_VALUE);
+    this.shards = createShards(NEVER_ANSWERED_NANOS);
   }
 
-  /** Returns for how many ticks some shard has answered none of its probes. */
-  long getStallTicks() {
-    return shards.stream().mapToLong(shard -> shard.stallTicks).max().orElse(0);
+  /** Returns for how long some shard has answered none of its probes. */
+  long getStallNanos() {
+    return shards.stream().mapToLong(shard -> shard.stallNanos).max().orElse(0);
   }
 
   /** Sends this tick's probes after {@code delayNanos}. A late timer adds to their latency. */
-  void advanceTick(long delayNanos, boolean probesAllShards) {
+  void advanceTime(long tickNanos, long delayNanos, boolean probesAllShards) {
     if (shards.size() != context.getTopology().shardCount()) {
-      shards = createShards(getStallTicks());
+      shards = createShards(getStallNanos());
     }
     for (Shard shard : shards) {
-      shard.stallTicks += shard.isAwaitingReply ? 1 : 0;
+      shard.stallNanos += shard.isAwaitingReply ? tickNanos - lastTickNanos : 0;
     }
+    lastTickNanos = tickNanos;
     long dueNanos = environment.getNanoTime() + delayNanos;
     environment.schedule(delayNanos, () -> sendProbes(dueNanos, probesAllShards));
   }
@@ -99,15 +104,15 @@ final class ReadProber {
     if (reply instanceof Refusal refusal && refusal.reason() == Refusal.Reason.UNAVAILABLE) {
       return false;
     }
-    shard.stallTicks = 0;
+    shard.stallNanos = 0;
     shard.isAwaitingReply = shard.pendingCount > 0;
     return true;
   }
 
-  private List<Shard> createShards(long stallTicks) {
+  private List<Shard> createShards(long stallNanos) {
     int shardCount = context.getTopology().shardCount();
     return IntStream.range(0, shardCount)
-        .mapToObj(shard -> new Shard(findKey(BucketRange.ofShard(shard, shardCount)), stallTicks))
+        .mapToObj(shard -> new Shard(findKey(BucketRange.ofShard(shard, shardCount)), stallNanos))
         .toList();
   }
 

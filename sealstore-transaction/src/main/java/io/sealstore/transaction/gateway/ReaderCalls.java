@@ -1,7 +1,5 @@
 package io.sealstore.transaction.gateway;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.CompareReply;
@@ -16,6 +14,7 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.PauseAwareClock;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.runtime.TraceStage;
 import io.sealstore.protocol.runtime.Tracer;
 import java.util.ArrayList;
@@ -28,13 +27,11 @@ import org.agrona.collections.Long2ObjectHashMap;
  * clearly behind that replica, or refuses it for a reason that need not apply there.
  */
 final class ReaderCalls {
-  private static final long TIMEOUT_NANOS = SECONDS.toNanos(3);
-
   /**
    * A reader that answers polls has 40 to 60 ms for a request. It still executes a request that has
    * moved, so moving one that it is about to answer only adds load.
    */
-  private static final long MIN_WAIT_NANOS = 3 * ReaderPool.POLL_INTERVAL_NANOS;
+  private static final long MIN_WAIT_NANOS = 3 * Timing.TICK_NANOS;
 
   private final class Call {
     final long requestId;
@@ -68,7 +65,7 @@ final class ReaderCalls {
 
   ReaderCalls(Environment environment, ReaderPool readers) {
     this.tracer = environment.getTracer();
-    this.clock = new PauseAwareClock(environment, ReaderPool.POLL_INTERVAL_NANOS);
+    this.clock = new PauseAwareClock(environment, Timing.TICK_NANOS);
     this.readers = readers;
     this.moveCount =
         environment.getMetrics().getCounter("gateway_read_moves", "Reads moved to another replica");
@@ -85,7 +82,7 @@ final class ReaderCalls {
     environment.addMessageHandler(
         VerdictReply.class, (sender, reply) -> handleReply(sender, reply, reply.snapshot()));
     environment.addMessageHandler(Refusal.class, this::handleRefusal);
-    environment.scheduleRepeatedly(ReaderPool.POLL_INTERVAL_NANOS, this::checkCalls);
+    environment.scheduleRepeatedly(Timing.TICK_NANOS, this::checkCalls);
   }
 
   /** Sends {@code message} to a reader of {@code shard}, and calls {@code onReply} exactly once. */
@@ -162,7 +159,7 @@ final class ReaderCalls {
     }
     for (Call call : List.copyOf(calls.values())) {
       RemoteReader best = readers.findReader(call.buckets, call.refusingReaders);
-      if (best == null || clock.getTickNanos() - call.startNanos > TIMEOUT_NANOS) {
+      if (best == null || clock.getTickNanos() - call.startNanos > Timing.READ_TIMEOUT_NANOS) {
         finishCall(call.requestId, createUnavailableRefusal(call.buckets));
       } else if (isMoveUseful(call, best)) {
         moveCall(call, best);

@@ -1,7 +1,5 @@
 package io.sealstore.transaction.gateway;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.sealstore.log.NodeContext;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
@@ -11,6 +9,7 @@ import io.sealstore.protocol.message.ReaderMessage.ReaderProgress;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.transaction.gateway.RemoteReader.Health;
 import java.util.ArrayDeque;
@@ -31,8 +30,6 @@ import org.jspecify.annotations.Nullable;
  * with old and new ranges serve side by side.
  */
 final class ReaderPool {
-  static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
-
   /** With two sources, the pause or crash of one delays no commit. */
   private static final int VERDICT_SOURCE_COUNT = 2;
 
@@ -60,7 +57,7 @@ final class ReaderPool {
     environment.addMessageHandler(ReaderProgress.class, this::handleReaderProgress);
     environment.addDisconnectHandler(this::handleDisconnect);
     environment.addFlushHandler(FlushStage.READER_SELECTION, this::chooseReaders);
-    environment.scheduleRepeatedly(POLL_INTERVAL_NANOS, this::checkReaders);
+    environment.scheduleRepeatedly(Timing.TICK_NANOS, this::checkReaders);
   }
 
   /** The result is valid until the next event. */

@@ -1,7 +1,5 @@
 package io.sealstore.transaction.reader;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.sealstore.log.NodeContext;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
@@ -11,6 +9,7 @@ import io.sealstore.protocol.message.ReaderMessage.DisputeDigests;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.StateDigests;
 import io.sealstore.transaction.checkpoint.StateAuditor;
 import java.util.ArrayList;
@@ -34,7 +33,6 @@ import org.slf4j.LoggerFactory;
  */
 final class DigestAuditor implements StateAuditor {
   private static final Logger LOG = LoggerFactory.getLogger(DigestAuditor.class);
-  private static final long ROUND_NANOS = SECONDS.toNanos(1);
   private static final int OTHER_SHARD_PEER_COUNT = 2;
 
   private final Environment environment;
@@ -107,7 +105,7 @@ final class DigestAuditor implements StateAuditor {
   private void scheduleNextRound() {
     long roundId = requestId;
     environment.schedule(
-        ROUND_NANOS,
+        Timing.REFRESH_INTERVAL_NANOS,
         () -> {
           if (roundId == requestId) {
             if (ownDigests != null && ownDigests.offset() > 0) {

@@ -1,6 +1,7 @@
 package io.sealstore.transaction.reader;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sealstore.Key;
 import io.sealstore.log.NodeContext;
@@ -11,6 +12,7 @@ import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
@@ -36,13 +38,8 @@ import org.jspecify.annotations.Nullable;
  * Rounds overlap, so that the commit latency does not limit the rate.
  */
 final class ExpirySweeper {
-  private static final long IDLE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
-
   /** A backlog is deleted at 256,000 records per second, which leaves time for other work. */
   private static final long BACKLOG_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
-
-  /** The timeout of a round, and how much later each replica of a shard acts than the previous. */
-  private static final long TIMEOUT_MILLIS = 1000;
 
   /** A concurrent write of one key delays the others of its transaction by a round. */
   private static final int KEYS_PER_TRANSACTION = 128;
@@ -113,7 +110,8 @@ final class ExpirySweeper {
       isRoundDue = false;
       boolean hasBacklog = environment.getNanoTime() >= resumeNanos && startRound(state);
       environment.schedule(
-          hasBacklog ? BACKLOG_INTERVAL_NANOS : IDLE_INTERVAL_NANOS, () -> isRoundDue = true);
+          hasBacklog ? BACKLOG_INTERVAL_NANOS : Timing.RETRY_INTERVAL_NANOS,
+          () -> isRoundDue = true);
     }
   }
 
@@ -127,7 +125,7 @@ final class ExpirySweeper {
   /** Returns whether more records may be due. */
   private boolean startRound(ShardState state) {
     RecordStore store = state.getStore();
-    long nowMillis = clock.getEarliestMillis() - getReplicaIndex() * TIMEOUT_MILLIS;
+    long nowMillis = clock.getEarliestMillis() - NANOSECONDS.toMillis(getReplicaDelayNanos());
     Map<Key, Long> records =
         store.takeExpiredRecords(nowMillis, TRANSACTIONS_PER_ROUND * KEYS_PER_TRANSACTION);
     List<Key> keys = new ArrayList<>(records.keySet());
@@ -137,10 +135,7 @@ final class ExpirySweeper {
     }
     if (!keys.isEmpty()) {
       var round =
-          new Round(
-              records,
-              environment.getNanoTime() + MILLISECONDS.toNanos(TIMEOUT_MILLIS),
-              gatewayIndex);
+          new Round(records, environment.getNanoTime() + Timing.MAX_LAG_NANOS, gatewayIndex);
       rounds.add(round);
       roundSequence++;
       for (int start = 0; start < keys.size(); start += KEYS_PER_TRANSACTION) {
@@ -190,13 +185,13 @@ final class ExpirySweeper {
     round.unansweredRequestIds.remove(requestId);
     if (outcome == null) {
       changeGateway(round);
-      pauseSweep(IDLE_INTERVAL_NANOS);
+      pauseSweep(Timing.RETRY_INTERVAL_NANOS);
     } else if (outcome.verdict() == Verdict.COMMITTED) {
       expiredCounter.add(transaction.keyCount());
       round.lastCommitPosition = Math.max(round.lastCommitPosition, outcome.position());
     } else {
       // For any replica but the first, the likely cause is that an earlier one is sweeping too.
-      pauseSweep(MILLISECONDS.toNanos(getReplicaIndex() * TIMEOUT_MILLIS));
+      pauseSweep(getReplicaDelayNanos());
     }
   }
 
@@ -206,6 +201,11 @@ final class ExpirySweeper {
 
   private void pauseSweep(long durationNanos) {
     resumeNanos = Math.max(resumeNanos, environment.getNanoTime() + durationNanos);
+  }
+
+  /** Each replica of a shard acts only after a round of the previous one would have timed out. */
+  private long getReplicaDelayNanos() {
+    return getReplicaIndex() * Timing.MAX_LAG_NANOS;
   }
 
   private int getReplicaIndex() {

@@ -1,11 +1,9 @@
 package io.sealstore.transaction.reader;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.sealstore.log.OnDemandTimer;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.transaction.store.ReadCost;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,10 +22,8 @@ import java.util.function.Predicate;
  * by start-time fair queueing: the one that has had the fewest runs next.
  */
 final class FairScheduler<R> {
-  /** Below the timeout of a gateway, which then no longer waits for the reply. */
-  private static final long TIMEOUT_NANOS = SECONDS.toNanos(2);
-
-  private static final long CONGESTION_DELAY_NANOS = MILLISECONDS.toNanos(1);
+  /** What the wait for a snapshot leaves of the time for which a gateway waits. */
+  private static final long TIMEOUT_NANOS = Timing.READ_TIMEOUT_NANOS - Timing.MAX_LAG_NANOS;
 
   /** The share of {@code maxBytes} that may be unsent, because other replies wait behind it. */
   private static final int UNSENT_BYTES_DIVISOR = 32;
@@ -110,7 +106,7 @@ final class FairScheduler<R> {
         flowsById.remove(flow.id);
       } else if (flow.id.gateway().getQueuedBytes() >= maxBytes / UNSENT_BYTES_DIVISOR) {
         congestedFlows.add(flow);
-        congestionTimer.arm(CONGESTION_DELAY_NANOS);
+        congestionTimer.arm(Timing.STEP_DELAY_NANOS);
       } else {
         runFirstRequest(flow, cost, runner);
         flows.add(flow);

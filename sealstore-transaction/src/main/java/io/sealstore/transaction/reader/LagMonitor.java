@@ -1,13 +1,10 @@
 package io.sealstore.transaction.reader;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Timing;
 
 /** Decides, with hysteresis, whether a reader is close enough to the end of the log to serve. */
 final class LagMonitor {
-  private static final long MAX_LAG_NANOS = SECONDS.toNanos(1);
-
   /** Recognizes a reader that starts far behind, before it can have measured its lag in time. */
   private static final long MAX_LAG_OFFSETS = 20_000;
 
@@ -34,12 +31,12 @@ final class LagMonitor {
     }
     long nowNanos = environment.getNanoTime();
     if (nextOffset >= targetOffset) {
-      isCaughtUp |= targetOffset != NO_TARGET && nowNanos - targetNanos <= MAX_LAG_NANOS / 2;
+      isCaughtUp |= targetOffset != NO_TARGET && nowNanos - targetNanos <= Timing.MAX_LAG_NANOS / 2;
       targetOffset = endOffset;
       targetNanos = nowNanos;
     }
     isCaughtUp &=
-        nowNanos - targetNanos <= MAX_LAG_NANOS && endOffset - nextOffset <= MAX_LAG_OFFSETS;
+        nowNanos - targetNanos <= Timing.MAX_LAG_NANOS && endOffset - nextOffset <= MAX_LAG_OFFSETS;
     return isCaughtUp;
   }
 

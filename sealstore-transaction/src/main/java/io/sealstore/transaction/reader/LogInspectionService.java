@@ -1,7 +1,5 @@
 package io.sealstore.transaction.reader;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.sealstore.log.client.EntryFetcher;
 import io.sealstore.log.client.EntryFetcher.FetchedEntry;
 import io.sealstore.log.client.ReleaseTracker;
@@ -17,6 +15,7 @@ import io.sealstore.protocol.message.AdminMessage.ReplayReply;
 import io.sealstore.protocol.message.AdminMessage.ReplayRequest;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.EntryVerdicts;
 import io.sealstore.protocol.transaction.ReplayedOffset;
 import io.sealstore.protocol.transaction.StateDigests;
@@ -35,7 +34,6 @@ final class LogInspectionService {
   private static final int MAX_OFFSET_COUNT = 1024;
   private static final int MAX_SKIPPED_RECORD_COUNT = 32_768;
   private static final int MAX_FETCH_COUNT = 64;
-  private static final long FETCH_TIMEOUT_NANOS = SECONDS.toNanos(5);
 
   private final Environment environment;
   private final ReleaseTracker releases;
@@ -120,7 +118,7 @@ final class LogInspectionService {
       fetchCount++;
       EntryFetcher.Fetch fetch = fetcher.startFetch(query, "", this);
       environment.schedule(
-          FETCH_TIMEOUT_NANOS,
+          Timing.READ_TIMEOUT_NANOS,
           () -> {
             fetch.cancel();
             sendFailure("no storage node returned it");

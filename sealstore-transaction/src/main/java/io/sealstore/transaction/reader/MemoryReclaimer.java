@@ -1,9 +1,8 @@
 package io.sealstore.transaction.reader;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.sealstore.log.OnDemandTimer;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.transaction.store.RecordStore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -14,10 +13,6 @@ import java.util.function.Supplier;
  * half of that time they may also take whatever the records leave of the memory limit.
  */
 final class MemoryReclaimer {
-  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(50);
-
-  /** Between two steps of about a millisecond. */
-  private static final long STEP_DELAY_NANOS = MILLISECONDS.toNanos(1);
 
   private static final long MAX_BASE_UNDO_BYTES = 384 << 20;
   private static final double MIN_RETENTION_SHARE = 0.55;
@@ -41,7 +36,7 @@ final class MemoryReclaimer {
     this.currentState = currentState;
     this.isServing = isServing;
     this.stepTimer = new OnDemandTimer(environment, this::runStep);
-    environment.scheduleRepeatedly(INTERVAL_NANOS, this::discardOldSnapshots);
+    environment.scheduleRepeatedly(Timing.POLL_INTERVAL_NANOS, this::discardOldSnapshots);
   }
 
   private void discardOldSnapshots() {
@@ -63,7 +58,7 @@ final class MemoryReclaimer {
 
   private void runStep() {
     if (currentState.get().getStore().reclaimMemory()) {
-      stepTimer.arm(STEP_DELAY_NANOS);
+      stepTimer.arm(Timing.STEP_DELAY_NANOS);
     }
   }
 }

@@ -7,6 +7,7 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.PauseAwareClock;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -38,15 +39,12 @@ final class RequestQueue<R> {
   }
 
   private static final int WAITER_BYTES = 256;
-  private static final long TICK_NANOS = MILLISECONDS.toNanos(5);
 
   /**
    * Exceeds the time from a grant to its release even under load, because a retry that reads any
    * earlier loses the same conflict again. See journal/fairness.md.
    */
   private static final long PREFERRED_TIMEOUT_NANOS = MILLISECONDS.toNanos(100);
-
-  private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(1000);
 
   private final long maxBytes;
   private final Consumer<Waiter<R>> timeoutHandler;
@@ -69,7 +67,7 @@ final class RequestQueue<R> {
     this.maxBytes = maxBytes;
     this.timeoutHandler = timeoutHandler;
     this.timer = new OnDemandTimer(environment, this::handleTick);
-    this.clock = new PauseAwareClock(environment, TICK_NANOS);
+    this.clock = new PauseAwareClock(environment, Timing.FAST_TICK_NANOS);
     this.waitCounter =
         environment.getMetrics().getCounter("reader_waits", "Requests that waited for a position");
     this.preferredTimeoutCounter =
@@ -117,7 +115,7 @@ final class RequestQueue<R> {
     arrivalBytes = 0;
     lastSnapshot = snapshot;
     if (!waiters.isEmpty()) {
-      timer.arm(TICK_NANOS);
+      timer.arm(Timing.FAST_TICK_NANOS);
     }
     return readyWaiters;
   }
@@ -140,6 +138,8 @@ final class RequestQueue<R> {
 
   private boolean isOverdue(Waiter<R> waiter) {
     return clock.getTickNanos() - waiter.arrivalNanos
-        >= (waiter.awaitedPosition > waiter.position ? PREFERRED_TIMEOUT_NANOS : TIMEOUT_NANOS);
+        >= (waiter.awaitedPosition > waiter.position
+            ? PREFERRED_TIMEOUT_NANOS
+            : Timing.MAX_LAG_NANOS);
   }
 }

@@ -1,11 +1,10 @@
 package io.sealstore.transaction.replay;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.sealstore.protocol.message.AdminMessage.HotKeysReply;
 import io.sealstore.protocol.message.AdminMessage.HotKeysReply.HotKey;
 import io.sealstore.protocol.message.AdminMessage.HotKeysRequest;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,13 +15,12 @@ import java.util.stream.IntStream;
  */
 public final class HotKeys {
   private static final int SLOT_COUNT = 1 << 14;
-  private static final long HALF_LIFE_NANOS = SECONDS.toNanos(10);
 
   private final long[] hashes = new long[SLOT_COUNT];
   private final long[] counts = new long[SLOT_COUNT];
 
   public HotKeys(Environment environment) {
-    environment.scheduleRepeatedly(HALF_LIFE_NANOS, this::halveCounts);
+    environment.scheduleRepeatedly(Timing.SETTLING_TIME_NANOS, this::halveCounts);
     environment.addMessageHandler(
         HotKeysRequest.class,
         (sender, request) ->

@@ -13,6 +13,7 @@ import io.sealstore.protocol.message.ReaderMessage.ReservationDecision;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.transaction.format.ConflictSection;
@@ -37,13 +38,8 @@ import org.jspecify.annotations.Nullable;
 public final class ReservationQueue {
   private static final int MAX_ACCESS_COUNT = 1 << 18;
 
-  /** Covers the way to the client and back. Only a holder that has stalled uses it up. */
-  private static final long LEASE_SLACK_NANOS = MILLISECONDS.toNanos(250);
-
   /** A live waiter repeats its request after each long poll. */
   private static final long MAX_SILENCE_NANOS = 2 * ReserveReply.MAX_POLL_NANOS;
-
-  private static final long SWEEP_INTERVAL_NANOS = MILLISECONDS.toNanos(20);
 
   private final Environment environment;
   private final OnDemandTimer sweepTimer;
@@ -163,7 +159,7 @@ public final class ReservationQueue {
     reads.addAccesses(reservation.reads);
     writes.addAccesses(reservation.writes);
     estimator.addReservation(reservation);
-    sweepTimer.arm(SWEEP_INTERVAL_NANOS);
+    sweepTimer.arm(Timing.TICK_NANOS);
     grantOrFollow(reservation, blocker);
   }
 
@@ -227,7 +223,7 @@ public final class ReservationQueue {
     }
     removeReservations(expired);
     if (!reservationsById.isEmpty()) {
-      sweepTimer.arm(SWEEP_INTERVAL_NANOS);
+      sweepTimer.arm(Timing.TICK_NANOS);
     }
   }
 
@@ -313,8 +309,11 @@ public final class ReservationQueue {
       return;
     }
     reservation.grantNanos = environment.getNanoTime();
+    // Only a holder that has stalled uses up its lease.
     reservation.deadlineNanos =
-        reservation.grantNanos + reservation.getAttemptNanos() * 3 / 2 + LEASE_SLACK_NANOS;
+        reservation.grantNanos
+            + reservation.getAttemptNanos() * 3 / 2
+            + Timing.MAX_CLIENT_ROUND_TRIP_NANOS;
     heldReads.addHolder(reservation);
     grantCounter.increment();
     sendDecision(reservation, Status.GRANTED);

@@ -14,8 +14,8 @@ class CompletionTrackerTest {
   void reportsNoStallWhileEveryRequestIsRefusedPromptly() {
     CompletionTracker.Cohort previous = tracker.startRequest();
     for (int tick = 0; tick < 20; tick++) {
-      tracker.advanceTick();
-      assertThat(tracker.getStallTicks()).isZero();
+      tracker.advanceTime(tick + 1);
+      assertThat(tracker.getStallNanos()).isZero();
       CompletionTracker.Cohort next = tracker.startRequest();
       previous.finishRequest(/* isCompleted= */ false);
       previous = next;
@@ -27,8 +27,8 @@ class CompletionTrackerTest {
     var _ = tracker.startRequest();
     for (int tick = 0; tick < 20; tick++) {
       tracker.startRequest().finishRequest(/* isCompleted= */ false);
-      tracker.advanceTick();
-      assertThat(tracker.getStallTicks()).isEqualTo(tick);
+      tracker.advanceTime(tick + 1);
+      assertThat(tracker.getStallNanos()).isEqualTo(tick);
     }
   }
 
@@ -39,9 +39,9 @@ class CompletionTrackerTest {
       queue.add(tracker.startRequest());
       queue.add(tracker.startRequest());
       queue.remove().finishRequest(/* isCompleted= */ true);
-      tracker.advanceTick();
-      assertThat(tracker.getStallTicks()).isZero();
+      tracker.advanceTime(tick + 1);
+      assertThat(tracker.getStallNanos()).isZero();
     }
-    assertThat(tracker.getWaitTicks()).isEqualTo(9);
+    assertThat(tracker.getWaitNanos()).isEqualTo(9);
   }
 }

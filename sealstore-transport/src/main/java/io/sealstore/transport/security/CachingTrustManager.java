@@ -1,5 +1,6 @@
 package io.sealstore.transport.security;
 
+import io.sealstore.protocol.runtime.Timing;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.ByteBuffer;
@@ -20,7 +21,6 @@ import javax.net.ssl.X509TrustManager;
  * share a certificate, and each handshake still proves possession of its key. See journal/tls.md.
  */
 final class CachingTrustManager extends X509ExtendedTrustManager {
-  private static final long REUSE_NANOS = 1_000_000_000;
   private static final int MAX_CACHED_COUNT = 1024;
 
   private record Usage(ByteBuffer certificate, boolean isClient) {}
@@ -85,7 +85,8 @@ final class CachingTrustManager extends X509ExtendedTrustManager {
       throws CertificateException {
     var usage = new Usage(ByteBuffer.wrap(chain[0].getEncoded()), isClient);
     Long validationNanos = validationNanosByUsage.get(usage);
-    if (validationNanos != null && System.nanoTime() - validationNanos < REUSE_NANOS) {
+    if (validationNanos != null
+        && System.nanoTime() - validationNanos < Timing.REFRESH_INTERVAL_NANOS) {
       return;
     }
     if (isClient) {

@@ -1,8 +1,7 @@
 package io.sealstore.transport.security;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.netty.handler.ssl.SslContext;
+import io.sealstore.protocol.runtime.Timing;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
@@ -23,7 +22,6 @@ public final class Credentials {
   public static final String IDENTITY_FILE_SUFFIX = ".pem";
 
   private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
-  private static final long CHECK_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   /** The file of the authorities and that of the identity, or none for credentials in memory. */
   private final List<Path> files;
@@ -105,7 +103,7 @@ public final class Credentials {
 
   /** Returns the latest reload, which it starts if a file has changed. */
   private synchronized CompletableFuture<?> checkFiles() {
-    if (reload.isDone() && System.nanoTime() - lastCheckNanos >= CHECK_INTERVAL_NANOS) {
+    if (reload.isDone() && System.nanoTime() - lastCheckNanos >= Timing.REFRESH_INTERVAL_NANOS) {
       lastCheckNanos = System.nanoTime();
       List<Long> currentTimes = readModificationTimes();
       if (!currentTimes.equals(modificationTimes)) {

@@ -1,8 +1,7 @@
 package io.sealstore.client.internal.request;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.sealstore.protocol.message.ClientMessage.Overload;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +10,6 @@ import org.jspecify.annotations.Nullable;
  * single client gets too few answers.
  */
 final class OverloadNotice {
-  private static final long VALIDITY_NANOS = MILLISECONDS.toNanos(250);
-
   /** Null once it has grown to all transactions. */
   private @Nullable Overload overload;
 
@@ -22,7 +19,7 @@ final class OverloadNotice {
   void renew(Overload newOverload, long nowNanos) {
     overload = newOverload;
     receivedNanos = nowNanos;
-    expiryNanos = nowNanos + VALIDITY_NANOS;
+    expiryNanos = nowNanos + Timing.MAX_CLIENT_ROUND_TRIP_NANOS;
   }
 
   boolean isValid(long nowNanos) {

@@ -1,13 +1,13 @@
 package io.sealstore.client.internal.request;
 
 import static io.sealstore.client.internal.connection.GatewayConnection.RETRY_BACKOFF;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.runtime.Backoff;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.Priority;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,7 @@ public abstract class Request {
   }
 
   /** Covers a message that was lost although its connection works. */
-  private static final Backoff RESEND_TIMEOUT = Backoff.ofDoublings(SECONDS.toNanos(2), 3);
+  private static final Backoff RESEND_TIMEOUT = Backoff.ofDoublings(Timing.LOSS_TIMEOUT_NANOS, 3);
 
   protected final Priority priority;
   final Requester requester;

@@ -20,6 +20,7 @@ import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.PauseAwareClock;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.Priority;
 import java.util.HashMap;
 import java.util.List;
@@ -36,8 +37,6 @@ public final class RequestDispatcher {
   public static final long TICK_NANOS = MILLISECONDS.toNanos(10);
 
   private static final String CLOSED_DETAIL = "the client is closed";
-
-  private static final long SLOW_REQUEST_NANOS = MILLISECONDS.toNanos(50);
 
   /** Outlasts the failover from a paused gateway or sequencer. */
   private static final long MAX_WINDOW_WAIT_NANOS = MILLISECONDS.toNanos(1500);
@@ -205,7 +204,7 @@ public final class RequestDispatcher {
     } else if (request.isInOutage() && !connection.tryAcquireResend(recentNanos)) {
       resendAfterBackoff(request);
     } else {
-      addRequest(request, recentNanos + SLOW_REQUEST_NANOS);
+      addRequest(request, recentNanos + Timing.POLL_INTERVAL_NANOS);
       request.transitionToInFlight(peer, clock.getTickNanos());
       peer.send(request.createMessage(request.getRequestId()));
     }

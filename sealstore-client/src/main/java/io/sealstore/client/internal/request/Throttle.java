@@ -6,6 +6,7 @@ import io.sealstore.protocol.message.ClientMessage.Backlog;
 import io.sealstore.protocol.message.ClientMessage.Overload;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.random.RandomGenerator;
@@ -17,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  * Only then are they refused. See journal/overload.md.
  */
 final class Throttle {
-  private static final long INTERVAL_NANOS = MILLISECONDS.toNanos(25);
-
   /** Bounds the queue in the socket, which the gateway can neither see nor refuse. */
   private static final int MAX_UNANSWERED_COUNT = 1024;
 
@@ -28,7 +27,7 @@ final class Throttle {
   private final Set<Request> waitingRequests = new LinkedHashSet<>();
   private OverloadNotice notice = new OverloadNotice();
   private int windowCount = MAX_UNANSWERED_COUNT;
-  private long minDelayNanos = MILLISECONDS.toNanos(250);
+  private long minDelayNanos = Timing.MAX_CLIENT_ROUND_TRIP_NANOS;
   private long intervalStartNanos;
   private int unansweredCount;
   private int servedCount;
@@ -40,7 +39,7 @@ final class Throttle {
 
   boolean allowsRequest(long nowNanos, RandomGenerator random) {
     boolean isOverloaded = notice.isValid(nowNanos);
-    if (nowNanos - intervalStartNanos >= 2 * INTERVAL_NANOS) {
+    if (nowNanos - intervalStartNanos >= 2 * Timing.LOAD_SAMPLE_INTERVAL_NANOS) {
       windowCount = isOverloaded ? computeWindowCount(nowNanos) : MAX_UNANSWERED_COUNT;
       intervalStartNanos = nowNanos;
       servedCount = 0;
@@ -106,7 +105,7 @@ final class Throttle {
               wasWindowFull,
               waitingRequests.size(),
               unreportedRefusalCount));
-      nextReportNanos = nowNanos + INTERVAL_NANOS;
+      nextReportNanos = nowNanos + Timing.LOAD_SAMPLE_INTERVAL_NANOS;
       hasReportedQueue = !waitingRequests.isEmpty();
       wasWindowFull = false;
       unreportedRefusalCount = 0;

@@ -1,7 +1,6 @@
 package io.sealstore.log.layout.paxos;
 
 import static io.sealstore.log.Invariants.checkInvariant;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Directory;
@@ -13,6 +12,7 @@ import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -32,8 +32,6 @@ public final class AcceptorStore {
 
   /** The file system rounds a file up to whole blocks. */
   private static final int BLOCK_BYTES = 4 << 10;
-
-  private static final long RETRY_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
 
   private final NodeContext context;
   private final Disk disk;
@@ -152,7 +150,7 @@ public final class AcceptorStore {
           } else {
             context
                 .environment()
-                .schedule(RETRY_INTERVAL_NANOS, () -> writeState(snapshot, onDurable));
+                .schedule(Timing.RETRY_INTERVAL_NANOS, () -> writeState(snapshot, onDurable));
           }
         });
   }

@@ -2,7 +2,6 @@ package io.sealstore.log.layout.reconfiguration;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.layout.cluster.ClusterView;
@@ -11,6 +10,7 @@ import io.sealstore.protocol.log.ClusterStatus.EpochChange;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.LayoutMessage.EpochHistory;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -24,7 +24,6 @@ import org.slf4j.LoggerFactory;
 public final class EpochLog {
   private static final Logger LOG = LoggerFactory.getLogger(EpochLog.class);
   private static final int MAX_CHANGE_COUNT = 16;
-  private static final long SEND_INTERVAL_NANOS = SECONDS.toNanos(1);
 
   private record Change(long timeNanos, String reason) {}
 
@@ -40,7 +39,7 @@ public final class EpochLog {
     context.layouts().addListener(EpochLog::logLayout);
     environment.addMessageHandler(
         EpochHistory.class, (_, history) -> history.changes().forEach(this::addChange));
-    environment.scheduleRepeatedly(SEND_INTERVAL_NANOS, this::sendHistory);
+    environment.scheduleRepeatedly(Timing.REFRESH_INTERVAL_NANOS, this::sendHistory);
   }
 
   /** Records that this server's controller has just decided {@code epoch}. */

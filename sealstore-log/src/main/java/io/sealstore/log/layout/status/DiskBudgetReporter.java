@@ -1,7 +1,5 @@
 package io.sealstore.log.layout.status;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.sealstore.log.layout.cluster.ClusterView;
 import io.sealstore.log.layout.cluster.Membership;
 import io.sealstore.log.layout.detection.NodeMonitor;
@@ -14,6 +12,7 @@ import io.sealstore.protocol.message.LayoutMessage.DiskReserve;
 import io.sealstore.protocol.message.LayoutMessage.Heartbeat;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -26,8 +25,6 @@ import java.util.stream.IntStream;
  * can hold. Only the layout servers hear from both.
  */
 public final class DiskBudgetReporter {
-  private static final long UPDATE_INTERVAL_NANOS = MILLISECONDS.toNanos(200);
-
   private final ClusterView cluster;
   private final NodeMonitor monitor;
   private final Map<Long, Set<String>> replicaIdsByFileSystem = new HashMap<>();
@@ -45,7 +42,7 @@ public final class DiskBudgetReporter {
     this.cluster = cluster;
     this.monitor = monitor;
     environment.addMessageHandler(Heartbeat.class, this::handleHeartbeat);
-    environment.scheduleRepeatedly(UPDATE_INTERVAL_NANOS, this::updateBudget);
+    environment.scheduleRepeatedly(Timing.STALL_TIMEOUT_NANOS, this::updateBudget);
   }
 
   private void handleHeartbeat(Peer sender, Heartbeat heartbeat) {

@@ -1,13 +1,12 @@
 package io.sealstore.log.storage.file;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.log.disk.StateFile;
 import io.sealstore.protocol.message.LayoutMessage.DiskReserve;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Timing;
 
 /**
  * An upper bound of this node's part of the next checkpoints: the last reported size, plus every
@@ -19,9 +18,6 @@ final class CheckpointReserve {
 
   /** The file is rewritten when the size has changed by this part. */
   private static final int SAVE_DIVISOR = 32;
-
-  /** Two intervals between reports. */
-  private static final long REPORT_EXPIRY_NANOS = MILLISECONDS.toNanos(400);
 
   private final Environment environment;
   private final Disk disk;
@@ -101,7 +97,7 @@ final class CheckpointReserve {
       shareCount = Math.max(shareCount, report.shareCount());
     } else {
       shareCount = report.shareCount();
-      reportExpiryNanos = environment.getNanoTime() + REPORT_EXPIRY_NANOS;
+      reportExpiryNanos = environment.getNanoTime() + Timing.REPORT_EXPIRY_NANOS;
       trendBytes = 2 * Math.clamp(report.checkpointBytes() - reportedBytes, 0, bytesSinceReport);
       reportedBytes = report.checkpointBytes();
       bytesSinceReport = 0;

@@ -1,11 +1,10 @@
 package io.sealstore.log.storage.file;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.protocol.runtime.Metrics.Counter;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * deletion can delay the fsyncs of commits by tens of milliseconds.
  */
 final class FileCatalog {
-  private static final long RECYCLING_WINDOW_NANOS = SECONDS.toNanos(20);
+  private static final long RECYCLING_WINDOW_NANOS = 2 * Timing.SETTLING_TIME_NANOS;
 
   private final NodeContext context;
   private final Disk disk;

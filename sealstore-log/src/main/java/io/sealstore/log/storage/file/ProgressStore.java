@@ -1,16 +1,13 @@
 package io.sealstore.log.storage.file;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.DiskOwner;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.function.Supplier;
 
 /** Keeps the {@link ProgressFile} current, and syncs it while that delays few commits. */
 final class ProgressStore {
-  private static final long TICK_NANOS = MILLISECONDS.toNanos(100);
-
   /** In a busy log each group holds the summary of the one before, so syncs can be rare. */
   private static final int MAX_BUSY_TICK_COUNT = 10;
 
@@ -26,7 +23,7 @@ final class ProgressStore {
   ProgressStore(NodeContext context, Disk disk) {
     this.disk = disk;
     this.file = new ProgressFile(DiskOwner.of(context));
-    context.environment().scheduleRepeatedly(TICK_NANOS, this::handleTick);
+    context.environment().scheduleRepeatedly(Timing.HEARTBEAT_INTERVAL_NANOS, this::handleTick);
   }
 
   void setReleasedEndSource(Supplier<Position> source) {

@@ -1,13 +1,11 @@
 package io.sealstore.log.storage.file;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.ReserveFile;
 import io.sealstore.protocol.log.DiskSpace;
+import io.sealstore.protocol.runtime.Timing;
 import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,10 +18,6 @@ import org.slf4j.LoggerFactory;
  */
 final class SpaceMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(SpaceMonitor.class);
-  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
-
-  /** A full disk has space again after each trim or deleted file, and that is not logged. */
-  private static final long MIN_RECOVERY_NANOS = SECONDS.toNanos(10);
 
   /** A checkpoint, and a quarter for its framing and for the slices that failed writers repeat. */
   private static final double CHECKPOINT_RESERVE_FACTOR = 1.25;
@@ -95,7 +89,9 @@ final class SpaceMonitor {
         measuredBytes -> {
           handleMeasurement(measuredBytes);
           onFirstResult.run();
-          context.environment().schedule(POLL_INTERVAL_NANOS, () -> pollRepeatedly(() -> {}));
+          context
+              .environment()
+              .schedule(Timing.HEARTBEAT_INTERVAL_NANOS, () -> pollRepeatedly(() -> {}));
         });
   }
 
@@ -133,6 +129,7 @@ final class SpaceMonitor {
     logStateChange();
   }
 
+  /** A full disk has space again after each trim or deleted file, and that is not logged. */
   private void logStateChange() {
     long nowNanos = context.environment().getNanoTime();
     if (isDiskFull()) {
@@ -145,7 +142,7 @@ final class SpaceMonitor {
               + " accepted until a trim or the operator frees space",
           getUsableBytes(),
           getRequiredBytes());
-    } else if (isLoggedAsFull && nowNanos - lastFullNanos >= MIN_RECOVERY_NANOS) {
+    } else if (isLoggedAsFull && nowNanos - lastFullNanos >= Timing.SETTLING_TIME_NANOS) {
       isLoggedAsFull = false;
       LOG.info("The disk has space again: freeBytes={}", freeBytes);
     }
