@@ -29,14 +29,15 @@ final class TinySettings {
   /** Returns the geometric mean of each range, with the production timeouts of failover. */
   static NodeSettings createFixedSettings() {
     return new TinySettings((low, high) -> (long) Math.sqrt((double) low * high))
-        .createSettings(LayoutSettings.DEFAULT);
+        .createSettings(LayoutSettings.DEFAULT, /* hasTinyParts= */ false);
   }
 
   static NodeSettings drawSettings(Simulation simulation) {
     var settings = new TinySettings(simulation::drawLogUniform);
     return settings
         .createSettings(
-            simulation.drawBoolean(0.2) ? LayoutSettings.DEFAULT : settings.createLayoutSettings())
+            simulation.drawBoolean(0.2) ? LayoutSettings.DEFAULT : settings.createLayoutSettings(),
+            /* hasTinyParts= */ true)
         .withStaging(
             simulation.drawBoolean(0.5) ? StagingSettings.OFF : settings.createStagingSettings());
   }
@@ -49,13 +50,18 @@ final class TinySettings {
         /* intervalNanos= */ MICROSECONDS.toNanos(pickValue(100, 20_000)));
   }
 
-  private NodeSettings createSettings(LayoutSettings layout) {
+  private NodeSettings createSettings(LayoutSettings layout, boolean hasTinyParts) {
+    GatewaySettings defaults = GatewaySettings.DEFAULT;
+    long maxInFlightBytes = pickValue(8 << 10, 8 << 20);
+    // As in production, a bounded number of parts holds everything that is admitted.
+    long partBytes = defaults.partBytes() * maxInFlightBytes / defaults.maxInFlightBytes();
     var gateway =
         new GatewaySettings(
             /* batchIntervalNanos= */ MICROSECONDS.toNanos(pickValue(100, 10_000)),
             /* barrierIntervalNanos= */ MICROSECONDS.toNanos(pickValue(100, 5000)),
             /* maxBatchBytes= */ pickValue(1 << 10, 256 << 10),
-            /* maxInFlightBytes= */ pickValue(8 << 10, 8 << 20),
+            hasTinyParts ? (int) partBytes : defaults.partBytes(),
+            maxInFlightBytes,
             StagingSettings.OFF);
     return new NodeSettings(layout, createStorageSettings(), createReaderSettings(), gateway);
   }

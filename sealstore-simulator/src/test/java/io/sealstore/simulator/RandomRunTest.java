@@ -29,6 +29,7 @@ class RandomRunTest {
           "filter_refreshes_total",
           "filter_reservations_total",
           "gateway_condition_retries_total",
+          "gateway_discarded_uploads_total",
           "gateway_stale_mismatches_total",
           "layout_adopted_proposals_total",
           "layout_copied_entries_total",

@@ -143,6 +143,10 @@ class FormatSampleGenerator {
     }
     puts.put(
         Key.of(FormatSample.TABLE, new byte[] {0, -1}, new byte[] {(byte) round}), new byte[300]);
+    if (round == 2) {
+      // Makes this a split commit.
+      puts.put(Key.of(FormatSample.TABLE, "large"), new byte[600 << 10]);
+    }
     puts.put(Key.of(FormatSample.TABLE, "empty-" + round), new byte[0]);
     Key deleted = Key.of(FormatSample.TABLE, "partition-1", "round-" + (round - 1) + "/9");
     long delta = round % 2 == 0 ? 1000 : -7;

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One offset of the log. Digests are hexadecimal, and a value that its node lacks is null.
  *
- * @param kind {@link #NO_OP}, {@code BATCH}, or a kind of checkpoint entry
+ * @param kind {@link #NO_OP}, {@code BATCH}, or the kind of an entry of a checkpoint or a split
+ *     commit
  * @param time the commit time of the records of a batch
  * @param entryDigest the SHA-256 of the stored entry
  * @param verdictDigest covers all verdicts through this offset, and is equal on all readers

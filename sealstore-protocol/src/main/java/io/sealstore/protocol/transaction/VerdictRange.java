@@ -1,5 +1,6 @@
 package io.sealstore.protocol.transaction;
 
+import io.sealstore.protocol.log.EntryAddress;
 import java.util.Arrays;
 import java.util.List;
 
@@ -8,6 +9,7 @@ import java.util.List;
  *
  * @param noOpOffsets ascending
  * @param entries ascending, and without the batches that hold nothing but plain commits
+ * @param parts those of a committed split batch, which is then the only entry of the range
  */
 public record VerdictRange(
     long epoch,
@@ -15,10 +17,10 @@ public record VerdictRange(
     long fromOffset,
     long toOffset,
     long[] noOpOffsets,
-    List<EntryVerdicts> entries) {
-
+    List<EntryVerdicts> entries,
+    List<EntryAddress> parts) {
   public static VerdictRange ofEmpty(long offset) {
-    return new VerdictRange(0, 0, offset, offset, new long[0], List.of());
+    return new VerdictRange(0, 0, offset, offset, new long[0], List.of(), List.of());
   }
 
   public boolean isEmpty() {
@@ -31,7 +33,7 @@ public record VerdictRange(
 
   /** Returns an estimate of the heap that this range occupies. */
   public long getHeapBytes() {
-    long sizeBytes = 128 + (long) Long.BYTES * noOpOffsets.length;
+    long sizeBytes = 128 + (long) Long.BYTES * noOpOffsets.length + 40L * parts.size();
     for (EntryVerdicts verdicts : entries) {
       sizeBytes += verdicts.getHeapBytes();
     }

@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
 
@@ -81,6 +82,7 @@ public final class ExpiryOracle {
       expiryTimes.put(key, expiryMillis);
       expiryTimesByWrite.put(new Write(position, key), expiryMillis);
     } else if (previous != null) {
+      expiryTimesByWrite.remove(new Write(position, key));
       replacedExpiryTimes.put(new Write(position, key), previous);
     }
   }
@@ -88,7 +90,10 @@ public final class ExpiryOracle {
   /** Compares the expiry times in the log with what the client asked for. */
   void checkCommit(TransactionRecord transaction, long position) {
     long sendMillis = requireNonNull(sendTimes.get(transaction.id()));
-    for (Mutation mutation : transaction.mutations()) {
+    // No client library writes a key twice in one record, but the last mutation would count.
+    Map<Key, Mutation> lastMutations = new LinkedHashMap<>();
+    transaction.mutations().forEach(mutation -> lastMutations.put(mutation.key(), mutation));
+    for (Mutation mutation : lastMutations.values()) {
       if (sweepIds.contains(transaction.id())) {
         simulation.countPath("oracle_expiries", 1);
         Long replaced = replacedExpiryTimes.get(new Write(position, mutation.key()));

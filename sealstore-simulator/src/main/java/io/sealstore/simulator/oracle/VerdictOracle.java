@@ -58,6 +58,7 @@ public final class VerdictOracle {
   private final Map<Long, Long> digestsByOffset = new HashMap<>();
   private final List<ObjLongConsumer<TransactionRecord>> commitListeners = new ArrayList<>();
 
+  private final PartOracle parts;
   private long restoreBasePosition;
   private long lastCommitPosition;
 
@@ -66,6 +67,7 @@ public final class VerdictOracle {
     commitListeners.add(expiries::checkCommit);
 
     this.format = format;
+    this.parts = new PartOracle(format);
     this.proposer = new Replayer(format, BucketRange.ALL, new Metrics());
     digestsByOffset.put(0L, proposer.getDigest());
   }
@@ -112,7 +114,7 @@ public final class VerdictOracle {
   public void applyDecision(LogOracle.Decision decision) {
     byte[] entry = decision.entry();
     long offset = decision.offset();
-    if (entry != null && EntryKind.of(entry) == EntryKind.BATCH) {
+    if (entry != null && EntryKind.of(entry).isBatch()) {
       proposer.applyBatch(offset, entry, expiries::applyMutation);
       List<Outcome> outcomes = proposer.collectOutcomes();
       batch.decodeEntry(entry);
@@ -129,6 +131,7 @@ public final class VerdictOracle {
         checkRecord(
             batch.getSection().getRecord(index), Position.pack(offset, index), outcomes.get(index));
       }
+      parts.applyEntry(batch);
     }
     digestsByOffset.put(offset, proposer.getDigest());
   }
@@ -139,14 +142,18 @@ public final class VerdictOracle {
     long highestSequence =
         highestSequences.merge(new Slot(id.clientId(), id.slot()), id.sequence(), Math::max);
     if (outcome.verdict() == Verdict.UNKNOWN) {
-      JUSTIFIED_VERDICT.check(
+      boolean mayBeForgotten =
           highestSequence > id.sequence()
               || record.getOriginPosition() >= position
-              || mayBeEvicted(record.getOriginPosition()),
+              || mayBeEvicted(record.getOriginPosition());
+      JUSTIFIED_VERDICT.check(
+          mayBeForgotten || (first == null && parts.mayLackParts(batch)),
           "%s is UNKNOWN at position=%s although the client table cannot have evicted it",
           id,
           new Position(position));
-      forgottenIds.add(id);
+      if (mayBeForgotten) {
+        forgottenIds.add(id);
+      }
     } else if (first != null) {
       EXACTLY_ONCE.check(first.equals(outcome), "%s has %s after %s", id, outcome, first);
     } else {

@@ -179,7 +179,7 @@ final class BackupWriter implements Closeable {
           || fingerprint != previous.segments().getLast().endFingerprint()) {
         throw createForeignLogException(directory, previous);
       }
-    } else if (entry != null && EntryKind.of(entry) == EntryKind.BATCH) {
+    } else if (entry != null && EntryKind.of(entry).isBatch()) {
       logFile.writeEntry(offset, entry);
       recordTime(offset, BatchEntry.readTimeMillis(entry));
     } else if (entry != null

@@ -18,6 +18,8 @@ import io.sealstore.transaction.checkpoint.CheckpointCatalog.Source;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkHeader;
 import io.sealstore.transaction.checkpoint.CheckpointPace.LogPoint;
 import io.sealstore.transaction.checkpoint.CheckpointStream.Rate;
+import io.sealstore.transaction.format.BatchEntry;
+import io.sealstore.transaction.replay.Replayer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -56,6 +58,7 @@ final class CheckpointScheduler {
   private final StateAuditor auditor;
   private final Supplier<CheckpointedState> currentState;
   private final LogAppender appender;
+  private final ConfirmingAppender discards;
   private final OnDemandTimer stepTimer;
   private final List<CheckpointStream> streams = new ArrayList<>();
 
@@ -86,6 +89,7 @@ final class CheckpointScheduler {
     this.auditor = auditor;
     this.currentState = currentState;
     this.appender = new LogAppender(context);
+    this.discards = new ConfirmingAppender(appender);
     this.stepTimer = new OnDemandTimer(context.environment(), this::runStep);
     this.pace = CheckpointPace.create(settings, 0, 1, diskPressure.getBudget());
     Metrics metrics = context.environment().getMetrics();
@@ -107,6 +111,10 @@ final class CheckpointScheduler {
 
   void handleRequest(long offset) {
     requestOffset = Math.max(requestOffset, offset);
+  }
+
+  void handlePartDiscard() {
+    discards.cancelAppends();
   }
 
   void handleChunk(long epoch, long offset, ChunkHeader header) {
@@ -153,6 +161,7 @@ final class CheckpointScheduler {
 
   void stopWriting() {
     streams.forEach(CheckpointStream::stopWriting);
+    discards.cancelAppends();
   }
 
   private void checkTables(CheckpointStream stream, LogPoint now, boolean isUrgent) {
@@ -166,9 +175,18 @@ final class CheckpointScheduler {
     stream.setRate(createRate(tableBytes / period, speedup, isUrgent));
     boolean isDue = isUrgent ? needsNewTables(now) : isPaced() && age >= period;
     if (stream.updateTurn(isDue && tailer.getLag() <= MAX_LAG)) {
-      var source = new TableChunks(currentState.get().replayer().takeSnapshot());
-      stream.startWriting(BucketRange.NONE, now, source);
+      startTables(stream, now);
+    }
+  }
+
+  /** Rule 14: a restore replays no part from before the start of the tables. */
+  private void startTables(CheckpointStream stream, LogPoint now) {
+    Replayer replayer = currentState.get().replayer();
+    if (!replayer.hasParts()) {
+      stream.startWriting(BucketRange.NONE, now, new TableChunks(replayer.takeSnapshot()));
       stepTimer.arm(0);
+    } else if (discards.getPendingCount() == 0) {
+      discards.startAppend(BatchEntry.encodePartDiscard(), (_, _) -> {});
     }
   }
 

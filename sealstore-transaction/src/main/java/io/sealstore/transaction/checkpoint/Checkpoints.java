@@ -105,10 +105,15 @@ public final class Checkpoints {
     locator.startSearch(trimOffset);
   }
 
-  /** Receives every replayed entry that is not a batch. */
+  /** Receives every replayed entry that is not an ordinary batch. */
   public void handleEntry(long epoch, long offset, byte[] entry) {
     switch (EntryKind.of(entry)) {
       case BATCH -> throw new IllegalArgumentException("offset=" + offset + " holds a batch");
+      case PAYLOAD_PART, SPLIT_BATCH -> {}
+      case PART_DISCARD -> {
+        scheduler.handlePartDiscard();
+        runChecks(); // The next entry may be a part again.
+      }
       case CHECKPOINT_CHUNK ->
           scheduler.handleChunk(epoch, offset, CheckpointEntries.decodeChunkHeader(entry));
       case CHECKPOINT_MANIFEST, SLICE_MANIFEST -> {

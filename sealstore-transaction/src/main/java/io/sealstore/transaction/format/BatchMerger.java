@@ -49,7 +49,8 @@ public final class BatchMerger implements EntryMerger {
       throw new MalformedDataException("recordCount=" + recordCount + " is too high for an entry");
     }
     section.putShort(0, (short) recordCount);
-    return BatchEntry.writeHeader(timeMillis, origins, section.flip(), fragments.position())
+    return BatchEntry.writeHeader(
+            EntryKind.BATCH, timeMillis, origins, section.flip(), fragments.position())
         .put(fragments.flip())
         .array();
   }

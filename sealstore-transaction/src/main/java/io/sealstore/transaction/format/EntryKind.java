@@ -15,7 +15,13 @@ public enum EntryKind {
   /** Asks every shard for a checkpoint that starts at or after this entry. */
   CHECKPOINT_REQUEST,
   /** Completes a checkpoint of the records of a range of buckets, without the tables. */
-  SLICE_MANIFEST;
+  SLICE_MANIFEST,
+  /** Mutations of a later {@link #SPLIT_BATCH}, and no record (rule 14). */
+  PAYLOAD_PART,
+  /** One record, whose mutations are in earlier parts. */
+  SPLIT_BATCH,
+  /** Discards all earlier parts, so that a checkpoint of the replay tables can start. */
+  PART_DISCARD;
 
   /** The size of the version and kind fields. */
   public static final int PREFIX_BYTES = 2;
@@ -40,6 +46,15 @@ public enum EntryKind {
       throw new MalformedDataException("entryKind=" + kind + " is unknown");
     }
     return KINDS[kind];
+  }
+
+  /** Returns whether the entry is a {@link BatchEntry}, which changes the state of replay. */
+  public boolean isBatch() {
+    return this == BATCH || hasPartReference() || this == PART_DISCARD;
+  }
+
+  boolean hasPartReference() {
+    return this == PAYLOAD_PART || this == SPLIT_BATCH;
   }
 
   public boolean isManifest() {

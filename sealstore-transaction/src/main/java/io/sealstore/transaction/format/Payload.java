@@ -182,8 +182,7 @@ final class Payload {
   private static int computeFragmentSize(List<Mutation> mutations, int start, int end) {
     int size = mutations.get(start).key().getSortKeyOffset();
     for (int index = start; index < end; index++) {
-      Mutation mutation = mutations.get(index);
-      size += Integer.BYTES + mutation.value().length + (mutation.hasExpiry() ? Long.BYTES : 0);
+      size += computeValueBytes(mutations.get(index));
     }
     return size;
   }
@@ -195,15 +194,23 @@ final class Payload {
     Entries.beginFragment(output, bucket, computeFragmentSize(mutations, start, end));
     output.put(key.getEncoded(), 0, key.getSortKeyOffset());
     for (int index = start; index < end; index++) {
-      Mutation mutation = mutations.get(index);
-      if (mutation.isDelete()) {
-        output.putInt(
-            mutation.kind() == Mutation.Kind.EXPIRE ? MutationSink.EXPIRE : MutationSink.DELETE);
-      } else {
-        long expiryMillis = mutation.computeExpiryMillis(expiryBaseMillis);
-        output.putInt(StoredValues.encodeSizeField(mutation.value().length, expiryMillis));
-        StoredValues.writeExpiry(output.put(mutation.value()), expiryMillis);
-      }
+      writeValue(output, mutations.get(index), expiryBaseMillis);
+    }
+  }
+
+  /** Returns the size of the size field and the body. */
+  static int computeValueBytes(Mutation mutation) {
+    return Integer.BYTES + mutation.value().length + (mutation.hasExpiry() ? Long.BYTES : 0);
+  }
+
+  static void writeValue(ByteBuffer output, Mutation mutation, long expiryBaseMillis) {
+    if (mutation.isDelete()) {
+      output.putInt(
+          mutation.kind() == Mutation.Kind.EXPIRE ? MutationSink.EXPIRE : MutationSink.DELETE);
+    } else {
+      long expiryMillis = mutation.computeExpiryMillis(expiryBaseMillis);
+      output.putInt(StoredValues.encodeSizeField(mutation.value().length, expiryMillis));
+      StoredValues.writeExpiry(output.put(mutation.value()), expiryMillis);
     }
   }
 }

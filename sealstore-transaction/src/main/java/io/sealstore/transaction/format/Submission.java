@@ -24,6 +24,10 @@ public record Submission(
     this(transaction, isResubmission, false, priority, contention);
   }
 
+  public Submission toResubmission() {
+    return new Submission(transaction, /* isResubmission= */ true, priority, contention);
+  }
+
   /** The reads must be unchanged through {@code snapshot}. */
   public Submission toRefreshed(long snapshot) {
     return new Submission(

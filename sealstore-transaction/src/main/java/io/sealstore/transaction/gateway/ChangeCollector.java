@@ -51,8 +51,12 @@ final class ChangeCollector {
     return sizeBytes;
   }
 
-  void addBatch(byte[] entry, EntryVerdicts verdicts) {
+  /** {@code parts} are the entries that {@code verdicts} names. */
+  void addBatch(byte[] entry, EntryVerdicts verdicts, List<byte[]> parts) {
     batch.decodeEntry(entry);
+    if (!parts.isEmpty()) {
+      batch.decodeParts(parts);
+    }
     List<SkippedRecord> skippedRecords = verdicts.skippedRecords();
     int skippedIndex = 0;
     int counterIndex = 0;

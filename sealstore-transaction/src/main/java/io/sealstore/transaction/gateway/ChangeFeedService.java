@@ -34,6 +34,9 @@ final class ChangeFeedService {
   /** Each holds one storage reply per stripe. */
   private static final int MAX_ACTIVE_READS = 16;
 
+  /** The entries that all reads decode in one iteration of the event loop: about a millisecond. */
+  private static final long MAX_STEP_BYTES = 128 << 10;
+
   private static final long MAX_WAITING_BYTES = 16 << 20;
 
   private final Environment environment;
@@ -45,10 +48,12 @@ final class ChangeFeedService {
   private final Queue<ChangePageRead> waitingReads = new ArrayDeque<>();
   private final Map<ChangePageRead, Long> startNanosByRead = new LinkedHashMap<>();
   private final OnDemandTimer timer;
+  private final OnDemandTimer iterationTimer;
   private final Metrics.Counter changeCount;
   private final Metrics.Counter trimmedCount;
   private final Metrics.Counter historyMissCount;
   private long waitingBytes;
+  private long iterationBytes;
 
   ChangeFeedService(
       NodeContext context, ReaderPool readers, ReaderCalls calls, ReadBarrier barrier) {
@@ -58,12 +63,13 @@ final class ChangeFeedService {
     this.barrier = barrier;
     this.fetcher = new EntryFetcher(context);
     this.timer = new OnDemandTimer(environment, this::checkTimeouts);
+    this.iterationTimer = new OnDemandTimer(environment, () -> iterationBytes = 0);
     Metrics metrics = environment.getMetrics();
     this.changeCount = metrics.getCounter("feed_changes", "Changes sent to subscribers");
     this.trimmedCount = metrics.getCounter("feed_trimmed", "Requests for a trimmed position");
     this.historyMissCount =
         metrics.getCounter("feed_history_misses", "Replies of readers that lacked the verdicts");
-    environment.addFlushHandler(FlushStage.FEED_READS, this::startReads);
+    environment.addFlushHandler(FlushStage.FEED_READS, this::continueReads);
   }
 
   /** Passes a {@link ChangeReply} or a {@link Refusal} to {@code onReply}. */
@@ -138,20 +144,36 @@ final class ChangeFeedService {
     }
   }
 
+  private void continueReads() {
+    do {
+      startReads();
+    } while (collectChanges());
+  }
+
   private void startReads() {
-    if (waitingReads.isEmpty()) {
-      return;
-    }
-    startNanosByRead.keySet().removeIf(ChangePageRead::isFinished);
     while (!waitingReads.isEmpty() && startNanosByRead.size() < MAX_ACTIVE_READS) {
       ChangePageRead read = waitingReads.remove();
       waitingBytes -= read.getRange().getHeapBytes();
       read.startFetches(fetcher);
-      if (!read.isFinished()) {
-        startNanosByRead.put(read, environment.getNanoTime());
-        timer.arm(Timing.POLL_INTERVAL_NANOS);
+      startNanosByRead.put(read, environment.getNanoTime());
+      timer.arm(Timing.POLL_INTERVAL_NANOS);
+    }
+  }
+
+  /** Continues the oldest reads first, and returns whether any read has ended. */
+  private boolean collectChanges() {
+    if (startNanosByRead.isEmpty()) {
+      return false;
+    }
+    for (ChangePageRead read : startNanosByRead.keySet()) {
+      if (read.isReady() && iterationBytes < MAX_STEP_BYTES) {
+        iterationBytes += read.collectChanges(MAX_STEP_BYTES - iterationBytes);
       }
     }
+    if (iterationBytes >= MAX_STEP_BYTES) {
+      iterationTimer.arm(0);
+    }
+    return startNanosByRead.keySet().removeIf(ChangePageRead::isFinished);
   }
 
   private void checkTimeouts() {

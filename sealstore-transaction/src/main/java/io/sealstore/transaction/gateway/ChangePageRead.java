@@ -1,9 +1,12 @@
 package io.sealstore.transaction.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sealstore.Position;
 import io.sealstore.log.client.EntryFetcher;
 import io.sealstore.log.client.EntryFetcher.FetchedEntry;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.log.EntryAddress;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.TagRange;
 import io.sealstore.protocol.message.ClientMessage;
@@ -17,13 +20,17 @@ import io.sealstore.protocol.transaction.VerdictRange;
 import io.sealstore.transaction.format.BatchEntry;
 import io.sealstore.transaction.format.EntryKind;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
 
-/** Fetches one reply's worth of a range's entries from each stripe and turns them into a page. */
-final class ChangePageRead implements EntryFetcher.Listener {
+/**
+ * Fetches one reply's worth of a range's entries from each stripe, or a split batch with all of its
+ * parts, and turns them into a page in steps.
+ */
+final class ChangePageRead {
   private static final TagRange PAYLOAD_TAGS = new TagRange(0, BucketRange.BUCKET_COUNT);
 
   /** With the largest entry added, a page stays below the limits of a frame and of a list. */
@@ -32,11 +39,13 @@ final class ChangePageRead implements EntryFetcher.Listener {
   private final ChangeRequest request;
   private final VerdictRange range;
   private final long latestPosition;
-  private final BatchEntry batch;
+  private final ChangeCollector changes;
   private final Consumer<ClientMessage> onReply;
   private final List<EntryFetcher.Fetch> fetches = new ArrayList<>();
   private final Long2ObjectHashMap<byte[]> entriesByOffset = new Long2ObjectHashMap<>();
-  private int replyCount;
+  private int pendingFetchCount;
+  private long nextOffset;
+  private int verdictIndex;
   private boolean isFinished;
 
   /** Passes one {@link ChangeReply} or {@link Refusal} to {@code onReply}. */
@@ -48,7 +57,8 @@ final class ChangePageRead implements EntryFetcher.Listener {
     this.request = request;
     this.range = verdicts.range();
     this.latestPosition = verdicts.snapshot();
-    this.batch = batch;
+    this.changes = new ChangeCollector(batch, request);
+    this.nextOffset = range.fromOffset();
     this.onReply = onReply;
   }
 
@@ -80,59 +90,98 @@ final class ChangePageRead implements EntryFetcher.Listener {
         int stripeIndex = Layout.getStripeIndex(first, stride);
         var query =
             new EntryFetcher.Query(range.epoch(), stripeIndex, offsets.toLongArray(), PAYLOAD_TAGS);
-        fetches.add(fetcher.startFetch(query, "", this));
+        startFetch(fetcher, query, () -> {});
       }
     }
-    if (fetches.isEmpty()) {
-      finishRead(createPage());
+    fetchNextPart(fetcher, range.parts().iterator());
+  }
+
+  /** Returns whether the fetches have ended, and {@link #collectChanges} has work to do. */
+  boolean isReady() {
+    return !isFinished && pendingFetchCount == 0;
+  }
+
+  /**
+   * Decodes entries until they reach {@code maxBytes}, and replies after the last one of the page.
+   *
+   * @return the size of these entries
+   */
+  long collectChanges(long maxBytes) {
+    long stepBytes = 0;
+    for (; nextOffset < range.toOffset() && changes.getSizeBytes() < MAX_PAGE_BYTES; nextOffset++) {
+      if (stepBytes >= maxBytes) {
+        return stepBytes;
+      }
+      byte[] entry = entriesByOffset.remove(nextOffset);
+      if (entry != null) {
+        stepBytes += collectEntry(entry);
+      } else if (!range.isNoOp(nextOffset)) {
+        break;
+      }
     }
+    finishRead(
+        new ChangeReply(
+            0,
+            Position.getSnapshotAt(nextOffset - 1),
+            latestPosition,
+            changes.getRows(),
+            changes.getCommitTimesMillis()));
+    return stepBytes;
   }
 
   /** Ends this read if its fetches, which retry forever, have run for too long. */
   void checkTimeout(long elapsedNanos) {
-    if (!isFinished && elapsedNanos >= Timing.READ_TIMEOUT_NANOS) {
+    if (!isFinished && pendingFetchCount > 0 && elapsedNanos >= Timing.READ_TIMEOUT_NANOS) {
       String detail = "no storage node returned the entries from offset=" + range.fromOffset();
       finishRead(new Refusal(0, Refusal.Reason.UNAVAILABLE, detail));
     }
   }
 
-  @Override
-  public void handleEntries(String sourceNodeId, List<FetchedEntry> entries) {
-    entries.forEach(fetched -> entriesByOffset.put(fetched.offset(), fetched.entry()));
-    if (++replyCount == fetches.size()) {
-      finishRead(createPage());
+  /** Parts are fetched one at a time, as they were paced when they were appended. */
+  private void fetchNextPart(EntryFetcher fetcher, Iterator<EntryAddress> parts) {
+    if (parts.hasNext()) {
+      EntryAddress part = parts.next();
+      long[] offsets = {part.offset()};
+      var query = new EntryFetcher.Query(part.epoch(), part.stripeIndex(), offsets, PAYLOAD_TAGS);
+      startFetch(fetcher, query, () -> fetchNextPart(fetcher, parts));
     }
   }
 
-  @Override
-  public void handleTrimmed(long trimOffset) {
-    finishRead(createTrimmedRefusal(request, trimOffset));
+  private void startFetch(EntryFetcher fetcher, EntryFetcher.Query query, Runnable onFetched) {
+    var listener =
+        new EntryFetcher.Listener() {
+          @Override
+          public void handleEntries(String sourceNodeId, List<FetchedEntry> entries) {
+            entries.forEach(fetched -> entriesByOffset.put(fetched.offset(), fetched.entry()));
+            pendingFetchCount--;
+            onFetched.run();
+          }
+
+          @Override
+          public void handleTrimmed(long trimOffset) {
+            finishRead(createTrimmedRefusal(request, Math.max(trimOffset, range.fromOffset() + 1)));
+          }
+        };
+    pendingFetchCount++;
+    fetches.add(fetcher.startFetch(query, "", listener));
   }
 
-  private ChangeReply createPage() {
-    var changes = new ChangeCollector(batch, request);
-    int verdictIndex = 0;
-    long offset = range.fromOffset();
-    for (; offset < range.toOffset() && changes.getSizeBytes() < MAX_PAGE_BYTES; offset++) {
-      byte[] entry = entriesByOffset.get(offset);
-      if (entry == null && !range.isNoOp(offset)) {
-        break;
-      }
-      if (entry != null && EntryKind.of(entry) == EntryKind.BATCH) {
-        boolean isListed =
-            verdictIndex < range.entries().size()
-                && range.entries().get(verdictIndex).offset() == offset;
-        changes.addBatch(
-            entry,
-            isListed ? range.entries().get(verdictIndex++) : EntryVerdicts.ofPlainCommits(offset));
-      }
+  /** Returns the size of {@code entry} and its parts. */
+  private long collectEntry(byte[] entry) {
+    List<byte[]> parts =
+        range.parts().stream()
+            .map(part -> requireNonNull(entriesByOffset.get(part.offset())))
+            .toList();
+    if (EntryKind.of(entry).isBatch()) {
+      boolean isListed =
+          verdictIndex < range.entries().size()
+              && range.entries().get(verdictIndex).offset() == nextOffset;
+      changes.addBatch(
+          entry,
+          isListed ? range.entries().get(verdictIndex++) : EntryVerdicts.ofPlainCommits(nextOffset),
+          parts);
     }
-    return new ChangeReply(
-        0,
-        Position.getSnapshotAt(offset - 1),
-        latestPosition,
-        changes.getRows(),
-        changes.getCommitTimesMillis());
+    return entry.length + parts.stream().mapToLong(part -> part.length).sum();
   }
 
   private void finishRead(ClientMessage reply) {

@@ -25,6 +25,7 @@ import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.format.BatchEntry;
 import io.sealstore.transaction.format.BatchStamp;
 import io.sealstore.transaction.format.FilterFormat;
+import io.sealstore.transaction.format.PartReference;
 import io.sealstore.transaction.format.Submission;
 import io.sealstore.transaction.time.ClusterClock;
 import java.util.ArrayDeque;
@@ -42,15 +43,22 @@ final class CommitBatcher {
   /** The reply to a staged batch is deferred, so that request often lasts until its verdicts. */
   private static final int MAX_BIND_REQUESTS = 8;
 
+  /** A checkpoint can discard the parts of one upload. After that many, the commit is not split. */
+  private static final int MAX_UPLOAD_COUNT = 2;
+
   /** Receives the outcome of a record, unless the batcher answers the record's call itself. */
   interface OutcomeHandler {
     void handleOutcome(Submission submission, Outcome outcome, boolean isFromLog);
   }
 
+  /** The parts that hold a commit's mutations, and how often they have been uploaded. */
+  private record Split(PartReference parts, int uploadCount) {}
+
   private record Commit(
       ClientCall call,
       Submission submission,
       OutcomeHandler handler,
+      @Nullable Split split,
       long arrivalNanos,
       CompletionTracker.Cohort cohort) {}
 
@@ -64,12 +72,18 @@ final class CommitBatcher {
   private final ConflictReader conflictReader;
   private final DiskPressureTracker diskPressure;
   private final LogAppender appender;
+  private final PayloadUploader uploader;
   private final Pacer pacer;
   private final ClusterClock clock;
   private final Deque<Commit> queue = new ArrayDeque<>();
+
+  /** Each of these is a batch of its own. */
+  private final Deque<Commit> splitQueue = new ArrayDeque<>();
+
   private final Long2ObjectHashMap<Batch> batches = new Long2ObjectHashMap<>();
   private final Counter batchCount;
   private final Counter filteredCount;
+  private final Counter discardedUploadCount;
   private long queuedBytes;
   private int unansweredCount;
   private long lastProgressNanos;
@@ -87,16 +101,26 @@ final class CommitBatcher {
     this.conflictReader = new ConflictReader(router);
     this.diskPressure = diskPressure;
     this.appender = new LogAppender(context);
+    this.uploader = new PayloadUploader(context, settings.partBytes(), diskPressure, appends);
     this.clock = new ClusterClock(context);
     this.pacer = new Pacer(context, settings.batchIntervalNanos());
     this.batchCount = environment.getMetrics().getCounter("gateway_batches", "Batches appended");
     this.filteredCount =
         environment.getMetrics().getCounter("gateway_filtered", "Commits that the filter refused");
+    this.discardedUploadCount =
+        environment
+            .getMetrics()
+            .getCounter(
+                "gateway_discarded_uploads", "Large commits whose parts replay had discarded");
     environment.addMessageHandler(Verdicts.class, this::handleVerdicts);
     environment.addFlushHandler(FlushStage.COMMIT_BATCHES, this::startBatches);
     environment.scheduleRepeatedly(
         Timing.TICK_NANOS,
-        () -> appender.recordAppliedOffset(Position.getOffset(readers.getVerdictSnapshot())));
+        () -> {
+          long offset = Position.getOffset(readers.getVerdictSnapshot());
+          appender.recordAppliedOffset(offset);
+          uploader.recordAppliedOffset(offset);
+        });
   }
 
   /** Appends the record of {@code request}, and answers {@code call}. */
@@ -121,16 +145,35 @@ final class CommitBatcher {
               0, Refusal.Reason.UNAVAILABLE, "the gateway has not yet read the cluster's time"));
       return;
     }
-    addSubmission(call, submission, handler);
+    startUploadOrAppend(call, submission, handler, 0);
   }
 
-  private void addSubmission(ClientCall call, Submission submission, OutcomeHandler handler) {
+  private void startUploadOrAppend(
+      ClientCall call, Submission submission, OutcomeHandler handler, int uploadCount) {
+    List<Mutation> mutations = submission.transaction().mutations();
+    if (uploadCount < MAX_UPLOAD_COUNT && uploader.shouldSplit(mutations)) {
+      uploader.startUpload(
+          mutations,
+          clock.getLatestMillis(),
+          parts -> addSubmission(call, submission, handler, new Split(parts, uploadCount + 1)));
+    } else {
+      addSubmission(call, submission, handler, null);
+    }
+  }
+
+  private void addSubmission(
+      ClientCall call, Submission submission, OutcomeHandler handler, @Nullable Split split) {
     long nowNanos = environment.getNanoTime();
     if (unansweredCount++ == 0) {
       lastProgressNanos = nowNanos;
     }
-    queue.addLast(new Commit(call, submission, handler, nowNanos, appends.startRequest()));
-    queuedBytes += call.sizeBytes();
+    var commit = new Commit(call, submission, handler, split, nowNanos, appends.startRequest());
+    if (split == null) {
+      queue.addLast(commit);
+      queuedBytes += call.sizeBytes();
+    } else {
+      splitQueue.addLast(commit);
+    }
   }
 
   /** Returns how long commits have been waiting without any answer. */
@@ -154,10 +197,20 @@ final class CommitBatcher {
         batchBytes += (int) commits.getLast().call().sizeBytes();
       }
       queuedBytes -= batchBytes;
-      var batch = new Batch(commits, batchBytes);
-      batches.put(batch.batchId, batch);
-      appender.startAppend(batch);
+      startBatch(commits, batchBytes);
     }
+    while (!splitQueue.isEmpty() && diskPressure.acceptsDeletes()) {
+      Commit commit = splitQueue.removeFirst();
+      long valueBytes =
+          PayloadUploader.sumValueBytes(commit.submission().transaction().mutations());
+      startBatch(List.of(commit), (int) (commit.call().sizeBytes() - valueBytes));
+    }
+  }
+
+  private void startBatch(List<Commit> commits, int sizeBytes) {
+    var batch = new Batch(commits, sizeBytes);
+    batches.put(batch.batchId, batch);
+    appender.startAppend(batch);
   }
 
   private void handleVerdicts(Peer sender, Verdicts verdicts) {
@@ -212,7 +265,15 @@ final class CommitBatcher {
   private void answerCommit(Commit commit, Outcome outcome, boolean isFromLog) {
     unansweredCount--;
     commit.cohort().finishRequest(isFromLog);
-    commit.handler().handleOutcome(commit.submission(), outcome, isFromLog);
+    Split split = commit.split();
+    if (split != null && outcome.verdict() == Verdict.UNKNOWN) {
+      // Rule 14: the record had no effect, probably because its parts were gone.
+      discardedUploadCount.increment();
+      Submission copy = commit.submission().toResubmission();
+      startUploadOrAppend(commit.call(), copy, commit.handler(), split.uploadCount());
+    } else {
+      commit.handler().handleOutcome(commit.submission(), outcome, isFromLog);
+    }
   }
 
   /** One attempt to append a list of commits. */
@@ -220,12 +281,14 @@ final class CommitBatcher {
     private final long batchId = environment.createRequestId();
     private final long sendNanos = environment.getNanoTime();
     private final int sizeBytes;
+    private final @Nullable Split split;
     private List<Commit> commits;
     private List<Outcome> outcomes = List.of();
 
     Batch(List<Commit> commits, int sizeBytes) {
       this.commits = commits;
       this.sizeBytes = sizeBytes;
+      this.split = commits.getFirst().split();
     }
 
     @Override
@@ -239,7 +302,7 @@ final class CommitBatcher {
 
     @Override
     public int getRecordCount() {
-      return commits.size();
+      return split == null ? commits.size() : EXCLUSIVE;
     }
 
     @Override
@@ -256,8 +319,11 @@ final class CommitBatcher {
       var stamp =
           new BatchStamp(
               clock.getEarliestMillis(), clock.getLatestMillis(), readers.hasFullReader());
-      return BatchEntry.encodeEntry(
-          environment.getSelf().incarnation(), batchId, stamp, transactions);
+      long incarnation = environment.getSelf().incarnation();
+      return split == null
+          ? BatchEntry.encodeEntry(incarnation, batchId, stamp, transactions)
+          : BatchEntry.encodeSplitBatch(
+              incarnation, batchId, stamp, transactions.getFirst(), split.parts());
     }
 
     @Override
@@ -275,7 +341,7 @@ final class CommitBatcher {
           refresher.refreshSnapshot(
               commit.call(),
               commit.submission(),
-              refreshed -> addSubmission(commit.call(), refreshed, commit.handler()));
+              refreshed -> addSubmission(commit.call(), refreshed, commit.handler(), split));
         } else {
           filteredCount.increment();
           lastProgressNanos = environment.getNanoTime();
@@ -302,12 +368,20 @@ final class CommitBatcher {
     public void handleLoss() {
       batches.remove(batchId);
       for (Commit commit : commits.reversed()) {
-        Submission first = commit.submission();
-        var copy = new Submission(first.transaction(), true, first.priority(), first.contention());
-        queue.addFirst(
+        var copy =
             new Commit(
-                commit.call(), copy, commit.handler(), commit.arrivalNanos(), commit.cohort()));
-        queuedBytes += commit.call().sizeBytes();
+                commit.call(),
+                commit.submission().toResubmission(),
+                commit.handler(),
+                split,
+                commit.arrivalNanos(),
+                commit.cohort());
+        if (split == null) {
+          queue.addFirst(copy);
+          queuedBytes += commit.call().sizeBytes();
+        } else {
+          splitQueue.addFirst(copy);
+        }
       }
     }
   }

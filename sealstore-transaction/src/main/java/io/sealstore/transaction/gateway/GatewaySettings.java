@@ -10,6 +10,7 @@ import io.sealstore.log.StagingSettings;
  * @param batchIntervalNanos the minimum time between two batches that are not full
  * @param barrierIntervalNanos the minimum time between two read barrier rounds
  * @param maxBatchBytes the size at which a batch is full
+ * @param partBytes the size of the parts of a large commit
  * @param maxInFlightBytes the memory that admitted requests may hold
  * @param staging which batches go to a stripe before they have an offset
  */
@@ -17,6 +18,7 @@ public record GatewaySettings(
     long batchIntervalNanos,
     long barrierIntervalNanos,
     int maxBatchBytes,
+    int partBytes,
     long maxInFlightBytes,
     StagingSettings staging) {
 
@@ -25,11 +27,17 @@ public record GatewaySettings(
           MICROSECONDS.toNanos(1000),
           MICROSECONDS.toNanos(1000),
           256 << 10,
+          128 << 10,
           64 << 20,
           StagingSettings.OFF);
 
   public GatewaySettings withStaging(StagingSettings newStaging) {
     return new GatewaySettings(
-        batchIntervalNanos, barrierIntervalNanos, maxBatchBytes, maxInFlightBytes, newStaging);
+        batchIntervalNanos,
+        barrierIntervalNanos,
+        maxBatchBytes,
+        partBytes,
+        maxInFlightBytes,
+        newStaging);
   }
 }

@@ -130,7 +130,7 @@ final class LogInspectionService {
       byte[] entry = entries.getFirst().entry();
       List<RecordId> recordIds = new ArrayList<>();
       long timeMillis = 0;
-      if (EntryKind.of(entry) == EntryKind.BATCH) {
+      if (EntryKind.of(entry).isBatch()) {
         var batch = new BatchEntry(BucketRange.NONE);
         batch.decodeEntry(entry);
         timeMillis = batch.getTimeMillis();

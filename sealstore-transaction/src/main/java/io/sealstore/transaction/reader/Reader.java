@@ -185,11 +185,14 @@ public final class Reader {
   private final class LogListener implements LogTailer.Listener, Checkpoints.Listener {
     @Override
     public void handleEntry(long epoch, long offset, byte[] entry) {
-      if (EntryKind.of(entry) == EntryKind.BATCH) {
+      EntryKind kind = EntryKind.of(entry);
+      if (kind.isBatch()) {
         state.applyBatch(offset, entry);
         verdicts.publishVerdicts(state.getReplayer(), offset);
       } else {
         state.skipOffset(offset);
+      }
+      if (kind != EntryKind.BATCH) {
         checkpoints.handleEntry(epoch, offset, entry);
       }
     }

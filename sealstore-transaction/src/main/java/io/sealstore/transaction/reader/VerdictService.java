@@ -2,6 +2,8 @@ package io.sealstore.transaction.reader;
 
 import io.sealstore.Position;
 import io.sealstore.log.client.ReleaseTracker;
+import io.sealstore.protocol.log.EntryAddress;
+import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.VerdictReply;
 import io.sealstore.protocol.message.ReaderMessage.VerdictRequest;
@@ -11,9 +13,11 @@ import io.sealstore.protocol.transaction.EntryVerdicts;
 import io.sealstore.protocol.transaction.VerdictRange;
 import io.sealstore.transaction.reader.RequestQueue.Waiter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 import org.agrona.collections.LongArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** Serves pages of the {@link VerdictHistory}. A request at the head waits for the next entry. */
 final class VerdictService {
@@ -69,6 +73,9 @@ final class VerdictService {
     }
     long fromOffset = waiter.request.fromOffset();
     long firstOffset = Math.max(state.getHistory().getFirstOffset(), releases.getTrimOffset());
+    if (hasTrimmedPart(state.getHistory().findVerdicts(fromOffset))) {
+      firstOffset = Math.max(firstOffset, fromOffset + 1);
+    }
     // A restored checkpoint can be ahead of the releases that this node has received.
     long endOffset = Math.min(state.getAppliedOffset() + 1, releases.getEndOffset());
     endOffset = Math.min(endOffset - 1, waiter.request.lastOffset()) + 1;
@@ -82,14 +89,27 @@ final class VerdictService {
             waiter.request.requestId(), state.getAppliedSnapshot(), firstOffset, range));
   }
 
+  private boolean hasTrimmedPart(@Nullable EntryVerdicts verdicts) {
+    return verdicts != null
+        && Arrays.stream(verdicts.partOffsets()).anyMatch(part -> part < releases.getTrimOffset());
+  }
+
   private VerdictRange collectRange(VerdictHistory history, long fromOffset, long endOffset) {
     long limit = Math.min(endOffset, fromOffset + MAX_PAGE_OFFSETS);
     limit = Math.min(limit, releases.getEpochEndOffset(fromOffset));
     var noOpOffsets = new LongArrayList();
     List<EntryVerdicts> entries = new ArrayList<>();
+    List<EntryAddress> parts = List.of();
     long offset = fromOffset;
     for (long sizeBytes = 0; offset < limit && sizeBytes < MAX_PAGE_BYTES; offset++) {
       EntryVerdicts verdicts = history.findVerdicts(offset);
+      if (verdicts != null && verdicts.partOffsets().length > 0) {
+        if (offset > fromOffset) {
+          break;
+        }
+        parts = Arrays.stream(verdicts.partOffsets()).mapToObj(this::locateEntry).toList();
+        limit = offset + 1;
+      }
       if (verdicts != null) {
         entries.add(verdicts);
         sizeBytes += verdicts.getHeapBytes();
@@ -103,6 +123,12 @@ final class VerdictService {
         fromOffset,
         offset,
         noOpOffsets.toLongArray(),
-        entries);
+        entries,
+        parts);
+  }
+
+  private EntryAddress locateEntry(long offset) {
+    int stripeIndex = Layout.getStripeIndex(offset, releases.getStripeCount(offset));
+    return new EntryAddress(releases.getEpoch(offset), stripeIndex, offset);
   }
 }

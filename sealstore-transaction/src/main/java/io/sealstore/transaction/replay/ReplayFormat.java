@@ -36,6 +36,11 @@ public record ReplayFormat(
     Limits.checkLimit("clientsPerGeneration", clientsPerGeneration, HashGeneration.MAX_ROW_COUNT);
   }
 
+  /** Returns the size of the parts that replay holds, which is that of the table of sort keys. */
+  public long getMaxPartBytes() {
+    return (long) generationCount * sortKeyBytesPerGeneration;
+  }
+
   /** Returns the distinct slots that fill a generation of the client table. */
   int getSlotsPerGeneration(int formatVersion) {
     int factor = Math.min(MAX_SLOT_FACTOR, Math.ceilDiv(generationCount, LARGE_GENERATION_COUNT));

@@ -13,6 +13,7 @@ import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.format.BatchEntry;
 import io.sealstore.transaction.format.BatchOrigin;
 import io.sealstore.transaction.format.ConflictSection;
+import io.sealstore.transaction.format.EntryKind;
 import io.sealstore.transaction.format.MutationSink;
 import io.sealstore.transaction.format.RecordView;
 import java.nio.ByteBuffer;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Decides every record of the log, in order, and emits one shard's committed mutations. */
 public final class Replayer {
   private static final long DIGEST_MULTIPLIER = 0x9E3779B97F4A7C15L;
+  private static final long[] NO_OFFSETS = {};
 
   private final ReplayFormat format;
   private final BucketRange buckets;
@@ -38,6 +40,7 @@ public final class Replayer {
   private final ClientTable clients;
   private final CounterTable counters;
   private final RestoreFence fence;
+  private final PartTable parts;
   private final Map<Verdict, Metrics.Counter> verdictCounters = new EnumMap<>(Verdict.class);
   private final Metrics.Counter recordCounter;
   private final Metrics.Counter duplicateCounter;
@@ -47,6 +50,9 @@ public final class Replayer {
 
   /** The counter results of the last batch, see {@link EntryVerdicts}. */
   private final LongArrayList counterValues = new LongArrayList();
+
+  /** The parts of the last batch, if it is a split batch that has them all. */
+  private long[] partOffsets = NO_OFFSETS;
 
   private int skippedCount;
   private long batchOffset;
@@ -62,6 +68,7 @@ public final class Replayer {
     this.clients = new ClientTable(format);
     this.counters = new CounterTable();
     this.fence = new RestoreFence(counters, conflicts, listTables());
+    this.parts = new PartTable(format.getMaxPartBytes());
     for (Verdict verdict : Verdict.values()) {
       String name =
           verdict == Verdict.COMMITTED
@@ -75,6 +82,8 @@ public final class Replayer {
     metrics.setGauge("replay_counters", "Counters whose value is not 0", counters::getCounterCount);
     metrics.setGauge(
         "replay_counter_bytes", "Heap that the counters occupy", counters::getMemoryBytes);
+    metrics.setGauge(
+        "replay_part_bytes", "Parts of large commits that await their record", parts::getSizeBytes);
   }
 
   /**
@@ -88,6 +97,10 @@ public final class Replayer {
           "offset=" + offset + " is not above the last batchOffset=" + batchOffset);
     }
     batch.decodeEntry(entry);
+    partOffsets = NO_OFFSETS;
+    if (batch.getKind() != EntryKind.BATCH) {
+      updateParts(offset, entry);
+    }
     batchOffset = offset;
     logBytes += batch.getFullSizeBytes();
     conflicts.searchSection(section);
@@ -126,9 +139,9 @@ public final class Replayer {
     return result;
   }
 
-  /** Returns null if every record of the last batch committed and none updated a counter. */
+  /** Returns null if the last batch is not split, all committed and none updated a counter. */
   public @Nullable EntryVerdicts collectVerdicts() {
-    if (skippedCount == 0 && counterValues.isEmpty()) {
+    if (skippedCount == 0 && counterValues.isEmpty() && partOffsets.length == 0) {
       return null;
     }
     List<EntryVerdicts.SkippedRecord> skippedRecords = new ArrayList<>(skippedCount);
@@ -138,7 +151,11 @@ public final class Replayer {
         skippedRecords.add(new EntryVerdicts.SkippedRecord(index, outcome));
       }
     }
-    return new EntryVerdicts(batchOffset, skippedRecords, counterValues.toLongArray());
+    return new EntryVerdicts(
+        batchOffset,
+        skippedRecords,
+        counterValues.toLongArray(),
+        skippedCount == 0 ? partOffsets : NO_OFFSETS);
   }
 
   /** Returns the verdict that the next record would get. Only a conflict has a position. */
@@ -197,8 +214,16 @@ public final class Replayer {
     return counters.getMemoryBytes();
   }
 
+  /** Returns whether parts await their record, so that no snapshot can be taken (rule 14). */
+  public boolean hasParts() {
+    return !parts.isEmpty();
+  }
+
   /** Returns the current state, which later batches do not change (rule 11). */
   public ReplaySnapshot takeSnapshot() {
+    if (hasParts()) {
+      throw new IllegalStateException("a snapshot would omit partBytes=" + parts.getSizeBytes());
+    }
     return new ReplaySnapshot(format, batchOffset, logBytes, digest, listTables(), counters);
   }
 
@@ -221,6 +246,26 @@ public final class Replayer {
     return tables;
   }
 
+  private void updateParts(long offset, byte[] entry) {
+    switch (batch.getKind()) {
+      case PAYLOAD_PART ->
+          parts.addPart(
+              batch.getPartReference(),
+              new PartTable.Part(offset, entry),
+              batch.getFullSizeBytes());
+      case SPLIT_BATCH -> {
+        List<PartTable.Part> found = parts.findParts(batch.getPartReference());
+        if (found != null) {
+          batch.decodeParts(found.stream().map(PartTable.Part::entry).toList());
+          partOffsets = found.stream().mapToLong(PartTable.Part::offset).toArray();
+        }
+        parts.removeUpload(batch.getPartReference().uploadId());
+      }
+      case PART_DISCARD -> parts.clear();
+      default -> throw new IllegalArgumentException("entryKind=" + batch.getKind());
+    }
+  }
+
   /** Returns null if this copy of the record at {@code index} commits. */
   private @Nullable Outcome applyRecord(int index, long position, MutationSink sink) {
     RecordView record = section.getRecord(index);
@@ -229,6 +274,11 @@ public final class Replayer {
       (earlier.verdict() == Verdict.UNKNOWN ? getCounter(Verdict.UNKNOWN) : duplicateCounter)
           .increment();
       return earlier;
+    }
+    if (!batch.hasMutations()) {
+      // Rule 14: without a row in the client table, a later copy is decided as the first one.
+      getCounter(Verdict.UNKNOWN).increment();
+      return new Outcome(Verdict.UNKNOWN, position, 0);
     }
     Outcome abort = checkRecord(record, position);
     if (abort == null && record.hasCounterUpdates()) {

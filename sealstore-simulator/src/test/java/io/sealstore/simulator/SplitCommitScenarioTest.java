@@ -1,0 +1,193 @@
+package io.sealstore.simulator;
+
+import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.Key;
+import io.sealstore.Limits;
+import io.sealstore.Position;
+import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.Change;
+import io.sealstore.client.ChangePage;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.TransactionResult;
+import io.sealstore.log.StagingSettings;
+import io.sealstore.log.storage.StorageSettings;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
+import io.sealstore.protocol.message.ReaderMessage.Verdicts;
+import io.sealstore.server.NodeSettings;
+import io.sealstore.transaction.format.EntryKind;
+import io.sealstore.transaction.gateway.GatewaySettings;
+import io.sealstore.transaction.reader.ReaderSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Commits of several megabytes, with the production sizes of parts (rule 14). */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
+class SplitCommitScenarioTest {
+  private static final String TABLE = "large";
+  private static final TransactionOptions OPTIONS =
+      TransactionOptions.DEFAULT.withTimeout(Duration.ofMinutes(1));
+
+  private final SimulatedCluster cluster;
+  private final AsyncSealstoreClient client;
+  private final Map<Key, byte[]> values = createValues();
+
+  SplitCommitScenarioTest(boolean isStaged) {
+    ClusterSpec spec = ClusterSpec.of(1, 2, 2, 0);
+    var settings =
+        new NodeSettings(
+                spec.settings().layout(),
+                StorageSettings.DEFAULT,
+                ReaderSettings.DEFAULT,
+                GatewaySettings.DEFAULT)
+            .withStaging(
+                isStaged
+                    ? StagingSettings.ofInterval(MILLISECONDS.toNanos(1))
+                    : StagingSettings.OFF);
+    this.cluster = SimulatedCluster.startCluster(/* seed= */ 1, spec.withSettings(settings));
+    this.client = cluster.connectClient().getApi();
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void appendsOnlySmallEntriesAndLetsOtherCommitsPass() {
+    var other = new ScenarioClient(cluster);
+    other.commitRecord(0, 1);
+    var commit = startCommit();
+    waitForParts(1);
+    other.commitRecord(0, 1);
+    assertThat(commit).isNotDone();
+
+    assertVisibleOnce(commit);
+    assertThat(listEntries()).allMatch(entry -> entry.length < 256 << 10);
+    assertThat(countEntries(EntryKind.SPLIT_BATCH)).isOne();
+  }
+
+  @Test
+  void uploadsAgainAfterCheckpointHasDiscardedParts() {
+    var commit = startCommit();
+    waitForParts(1);
+    SimulatedNode gateway = cluster.getNodes(Role.GATEWAY).getFirst();
+    var verdicts =
+        cluster
+            .getNetwork()
+            .holdMessages(sent ->
+                sent.receiverId().equals(gateway.getId()) && sent.message() instanceof Verdicts);
+    cluster
+        .getOperator()
+        .sendRequest(cluster.getNodes(Role.READER).getFirst().getId(), CheckpointRequest::new);
+    cluster.waitUntil(() -> countEntries(EntryKind.CHECKPOINT_MANIFEST) > 0, RECOVERY_TIMEOUT);
+    verdicts.releaseMessages();
+
+    cluster.waitForResult(commit);
+    assertThat(gateway.getCounter("gateway_discarded_uploads")).isOne();
+    restartReaders();
+    assertVisibleOnce(commit);
+  }
+
+  @Test
+  void commitsAcrossSequencerFailoverAndRestartOfAllReaders() {
+    var commit = startCommit();
+    waitForParts(5);
+    cluster.getSequencer().kill();
+    waitForParts(15);
+    restartReaders();
+
+    assertVisibleOnce(commit);
+    assertThat(cluster.getLayout().epoch()).isGreaterThan(1);
+  }
+
+  @Test
+  void commitsThroughAnotherGatewayIfTheFirstDiesAmongParts() {
+    var commit = startCommit();
+    waitForParts(10);
+    cluster.getNodes(Role.GATEWAY).getFirst().kill();
+
+    assertVisibleOnce(commit);
+  }
+
+  /** Has a value of the maximum size, an empty one, and many small ones in both shards. */
+  private static Map<Key, byte[]> createValues() {
+    var random = new Random(1);
+    Map<Key, byte[]> values = new LinkedHashMap<>();
+    for (int index = 0; index < 1000; index++) {
+      byte[] value = new byte[index == 500 ? Limits.MAX_VALUE_BYTES : 4 * index];
+      random.nextBytes(value);
+      values.put(Key.of(TABLE, "partition-" + index % 7, "key-" + index), value);
+    }
+    return values;
+  }
+
+  private CompletableFuture<TransactionResult<Boolean>> startCommit() {
+    return client.runTransaction(
+        OPTIONS,
+        transaction -> {
+          values.forEach(transaction::put);
+          return completedFuture(true);
+        });
+  }
+
+  private void waitForParts(int partCount) {
+    cluster.waitUntil(() -> countEntries(EntryKind.PAYLOAD_PART) >= partCount, RECOVERY_TIMEOUT);
+  }
+
+  private void restartReaders() {
+    cluster.getNodes(Role.READER).forEach(SimulatedNode::kill);
+    cluster.getNodes(Role.READER).forEach(SimulatedNode::start);
+    cluster.waitUntilServing();
+  }
+
+  private List<byte[]> listEntries() {
+    return LongStream.range(1, cluster.getLogOracle().getEndOffset())
+        .mapToObj(offset -> cluster.getLogOracle().getDecision(offset).entry())
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  private long countEntries(EntryKind kind) {
+    return listEntries().stream().filter(entry -> EntryKind.of(entry) == kind).count();
+  }
+
+  private void assertVisibleOnce(CompletableFuture<TransactionResult<Boolean>> commit) {
+    Position position = cluster.waitForResult(commit).position();
+    List<Key> keys = List.copyOf(values.keySet());
+    var stored = cluster.waitForResult(client.runReadOnly(OPTIONS, view -> view.getAll(keys)));
+    assertThat(stored.value())
+        .map(value -> value.orElseThrow())
+        .containsExactlyElementsOf(values.values());
+
+    List<Change> changes = new ArrayList<>();
+    var after = new Position(Position.getSnapshotAt(position.getOffset() - 2));
+    Position end = cluster.waitForResult(client.fetchLatestPosition(OPTIONS));
+    while (after.value() < end.value()) {
+      ChangePage page =
+          cluster.waitForResult(client.readChanges(OPTIONS, after, end, Set.of(TABLE)));
+      page.transactions().forEach(transaction -> changes.addAll(transaction.changes()));
+      after = page.resumePosition();
+    }
+    assertThat(changes)
+        .hasSameSizeAs(keys)
+        .allSatisfy(change -> assertThat(change.value()).isEqualTo(values.get(change.key())));
+  }
+}

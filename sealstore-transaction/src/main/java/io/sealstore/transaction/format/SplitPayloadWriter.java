@@ -1,0 +1,67 @@
+package io.sealstore.transaction.format;
+
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.log.Entries;
+import io.sealstore.protocol.transaction.Mutation;
+import java.nio.ByteBuffer;
+import java.util.Iterator;
+import java.util.List;
+
+/**
+ * Encodes the mutations of one record as the fragments of parts, one part at a time (rule 14). A
+ * mutation is cut into pieces at the ends of the parts, and each piece is tagged with its bucket.
+ *
+ * <pre>
+ * fragment = u8 isLastPiece, piece
+ * mutation = u16 keySize, key, i32 sizeField, body
+ * </pre>
+ *
+ * The size field and the body are those of a {@link Payload}.
+ */
+public final class SplitPayloadWriter {
+  private static final int PIECE_PREFIX_BYTES = Entries.FRAGMENT_PREFIX_BYTES + 1;
+
+  private final Iterator<Mutation> mutations;
+  private final long expiryBaseMillis;
+  private ByteBuffer mutationBytes = ByteBuffer.allocate(0);
+  private int bucket;
+
+  public SplitPayloadWriter(List<Mutation> mutations, long expiryBaseMillis) {
+    this.mutations = mutations.iterator();
+    this.expiryBaseMillis = expiryBaseMillis;
+  }
+
+  public boolean hasNextPart() {
+    return mutationBytes.hasRemaining() || mutations.hasNext();
+  }
+
+  /** Returns a buffer whose remaining bytes are fragments of about {@code partBytes}. */
+  public ByteBuffer encodeNextPart(int partBytes) {
+    ByteBuffer output = Entries.wrap(new byte[PIECE_PREFIX_BYTES + partBytes]);
+    while (output.remaining() > PIECE_PREFIX_BYTES && hasNextPart()) {
+      if (!mutationBytes.hasRemaining()) {
+        encodeMutation(mutations.next());
+      }
+      int pieceBytes = Math.min(mutationBytes.remaining(), output.remaining() - PIECE_PREFIX_BYTES);
+      boolean isLastPiece = pieceBytes == mutationBytes.remaining();
+      Entries.beginFragment(output, bucket, 1 + pieceBytes);
+      output
+          .put(isLastPiece ? SplitPayload.IS_LAST_PIECE : SplitPayload.IS_CONTINUED)
+          .put(mutationBytes.array(), mutationBytes.position(), pieceBytes);
+      mutationBytes.position(mutationBytes.position() + pieceBytes);
+    }
+    return output.flip();
+  }
+
+  private void encodeMutation(Mutation mutation) {
+    byte[] key = mutation.key().getEncoded();
+    int sizeBytes = Short.BYTES + key.length + Payload.computeValueBytes(mutation);
+    if (mutationBytes.capacity() < sizeBytes) {
+      mutationBytes = Entries.wrap(new byte[sizeBytes]);
+    }
+    mutationBytes.clear().putShort((short) key.length).put(key);
+    Payload.writeValue(mutationBytes, mutation, expiryBaseMillis);
+    mutationBytes.flip();
+    bucket = BucketRange.getBucket(mutation.key().getPartitionHash());
+  }
+}

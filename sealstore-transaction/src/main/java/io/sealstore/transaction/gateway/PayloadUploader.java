@@ -1,0 +1,184 @@
+package io.sealstore.transaction.gateway;
+
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.client.Append;
+import io.sealstore.log.client.DiskPressureTracker;
+import io.sealstore.log.client.LogAppender;
+import io.sealstore.protocol.message.ReaderMessage.Verdicts;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.FlushStage;
+import io.sealstore.protocol.runtime.Metrics.Counter;
+import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.transaction.format.BatchEntry;
+import io.sealstore.transaction.format.PartReference;
+import io.sealstore.transaction.format.SplitPayloadWriter;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * Appends the mutations of large commits as parts, ahead of their records (rule 14). Few parts are
+ * in flight, so they delay the other entries by little, and slow down with the slowest of the
+ * links, disks and readers. See journal/large-commits.md.
+ */
+final class PayloadUploader {
+  private static final int WINDOW_PART_COUNT = 4;
+  private static final byte[] NO_FILTER_INPUT = {};
+
+  private static final class Upload {
+    final long id;
+    final SplitPayloadWriter writer;
+    final Consumer<PartReference> onReplayed;
+    int encodedCount;
+    int replayedCount;
+
+    Upload(long id, SplitPayloadWriter writer, Consumer<PartReference> onReplayed) {
+      this.id = id;
+      this.writer = writer;
+      this.onReplayed = onReplayed;
+    }
+  }
+
+  private record Part(
+      Upload upload, int index, ByteBuffer fragments, CompletionTracker.Cohort cohort) {}
+
+  private final Environment environment;
+  private final int partBytes;
+  private final DiskPressureTracker diskPressure;
+  private final CompletionTracker completions;
+
+  /** Is not that of the batches, whose number of requests is limited. */
+  private final LogAppender appender;
+
+  private final Queue<Upload> uploads = new ArrayDeque<>();
+  private final Queue<Part> lostParts = new ArrayDeque<>();
+  private final Long2ObjectHashMap<PartAppend> appendsByBatchId = new Long2ObjectHashMap<>();
+  private final Counter partCount;
+
+  PayloadUploader(
+      NodeContext context,
+      int partBytes,
+      DiskPressureTracker diskPressure,
+      CompletionTracker completions) {
+    this.environment = context.environment();
+    this.partBytes = partBytes;
+    this.diskPressure = diskPressure;
+    this.completions = completions;
+    this.appender = new LogAppender(context);
+    this.partCount =
+        environment.getMetrics().getCounter("gateway_parts", "Parts of large commits appended");
+    environment.addMessageHandler(Verdicts.class, (_, verdicts) -> handleVerdicts(verdicts));
+    environment.addFlushHandler(FlushStage.COMMIT_BATCHES, this::startAppends);
+  }
+
+  /** See {@link LogAppender#recordAppliedOffset}. */
+  void recordAppliedOffset(long offset) {
+    appender.recordAppliedOffset(offset);
+  }
+
+  /** Returns whether the values of {@code mutations} exceed what the parts in flight may hold. */
+  boolean shouldSplit(List<Mutation> mutations) {
+    return sumValueBytes(mutations) > (long) WINDOW_PART_COUNT * partBytes;
+  }
+
+  static long sumValueBytes(List<Mutation> mutations) {
+    long valueBytes = 0;
+    for (int index = 0; index < mutations.size(); index++) {
+      valueBytes += mutations.get(index).value().length;
+    }
+    return valueBytes;
+  }
+
+  /** Calls {@code onReplayed} when a reader has replayed all parts. Uploads run in order. */
+  void startUpload(
+      List<Mutation> mutations, long expiryBaseMillis, Consumer<PartReference> onReplayed) {
+    var writer = new SplitPayloadWriter(mutations, expiryBaseMillis);
+    uploads.add(new Upload(environment.getRandom().nextLong(), writer, onReplayed));
+    startAppends();
+  }
+
+  private void startAppends() {
+    while ((!lostParts.isEmpty() || !uploads.isEmpty())
+        && appendsByBatchId.size() < WINDOW_PART_COUNT
+        && diskPressure.acceptsDeletes()) {
+      var append = new PartAppend(lostParts.isEmpty() ? encodeNextPart() : lostParts.remove());
+      appendsByBatchId.put(append.batchId, append);
+      partCount.increment();
+      appender.startAppend(append);
+    }
+  }
+
+  private Part encodeNextPart() {
+    Upload upload = uploads.element();
+    ByteBuffer fragments = upload.writer.encodeNextPart(partBytes);
+    if (!upload.writer.hasNextPart()) {
+      uploads.remove();
+    }
+    return new Part(upload, upload.encodedCount++, fragments, completions.startRequest());
+  }
+
+  private void handleVerdicts(Verdicts verdicts) {
+    PartAppend append = appendsByBatchId.remove(verdicts.batchId());
+    if (append == null) {
+      return;
+    }
+    appender.completeAppend(append);
+    append.part.cohort().finishRequest(/* isCompleted= */ true);
+    Upload upload = append.part.upload();
+    if (++upload.replayedCount == upload.encodedCount && !upload.writer.hasNextPart()) {
+      upload.onReplayed.accept(new PartReference(upload.id, upload.encodedCount));
+    }
+  }
+
+  /** One attempt to append a part. Replay ignores a second copy. */
+  private final class PartAppend implements Append {
+    private final long batchId = environment.createRequestId();
+    private final Part part;
+
+    PartAppend(Part part) {
+      this.part = part;
+    }
+
+    @Override
+    public byte[] getFilterInput() {
+      return NO_FILTER_INPUT;
+    }
+
+    @Override
+    public int getEntryBytes() {
+      return part.fragments().remaining();
+    }
+
+    @Override
+    public int getRecordCount() {
+      return EXCLUSIVE;
+    }
+
+    @Override
+    public byte[] createEntry() {
+      return BatchEntry.encodePart(
+          environment.getSelf().incarnation(),
+          batchId,
+          new PartReference(part.upload().id, part.index()),
+          part.fragments().duplicate());
+    }
+
+    @Override
+    public void handlePosition(long epoch, long offset, byte[] filterOutput) {}
+
+    /** The commit was admitted before the disks became full. */
+    @Override
+    public boolean mayUseReserve() {
+      return diskPressure.isFull();
+    }
+
+    @Override
+    public void handleLoss() {
+      appendsByBatchId.remove(batchId);
+      lostParts.add(part);
+    }
+  }
+}
