@@ -27,6 +27,12 @@ final class ConcurrencyLimit {
   /** Covers the error of the base delay, which is a minimum of noisy means. */
   private static final double BASE_DELAY_FACTOR = 1.5;
 
+  /** Per window. It follows the load within seconds, but not the start of an overload. */
+  private static final long USUAL_DELAY_GROWTH_NANOS = MILLISECONDS.toNanos(2);
+
+  /** Lets the rate grow back at the usual delay. */
+  private static final double USUAL_DELAY_FACTOR = 1.25;
+
   /** Continuing transactions can hold the count slightly above a limit of {@link #MIN_LIMIT}. */
   private static final double MAX_UNQUEUED_COUNT = 1.25 * MIN_LIMIT;
 
@@ -46,6 +52,10 @@ final class ConcurrencyLimit {
   private int limit = UNLIMITED;
   private double completionsPerNano;
   private double baseDelayNanos;
+
+  /** The delay before the overload, which batching can keep well above that of an idle cluster. */
+  private double usualDelayNanos;
+
   private long windowNanos;
   private long windowRequestNanos;
   private long windowCompletionCount;
@@ -94,9 +104,15 @@ final class ConcurrencyLimit {
         (sampleRate - completionsPerNano) * Math.min(1, elapsedNanos / SMOOTHING_NANOS);
     updateBaseDelay(elapsedNanos, inFlightCount);
     long queueCount = inFlightCount + waitingCount;
-    boolean hasQueue = queueCount > computeCount(OVERLOAD_QUEUE_NANOS);
+    boolean hasQueue =
+        queueCount > computeCount(BASE_DELAY_FACTOR * baseDelayNanos + OVERLOAD_QUEUE_NANOS);
     detector.addSample(elapsedNanos, sampleCount, hasQueue ? queueCount : 0);
-    limit = detector.isOverloaded() ? computeCount(TARGET_QUEUE_NANOS) : UNLIMITED;
+    // No refusal achieves less than the usual delay, so a lower target would only lower the rate.
+    double targetDelayNanos =
+        Math.max(
+            BASE_DELAY_FACTOR * baseDelayNanos + TARGET_QUEUE_NANOS,
+            USUAL_DELAY_FACTOR * usualDelayNanos);
+    limit = detector.isOverloaded() ? computeCount(targetDelayNanos) : UNLIMITED;
   }
 
   /** Even a refusal costs CPU, so clients are asked to send little more than is admitted. */
@@ -121,15 +137,17 @@ final class ConcurrencyLimit {
       boolean hadNoQueue = windowRequestNanos <= MAX_UNQUEUED_COUNT * windowNanos;
       baseDelayNanos =
           Math.min(delayNanos, hadNoQueue ? Timing.MAX_CLIENT_ROUND_TRIP_NANOS : baseDelayNanos);
+      if (limit == UNLIMITED) {
+        usualDelayNanos = Math.min(delayNanos, usualDelayNanos + USUAL_DELAY_GROWTH_NANOS);
+      }
       windowNanos = 0;
       windowRequestNanos = 0;
       windowCompletionCount = 0;
     }
   }
 
-  /** Returns the count in flight at which a request would queue for {@code queueNanos}. */
-  private int computeCount(long queueNanos) {
-    return Math.max(
-        MIN_LIMIT, (int) (completionsPerNano * (BASE_DELAY_FACTOR * baseDelayNanos + queueNanos)));
+  /** Returns the count in flight at which a request would take {@code delayNanos}. */
+  private int computeCount(double delayNanos) {
+    return Math.max(MIN_LIMIT, (int) (completionsPerNano * delayNanos));
   }
 }

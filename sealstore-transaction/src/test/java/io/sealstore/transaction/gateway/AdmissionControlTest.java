@@ -20,6 +20,8 @@ import java.util.Optional;
 import java.util.Queue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Admits requests to a modelled cluster that serves them in order, at a fixed rate. */
 class AdmissionControlTest {
@@ -222,6 +224,24 @@ class AdmissionControlTest {
 
     runMillis(1000, source);
 
+    assertThat(source.refusalCount).isZero();
+  }
+
+  /** Some of these delays are too low to count as an overload, but above the idle one's target. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 26, 28, 30, 32, 34, 38, 44, 50})
+  void stopsRefusingSoonAfterOverloadWhateverTheUsualDelay(int usualDelayMillis) {
+    var source = new Source(NORMAL, 1);
+    runMillis(2000, source);
+    baseDelayMillis = usualDelayMillis;
+    source.requestsPerMilli = 80;
+    runMillis(12_000, source);
+    capacityPerMilli = 20;
+    runMillis(400, source);
+    assertThat(admission.isOverloaded()).isTrue();
+    capacityPerMilli = CAPACITY_PER_MILLI;
+    runMillis(2000, source);
+    runMillis(3000, source);
     assertThat(source.refusalCount).isZero();
   }
 
