@@ -120,4 +120,21 @@ base is up to a slice older than 1.5 cycles and files are trimmed whole. They ar
 
 So tight disks pay for the larger reserve in bytes. With values that do not compress, three shards write 1.0 checkpoint bytes per
 batch byte at 5.5 C (0.72 before), and 1.8 at 4.5 C (1.14 before, at 4.6 C).
-Six shards at 4.6 C peak at 1.64 times their mean in the first cycle, against 1.3 before, so that row of the test now has 4.9 C.
+
+### The first cycle's peak came from the files
+
+Six shards at 4.6 C peaked at 1.64 times their mean in the first cycle, against a limit of 1.5, and that row of the test was given more disk at first.
+The planned cycle was 0.60 C at the peak and 0.85 C later. The first guess, the reserve's margin for growth, changed no digit when it was left out.
+The cause was that preallocated files counted as neither log nor free space. They exist only while space is plentiful, so the capacity was lowest just when
+the first cycle was planned. They now count as capacity.
+
+A second fault had the same origin. With 150 MiB, the capacity was 54 MiB, but files still doubled to 64 MiB, and a trim frees only finished files. Of 60,000 lone
+commits on real processes, 14 attempts were refused. A file is now at most a sixteenth of the capacity, and none was.
+
+| Mean / peak over mean | 3 shards, 4.2 C | 3 shards, 4.6 C | 6 shards, 4.4 C | 6 shards, 4.6 C |
+|---|---|---|---|---|
+| Before | 3.14 / 1.40 | 1.90 / 1.27 | 1.71 / 1.98 | 1.51 / 1.68 |
+| Both changes, files of an eighth | 2.17 / 1.31 | 1.57 / 1.13 | 1.59 / 1.14 | 1.39 / 1.14 |
+| Both changes, files of a sixteenth (chosen) | 2.15 / 1.22 | 1.57 / 1.14 | 1.57 / 1.15 | 1.35 / 1.15 |
+
+These disks have no allowance for the padding of groups, which the test had also been given (2.8%).

@@ -50,7 +50,7 @@ class CheckpointPaceScenarioTest {
 
   /** A sample is measured per commit, because the pace is meant to follow the commit rate. */
   @ParameterizedTest(name = "{0} shards, {1} checkpoints of space, commit rate steps by {2}")
-  @CsvSource({"3, 4.2, 1, 1.5", "3, 4.6, 2, 1.5", "3, 5.5, 2, 1.5", "6, 4.9, 1, 1.5", "6, 8, 2, 2"})
+  @CsvSource({"3, 4.2, 1, 1.5", "3, 4.6, 2, 1.5", "3, 5.5, 2, 1.5", "6, 4.6, 1, 1.5", "6, 8, 2, 2"})
   void keepsPeakCheckpointRateNearMean(
       int shardCount, double checkpointsPerCopy, int rateFactor, double maxPeakRatio) {
     ClusterSpec spec =

@@ -99,6 +99,26 @@ class FullDiskScenarioTest {
     }
   }
 
+  /** A trim frees no part of the file that is being written. */
+  @Test
+  void refusesNothingOnDiskThatIsSmallerThanLargestFile() {
+    ClusterSpec spec = withCheckpointInterval(ClusterSpec.of(1, 1, 1, 0), 1 << 20);
+    try (var cluster =
+        SimulatedCluster.startCluster(
+            2, SmallDiskClusters.withFiles(spec, SimulatedDirectory.SECTOR_BYTES, 1 << 20))) {
+      cluster.getReplicas(0).forEach(node -> node.getDirectory().limitFreeBytes(900 << 10));
+      var client = new ScenarioClient(cluster);
+
+      for (int index = 0; index < 2000; index++) {
+        client.commitRecord(index % 4, 1000);
+        cluster.runFor(SmallDiskClusters.COMMIT_INTERVAL);
+      }
+
+      assertThat(cluster.getReplicas(0))
+          .allMatch(node -> node.getCounter("storage_space_refusals") == 0);
+    }
+  }
+
   @Test
   void trimsFullDiskWithoutOperator() {
     try (var cluster =

@@ -25,9 +25,6 @@ final class SmallDiskClusters {
   /** The minimum free space, the reserve file and the two open log files of a node. */
   private static final long FIXED_NODE_BYTES = 400 << 10;
 
-  /** The summary and the mean padding of a group. Each commit has a group to itself. */
-  private static final int GROUP_OVERHEAD_BYTES = 80 + SimulatedDirectory.SECTOR_BYTES / 2;
-
   private SmallDiskClusters() {}
 
   static SimulatedCluster startOnSharedFileSystem(
@@ -39,21 +36,10 @@ final class SmallDiskClusters {
   static SimulatedCluster startOnSharedFileSystem(
       ClusterSpec spec, double checkpointsPerCopy, boolean hasBudget, int blockBytes) {
     // Header and padding take a fifth of the simulator's usual files, unlike those of a real node.
-    var files = new FileSettings(blockBytes, 8 << 10, 128 << 10, 16 << 10, 64 << 10, 24 << 10);
-    var storage =
-        new StorageSettings(
-            files, 1 << 20, 64 << 10, 64 << 10, 128 << 10, 1 << 20, 4 << 20, 64 << 10);
-    NodeSettings settings = spec.settings();
-    var cluster =
-        new SimulatedCluster(
-            new Simulation(5),
-            spec.withSettings(
-                new NodeSettings(
-                    settings.layout(), storage, settings.reader(), settings.gateway())));
+    var cluster = new SimulatedCluster(new Simulation(5), withFiles(spec, blockBytes, 128 << 10));
     List<SimulatedDirectory> directories =
         cluster.getNodes(Role.STORAGE).stream().map(SimulatedNode::getDirectory).toList();
-    long logBytes =
-        (long) (3 * checkpointsPerCopy * RECORD_COUNT * (RECORD_BYTES + GROUP_OVERHEAD_BYTES));
+    long logBytes = (long) (3 * checkpointsPerCopy * RECORD_COUNT * RECORD_BYTES);
     SimulatedDirectory.shareFileSystem(
         directories, logBytes + directories.size() * FIXED_NODE_BYTES);
     if (!hasBudget) {
@@ -63,6 +49,16 @@ final class SmallDiskClusters {
     cluster.startNodes();
     cluster.waitUntilServing();
     return cluster;
+  }
+
+  static ClusterSpec withFiles(ClusterSpec spec, int blockBytes, int maxFileBytes) {
+    var files = new FileSettings(blockBytes, 8 << 10, maxFileBytes, 16 << 10, 64 << 10, 24 << 10);
+    var storage =
+        new StorageSettings(
+            files, 1 << 20, 64 << 10, 64 << 10, 128 << 10, 1 << 20, 4 << 20, 64 << 10);
+    NodeSettings settings = spec.settings();
+    return spec.withSettings(
+        new NodeSettings(settings.layout(), storage, settings.reader(), settings.gateway()));
   }
 
   static ClusterSpec withCheckpointInterval(ClusterSpec spec, long minLogBytes) {

@@ -80,6 +80,7 @@ final class FileAllocator {
       return null;
     }
     nextFile = null;
+    space.recordFileSwitch();
     double elapsedSeconds = (environment.getNanoTime() - lastTakeNanos) / 1e9;
     isLogBusy = file.capacityBytes() > MAX_FILLED_BYTES_PER_SECOND * elapsedSeconds;
     lastTakeNanos = environment.getNanoTime();
@@ -88,7 +89,7 @@ final class FileAllocator {
 
   /** Prepares the file after {@code file}, which was taken last. */
   void prepareSuccessor(EmptyFile file) {
-    prepareFile(Math.min(2 * file.capacityBytes(), settings.maxFileBytes()), () -> {});
+    prepareFile(Math.min(2 * file.capacityBytes(), space.getMaxFileBytes()), () -> {});
   }
 
   private void prepareFile(long capacityBytes, Runnable onReady) {
@@ -98,7 +99,7 @@ final class FileAllocator {
       recycleCount.increment();
     }
     var emptyFile =
-        new EmptyFile(file, recycledFile == null ? capacityBytes : settings.maxFileBytes());
+        new EmptyFile(file, recycledFile == null ? capacityBytes : space.getMaxFileBytes());
     disk.submit(
         Disk.Queue.BACKGROUND,
         directory -> createFile(directory, file, recycledFile),
@@ -131,8 +132,12 @@ final class FileAllocator {
   }
 
   private void fillChunk(EmptyFile file, long position) {
+    if (!file.equals(nextFile)) {
+      return;
+    }
+    space.setNextFileBytes(Math.min(position, file.capacityBytes()));
     int size = (int) Math.min(zeros.length, file.capacityBytes() - position);
-    if (!file.equals(nextFile) || size <= 0 || isLogBusy || !space.hasSurplusSpace()) {
+    if (size <= 0 || isLogBusy || !space.hasSurplusSpace()) {
       return;
     }
     isFilling = true;

@@ -145,6 +145,7 @@ final class LogWriter {
       recordBytes += RecordFormat.getRecordSize(record.entry().length);
     }
     space.recordUsage(group.firstPosition() - startPosition);
+    space.recordFileGrowth(getCurrentFileBytes() - startPosition);
     progress.recordGroup();
     durableCount += group.records().size();
     backlogBytes -= recordBytes;

@@ -28,6 +28,9 @@ final class SpaceMonitor {
   /** The least share of the node's space that is reserved. */
   private static final double MIN_RESERVE_SHARE = 0.2;
 
+  /** A trim frees only whole files, so each is a small part of the capacity. */
+  private static final int MIN_FILES_PER_CAPACITY = 16;
+
   /** The header of a record, and the summary of a group that it has to itself. */
   private static final int ENTRY_FRAMING_BYTES = 112;
 
@@ -42,6 +45,11 @@ final class SpaceMonitor {
   private long freeBytes;
 
   private long bytesUsedDuringPoll;
+
+  // Space that is no longer free, but that entries will use.
+  private long currentFileUnusedBytes;
+  private long nextFileBytes;
+
   private boolean hasReserveFile;
   private boolean isLoggedAsFull;
   private long lastFullNanos;
@@ -110,7 +118,29 @@ final class SpaceMonitor {
 
   /** Returns whether preallocated and recyclable files cannot be the cause of a refusal. */
   boolean hasSurplusSpace() {
-    return freeBytes >= getRequiredBytes() + settings.minFreeBytes() + 2L * settings.maxFileBytes();
+    return freeBytes >= getRequiredBytes() + settings.minFreeBytes() + 2 * getMaxFileBytes();
+  }
+
+  /** Returns the highest capacity of a log file on this disk, in whole blocks. */
+  long getMaxFileBytes() {
+    long sizeBytes = context.health().disk.capacityBytes() / MIN_FILES_PER_CAPACITY;
+    return Math.clamp(
+        sizeBytes - sizeBytes % settings.blockBytes(),
+        settings.minFileBytes(),
+        settings.maxFileBytes());
+  }
+
+  void setNextFileBytes(long sizeBytes) {
+    nextFileBytes = sizeBytes;
+  }
+
+  void recordFileSwitch() {
+    currentFileUnusedBytes = nextFileBytes;
+    nextFileBytes = 0;
+  }
+
+  void recordFileGrowth(long sizeBytes) {
+    currentFileUnusedBytes = Math.max(0, currentFileUnusedBytes - sizeBytes);
   }
 
   /** As {@link #recordUsage}, for an entry, by which the next checkpoint may grow too. */
@@ -197,9 +227,9 @@ final class SpaceMonitor {
         + (long) Math.max(checkpointBytes, MIN_RESERVE_SHARE * getTotalBytes());
   }
 
-  /** Omits the file that is being written and the next one. */
+  /** Omits the records in the file that is being written. */
   private long getTotalBytes() {
-    return catalog.getStoredBytes() + getUsableBytes();
+    return catalog.getStoredBytes() + getUsableBytes() + currentFileUnusedBytes + nextFileBytes;
   }
 
   private long getUsableBytes() {
