@@ -172,7 +172,8 @@ final class CheckpointScheduler {
       age += pace.computeFirstCycleLead();
     }
     long tableBytes = currentState.get().replayer().getRowBytes();
-    stream.setRate(createRate(tableBytes / period, speedup, isUrgent));
+    stream.setRate(
+        createRate(tableBytes / period, speedup, isRestoreLate(BucketRange.ALL, now), isUrgent));
     boolean isDue = isUrgent ? needsNewTables(now) : isPaced() && age >= period;
     if (stream.updateTurn(isDue && tailer.getLag() <= MAX_LAG)) {
       startTables(stream, now);
@@ -196,7 +197,7 @@ final class CheckpointScheduler {
     BucketRange range = stream.getBuckets();
     long rangeBytes = state.estimateRecordBytes(range);
     double speedup = computeSpeedup(pace.computeAge(catalog.getBase(range), now));
-    stream.setRate(createRate((double) rangeBytes, speedup, isUrgent));
+    stream.setRate(createRate((double) rangeBytes, speedup, isRestoreLate(range, now), isUrgent));
     List<Source> sources = catalog.listSources(range);
     Comparator<Source> byStart = Comparator.comparingLong(Source::getStartOffset);
     Source oldest = sources.stream().min(byStart).orElseThrow();
@@ -267,12 +268,18 @@ final class CheckpointScheduler {
         1 + (replayedCycles - MAX_REPLAYED_CYCLES) * SPEEDUP_PER_LATE_CYCLE, 1, MAX_SPEEDUP);
   }
 
-  private Rate createRate(double bytesPerCycle, double speedup, boolean isUrgent) {
+  /** Returns whether a restore of {@code range} would now replay more than the planned cycles. */
+  private boolean isRestoreLate(BucketRange range, LogPoint now) {
+    return computeSpeedup(pace.computeAge(catalog.getBase(range), now)) > MIN_LATE_SPEEDUP;
+  }
+
+  private Rate createRate(
+      double bytesPerCycle, double speedup, boolean isRestoreLate, boolean isUrgent) {
     int readerCount = context.getTopology().getNodeIds(Role.READER).size();
     return new Rate(
         Math.max(COPY_SPEEDUP, speedup) * bytesPerCycle,
         (double) settings.minBytesPerSecond() / readerCount,
-        speedup > MIN_LATE_SPEEDUP,
+        isRestoreLate && speedup > MIN_LATE_SPEEDUP,
         isUrgent);
   }
 

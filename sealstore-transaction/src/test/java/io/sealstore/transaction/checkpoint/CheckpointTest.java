@@ -129,18 +129,22 @@ class CheckpointTest {
 
     cluster.assertReadersEqualReference();
     assertThat(getMetric(SECOND_REPLICA, "checkpoint_takeovers_total")).isPositive();
-    assertThat(getMetric(FIRST_REPLICA, "checkpoint_abandons_total")).isPositive();
+    // One for each stream: the tables, its own slices and those that it took over in isolation.
+    assertThat(getMetric(FIRST_REPLICA, "checkpoint_abandons_total")).isEqualTo(3);
+    assertThat(getMetric(FIRST_REPLICA, "checkpoint_takeovers_total")).isEqualTo(1);
     assertThat(getMetric(FIRST_REPLICA, "restore_starts_total")).isEqualTo(1);
   }
 
   @Test
   void boundsUnreleasedChunksUntilCheckpointIsLate() {
     cluster.startReaders(1, 1);
+    appendUntil(() -> getMetric(FIRST_REPLICA, "checkpoint_starts_total") == 1);
+    long startBytes = cluster.log.getStoredBytes();
     cluster.log.lostWriteInterval = 1;
 
     appendUntil(() -> getMetric(FIRST_REPLICA, "checkpoint_pending_chunks") > 16);
 
-    assertThat(cluster.log.getStoredBytes()).isGreaterThan(MIN_LOG_BYTES);
+    assertThat(cluster.log.getStoredBytes() - startBytes).isGreaterThan(MIN_LOG_BYTES * 9 / 10);
   }
 
   @Test
