@@ -6,6 +6,7 @@ import java.security.cert.X509Certificate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import javax.security.auth.x500.X500Principal;
 
 /**
  * Closes a host's connections, inbound and outbound, when the authority of the other end is
@@ -14,7 +15,7 @@ import java.util.Map;
 final class TrustMonitor {
   private final NetworkHost host;
   private final Credentials credentials;
-  private final Map<SocketPeer, X509Certificate> certificatesByPeer = new HashMap<>();
+  private final Map<SocketPeer, X509Certificate> issuersByPeer = new HashMap<>();
 
   /** Those of the last check; empty before the first connection, which starts the timer. */
   private List<X509Certificate> authorities = List.of();
@@ -31,14 +32,15 @@ final class TrustMonitor {
       host.getEnvironment()
           .scheduleRepeatedly(Timing.REFRESH_INTERVAL_NANOS, this::closeUntrustedPeers);
     }
-    if (!credentials.isIssuerTrusted(certificate)) {
-      throw createFailure(certificate);
-    }
-    certificatesByPeer.put(peer, certificate);
+    issuersByPeer.put(
+        peer,
+        credentials
+            .findIssuer(certificate)
+            .orElseThrow(() -> createFailure(certificate.getIssuerX500Principal())));
   }
 
   void removePeer(SocketPeer peer) {
-    certificatesByPeer.remove(peer);
+    issuersByPeer.remove(peer);
   }
 
   private void closeUntrustedPeers() {
@@ -47,16 +49,15 @@ final class TrustMonitor {
       return;
     }
     authorities = currentAuthorities;
-    Map.copyOf(certificatesByPeer)
-        .forEach((peer, certificate) -> {
-          if (!credentials.isIssuerTrusted(certificate)) {
-            peer.closeConnection(createFailure(certificate));
+    Map.copyOf(issuersByPeer)
+        .forEach((peer, issuer) -> {
+          if (!credentials.isTrusted(issuer)) {
+            peer.closeConnection(createFailure(issuer.getSubjectX500Principal()));
           }
         });
   }
 
-  private static HandshakeException createFailure(X509Certificate certificate) {
-    return new HandshakeException(
-        "the other end's issuer=\"" + certificate.getIssuerX500Principal() + "\" has been retired");
+  private static HandshakeException createFailure(X500Principal issuerName) {
+    return new HandshakeException("the other end's issuer=\"" + issuerName + "\" has been retired");
   }
 }

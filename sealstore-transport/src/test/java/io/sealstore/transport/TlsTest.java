@@ -126,14 +126,20 @@ class TlsTest {
     assertThat(node.getConnectionFailure()).hasMessageContaining(expectedMessage);
   }
 
-  /** An authority of the same name passes the check at load time, so only the handshake differs. */
+  /** The client trusts both authorities, so only the server's check in the handshake differs. */
   @Test
   void rejectsCertificateOfAnotherAuthorityAfterValidOneOfSameName() throws Exception {
     var identity = new Identity("node", Access.NODE);
     createClient(identity, authority).sendToServer(createWrite(1, 0));
     takeNext(server.writes);
 
-    assertWriteIsRejected(createClient(identity, createAuthority("CN=first")));
+    X509Bundle other = createAuthority("CN=first");
+    X509Bundle bundle = createBuilder().subject(identity.toSubject()).buildIssuedBy(other);
+    var credentials =
+        Credentials.parseCredentials(
+            authority.getCertificatePEM() + other.getCertificatePEM(),
+            bundle.getCertificatePEM() + bundle.getPrivateKeyPEM());
+    assertWriteIsRejected(createTlsHost(identity.name(), address, credentials));
   }
 
   @Test
@@ -152,13 +158,15 @@ class TlsTest {
     assertThat(node.getConnectionFailure()).hasMessageContaining("does not use TLS");
   }
 
-  @Test
-  void closesOpenConnectionsOfRetiredAuthority() throws Exception {
+  /** The second successor has the name of the retired authority, and another key. */
+  @ParameterizedTest
+  @ValueSource(strings = {"CN=second", "CN=first"})
+  void closesOpenConnectionsOfRetiredAuthority(String successorName) throws Exception {
     RecordingHost node = createClient(new Identity("node", Access.NODE), authority);
     node.sendToServer(createWrite(1, 0));
     takeNext(server.writes);
 
-    authority = createAuthority("CN=second");
+    authority = createAuthority(successorName);
     writeFiles(directory.resolve("server"), new Identity(SERVER_ID, Access.NODE), authority);
 
     takeNext(node.disconnects);
@@ -168,8 +176,9 @@ class TlsTest {
   }
 
   /** The server keeps the earlier authority, as one with a leaked key would. */
-  @Test
-  void closesOutboundConnectionsToServerOfRetiredAuthority() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"CN=second", "CN=first"})
+  void closesOutboundConnectionsToServerOfRetiredAuthority(String successorName) throws Exception {
     var identity = new Identity("node", Access.NODE);
     RecordingHost node = createClient(identity, authority);
     node.sendToServer(createWrite(1, 0));
@@ -177,7 +186,7 @@ class TlsTest {
     takeNext(server.writes);
     takeNext(server.writes);
 
-    authority = createAuthority("CN=second");
+    authority = createAuthority(successorName);
     writeFiles(directory.resolve("client"), identity, authority);
 
     takeNext(node.disconnects);

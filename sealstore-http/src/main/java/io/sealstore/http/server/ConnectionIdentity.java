@@ -16,6 +16,7 @@ final class ConnectionIdentity {
   private final @Nullable Credentials credentials;
   private final Channel channel;
   private @Nullable Identity identity;
+  private @Nullable X509Certificate issuer;
   private long trustCheckNanos;
 
   /** Adds the TLS handler to {@code channel}, whose pipeline must be empty. */
@@ -46,7 +47,11 @@ final class ConnectionIdentity {
   private Identity verifyIdentity(Credentials credentials) {
     SSLSession session = channel.pipeline().get(SslHandler.class).engine().getSession();
     try {
-      if (!credentials.isIssuerTrusted((X509Certificate) session.getPeerCertificates()[0])) {
+      if (issuer == null) {
+        issuer =
+            credentials.findIssuer((X509Certificate) session.getPeerCertificates()[0]).orElse(null);
+      }
+      if (issuer == null || !credentials.isTrusted(issuer)) {
         throw new SSLPeerUnverifiedException("the certificate's authority has been retired");
       }
       return Identity.fromSession(session);

@@ -9,6 +9,7 @@ import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -90,9 +91,20 @@ public final class Credentials {
     return getContexts().authorities();
   }
 
-  /** Returns whether the issuer of {@code certificate}, which a handshake verified, is trusted. */
-  public boolean isIssuerTrusted(X509Certificate certificate) {
-    return TlsContexts.isIssuedByAny(certificate, getAuthorities());
+  /** Returns the trusted authority that has signed {@code certificate}. */
+  public Optional<X509Certificate> findIssuer(X509Certificate certificate) {
+    return TlsContexts.findIssuer(certificate, getAuthorities());
+  }
+
+  /**
+   * Returns whether an earlier result of {@link #findIssuer} is still trusted, without the cost of
+   * a signature. An authority's certificate may have been renewed with the same name and key.
+   */
+  public boolean isTrusted(X509Certificate issuer) {
+    return getAuthorities().stream()
+        .anyMatch(authority ->
+            authority.getSubjectX500Principal().equals(issuer.getSubjectX500Principal())
+                && authority.getPublicKey().equals(issuer.getPublicKey()));
   }
 
   /** Loading can take 100 ms, so the calling event loop keeps the previous contexts meanwhile. */

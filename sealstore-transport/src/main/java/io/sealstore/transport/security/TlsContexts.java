@@ -13,6 +13,7 @@ import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 
 /** One validated version of the files of {@link Credentials}. */
 record TlsContexts(
@@ -72,18 +73,30 @@ record TlsContexts(
     if (expiry.isBefore(Instant.now())) {
       throw new GeneralSecurityException("the certificate expired at " + expiry);
     }
-    if (!isIssuedByAny(certificate, authorities)) {
+    if (findIssuer(certificate, authorities).isEmpty()) {
       throw new GeneralSecurityException(
           "issuer=\"%s\" is not in %s"
               .formatted(certificate.getIssuerX500Principal(), Credentials.AUTHORITIES_FILE_NAME));
     }
   }
 
-  /** Compares names only: a handshake verifies the signature. */
-  static boolean isIssuedByAny(X509Certificate certificate, List<X509Certificate> authorities) {
+  /** Verifies the signature, because a new authority may have the name of a retired one. */
+  static Optional<X509Certificate> findIssuer(
+      X509Certificate certificate, List<X509Certificate> authorities) {
     return authorities.stream()
-        .anyMatch(issuer ->
-            issuer.getSubjectX500Principal().equals(certificate.getIssuerX500Principal()));
+        .filter(issuer ->
+            issuer.getSubjectX500Principal().equals(certificate.getIssuerX500Principal())
+                && isSignedBy(certificate, issuer))
+        .findFirst();
+  }
+
+  private static boolean isSignedBy(X509Certificate certificate, X509Certificate issuer) {
+    try {
+      certificate.verify(issuer.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException e) {
+      return false;
+    }
   }
 
   private static void checkKey(X509Certificate certificate, PrivateKey key)
