@@ -74,5 +74,5 @@ From the start of the build to the verified restore, under seven minutes passed.
 | `local start --base-port 43200` failed with "Address already in use", and no listener remained there. The port is in the range of outgoing connections, the probable cause. | The option's row advises a lower port. |
 | The backup's `firstTime` was in 1970. | It means the start of the log, and the page says so. |
 
-Left: `local start` prints "Starting 11 nodes" when it starts only the two that are down. Not tried: separate machines, systemd,
+Not tried: separate machines, systemd,
 the status page, Prometheus, and the continuous backup.

@@ -43,6 +43,8 @@ class FullDiskTest {
       }
       assertThat(recordCount).isGreaterThan(400);
       cluster.killAndLaunchNodes();
+      // The command that starts the nodes does not wait for space that only deletes can free.
+      cluster.startNodes();
 
       try (var client = cluster.connectClient()) {
         for (int index = 0; index < recordCount / 2; index++) {

@@ -3,8 +3,11 @@ package io.sealstore.tools.admin;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
+import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.ClusterStatus;
+import io.sealstore.protocol.log.ClusterStatus.NodeStatus;
+import io.sealstore.protocol.log.Health;
 import io.sealstore.protocol.message.AdminMessage;
 import io.sealstore.protocol.message.AdminMessage.AdvanceRequest;
 import io.sealstore.protocol.message.AdminMessage.BootstrapReply;
@@ -72,6 +75,35 @@ public final class ClusterAdmin implements AutoCloseable {
   /** Returns when the cluster has all of its configured nodes and its full redundancy. */
   public ClusterStatus waitUntilHealthy(Duration timeout) throws IOException, InterruptedException {
     return waitForStatus(timeout, status -> Redundancy.findDeficit(config, status));
+  }
+
+  /**
+   * Returns when the cluster is available, or when its readers serve while disks are full: waiting
+   * would then not help, and deletes do. The result describes the problems of the second case.
+   */
+  public List<String> waitUntilServing(Duration timeout) throws IOException, InterruptedException {
+    ClusterStatus result =
+        waitForStatus(
+            timeout,
+            status ->
+                status.isAvailable() || isServingWithFullDisks(status)
+                    ? Optional.empty()
+                    : describeProblems(status).stream().findFirst());
+    return result.isAvailable() ? List.of() : describeProblems(result);
+  }
+
+  private static boolean isServingWithFullDisks(ClusterStatus status) {
+    List<Health> healths =
+        status.nodes().stream().filter(NodeStatus::isUp).map(NodeStatus::health).toList();
+    return healths.stream().anyMatch(Health::isDiskFull)
+        && BucketRange.ALL.isCoveredBy(
+            healths.stream().filter(Health::isReaderServing).map(Health::readerBuckets).toList());
+  }
+
+  private static List<String> describeProblems(ClusterStatus status) {
+    return status.problems().stream()
+        .map(problem -> problem.cause() + " " + problem.remedy())
+        .toList();
   }
 
   /** Describes a node whose warm-up has not ended, or that does not answer. */

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.sealstore.Key;
 import io.sealstore.client.ClientConfig;
+import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
@@ -154,7 +155,7 @@ public final class LocalCluster {
 
   /**
    * Creates the cluster if needed, starts the nodes that are down, and returns when every node
-   * answers and a transaction has committed.
+   * answers and a transaction has committed, or has been refused because the disks are full.
    *
    * @param topology other counts than those of an existing cluster change it online
    * @param isTlsRequired whether a new cluster gets credentials; an existing one keeps its own
@@ -166,7 +167,12 @@ public final class LocalCluster {
     try (var lockFile = FileChannel.open(directory.resolve("start.lock"), CREATE, WRITE);
         var _ = lockFile.lock()) {
       ClusterConfig config = prepareConfig(topology, isTlsRequired);
-      progress.accept("Starting " + config.nodes().size() + " nodes in " + directory);
+      int nodeCount = config.nodes().size();
+      int downCount = nodeCount - findProcesses().size();
+      progress.accept(
+          "Starting %s nodes in %s"
+              .formatted(
+                  downCount == nodeCount ? nodeCount : downCount + " of " + nodeCount, directory));
 
       try (var admin = openAdmin()) {
         launchNodes(config, admin);
@@ -175,7 +181,7 @@ public final class LocalCluster {
           admin.bootstrapCluster(START_TIMEOUT);
           DurableFiles.deleteFile(bootstrapMarker);
         }
-        Polling.waitUntil(START_TIMEOUT, () -> findUnavailability(admin.fetchStatus()));
+        admin.waitUntilServing(START_TIMEOUT).forEach(progress);
       }
       if (Files.exists(resizeMarker) || !LocalTopology.fromConfig(config).equals(topology)) {
         DurableFiles.replacePublicFile(
@@ -316,17 +322,6 @@ public final class LocalCluster {
     return pendingReason;
   }
 
-  private static Optional<String> findUnavailability(StatusReport status) {
-    if (status.available()) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        status.problems().stream()
-            .map(problem -> problem.cause() + " " + problem.remedy())
-            .findFirst()
-            .orElse("the cluster is not available"));
-  }
-
   /** Deleting an absent record takes the whole commit path and leaves nothing behind. */
   private void commitProbeTransaction() {
     Key key = Key.ofSystemTable("probe", UUID.randomUUID().toString().getBytes(UTF_8), new byte[0]);
@@ -336,6 +331,11 @@ public final class LocalCluster {
         transaction.delete(key);
         return true;
       });
+    } catch (NotAppliedException e) {
+      // The space that remains is reserved for the checkpoint that frees more.
+      if (e.getReason() != NotAppliedException.Reason.DISK_FULL) {
+        throw e;
+      }
     }
   }
 }
