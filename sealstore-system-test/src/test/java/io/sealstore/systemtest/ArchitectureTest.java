@@ -34,6 +34,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Enforces the dependency directions and the determinism of the protocol state machines. */
 class ArchitectureTest {
+  private static final String WALL_CLOCK_PATTERN =
+      "java\\.lang\\.System\\.currentTimeMillis\\(\\)|java\\.time\\.\\w+\\.(now|system\\w*)\\(.*";
   private static final String CLIENT_INTERNAL = "io.sealstore.client.internal";
   private static final JavaClasses PRODUCTION_CLASSES =
       new ClassFileImporter()
@@ -190,9 +192,25 @@ class ArchitectureTest {
 
   @Test
   void forbidsSystemClockInStateMachines() {
-    forbidMembers(
-        "java\\.lang\\.System\\.(nanoTime|currentTimeMillis)\\(\\)",
-        "java\\.time\\.\\w+\\.(now|system\\w*)\\(.*");
+    forbidMembers("java\\.lang\\.System\\.nanoTime\\(\\)", WALL_CLOCK_PATTERN);
+  }
+
+  /**
+   * A backup's times and its retention follow the cluster's clocks. A restore only picks offsets.
+   */
+  @Test
+  void forbidsWallClockOfHostInBackups() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.sealstore.tools.backup")
+        .and()
+        .doNotHaveSimpleName("Restore")
+        .should()
+        .accessTargetWhere(
+            describe(
+                "it is the wall clock",
+                access -> access.getTarget().getFullName().matches(WALL_CLOCK_PATTERN)))
+        .check(PRODUCTION_CLASSES);
   }
 
   @Test

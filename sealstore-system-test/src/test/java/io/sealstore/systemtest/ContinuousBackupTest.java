@@ -10,6 +10,7 @@ import io.sealstore.client.ClientConfig;
 import io.sealstore.client.CommittedTransaction;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.tools.admin.Polling;
+import io.sealstore.tools.backup.BackupManifest;
 import io.sealstore.tools.backup.BackupSeries;
 import io.sealstore.tools.backup.BackupSeries.Generation;
 import io.sealstore.tools.backup.ContinuousBackup;
@@ -137,6 +138,20 @@ class ContinuousBackupTest {
 
     runCommand("verify-backup", "--from", backup).assertSuccess();
     assertThat(restoreSeats("target")).containsExactly("large");
+  }
+
+  /** To the backup, an idle cluster looks like one whose clocks have jumped forward. */
+  @Test
+  void expiresNothingWhileTimePassesWithoutCommits() throws Exception {
+    runBackupUntil(
+        Duration.ZERO,
+        generations -> {
+          BackupManifest newest = generations.getLast().manifest();
+          return newest.firstTimeMillis() > 0
+              && newest.lastTimeMillis() > newest.firstTimeMillis() + 1500;
+        });
+
+    assertThat(new BackupSeries(backup).readGenerations()).hasSize(2);
   }
 
   /** The first generation has no checkpoint, so any log is too long for it. */
