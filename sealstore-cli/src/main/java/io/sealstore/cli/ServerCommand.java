@@ -43,7 +43,7 @@ final class ServerCommand implements Callable<Integer> {
             isInsecureAllowed,
             (context, disk) -> {
               NodeRoles.start(context, disk, settings);
-              warmUp.attachTo(context.environment());
+              warmUp.attachTo(context);
             });
     var stopped = new CountDownLatch(1);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server, stopped), "stop"));

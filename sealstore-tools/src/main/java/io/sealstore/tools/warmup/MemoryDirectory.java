@@ -4,14 +4,17 @@ import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.DiskFile;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 
 /** A {@link Directory} on the heap, so that a killed process leaves no file behind. */
 final class MemoryDirectory implements Directory {
-  private static final int PAGE_BYTES = 16 << 10;
+  /** Nearly a region of the launcher's heap. The collector never copies such an array. */
+  static final int LARGE_FILE_BYTES = (4 << 20) - BLOCK_BYTES;
+
+  private static final int MAX_SMALL_FILE_BYTES = 64 << 10;
 
   private final long capacityBytes;
   private final Map<String, MemoryFile> filesByName = new ConcurrentSkipListMap<>();
@@ -76,8 +79,8 @@ final class MemoryDirectory implements Directory {
   }
 
   private static final class MemoryFile implements DiskFile {
-    private final List<byte[]> pages = new ArrayList<>();
-    private long sizeBytes;
+    private byte[] bytes = {};
+    private int sizeBytes;
 
     @Override
     public synchronized long getSize() {
@@ -85,28 +88,20 @@ final class MemoryDirectory implements Directory {
     }
 
     @Override
-    public synchronized void read(ByteBuffer target, long startPosition) {
-      long endPosition = Math.min(sizeBytes, startPosition + target.remaining());
-      for (long position = startPosition; position < endPosition; ) {
-        int offset = (int) (position % PAGE_BYTES);
-        int count = (int) Math.min(PAGE_BYTES - offset, endPosition - position);
-        target.put(pages.get((int) (position / PAGE_BYTES)), offset, count);
-        position += count;
+    public synchronized void read(ByteBuffer target, long position) {
+      if (position < sizeBytes) {
+        target.put(bytes, (int) position, Math.min(target.remaining(), sizeBytes - (int) position));
       }
     }
 
     @Override
-    public synchronized void write(ByteBuffer source, long startPosition) {
-      sizeBytes = Math.max(sizeBytes, startPosition + source.remaining());
-      while ((long) pages.size() * PAGE_BYTES < sizeBytes) {
-        pages.add(new byte[PAGE_BYTES]);
+    public synchronized void write(ByteBuffer source, long position) {
+      sizeBytes = Math.max(sizeBytes, Math.toIntExact(position + source.remaining()));
+      if (sizeBytes > bytes.length) {
+        int capacity = sizeBytes > MAX_SMALL_FILE_BYTES ? LARGE_FILE_BYTES : MAX_SMALL_FILE_BYTES;
+        bytes = Arrays.copyOf(bytes, Math.max(sizeBytes, capacity));
       }
-      for (long position = startPosition; source.hasRemaining(); ) {
-        int offset = (int) (position % PAGE_BYTES);
-        int count = Math.min(PAGE_BYTES - offset, source.remaining());
-        source.get(pages.get((int) (position / PAGE_BYTES)), offset, count);
-        position += count;
-      }
+      source.get(bytes, (int) position, source.remaining());
     }
 
     @Override

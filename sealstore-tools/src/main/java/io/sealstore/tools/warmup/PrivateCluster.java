@@ -18,6 +18,10 @@ import io.sealstore.protocol.message.AdminMessage.BootstrapReply;
 import io.sealstore.protocol.message.AdminMessage.BootstrapRequest;
 import io.sealstore.protocol.message.AdminMessage.CheckpointReply;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
+import io.sealstore.protocol.message.AdminMessage.MetricsReply;
+import io.sealstore.protocol.message.AdminMessage.MetricsRequest;
+import io.sealstore.protocol.message.AdminMessage.TraceReply;
+import io.sealstore.protocol.message.AdminMessage.TraceRequest;
 import io.sealstore.server.NodeRoles;
 import io.sealstore.server.NodeServer;
 import io.sealstore.server.NodeSettings;
@@ -56,8 +60,7 @@ final class PrivateCluster implements AutoCloseable {
   private static final String MDC_KEY = "privateCluster";
 
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
-  private static final long DISK_BYTES = 48 << 20;
-  private static final int CONNECTIONS_PER_GATEWAY = 12;
+  private static final long DISK_BYTES = 32 << 20;
 
   private final ClusterConfig config;
   private final PrivateCredentials credentials;
@@ -88,7 +91,9 @@ final class PrivateCluster implements AutoCloseable {
   /** Starts the nodes with the settings and threads that {@code modelNode} has in {@code model}. */
   void startNodes(ClusterConfig model, NodeConfig modelNode) throws IOException {
     for (NodeConfig node : config.nodes()) {
-      var host = new NetworkHost(nodeLoop, node.id(), createAddresses(node.id(), Access.NODE));
+      // With two loops, messages also overtake each other.
+      EventLoop loop = node.hasRole(Role.STORAGE) ? clientLoop : nodeLoop;
+      var host = new NetworkHost(loop, node.id(), createAddresses(node.id(), Access.NODE));
       hosts.add(host);
       if (NodeServer.usesIoThread(model, modelNode)
           && node.roles().stream().anyMatch(modelNode::hasRole)) {
@@ -141,13 +146,22 @@ final class PrivateCluster implements AutoCloseable {
         findNodeId(Role.READER), CheckpointRequest::new, CheckpointReply.class, REQUEST_TIMEOUT);
   }
 
+  /** Completes when every node has reported its metrics and started to keep its trace. */
+  CompletableFuture<?> inspectNodes() {
+    List<String> nodeIds = List.copyOf(addressesByNodeId.keySet());
+    return CompletableFuture.allOf(
+        admin.collectReplies(nodeIds, MetricsRequest::new, MetricsReply.class, REQUEST_TIMEOUT),
+        admin.collectReplies(
+            nodeIds, id -> new TraceRequest(id, 0), TraceReply.class, REQUEST_TIMEOUT));
+  }
+
   /** Returns new connections to the gateways, which share one event loop. */
-  List<ClientConnection> openConnections() {
+  List<ClientConnection> openConnections(int countPerGateway) {
     var clientConfig = new ClientConfig(config, Path.of(""), "client", false, null);
     ClusterAddresses addresses = createAddresses("client", Access.READ_WRITE);
     List<ClientConnection> newConnections = new ArrayList<>();
     for (String gatewayId : config.toTopology().getNodeIds(Role.GATEWAY)) {
-      for (int count = 0; count < CONNECTIONS_PER_GATEWAY; count++) {
+      for (int count = 0; count < countPerGateway; count++) {
         newConnections.add(
             ClientConnection.openOnEventLoop(clientLoop, clientConfig, addresses, gatewayId));
       }
@@ -186,16 +200,21 @@ final class PrivateCluster implements AutoCloseable {
         base.storage()
             .withFiles(
                 new FileSettings(
-                    Directory.BLOCK_BYTES, 1 << 20, 2 << 20, 512 << 10, 1 << 20, 64 << 10));
+                    Directory.BLOCK_BYTES,
+                    /* minFileBytes= */ MemoryDirectory.LARGE_FILE_BYTES,
+                    /* maxFileBytes= */ MemoryDirectory.LARGE_FILE_BYTES,
+                    base.storage().files().chunkBytes(),
+                    /* minFreeBytes= */ 1 << 20,
+                    /* reserveFileBytes= */ Directory.BLOCK_BYTES));
     ReaderSettings reader =
         base.reader()
             .withReplayFormat(new ReplayFormat(8, 1 << 12, 75_000, 1 << 9, 1 << 16, 1 << 18))
-            .withMemory(new StoreSettings(1 << 20, 4, 512, 8 << 20), Long.MAX_VALUE)
+            .withMemory(new StoreSettings(1 << 20, 4, 512, 2 << 20), Long.MAX_VALUE)
             .withCheckpoints(
                 new CheckpointSettings(
                     /* minLogBytes= */ 4 << 20,
                     /* maxReplayBytes= */ 4 << 20,
-                    /* chunkBytes= */ 32 << 10,
+                    /* chunkBytes= */ 128 << 10,
                     /* minBytesPerSecond= */ 16 << 20,
                     base.reader().checkpoints().takeoverDelayNanos(),
                     /* minTrimDelayNanos= */ MILLISECONDS.toNanos(100)));

@@ -83,7 +83,11 @@ final class SyntheticClient {
               .fetchLatestPosition(options)
               .thenCompose(position -> client.readChanges(options, position, Set.of("a")));
       case 1 -> updateKeys(options, drawKeys(200));
-      case 2, 3, 4 ->
+      case 2 -> client.scanTable(options, "a", CompletableFuture::completedFuture);
+      case 3 ->
+          client.commitConditionally(
+              options, List.of(), writes -> writes.put(Key.of("a", "large"), new byte[300 << 10]));
+      case 4, 5 ->
           client.commitConditionally(
               options, List.of(), writes -> writeKeys(writes, drawKeys(200)));
       default -> updateKeys(options.withIdempotencyKey("key-" + random.nextInt(4096)), keys);

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
+import io.sealstore.log.NodeContext;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
@@ -63,12 +64,13 @@ public final class WarmUp {
   }
 
   /** Observes an incarnation of the node and adds two gauges. Must run on its event loop. */
-  public void attachTo(Environment environment) {
+  public void attachTo(NodeContext context) {
+    Environment environment = context.environment();
     Metrics metrics = environment.getMetrics();
     metrics.setGauge(PENDING_GAUGE_NAME, "1 until the warm-up has ended", () -> isPending ? 1 : 0);
     metrics.setReadinessGauge(
         READINESS_NAME,
-        "The warm-up has ended, the node carries traffic, or it has run for %d s"
+        "The warm-up has ended, or the process has run for %d s"
             .formatted(WarmUpPolicy.MAX_READINESS_DELAY.toSeconds()),
         () -> !isPending || !policy.isReadinessDelayed());
     scheduleTick(environment);
@@ -90,12 +92,15 @@ public final class WarmUp {
     try {
       waitUntilAllowed();
       long startNanos = System.nanoTime();
-      var round = new WarmUpRound(cluster, node, policy::isWarmUpAllowed);
+      var round = new WarmUpRound(cluster, node, WarmUpRound.PHASES, policy::isWarmUpAllowed);
       int roundCount = 0;
       for (boolean isCompiled = false; !isCompiled && roundCount < MAX_ROUND_COUNT; ) {
         try {
           isCompiled = measureCompilationShare(round) < MIN_COMPILATION_SHARE;
           roundCount++;
+          // The heap never shrinks, so garbage must not accumulate. The launcher makes this
+          // concurrent.
+          System.gc();
         } catch (CancellationException _) {
           waitUntilAllowed();
         }

@@ -12,14 +12,14 @@ final class WarmUpPolicy {
   /** A load balancer must find a gateway within a minute after all nodes have restarted. */
   static final Duration MAX_READINESS_DELAY = Duration.ofSeconds(45);
 
-  /** An event loop that is busy for this long carries traffic, which compiles its code. */
+  /** An event loop that is busy for this long carries traffic. */
   static final Duration MIN_TRAFFIC_DURATION = Duration.ofSeconds(3);
 
   /** Longer than a failover, at whose end the node needs its CPU most. */
   static final Duration IDLE_TIME_AFTER_TRAFFIC = Duration.ofSeconds(10);
 
   /** Below the share of a saturated loop that competes with a warm-up for one CPU. */
-  private static final Duration MAX_IDLE_CPU_TIME = TICK.dividedBy(10);
+  private static final Duration MAX_IDLE_CPU_TIME = TICK.dividedBy(5);
 
   private Duration age = Duration.ZERO;
   private Duration busyTime = Duration.ZERO;
@@ -41,7 +41,7 @@ final class WarmUpPolicy {
     idleTime = areRolesReady && !isBusy ? idleTime.plus(TICK) : Duration.ZERO;
     hasSeenTraffic |= busyTime.compareTo(MIN_TRAFFIC_DURATION) >= 0;
     isWarmUpAllowed = idleTime.compareTo(hasSeenTraffic ? IDLE_TIME_AFTER_TRAFFIC : TICK) >= 0;
-    isReadinessDelayed = !hasSeenTraffic && age.compareTo(MAX_READINESS_DELAY) < 0;
+    isReadinessDelayed = age.compareTo(MAX_READINESS_DELAY) < 0;
   }
 
   boolean isWarmUpAllowed() {

@@ -18,21 +18,25 @@ import java.util.function.BooleanSupplier;
  * checkpoint and its trim. Each round has a new one, so the compiler also sees what runs only once.
  */
 final class WarmUpRound {
-  private record Phase(int clientCount, int transactionCount) {}
+  /** Each phase opens new connections. */
+  record Phase(int connectionsPerGateway, int clientCount, int transactionCount) {}
 
-  private static final List<Phase> PHASES =
-      List.of(new Phase(32, 3000), new Phase(512, 20_000), new Phase(8192, 16_384));
+  static final List<Phase> PHASES =
+      List.of(new Phase(16, 32, 3000), new Phase(12, 512, 15_000), new Phase(1, 3072, 12_000));
   private static final long POLL_INTERVAL_MILLIS = 50;
 
   private final ClusterConfig model;
   private final NodeConfig modelNode;
   private final PrivateCredentials credentials;
+  private final List<Phase> phases;
   private final BooleanSupplier isAllowed;
 
-  WarmUpRound(ClusterConfig model, NodeConfig modelNode, BooleanSupplier isAllowed) {
+  WarmUpRound(
+      ClusterConfig model, NodeConfig modelNode, List<Phase> phases, BooleanSupplier isAllowed) {
     this.model = model;
     this.modelNode = modelNode;
     this.credentials = new PrivateCredentials(model.usesTls());
+    this.phases = phases;
     this.isAllowed = isAllowed;
   }
 
@@ -46,14 +50,15 @@ final class WarmUpRound {
     try (var cluster = new PrivateCluster(model, credentials)) {
       cluster.startNodes(model, modelNode);
       var _ = waitForResult(cluster, cluster.bootstrapCluster());
-      List<ClientConnection> connections = cluster.openConnections();
       long successCount = 0;
-      for (Phase phase : PHASES) {
+      for (Phase phase : phases) {
+        List<ClientConnection> connections = cluster.openConnections(phase.connectionsPerGateway());
         successCount +=
             waitForResult(
                 cluster,
                 SyntheticLoad.runTransactions(
                     connections, phase.clientCount(), phase.transactionCount()));
+        var _ = waitForResult(cluster, cluster.inspectNodes());
       }
       var _ = waitForResult(cluster, cluster.runCheckpoint());
       return successCount;

@@ -7,8 +7,8 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class WarmUpPolicyTest {
-  private static final double IDLE = 0.03;
-  private static final double BUSY = 0.15;
+  private static final double IDLE = 0.12;
+  private static final double BUSY = 0.25;
 
   private final WarmUpPolicy policy = new WarmUpPolicy();
 
@@ -36,14 +36,13 @@ class WarmUpPolicyTest {
   @Test
   void yieldsToTrafficAndDoesNotResumeDuringFailover() {
     recordSeconds(5, BUSY, /* areRolesReady= */ true);
-    assertThat(policy.isReadinessDelayed()).isFalse();
+    assertThat(policy.isWarmUpAllowed()).isFalse();
 
     recordSeconds(5, IDLE, /* areRolesReady= */ true);
     assertThat(policy.isWarmUpAllowed()).isFalse();
 
     recordSeconds(10, IDLE, /* areRolesReady= */ true);
     assertThat(policy.isWarmUpAllowed()).isTrue();
-    assertThat(policy.isReadinessDelayed()).isFalse();
   }
 
   @Test

@@ -61,6 +61,6 @@ class WarmUpRoundTest {
         new NodeConfig(
             "gateway-1", address, List.of(Role.values()), directory.toString(), null, null, null);
     var model = new ClusterConfig("real", 0, 1, 1, directory.toString(), 2000, List.of(node));
-    return new WarmUpRound(model, node, isAllowed);
+    return new WarmUpRound(model, node, List.of(new WarmUpRound.Phase(2, 64, 2000)), isAllowed);
   }
 }
