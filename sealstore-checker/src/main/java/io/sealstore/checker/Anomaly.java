@@ -26,6 +26,8 @@ public enum Anomaly {
   INCONSISTENT_SNAPSHOT(3),
   /** A read lacks an acknowledged commit of the same client. */
   MISSED_OWN_COMMIT(3),
+  /** A restored cluster is not the state after a prefix of the log that ends as requested. */
+  WRONG_RESTORE(3),
   /** Two operations were committed at one position. */
   DUPLICATE_POSITION(4),
   /** A call did not return, or no lookup could determine its outcome. */

@@ -20,10 +20,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.sealstore.checker.history.HistoryFile;
 import io.sealstore.checker.history.Operation.OperationType;
 import io.sealstore.checker.history.Operation.Status;
+import io.sealstore.checker.history.RestoredState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -44,6 +47,32 @@ class HistoryCheckerTest {
     history.addCommit(10).withAppends(X);
     history.addFinalRead();
     assertAnomalies(LOST_COMMIT);
+  }
+
+  @Test
+  void acceptsOnlyARequestedPrefixAsRestored() {
+    history.addCommit(10).withAppends(X);
+    history.addCommit(20).withAppends(X, Y);
+    history.addCommit(30).withAppends(Y);
+    history.addFinalRead().withRead(X, 20, 1, 2).withRead(Y, 30, 2, 3);
+    Map<Integer, List<Integer>> prefix = Map.of(X, List.of(1, 2), Y, List.of(2));
+
+    assertThat(isValidRestore(prefix, 0, 10, 30)).isTrue();
+    assertThat(isValidRestore(prefix, 0, 29, 29)).isTrue();
+    assertThat(isValidRestore(prefix, 0, 30, 40)).as("too early").isFalse();
+    assertThat(isValidRestore(prefix, 0, 10, 19)).as("too late").isFalse();
+    assertThat(isValidRestore(prefix, 1, 10, 30)).as("wrong counter").isFalse();
+    assertThat(isValidRestore(Map.of(X, List.of(1, 2)), 0, 10, 30)).as("half a commit").isFalse();
+    assertThat(isValidRestore(Map.of(X, List.of(1), Y, List.of(9)), 0, 10, 30))
+        .as("unknown element")
+        .isFalse();
+  }
+
+  private boolean isValidRestore(
+      Map<Integer, List<Integer>> lists, long counterValue, long minPosition, long maxPosition) {
+    var restored = new RestoredState(lists, counterValue);
+    return HistoryChecker.checkRestore(history.buildHistory(), restored, minPosition, maxPosition)
+        .valid();
   }
 
   @Test

@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
 import io.sealstore.Position;
+import io.sealstore.checker.CheckResult;
+import io.sealstore.checker.HistoryChecker;
+import io.sealstore.checker.history.Operation.Status;
+import io.sealstore.checker.history.RestoredState;
+import io.sealstore.checker.workload.Workload;
 import io.sealstore.client.ChangeFeed;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.CommittedTransaction;
@@ -27,6 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -57,13 +63,29 @@ class ContinuousBackupTest {
 
   @Test
   void restoresATimeBeforeTrimsAndTheLatestStateAfterACrash() throws Exception {
-    Instant firstTime;
+    var settings = new Workload.Settings(/* clientCount= */ 8, /* rate= */ 200, /* seed= */ 1);
+    try (var workload = new Workload(ClientConfig.load(source.getClusterFile()), settings)) {
+      checkRestoresUnderLoad(workload);
+    }
+  }
+
+  private void checkRestoresUnderLoad(Workload workload) throws Exception {
+    CommittedTransaction firstSale;
+    Position laterPosition;
+    Position lastPosition;
     Instant missingTime;
     Process process = startBackup();
     try {
       waitUntilCovered(sellSeat("a").position());
-      firstTime = sellSeat("b").commitTime().orElseThrow();
-      sellSeatAfter("c", firstTime);
+      Polling.waitUntil(
+          ProcessCluster.TIMEOUT,
+          () ->
+              Optional.of("the workload has no commit")
+                  .filter(_ ->
+                      workload.getHistory().stream()
+                          .noneMatch(operation -> operation.status() == Status.COMMITTED)));
+      firstSale = sellSeat("b");
+      laterPosition = sellSeatAfter("c", firstSale.commitTime().orElseThrow());
       source.runSubcommand("checkpoint").assertSuccess();
       waitUntilCovered(sellSeat("d").position());
       source.runSubcommand("backup", "--to", backup, "--continuous").assertFailure("is locked");
@@ -79,11 +101,17 @@ class ContinuousBackupTest {
     source.runSubcommand("checkpoint").assertSuccess();
     process = startBackup();
     try {
-      waitUntilCovered(sellSeat("h").position());
+      lastPosition = sellSeat("h").position();
+      waitUntilCovered(lastPosition);
     } finally {
       process.destroyForcibly().waitFor();
     }
 
+    workload.finishHistory();
+    CheckResult result = HistoryChecker.checkHistory(workload.getHistory());
+    assertThat(result.violations()).isEmpty();
+
+    Instant firstTime = firstSale.commitTime().orElseThrow();
     JsonNode report = runCommand("verify-backup", "--from", backup, "--json").parseJson();
     assertThat(report.get("ranges")).hasSize(2);
     assertThat(Instant.parse(report.at("/ranges/0/lastTime").asString()))
@@ -92,8 +120,16 @@ class ContinuousBackupTest {
         .runSubcommand("restore", "--from", backup, "--time", missingTime)
         .assertFailure("time=" + missingTime, "lastTime=");
     source.runSubcommand("backup", "--to", backup).assertFailure("neither empty nor a backup");
-    assertThat(restoreSeats("early", "--time", firstTime)).containsExactlyInAnyOrder("a", "b");
-    assertThat(restoreSeats("latest"))
+    assertThat(
+            restoreSeats(
+                "early",
+                checkPrefix(workload, firstSale.position(), laterPosition),
+                "--time",
+                firstTime))
+        .containsExactlyInAnyOrder("a", "b");
+    assertThat(
+            restoreSeats(
+                "latest", checkPrefix(workload, lastPosition, new Position(Long.MAX_VALUE))))
         .containsExactlyInAnyOrder("a", "b", "c", "d", "e", "f", "g", "h");
   }
 
@@ -137,7 +173,7 @@ class ContinuousBackupTest {
             generations.getFirst().manifest().backupId() != kept.getFirst().manifest().backupId());
 
     runCommand("verify-backup", "--from", backup).assertSuccess();
-    assertThat(restoreSeats("target")).containsExactly("large");
+    assertThat(restoreSeats("target", _ -> {})).containsExactly("large");
   }
 
   /** To the backup, an idle cluster looks like one whose clocks have jumped forward. */
@@ -206,17 +242,19 @@ class ContinuousBackupTest {
         });
   }
 
-  private void sellSeatAfter(String seat, Instant time) throws Exception {
+  private Position sellSeatAfter(String seat, Instant time) throws Exception {
     Polling.waitUntil(
         ProcessCluster.TIMEOUT,
         () ->
             Optional.of("time=" + time).filter(_ -> Instant.now().isBefore(time.plusMillis(200))));
-    assertThat(sellSeat(seat).commitTime().orElseThrow()).isAfter(time);
+    CommittedTransaction sale = sellSeat(seat);
+    assertThat(sale.commitTime().orElseThrow()).isAfter(time);
+    return sale.position();
   }
 
   private CommittedTransaction sellSeat(String seat) {
     ChangeFeed feed =
-        client.openChangeFeed(new Position(putSeat(seat, new byte[1]).value() - 1), Set.of());
+        client.openChangeFeed(new Position(putSeat(seat, new byte[1]).value() - 1), Set.of("seat"));
     List<CommittedTransaction> transactions = new ArrayList<>();
     while (transactions.isEmpty()) {
       transactions.addAll(feed.readPage().transactions());
@@ -230,12 +268,27 @@ class ContinuousBackupTest {
         .position();
   }
 
-  private List<String> restoreSeats(String name, Object... options) throws Exception {
+  /** Returns a check that a cluster has the state of {@code workload} between two positions. */
+  private static Consumer<SealstoreClient> checkPrefix(
+      Workload workload, Position min, Position max) {
+    return target -> {
+      RestoredState state = workload.readRestoredState(target);
+      assertThat(state.lists()).isNotEmpty();
+      assertThat(
+              HistoryChecker.checkRestore(workload.getHistory(), state, min.value(), max.value())
+                  .violations())
+          .isEmpty();
+    };
+  }
+
+  private List<String> restoreSeats(String name, Consumer<SealstoreClient> check, Object... options)
+      throws Exception {
     try (var target = ProcessCluster.startCluster(directory.resolve(name), 0);
         var targetClient = target.connectClient()) {
       List<Object> arguments = new ArrayList<>(List.of("--from", backup));
       arguments.addAll(List.of(options));
       target.runSubcommand("restore", arguments.toArray()).assertSuccess();
+      check.accept(targetClient);
       List<String> seats = new ArrayList<>();
       targetClient.scanTable(
           "seat", page -> page.forEach(row -> seats.add(row.key().getPartitionKey())));

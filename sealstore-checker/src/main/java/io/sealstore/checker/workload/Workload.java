@@ -7,17 +7,22 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.sealstore.checker.history.Operation;
 import io.sealstore.checker.history.Operation.OperationType;
 import io.sealstore.checker.history.Operation.Status;
+import io.sealstore.checker.history.RestoredState;
 import io.sealstore.checker.workload.Recorder.UnknownOutcome;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.ClientConnection;
 import io.sealstore.client.ClientPool;
 import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.TransactionOptions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -118,6 +123,21 @@ public final class Workload implements AutoCloseable {
       throw new IOException(
           "none of the operationCount=" + recorder.operations.size() + " operations committed");
     }
+  }
+
+  /** Reads this workload's table from another cluster, into which a backup was restored. */
+  public RestoredState readRestoredState(SealstoreClient client) {
+    ListTable table = recorder.table;
+    Map<Integer, List<Integer>> lists = new HashMap<>();
+    client.scanTable(
+        table.getName(),
+        page ->
+            page.stream()
+                .map(table::decodeRecord)
+                .forEach(list ->
+                    lists.put(list.key(), Arrays.stream(list.elements()).boxed().toList())));
+    return new RestoredState(
+        lists, client.runReadOnly(view -> view.getCounter(table.getCounterKey())).value());
   }
 
   @Override
