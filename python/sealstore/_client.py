@@ -9,7 +9,7 @@ from typing import cast
 
 from ._errors import NotAppliedError, OutcomeUnknownError, SealstoreError
 from ._gateways import Deadline, Gateways, RefusedAfterLostReply, create_tls_context
-from ._reads import read_records, scan_records
+from ._reads import MAX_PAGE_SIZE, encode_range, read_records, scan_records
 from ._transaction import Transaction
 from ._values import IdempotencyKey, Json, Key, Record, Result, T
 from ._values import convert_to_millis, decode_bytes, decode_key, encode_bytes, encode_key
@@ -18,6 +18,9 @@ CONFLICT_REASONS = ("condition_failed", "conflict")
 
 # Added to the timeout. A request that a paused gateway holds for longer could take effect twice.
 GENERATED_KEY_LIFETIME = timedelta(minutes=10)
+
+# The largest keys of one page stay below the size limit of a transaction.
+DELETION_PAGE_SIZE = 2048
 
 # A commit needs a write, and this key never has a record.
 ABSENT_KEY = encode_key(Key("sealstore-python", ""))
@@ -70,6 +73,44 @@ class Client:
         deadline = Deadline(self._timeout_seconds)
         return scan_records(self._gateways, Key(table, partition_key, prefix), limit, deadline)[0]
 
+    def scan_counters(self, table: str, partition_key: str | bytes, prefix: str | bytes = b"") -> dict[Key, int]:
+        """Returns the counters that are not 0, in the order of their sort keys, in pages like scan."""
+        deadline = Deadline(self._timeout_seconds)
+        counters: dict[Key, int] = {}
+        request: Json | None = encode_range(Key(table, partition_key, prefix)) | {"limit": MAX_PAGE_SIZE}
+        while request is not None:
+            page = self._gateways.send_request("scan-counters", request, deadline)
+            counters |= {decode_key(counter["key"]): int(counter["value"]) for counter in page["counters"]}
+            request = page.get("next")
+        return counters
+
+    def delete_range(self, table: str, partition_key: str | bytes, prefix: str | bytes = b"") -> int:
+        """Deletes the records that scan would return, and returns their number.
+
+        Each page is a transaction with its own timeout. A failure after the first raises
+        OutcomeUnknownError, and repeating the call is safe.
+        """
+        deleted_count = 0
+        request: Json | None = encode_range(Key(table, partition_key, prefix)) | {"limit": DELETION_PAGE_SIZE}
+        while request is not None:
+            try:
+                page = self._gateways.send_deletion("delete-range", request, Deadline(self._timeout_seconds))
+            except NotAppliedError as error:
+                if deleted_count == 0:
+                    raise
+                raise OutcomeUnknownError(f"the deletion stopped after deleted_count={deleted_count}: {error}") from error
+            deleted_count += page["deletedCount"]
+            request = page.get("next")
+        return deleted_count
+
+    def delete_idempotency_key(self, name: str) -> bool:
+        """Forgets an idempotency key, so that it can commit again, and returns whether it existed."""
+        return self._delete_idempotency_keys({"key": name}) > 0
+
+    def delete_idempotency_keys(self, prefix: str) -> int:
+        """Forgets the idempotency keys whose names start with prefix, and returns their number."""
+        return self._delete_idempotency_keys({"prefix": prefix})
+
     def run_transaction(
         self,
         function: Callable[[Transaction], T],
@@ -113,6 +154,10 @@ class Client:
             stored_result = decode_bytes(reply["storedResult"]) if "storedResult" in reply else None
             is_duplicate = idempotency_key is not None and reply["duplicate"]
             return Result(int(reply["position"]), is_duplicate, stored_result, value)
+
+    def _delete_idempotency_keys(self, request: Json) -> int:
+        reply = self._gateways.send_deletion("delete-idempotency-keys", request, Deadline(self._timeout_seconds))
+        return int(reply["deletedCount"])
 
     def _validate_reads(self, transaction: Transaction, key: IdempotencyKey | None, deadline: Deadline) -> Json | None:
         """Raises NotAppliedError if a read is outdated. Returns the reply of the commit that used key, if any."""

@@ -17,6 +17,9 @@ from ._values import Json, decode_key
 # The time after which a silent gateway is left.
 REQUEST_TIMEOUT_SECONDS = 3.0
 
+# The longest timeout that a gateway accepts.
+MAX_TIMEOUT_SECONDS = 60.0
+
 # A gateway closes a connection that has been idle for 30 s.
 MAX_IDLE_SECONDS = 20.0
 
@@ -132,12 +135,15 @@ class Gateways:
         random.shuffle(self._gateways)
         self._index = 0
 
-    def send_request(self, operation: str, body: Json, deadline: Deadline, has_writes: bool = False) -> Json:
+    def send_request(
+        self, operation: str, body: Json, deadline: Deadline, has_writes: bool = False, is_repeatable: bool = True
+    ) -> Json:
         """Repeats the request until it is answered, so one with writes needs an idempotency key."""
         can_take_effect = False
         try:
             while True:
-                timeout_seconds = min(deadline.get_remaining_seconds(), REQUEST_TIMEOUT_SECONDS)
+                timeout_seconds = deadline.get_remaining_seconds()
+                timeout_seconds = min(timeout_seconds, REQUEST_TIMEOUT_SECONDS if is_repeatable else MAX_TIMEOUT_SECONDS)
                 index = self._index
                 try:
                     return self._gateways[index].post_request(operation, body, timeout_seconds)
@@ -147,11 +153,17 @@ class Gateways:
                     elif error.reason not in TRANSIENT_REASONS:
                         raise
                     self._index = (index + 1) % len(self._gateways)
+                    if isinstance(error, OutcomeUnknownError) and not is_repeatable:
+                        raise
                     deadline.wait_for_retry(error)
         except NotAppliedError as error:
             if can_take_effect:
                 raise RefusedAfterLostReply(error) from error
             raise
+
+    def send_deletion(self, operation: str, body: Json, deadline: Deadline) -> Json:
+        """Does not repeat a request without a reply, whose first copy could delete a later write."""
+        return self.send_request(operation, body, deadline, is_repeatable=False)
 
     def close_connections(self) -> None:
         for gateway in self._gateways:

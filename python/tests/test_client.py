@@ -29,11 +29,11 @@ def forward_request(path, body):
 
 
 class FaultHandler(http.server.BaseHTTPRequestHandler):
-    """Forwards requests. For a commit, the server's next fault gets the forwarding function and can drop the reply."""
+    """Forwards requests. For a write, the server's next fault gets the forwarding function and can drop the reply."""
 
     def do_POST(self):
         body = self.rfile.read(int(self.headers["Content-Length"]))
-        fault = next(self.server.faults, None) if self.path == "/v1/commit" else None
+        fault = next(self.server.faults, None) if self.path in ("/v1/commit", "/v1/delete-range") else None
         reply = (fault or (lambda forward: forward()))(lambda: forward_request(self.path, body))
         if reply is not None:
             self.send_response(reply[0])
@@ -205,6 +205,40 @@ class ClientTest(unittest.TestCase):
         client = self.connect_with_faults(iter(lambda: drop_reply, None))
         with self.assertRaises(OutcomeUnknownError):
             client.run_transaction(lambda tx: tx.delete(self.seat), timeout_seconds=1)
+
+    def fill_partition(self, record_count):
+        keys = [self.create_key(f"row/{index:04}") for index in range(record_count)]
+        self.client.run_transaction(lambda tx: [(tx.put(key, ""), tx.add_to_counter(key, 2)) for key in keys])
+        return keys
+
+    def test_lists_counters_and_deletes_range_in_pages(self):
+        keys = self.fill_partition(2100)
+        self.put_value(self.seat, "sold")
+        counters = self.client.scan_counters("python-test", self.partition, "row/")
+        self.assertEqual(list(counters.items()), [(key, 2) for key in keys])
+        self.assertEqual(self.client.delete_range("python-test", self.partition, "row/"), 2100)
+        self.assertEqual([record.key for record in self.client.scan("python-test", self.partition)], [self.seat])
+
+    def test_reports_unknown_outcome_of_interrupted_deletion(self):
+        refusal = (507, b'{"error": "disk_full", "outcome": "not_applied", "message": ""}')
+        for faults in ([drop_reply], [lambda forward: forward(), lambda _: refusal]):
+            self.fill_partition(2100)
+            with self.assertRaises(OutcomeUnknownError):
+                self.connect_with_faults(faults).delete_range("python-test", self.partition)
+            self.assertEqual(len(self.client.scan("python-test", self.partition)), 2100 - 2048)
+
+    def test_deletes_idempotency_keys(self):
+        def add_once(name):
+            key = IdempotencyKey(self.partition + name)
+            self.client.run_transaction(lambda tx: tx.add_to_counter(self.counter, 1), idempotency_key=key)
+
+        names = ("/a1", "/a2", "/b", "/c")
+        list(map(add_once, names))
+        self.assertEqual(self.client.delete_idempotency_keys(self.partition + "/a"), 2)
+        self.assertTrue(self.client.delete_idempotency_key(self.partition + "/b"))
+        self.assertFalse(self.client.delete_idempotency_key(self.partition + "/b"))
+        list(map(add_once, names))
+        self.assertEqual(self.client.get_counter(self.counter), 7)
 
     def test_skips_gateway_that_refuses_connections(self):
         with socket.socket() as unused_socket:
