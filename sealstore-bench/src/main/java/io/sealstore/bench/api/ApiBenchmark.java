@@ -1,10 +1,11 @@
 package io.sealstore.bench.api;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.Position;
 import io.sealstore.client.ChangeFeed;
-import io.sealstore.client.IdempotencyKey;
 import io.sealstore.client.ReadMode;
 import io.sealstore.client.ReadTransaction;
 import io.sealstore.client.ScanQuery;
@@ -21,6 +22,7 @@ import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.regex.Pattern;
@@ -32,7 +34,7 @@ public final class ApiBenchmark {
   private static final int SMALL_RECORD_COUNT = 1000;
   private static final int DEFAULT_VALUE_BYTES = 100;
   private static final int PAGE_SIZE = 100;
-  private static final Duration IDLE_PAUSE = Duration.ofMillis(10);
+  private static final Runnable IDLE_PAUSE = () -> LockSupport.parkNanos(MILLISECONDS.toNanos(10));
 
   private final SealstoreClient client;
   private final int recordCount;
@@ -79,7 +81,7 @@ public final class ApiBenchmark {
     DataSet data = loadSmallTable(DEFAULT_VALUE_BYTES);
     timeReadVariants(data);
     timeWriteVariants(data);
-    timeLifecycleCalls(data);
+    new LifecycleBenchmark(client, timer).timeCalls();
     return timer.getTimings();
   }
 
@@ -182,55 +184,6 @@ public final class ApiBenchmark {
     timeConditionalCommits(data, key);
     timeChangeFeed(data, key);
     timer.timeCalls("delete", 1, () -> runWrite(writes -> writes.delete(key)));
-  }
-
-  private void timeLifecycleCalls(DataSet data) {
-    Key key = data.createKey(0);
-    Duration lifetime = Duration.ofSeconds(1);
-    timer.timeCalls(
-        "put with a time to live",
-        1,
-        () -> runWrite(writes -> writes.put(key, data.createValue(key), lifetime)));
-    timer.timeCalls(
-        "commitConditionally with an idempotency key and a stored result",
-        1,
-        () ->
-            client.commitConditionally(
-                TransactionOptions.DEFAULT.withIdempotencyKey(
-                    IdempotencyKey.of(UUID.randomUUID().toString()).withLifetime(lifetime)),
-                Map.of(),
-                writes -> {
-                  writes.put(key, data.createValue(key));
-                  writes.setStoredResult(data.createValue(key));
-                }));
-    List<Key> keys = data.createKeys(0, PAGE_SIZE);
-    ScanQuery query = ScanQuery.ofPartition(key).withLimit(PAGE_SIZE);
-    runWrite(writes -> keys.forEach(name -> writes.addToCounter(name, 1, 0)));
-    timer.timeCalls(
-        "addToCounter with a maximum",
-        1,
-        () -> runWrite(writes -> writes.addToCounter(key, 1, 0, Integer.MAX_VALUE)));
-    timer.timeCalls(
-        "scanCounters 100",
-        PAGE_SIZE,
-        () ->
-            checkCount(
-                data,
-                client.runReadOnly(reads -> reads.scanCounters(query)).value().counters().size(),
-                PAGE_SIZE));
-    timer.timeCalls(
-        "put 100, then deleteRange",
-        PAGE_SIZE,
-        () -> {
-          data.putRecords(client, keys);
-          checkCount(
-              data,
-              client
-                  .runTransaction(transaction -> transaction.deleteRange(query))
-                  .value()
-                  .deletedCount(),
-              PAGE_SIZE);
-        });
   }
 
   private void timeConditionalCommits(DataSet data, Key key) {

@@ -3,7 +3,6 @@ package io.sealstore.bench.api;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.HdrHistogram.ConcurrentHistogram;
@@ -41,14 +40,14 @@ final class CallTimer {
 
   /** Times {@code call}, which handles {@code recordCount} records, after a warm-up as long. */
   void timeCalls(String name, int recordCount, Runnable call) {
-    timeCalls(name, recordCount, Duration.ZERO, call);
+    timeCalls(name, recordCount, () -> {}, call);
   }
 
-  /** As above, with an untimed {@code pause} before each call. */
-  void timeCalls(String name, int recordCount, Duration pause, Runnable call) {
+  /** As above, with an untimed {@code preparation} before each call. */
+  void timeCalls(String name, int recordCount, Runnable preparation, Runnable call) {
     if (filter.matcher(name).find()) {
-      repeatCall(pause, call);
-      Histogram latencies = repeatCall(pause, call);
+      repeatCall(preparation, call);
+      Histogram latencies = repeatCall(preparation, call);
       addTiming(name, latencies, recordCount * 1e9 / latencies.getMean());
     }
   }
@@ -64,11 +63,11 @@ final class CallTimer {
     progress.accept(timings.getLast().formatRow());
   }
 
-  private Histogram repeatCall(Duration pause, Runnable call) {
+  private Histogram repeatCall(Runnable preparation, Runnable call) {
     Histogram latencies = createHistogram();
     long endNanos = System.nanoTime() + duration.toNanos();
     while (latencies.getTotalCount() < MIN_CALL_COUNT || System.nanoTime() - endNanos < 0) {
-      LockSupport.parkNanos(pause.toNanos());
+      preparation.run();
       recordCall(latencies, call);
     }
     return latencies;
