@@ -19,19 +19,28 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * value = u8 1, i64 clientMillis
- *       | u8 2, u8 flags, [1: i64 fingerprint], [2: result]
+ *       | u8 (flags:4, 2:4), [1: u40 fingerprint], [2: result]
  * </pre>
  *
- * A record of version 2 has an expiry time. Numbers are big-endian.
+ * A record of version 2 has an expiry time. Numbers are big-endian. With 40 bits of fingerprint,
+ * the record of a key of 36 characters fits a block of 72 bytes.
  */
 public record IdempotencyRecord(OptionalLong fingerprint, byte @Nullable [] result) {
   public static final int PARTITION_COUNT = 256;
 
   private static final String TABLE_NAME = "idempotency";
   private static final byte FORMAT_VERSION = 2;
-  private static final int HAS_FINGERPRINT = 1;
-  private static final int HAS_RESULT = 2;
+  private static final int VERSION_MASK = 0xF;
+  private static final int HAS_FINGERPRINT = 0x10;
+  private static final int HAS_RESULT = 0x20;
+  private static final int FINGERPRINT_BYTES = 1 + Integer.BYTES;
+  private static final int FINGERPRINT_BITS = FINGERPRINT_BYTES * Byte.SIZE;
   private static final long VERSION_1_LIFETIME_MILLIS = Duration.ofHours(24).toMillis();
+
+  /** Reduces {@code fingerprint} to the bits that are stored. */
+  public IdempotencyRecord {
+    fingerprint = foldFingerprint(fingerprint);
+  }
 
   public static Key createKey(String idempotencyKey) {
     byte[] sortKey = idempotencyKey.getBytes(UTF_8);
@@ -62,13 +71,17 @@ public record IdempotencyRecord(OptionalLong fingerprint, byte @Nullable [] resu
 
   public static IdempotencyRecord decodeValue(byte[] value) {
     ByteBuffer input = ByteBuffer.wrap(value);
-    byte version = input.get();
+    byte flags = input.get();
+    int version = flags & VERSION_MASK;
     if (version != 1 && version != FORMAT_VERSION) {
       throw new IllegalStateException("an idempotency record has the unknown version=" + version);
     }
-    int flags = version == 1 ? 0 : input.get();
     OptionalLong fingerprint =
-        (flags & HAS_FINGERPRINT) != 0 ? OptionalLong.of(input.getLong()) : OptionalLong.empty();
+        (flags & HAS_FINGERPRINT) != 0
+            ? OptionalLong.of(
+                Byte.toUnsignedLong(input.get()) << Integer.SIZE
+                    | Integer.toUnsignedLong(input.getInt()))
+            : OptionalLong.empty();
     return new IdempotencyRecord(
         fingerprint,
         (flags & HAS_RESULT) != 0
@@ -80,9 +93,26 @@ public record IdempotencyRecord(OptionalLong fingerprint, byte @Nullable [] resu
     int flags = (fingerprint.isPresent() ? HAS_FINGERPRINT : 0) | (result != null ? HAS_RESULT : 0);
     ByteBuffer output =
         ByteBuffer.allocate(
-            2 + (fingerprint.isPresent() ? Long.BYTES : 0) + (result == null ? 0 : result.length));
-    output.put(FORMAT_VERSION).put((byte) flags);
-    fingerprint.ifPresent(output::putLong);
+            1
+                + (fingerprint.isPresent() ? FINGERPRINT_BYTES : 0)
+                + (result == null ? 0 : result.length));
+    output.put((byte) (flags | FORMAT_VERSION));
+    fingerprint.ifPresent(bits -> output.put((byte) (bits >>> Integer.SIZE)).putInt((int) bits));
     return (result == null ? output : output.put(result)).array();
+  }
+
+  /** Returns whether this record and a repeat both have a fingerprint, and those differ. */
+  public boolean isOfOtherRequest(OptionalLong repeatFingerprint) {
+    return fingerprint.isPresent()
+        && repeatFingerprint.isPresent()
+        && !fingerprint.equals(foldFingerprint(repeatFingerprint));
+  }
+
+  private static OptionalLong foldFingerprint(OptionalLong fingerprint) {
+    if (fingerprint.isEmpty()) {
+      return fingerprint;
+    }
+    long bits = fingerprint.getAsLong();
+    return OptionalLong.of((bits ^ (bits >>> FINGERPRINT_BITS)) & ((1L << FINGERPRINT_BITS) - 1));
   }
 }

@@ -44,9 +44,7 @@ final class IdempotencyRecords {
       return;
     }
     var position = new Position(record.version());
-    if (first.fingerprint().isPresent()
-        && key.fingerprint().isPresent()
-        && !first.fingerprint().equals(key.fingerprint())) {
+    if (first.isOfOtherRequest(key.fingerprint())) {
       String detail =
           "a different request with idempotencyKey=%s was committed at position=%d"
               .formatted(key.name(), position.value());
