@@ -1,5 +1,6 @@
 package io.sealstore.client.internal;
 
+import io.sealstore.Limits;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.internal.connection.ClientHost;
 import io.sealstore.client.internal.connection.GatewayRegistry;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * stage is deterministic.
  */
 public final class ClientCore {
+  /** The largest keys of one page stay below {@link Limits#MAX_TRANSACTION_BYTES}. */
+  private static final int DELETION_PAGE_SIZE = 2048;
+
   private final GatewayRegistry gateways;
   private final RequestDispatcher dispatcher;
   private final SessionFactory sessions;
@@ -43,7 +47,12 @@ public final class ClientCore {
 
   /** Returns a client with its own id and read-your-writes position. Any thread may call this. */
   public AsyncSealstoreClient createClient(RequestChannel channel) {
-    return sessions.createClient(channel.createRequester());
+    return createClient(channel, DELETION_PAGE_SIZE);
+  }
+
+  /** Returns a client that deletes ranges in transactions of {@code deletionPageSize} records. */
+  public AsyncSealstoreClient createClient(RequestChannel channel, int deletionPageSize) {
+    return sessions.createClient(channel.createRequester(), deletionPageSize);
   }
 
   /** Replaces the gateways. The connections then spread over them, as after a failover. */

@@ -28,9 +28,11 @@ import org.jspecify.annotations.Nullable;
 /** Maps each call of the client API to an operation of one {@link Session}. */
 final class SessionClient implements AsyncSealstoreClient {
   private final Session session;
+  private final int deletionPageSize;
 
-  SessionClient(Session session) {
+  SessionClient(Session session, int deletionPageSize) {
     this.session = session;
+    this.deletionPageSize = deletionPageSize;
   }
 
   @Override
@@ -123,7 +125,7 @@ final class SessionClient implements AsyncSealstoreClient {
   private CompletableFuture<Long> deleteRanges(
       TransactionOptions options, List<ScanQuery> queries) {
     rejectIdempotencyKey("a deletion in several transactions", options);
-    return new RangeDeleter(session, options, queries).startDeletion();
+    return new RangeDeleter(session, options, queries, deletionPageSize).startDeletion();
   }
 
   private static void rejectIdempotencyKey(String method, TransactionOptions options) {

@@ -19,8 +19,9 @@ public final class SessionFactory {
   }
 
   /** Any thread may call this. */
-  public AsyncSealstoreClient createClient(Requester requester) {
+  public AsyncSealstoreClient createClient(Requester requester, int deletionPageSize) {
     return new SessionClient(
-        new Session(environment, dispatcher, requester, recentPosition, counters));
+        new Session(environment, dispatcher, requester, recentPosition, counters),
+        deletionPageSize);
   }
 }
