@@ -12,6 +12,9 @@ import java.util.List;
 
 /** A process on a host of its own that runs the production client. */
 public final class SimulatedClient {
+  /** So small that the ranges of a workload take several pages. */
+  private static final int DELETION_PAGE_SIZE = 2;
+
   private final String id;
   private final SimulatedProcess process;
   private final AsyncSealstoreClient api;
@@ -35,7 +38,7 @@ public final class SimulatedClient {
           }
         };
     var core = new ClientCore(process.getEnvironment(), clientHost, gatewayIds);
-    this.api = core.createClient(core.createChannel(gatewayIndex, null));
+    this.api = core.createClient(core.createChannel(gatewayIndex, null), DELETION_PAGE_SIZE);
   }
 
   public String getId() {

@@ -34,6 +34,7 @@ public final class SimulatedNode {
   private final Consumer<Layout> layoutObserver;
   private SimulatedDirectory directory;
   private boolean hasForeignDirectory;
+  private boolean hasHadMemoryLimit;
   private @Nullable Class<? extends Throwable> expectedFailureType;
   private long diskLatencyNanos;
   private @Nullable NodeContext context;
@@ -101,6 +102,7 @@ public final class SimulatedNode {
       return;
     }
     generation++;
+    hasHadMemoryLimit |= spec.settings().reader().memoryLimitBytes() != Long.MAX_VALUE;
     SimulatedProcess process = host.startProcess(this::handleFailure);
     var started = NodeContext.create(process.getEnvironment(), spec.topology());
     context = started;
@@ -131,6 +133,18 @@ public final class SimulatedNode {
       Runnable recordStop = () -> recorder.recordStop(() -> simulation.schedule(0, exit));
       process.runEvent(() -> GracefulStop.startStop(running, recordStop));
     }
+  }
+
+  /** Kills the process, and starts one whose reader has the memory limit {@code limitBytes}. */
+  public void restartWithMemoryLimit(long limitBytes) {
+    kill();
+    spec = spec.withSettings(spec.settings().withReaderMemoryLimit(limitBytes));
+    start();
+  }
+
+  /** Returns whether any incarnation had a memory limit. */
+  public boolean hasHadMemoryLimit() {
+    return hasHadMemoryLimit;
   }
 
   void reloadSpec(ClusterSpec newSpec) {

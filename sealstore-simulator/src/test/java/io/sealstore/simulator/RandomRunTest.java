@@ -38,6 +38,7 @@ class RandomRunTest {
           "node_refused_foreign_disks",
           "reader_digest_comparisons_total",
           "replay_duplicates_total",
+          "replay_memory_full_total",
           "replay_snapshot_too_old_total",
           "replay_unknown_total",
           "restore_starts_total",
@@ -48,9 +49,13 @@ class RandomRunTest {
           "storage_recycled_files_total",
           "storage_repaired_entries_total",
           "storage_space_refusals_total",
+          "workload_deleted_idempotency_keys",
           "workload_duplicate",
+          "workload_later_deletion_pages",
           "workload_lookup_committed",
-          "workload_lookup_not_applied");
+          "workload_lookup_not_applied",
+          "workload_not_applied_memory_full",
+          "workload_partial_deletions");
 
   @Test
   void keepsEveryPropertyAndReachesRarePaths() {

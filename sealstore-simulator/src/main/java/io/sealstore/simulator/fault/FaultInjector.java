@@ -178,7 +178,7 @@ public final class FaultInjector {
       return false;
     }
     long durationMillis =
-        kind == FaultKind.SEQUENCER_SPLIT
+        kind == FaultKind.SEQUENCER_SPLIT || kind == FaultKind.FULL_MEMORY
             ? FAILOVER_MILLIS
             : simulation.drawLogUniform(maxDurationMillis / 50, maxDurationMillis);
     simulation.writeTrace(
@@ -267,6 +267,7 @@ public final class FaultInjector {
       case EMPTY_DISK -> diskFaults.emptyDisk(node);
       case OLD_DISK -> diskFaults.restoreBackup(node);
       case FOREIGN_DISK -> diskFaults.mountForeignDisk(node);
+      case FULL_MEMORY -> limitMemory(simulation.drawElement(cluster.getNodes(Role.READER)));
       case DRAIN -> drainNode(node);
       case ADVANCE -> advanceOffsets();
       case CHECKPOINT -> {
@@ -289,6 +290,13 @@ public final class FaultInjector {
   private static Runnable stopNodes(List<SimulatedNode> nodes, Consumer<SimulatedNode> stop) {
     nodes.forEach(stop);
     return () -> nodes.forEach(SimulatedNode::start);
+  }
+
+  /** A limit near the current use is crossed in both directions. */
+  private Runnable limitMemory(SimulatedNode reader) {
+    long usedBytes = reader.getMetric("reader_used_bytes");
+    reader.restartWithMemoryLimit(usedBytes * simulation.getRandom().nextInt(50, 110) / 100);
+    return () -> reader.restartWithMemoryLimit(Long.MAX_VALUE);
   }
 
   /** Only a sequencer is drained: a late request could exclude a node until its next restart. */

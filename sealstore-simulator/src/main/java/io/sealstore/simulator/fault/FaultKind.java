@@ -34,6 +34,8 @@ public enum FaultKind {
   EMPTY_DISK,
   OLD_DISK,
   FOREIGN_DISK,
+  /** Restarts a reader with a memory limit that its records may exceed, and later without it. */
+  FULL_MEMORY,
   /** An operator's request, which races with the faults. */
   DRAIN,
   /** The first step of a restore, which leaves a gap in the log. */

@@ -16,6 +16,7 @@ public enum Property {
   JUSTIFIED_VERDICT("every abort has a cause"),
   CHANGE_FEED("the change feed delivers every commit once and in order"),
   EXPIRY("a record expires only after its time, whatever a single clock says"),
+  DELETION("a deletion removes what it selects and nothing else, and reports it"),
   FOREIGN_DISK_REFUSAL("a node refuses a foreign disk"),
   NO_EXCEPTION("no unexpected exception"),
   LIVENESS("liveness");

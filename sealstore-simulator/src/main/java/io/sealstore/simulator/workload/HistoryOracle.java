@@ -59,6 +59,11 @@ final class HistoryOracle {
     return attempt;
   }
 
+  /** Returns the highest position that any client has got as a result. */
+  long getHighestPosition() {
+    return highestPosition;
+  }
+
   /** Returns the keys of the last commit that was acknowledged to {@code clientId}. */
   List<Key> listLastWrittenKeys(String clientId) {
     return lastWrittenKeysByClient.getOrDefault(clientId, List.of());
@@ -186,8 +191,8 @@ final class HistoryOracle {
         record.mutations().stream()
             .filter(mutation -> mutation.key().getTable().equals(KeySpace.TABLE))
             .toList();
-    if (mutations.isEmpty() || mutations.getFirst().kind() == Mutation.Kind.EXPIRE) {
-      return; // The transaction is a scenario's or a reader's own.
+    if (mutations.stream().allMatch(Mutation::isDelete)) {
+      return; // The transaction is a scenario's, a reader's or the Deleter's.
     }
     Mutation put = mutations.stream().filter(write -> !write.isDelete()).findFirst().orElseThrow();
     Attempt attempt = attempts.get(ByteBuffer.wrap(put.value()).getInt());

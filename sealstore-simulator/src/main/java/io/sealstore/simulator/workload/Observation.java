@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Something that the client API told the application about the state. */
 sealed interface Observation {
@@ -99,14 +100,16 @@ sealed interface Observation {
 
   /** Returns the keys of the records that {@code query} selects at {@code position}. */
   static List<Key> listKeys(ScanQuery query, StateModel model, long position) {
-    var range = new SortKeyRange(query.getFrom(), query.getTo());
-    List<Key> keys =
-        model.listKeys(
-            key ->
-                key.getPartitionHash() == query.getPartition().getPartitionHash()
-                    && range.contains(key.getSortKeyBytes(), 0, key.getSortKeySize()),
-            position);
+    List<Key> keys = model.listKeys(createSelector(query), position);
     return (query.isReverse() ? keys.reversed() : keys).stream().limit(query.getLimit()).toList();
+  }
+
+  /** Returns whether a key is in the range of {@code query}, whatever its limit. */
+  static Predicate<Key> createSelector(ScanQuery query) {
+    var range = new SortKeyRange(query.getFrom(), query.getTo());
+    return key ->
+        key.getPartitionHash() == query.getPartition().getPartitionHash()
+            && range.contains(key.getSortKeyBytes(), 0, key.getSortKeySize());
   }
 
   private static boolean areStored(

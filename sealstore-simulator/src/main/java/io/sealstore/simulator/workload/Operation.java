@@ -39,6 +39,10 @@ final class Operation {
     this.idempotencyKey = idempotencyKey;
   }
 
+  boolean hasWrites() {
+    return lastAttempt != null && !lastAttempt.mutations.isEmpty();
+  }
+
   @Override
   public String toString() {
     return "operation=" + id + " of " + clientId;

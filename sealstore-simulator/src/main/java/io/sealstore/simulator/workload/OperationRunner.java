@@ -60,11 +60,11 @@ final class OperationRunner {
   private final KeySpace keys;
   private final TransactionBodies bodies;
 
-  OperationRunner(Simulation simulation, StateModel model, HistoryOracle history) {
+  OperationRunner(Simulation simulation, StateModel model, HistoryOracle history, KeySpace keys) {
     this.simulation = simulation;
     this.model = model;
     this.history = history;
-    this.keys = new KeySpace(simulation);
+    this.keys = keys;
     this.bodies = new TransactionBodies(simulation, keys);
   }
 

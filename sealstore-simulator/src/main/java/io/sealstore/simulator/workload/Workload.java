@@ -2,6 +2,7 @@ package io.sealstore.simulator.workload;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.sealstore.Position;
 import io.sealstore.client.IdempotencyKey;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.OutcomeUnknownException;
@@ -12,6 +13,7 @@ import io.sealstore.client.internal.transaction.PrintableIds;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.simulator.SimulatedClient;
 import io.sealstore.simulator.SimulatedCluster;
+import io.sealstore.simulator.SimulatedNode;
 import io.sealstore.simulator.runtime.Property;
 import io.sealstore.simulator.runtime.Simulation;
 import io.sealstore.simulator.workload.OperationRunner.DeclinedException;
@@ -22,6 +24,7 @@ import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -38,15 +41,19 @@ public final class Workload {
 
   private static final long LOOKUP_DELAY_NANOS = MILLISECONDS.toNanos(20);
 
+  private record Lookup(boolean isEvicted, Optional<Position> position) {}
+
   private final SimulatedCluster cluster;
   private final Simulation simulation;
   private final RandomGenerator random;
   private final HistoryOracle history;
   private final OperationRunner runner;
+  private final Deleter deleter;
   private final FeedSubscriber feed;
   private final List<SimulatedClient> clients = new ArrayList<>();
   private final List<OperationKind> weightedKinds = new ArrayList<>();
   private final Set<Operation> openOperations = new LinkedHashSet<>();
+  private final double deletionRate;
   private final long meanGapNanos;
   private final long maxTimeoutMillis;
   private boolean isRunning;
@@ -59,7 +66,11 @@ public final class Workload {
     this.simulation = cluster.getSimulation();
     this.random = simulation.getRandom();
     this.history = new HistoryOracle(cluster.getVerdictOracle());
-    this.runner = new OperationRunner(simulation, cluster.getVerdictOracle().getModel(), history);
+    var keys = new KeySpace(simulation);
+    this.runner =
+        new OperationRunner(simulation, cluster.getVerdictOracle().getModel(), history, keys);
+    this.deleter = new Deleter(cluster, history, keys, this::lookUpOutcome);
+    this.deletionRate = simulation.drawElement(List.of(0.0, 0.03, 0.2));
     this.feed = new FeedSubscriber(cluster);
     this.meanGapNanos = MILLISECONDS.toNanos(simulation.drawLogUniform(6, 30));
     this.maxTimeoutMillis = simulation.drawElement(List.of(300, 3000, 10_000));
@@ -112,10 +123,11 @@ public final class Workload {
   public void finishWorkload() {
     stopOperations();
     waitUntilCommitsResume();
-    if (!cluster.tryPollUntil(() -> openOperations.isEmpty(), SimulatedCluster.RECOVERY_TIMEOUT)) {
+    if (!cluster.tryPollUntil(
+        () -> openOperations.isEmpty() && deleter.isIdle(), SimulatedCluster.RECOVERY_TIMEOUT)) {
       throw simulation.createFailure(
           Property.NO_SILENT_LOSS.createViolation(
-              openOperations + " have no outcome after the faults ended"));
+              openOperations + " or a deletion have no outcome after the faults ended"));
     }
     long expiryMillis =
         simulation.getWallClockMillis() + TransactionBodies.MAX_SHORT_TIME_TO_LIVE_MILLIS;
@@ -134,7 +146,7 @@ public final class Workload {
 
   /** Bursts make batches, conflicts and out-of-order offsets at a low mean rate. */
   private void startBurst() {
-
+    startDeletion();
     for (int count = random.nextInt(4) == 0 ? random.nextInt(2, 8) : 1; count > 0; count--) {
       SimulatedClient client = simulation.drawElement(clients);
       if (isRunning && countOpenOperations(client) < MAX_OPEN_OPERATIONS) {
@@ -143,6 +155,15 @@ public final class Workload {
       }
     }
     scheduleBurst();
+  }
+
+  private void startDeletion() {
+    if (isRunning && deleter.isIdle() && simulation.drawBoolean(deletionRate)) {
+      deleter.startDeletion(
+          simulation.drawElement(clients),
+          drawOptions(OperationKind.READ_WRITE),
+          getIdempotencyKeyName());
+    }
   }
 
   /** Only the default read mode and attempt count let the client reuse its last commit. */
@@ -176,11 +197,15 @@ public final class Workload {
       idempotencyKeyCount += random.nextInt(2);
       options =
           options.withIdempotencyKey(
-              IdempotencyKey.of("key-" + idempotencyKeyCount)
+              IdempotencyKey.of(getIdempotencyKeyName())
                   .withFingerprint(random.nextInt(5) == 0 ? "other request" : "request")
                   .withLifetime(TransactionBodies.drawTimeToLive(simulation)));
     }
     return options;
+  }
+
+  private String getIdempotencyKeyName() {
+    return "key-" + idempotencyKeyCount;
   }
 
   /** The result says whether the call succeeded. An outcome lookup may continue after it. */
@@ -200,6 +225,10 @@ public final class Workload {
         .handle((result, failure) -> {
           if (isOpen(client)) {
             simulation.runCheck(() -> handleResult(operation, result, failure));
+            if (operation.commitPosition != 0) {
+              // The reader of another client's gateway may not have applied the commit yet.
+              simulation.schedule(0, this::startDeletion);
+            }
             if (operation.commitPosition != 0 && simulation.drawBoolean(FOLLOW_UP_RATE)) {
               simulation.schedule(0, () -> startFollowUp(client));
             }
@@ -231,6 +260,12 @@ public final class Workload {
       }
       case NotAppliedException notApplied
           when notApplied.getReason() != NotAppliedException.Reason.INVALID_REQUEST -> {
+        Property.JUSTIFIED_VERDICT.check(
+            notApplied.getReason() != NotAppliedException.Reason.MEMORY_FULL
+                || (operation.hasWrites()
+                    && cluster.getNodes().stream().anyMatch(SimulatedNode::hasHadMemoryLimit)),
+            "%s was refused for memory, but writes nothing or no reader has had a limit",
+            operation);
         history.reportNotApplied(operation);
         endOperation(operation, "not_applied_" + notApplied.getReason());
       }
@@ -253,12 +288,35 @@ public final class Workload {
     endOperation(operation, result.kind().name());
   }
 
-  /** Asks through any client until there is an answer, or the client table has evicted it. */
   private void resolveOutcome(Operation operation, String transactionId) {
+    var _ =
+        lookUpOutcome(transactionId)
+            .thenAccept(lookup ->
+                simulation.runCheck(() -> {
+                  if (lookup.isEvicted()) {
+                    endOperation(operation, "lookup_evicted");
+                  } else if (lookup.position().isPresent()) {
+                    history.reportResolved(operation, lookup.position().get().value());
+                    endOperation(operation, "lookup_committed");
+                  } else {
+                    history.reportNotApplied(operation);
+                    endOperation(operation, "lookup_not_applied");
+                  }
+                }));
+  }
+
+  /** Asks through any client until there is an answer, or the client table has evicted it. */
+  private CompletableFuture<Lookup> lookUpOutcome(String transactionId) {
+    var result = new CompletableFuture<Lookup>();
+    scheduleLookup(transactionId, result);
+    return result;
+  }
+
+  private void scheduleLookup(String transactionId, CompletableFuture<Lookup> result) {
     if (cluster
         .getVerdictOracle()
         .isForgotten(PrintableIds.parseCancellation(transactionId).id())) {
-      endOperation(operation, "lookup_evicted");
+      result.complete(new Lookup(/* isEvicted= */ true, Optional.empty()));
       return;
     }
     SimulatedClient client = simulation.drawElement(clients);
@@ -269,18 +327,13 @@ public final class Workload {
               client
                   .getApi()
                   .resolveOutcome(TransactionOptions.DEFAULT, transactionId)
-                  .whenComplete((position, failure) ->
-                      simulation.runCheck(() -> {
-                        if (failure != null) {
-                          resolveOutcome(operation, transactionId);
-                        } else if (position.isPresent()) {
-                          history.reportResolved(operation, position.get().value());
-                          endOperation(operation, "lookup_committed");
-                        } else {
-                          history.reportNotApplied(operation);
-                          endOperation(operation, "lookup_not_applied");
-                        }
-                      }));
+                  .whenComplete((position, failure) -> {
+                    if (failure == null) {
+                      result.complete(new Lookup(/* isEvicted= */ false, position));
+                    } else {
+                      scheduleLookup(transactionId, result);
+                    }
+                  });
         });
   }
 
