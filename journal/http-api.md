@@ -75,3 +75,15 @@ two causes were not separated. An earlier run at that size, seconds after a clos
 Timing each batch would miss the wait in the gateway's queue, and timing each call reads the clock twice per request. A
 fixed sample of 1 in 31 would leave a quiet cluster's page empty. So every call is timed below 10,000 calls per second,
 and above that one in 31, with the weight of the calls that it stands for. The cost was not measured separately.
+
+## Rates of version 0.1.0
+
+Two 2 s runs of `wrk` with 256 connections on the `onsale` data, against one gateway without TLS, with tolerance 0, two shards and
+random keys. Other programs kept the machine's 32 cores busy, more so during the larger run.
+
+| Request | Per second, 400,000 records | Per second, 40 million records | p50 of one connection, both sizes |
+|---|---|---|---|
+| Read one seat | 105,000–114,000 | 58,000–88,000 | 0.6–0.8 ms |
+| Scan 100 seats | 36,000–38,000 | 17,000–18,000 | 0.6–0.7 ms |
+| Commit one 100-byte value | 85,000–92,000 | 28,000–42,000 | 1.2–1.4 ms |
+| Commit two values, with a condition and an idempotency key | 63,000–64,000 | 38,000–41,000 | 1.4–1.9 ms |

@@ -135,3 +135,20 @@ minute, when this was measured.
 that `status` had just named as the sequencer. Pausing that node for 2.5 s between the commands reproduced the failure: it
 returned as a spare of a fully replicated cluster, which `reload` rightly lets go. The test now omits four of the seven
 nodes of two stripes, and the only storage node of another cluster. Both cases fail when the membership check is removed.
+
+## Longest commit gaps of version 0.1.0
+
+`onsale` at 23,000 commits/s and the history check, on a local cluster with TLS and an overloaded machine. No transaction failed
+or was refused.
+
+| Operation | ms |
+|---|---|
+| None | 36 |
+| Add a gateway and a spare, remove them | 38, 32 |
+| Replace a storage node | 56 |
+| Replace the layout server that runs the sequencer | 67 |
+| Add a stripe | 92 |
+| Add a shard, remove it | 18, 32 |
+| Stop the sequencer with SIGTERM, and start it | 87 |
+| Restart all nodes | 82 |
+| Replace the certificate authority | 49 |
