@@ -38,8 +38,9 @@ public record IdempotencyRecord(OptionalLong fingerprint, byte @Nullable [] resu
   private static final long VERSION_1_LIFETIME_MILLIS = Duration.ofHours(24).toMillis();
 
   /** Reduces {@code fingerprint} to the bits that are stored. */
-  public IdempotencyRecord {
-    fingerprint = foldFingerprint(fingerprint);
+  public IdempotencyRecord(OptionalLong fingerprint, byte @Nullable [] result) {
+    this.fingerprint = foldFingerprint(fingerprint);
+    this.result = result;
   }
 
   public static Key createKey(String idempotencyKey) {
