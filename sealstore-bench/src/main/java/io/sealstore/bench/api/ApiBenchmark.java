@@ -1,7 +1,5 @@
 package io.sealstore.bench.api;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.Position;
@@ -34,7 +32,7 @@ public final class ApiBenchmark {
   private static final int SMALL_RECORD_COUNT = 1000;
   private static final int DEFAULT_VALUE_BYTES = 100;
   private static final int PAGE_SIZE = 100;
-  private static final Runnable IDLE_PAUSE = () -> LockSupport.parkNanos(MILLISECONDS.toNanos(10));
+  private static final Duration IDLE_PAUSE = Duration.ofMillis(10);
 
   private final SealstoreClient client;
   private final int recordCount;
@@ -142,7 +140,8 @@ public final class ApiBenchmark {
     TransactionOptions stale = TransactionOptions.DEFAULT.withReadMode(ReadMode.STALE);
     ScanQuery reverse =
         ScanQuery.ofPartition(keys.getFirst()).withReverseOrder().withLimit(PAGE_SIZE);
-    timer.timeCalls("get after a pause", 1, IDLE_PAUSE, () -> readRecords(data, keys));
+    timer.timeCalls(
+        "get after a pause", 1, ApiBenchmark::waitUntilIdle, () -> readRecords(data, keys));
     timer.timeCalls(
         "get, stale", 1, () -> client.runReadOnly(stale, reads -> checkValues(data, reads, keys)));
     timer.timeCalls("scan 100 in reverse", PAGE_SIZE, () -> scanRecords(data, reverse, PAGE_SIZE));
@@ -156,7 +155,8 @@ public final class ApiBenchmark {
     List<Key> keys = data.createKeys(0, 1);
     Key key = keys.getFirst();
     Consumer<Transaction> update = transaction -> updateValues(data, transaction, keys);
-    timer.timeCalls("get and put after a pause", 1, IDLE_PAUSE, () -> runWrite(update));
+    timer.timeCalls(
+        "get and put after a pause", 1, ApiBenchmark::waitUntilIdle, () -> runWrite(update));
     timer.timeCalls("addToCounter", 1, () -> runWrite(writes -> writes.addToCounter(key, 1, 0)));
     timer.timeCalls(
         "beginTransaction, get, put and commit",
@@ -244,6 +244,10 @@ public final class ApiBenchmark {
     var count = new AtomicInteger();
     client.scanTable(data.table(), page -> count.addAndGet(page.size()));
     checkCount(data, count.get(), data.recordCount());
+  }
+
+  private static void waitUntilIdle() {
+    LockSupport.parkNanos(IDLE_PAUSE.toNanos());
   }
 
   private static boolean checkValues(DataSet data, ReadTransaction reads, List<Key> keys) {
