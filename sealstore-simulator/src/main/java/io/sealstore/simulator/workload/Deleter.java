@@ -92,7 +92,10 @@ final class Deleter {
     CompletableFuture<Long> result;
     if (simulation.drawBoolean(0.5)) {
       ScanQuery query = keys.drawQuery();
-      beginDeletion(query.toString(), Observation.createSelector(query), query.getLimit());
+      beginDeletion(
+          "a range of partition=" + query.getPartition(),
+          Observation.createSelector(query),
+          query.getLimit());
       result = client.getApi().deleteRange(options, query);
     } else if (simulation.drawBoolean(PREFIX_RATE)) {
       String prefix = idempotencyKey.substring(0, idempotencyKey.length() - 1);
