@@ -99,6 +99,7 @@ Tables have two generations of one to three rows. There are two keys and one cou
 | `checkpoint_slices` | quick | 2 | 2 slices, separate tables | 133,164 |
 | `checkpoint_two_tables` | quick | 2 | 1 slice, 2 tables | 135,670 |
 | `checkpoint_progress` | quick | 2 | 1 shard, 2 checkpoints; liveness | 73,471 |
+| `split_commit` | quick | 7 | 2 uploads of 2 parts | 260 |
 | `restore` | quick | | see `restore_model.pml` | 261 |
 | `checkpoint_slices_full` | full | 3 | 2 slices, 3 checkpoints, separate tables | 3,374,422 |
 | `checkpoint_full` | full | 6 | 1 shard, 1 checkpoint | 8,515,037 |
