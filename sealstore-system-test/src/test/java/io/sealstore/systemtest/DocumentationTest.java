@@ -104,8 +104,7 @@ class DocumentationTest {
     CommandResult result = CommandResult.runProcess(command);
 
     assertThat(result.assertSuccess()).containsPattern("audit +passed");
-    Matcher directory =
-        Pattern.compile("Starting the cluster of 11 nodes in (.+)").matcher(result.errorOutput());
+    Matcher directory = Pattern.compile("Starting 11 nodes in (.+)").matcher(result.errorOutput());
     assertThat(directory.find()).isTrue();
     assertThat(Path.of(directory.group(1))).doesNotExist();
   }
