@@ -12,7 +12,10 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Prints the runs that scripts/compare has recorded, one JSON object per line, as a table. */
+/**
+ * Prints the runs that scripts/benchmark compare has recorded, one JSON object per line, as a
+ * table.
+ */
 public final class ComparisonTable {
   private static final String SEALSTORE = "sealstore";
   private static final String HEADER =

@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Runs onsale on a store that is set up as in scripts/peers.sh, and prints JSON. */
+/** Runs onsale on a store that is set up as in scripts/benchmarks/peers.py, and prints JSON. */
 @Command(name = "peer-benchmark")
 public final class PeerBenchmark implements Callable<Integer> {
   private static final double HOT_SHARE = 0.3;
