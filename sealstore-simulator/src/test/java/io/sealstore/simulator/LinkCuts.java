@@ -3,8 +3,8 @@ package io.sealstore.simulator;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Generates sets of cut links between the nodes of a topology. */
 final class LinkCuts {
@@ -39,10 +39,15 @@ final class LinkCuts {
   }
 
   private final List<Cut> links = new ArrayList<>();
-  private List<Map<String, String>> renamings = List.of(Map.of());
+  private final List<String> nodeIds;
+
+  /** Each maps the index of a node to that of its new name. */
+  private List<int[]> renamings;
 
   LinkCuts(Topology topology) {
     List<Topology.Node> nodes = topology.nodes();
+    nodeIds = nodes.stream().map(Topology.Node::id).toList();
+    renamings = List.of(IntStream.range(0, nodes.size()).toArray());
     for (int index = 0; index < nodes.size(); index++) {
       for (Topology.Node other : nodes.subList(0, index)) {
         if (!other.roles().equals(nodes.get(index).roles())
@@ -53,10 +58,9 @@ final class LinkCuts {
     }
     for (Role role : INTERCHANGEABLE_ROLES) {
       addRenamings(
-          nodes.stream()
-              .filter(node -> node.roles().equals(List.of(role)))
-              .map(Topology.Node::id)
-              .toList());
+          IntStream.range(0, nodes.size())
+              .filter(index -> nodes.get(index).roles().equals(List.of(role)))
+              .toArray());
     }
   }
 
@@ -68,7 +72,7 @@ final class LinkCuts {
     List<Set<Cut>> allSets = new ArrayList<>();
     List<Set<Cut>> smallerSets = List.of(Set.of());
     for (int linkCount = 1; linkCount <= maxLinkCount; linkCount++) {
-      Map<String, Set<Cut>> setsByName = new LinkedHashMap<>();
+      Map<Long, Set<Cut>> setsByCode = new LinkedHashMap<>();
       for (Set<Cut> smaller : smallerSets) {
         for (Cut link : links) {
           List<Set<Cut>> variants = listVariants(link);
@@ -76,12 +80,12 @@ final class LinkCuts {
             for (Set<Cut> variant : variants) {
               SortedSet<Cut> cuts = new TreeSet<>(smaller);
               cuts.addAll(variant);
-              setsByName.putIfAbsent(findCanonicalName(cuts), cuts);
+              setsByCode.putIfAbsent(findCanonicalCode(cuts), cuts);
             }
           }
         }
       }
-      smallerSets = List.copyOf(setsByName.values());
+      smallerSets = List.copyOf(setsByCode.values());
       allSets.addAll(smallerSets);
     }
     return allSets;
@@ -106,30 +110,36 @@ final class LinkCuts {
     return List.of(Set.of(link), Set.of(reverse), Set.of(link, reverse));
   }
 
-  private String findCanonicalName(Set<Cut> cuts) {
-    return renamings.stream()
-        .map(names ->
-            cuts.stream()
-                .map(cut ->
-                    names.getOrDefault(cut.senderId(), cut.senderId())
-                        + ">"
-                        + names.getOrDefault(cut.receiverId(), cut.receiverId()))
-                .sorted()
-                .collect(Collectors.joining(",")))
-        .min(String::compareTo)
-        .orElseThrow();
+  /** Returns the lowest number, over all renamings, that has the sorted cuts as its digits. */
+  private long findCanonicalCode(Set<Cut> cuts) {
+    int[] senders = cuts.stream().mapToInt(cut -> nodeIds.indexOf(cut.senderId())).toArray();
+    int[] receivers = cuts.stream().mapToInt(cut -> nodeIds.indexOf(cut.receiverId())).toArray();
+    int[] digits = new int[cuts.size()];
+    long lowestCode = Long.MAX_VALUE;
+    for (int[] renaming : renamings) {
+      Arrays.setAll(
+          digits, index -> renaming[senders[index]] * nodeIds.size() + renaming[receivers[index]]);
+      Arrays.sort(digits);
+      long code = 0;
+      for (int digit : digits) {
+        // No node is cut from itself, so no digit is 0.
+        code = Math.addExact(Math.multiplyExact(code, nodeIds.size() * nodeIds.size()), digit);
+      }
+      lowestCode = Math.min(lowestCode, code);
+    }
+    return lowestCode;
   }
 
-  /** Combines the renamings so far with every permutation of {@code nodeIds}. */
-  private void addRenamings(List<String> nodeIds) {
-    for (String nodeId : nodeIds) {
-      List<Map<String, String>> extended = new ArrayList<>();
-      for (Map<String, String> names : renamings) {
-        for (String newId : nodeIds) {
-          if (!names.containsValue(newId)) {
-            extended.add(new HashMap<>(names));
-            extended.getLast().put(nodeId, newId);
-          }
+  /** Combines the renamings so far with every permutation of {@code nodeIndexes}. */
+  private void addRenamings(int[] nodeIndexes) {
+    for (int last = 1; last < nodeIndexes.length; last++) {
+      List<int[]> extended = new ArrayList<>();
+      for (int[] renaming : renamings) {
+        for (int other = 0; other <= last; other++) {
+          int[] swapped = renaming.clone();
+          swapped[nodeIndexes[last]] = renaming[nodeIndexes[other]];
+          swapped[nodeIndexes[other]] = renaming[nodeIndexes[last]];
+          extended.add(swapped);
         }
       }
       renamings = extended;

@@ -2,7 +2,10 @@ package io.sealstore.simulator;
 
 import io.sealstore.simulator.PartitionCheck.Deployment;
 import io.sealstore.simulator.PartitionCheck.Result;
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ForkJoinPool;
 import java.util.stream.IntStream;
@@ -24,8 +27,11 @@ final class PartitionSweep implements Callable<Integer> {
   @Option(names = "--links", description = "Check every set of up to this many links.")
   private int maxLinkCount = PartitionCheck.EXHAUSTIVE_LINK_COUNT;
 
-  @Option(names = "--stride", description = "Check only every n-th of those sets.")
-  private int stride = 1;
+  @Option(names = "--shard-count", description = "Divide all sets into this many equal shards.")
+  private int shardCount = 1;
+
+  @Option(names = "--shard-index", description = "Check only this shard, counted from 0.")
+  private int shardIndex;
 
   @Option(names = "--random", description = "The number of random larger sets.")
   private int randomCount = 5000;
@@ -49,22 +55,27 @@ final class PartitionSweep implements Callable<Integer> {
       System.setProperty("trace", "true");
       return runChecks("traced", List.of(PartitionCheck.parseCheck(tracedCheck))) ? 0 : 1;
     }
+    Objects.checkIndex(shardIndex, shardCount);
     boolean hasPassed = true;
     for (Deployment deployment : Deployment.values()) {
       boolean isSeparate = deployment == Deployment.SEPARATE;
       List<PartitionCheck> checks =
           PartitionCheck.listExhaustiveChecks(
               deployment, isSeparate ? maxLinkCount : SHARED_LINK_COUNT);
-      hasPassed &=
-          runChecks(
-              deployment.name(),
-              IntStream.range(0, checks.size())
-                  .filter(index -> index % stride == 0)
-                  .mapToObj(checks::get)
-                  .toList());
+      hasPassed &= runChecks(deployment.name(), selectShard(checks));
     }
-    hasPassed &= runChecks("random", PartitionCheck.drawChecks(Deployment.SEPARATE, randomCount));
+    hasPassed &=
+        runChecks(
+            "random", selectShard(PartitionCheck.drawChecks(Deployment.SEPARATE, randomCount)));
     return hasPassed ? 0 : 1;
+  }
+
+  /** A set has the same seed in every division, so the shards add up to one whole run. */
+  private List<PartitionCheck> selectShard(List<PartitionCheck> checks) {
+    return IntStream.range(0, checks.size())
+        .filter(index -> index % shardCount == shardIndex)
+        .mapToObj(checks::get)
+        .toList();
   }
 
   private boolean runChecks(String name, List<PartitionCheck> checks) {
@@ -91,7 +102,13 @@ final class PartitionSweep implements Callable<Integer> {
   }
 
   private Result runCheck(PartitionCheck check) {
-    Result result = check.runCheck();
+    Result result;
+    try {
+      result = check.runCheck();
+    } catch (RuntimeException | AssertionError e) {
+      // An oracle has found a violation. The other sets still run.
+      result = new Result(false, Duration.ZERO, 0, Optional.of("'" + check + "': " + e));
+    }
     result.violation().ifPresent(violation -> System.out.println("FAILED " + violation));
     return result;
   }
