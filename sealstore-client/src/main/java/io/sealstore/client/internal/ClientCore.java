@@ -52,7 +52,7 @@ public final class ClientCore {
 
   /** Returns a client that deletes ranges in transactions of {@code deletionPageSize} records. */
   public AsyncSealstoreClient createClient(RequestChannel channel, int deletionPageSize) {
-    return sessions.createClient(channel.createRequester(), deletionPageSize);
+    return sessions.createClient(channel, deletionPageSize);
   }
 
   /** Replaces the gateways. The connections then spread over them, as after a failover. */

@@ -21,19 +21,17 @@ public final class RequestChannel implements GatewayConnection.Listener {
     this.connection = new GatewayConnection(gateways, gatewayIndex, preferredGatewayId, this);
   }
 
-  /** Any thread may call this. */
-  public Requester createRequester() {
-    return new Requester(connection, throttle);
+  public GatewayConnection getConnection() {
+    return connection;
+  }
+
+  public Throttle getThrottle() {
+    return throttle;
   }
 
   /** Fails this channel's requests and closes its peers. Any thread may call this. */
   public void close() {
     dispatcher.closeConnection(connection);
-  }
-
-  /** Returns how often the requests in flight were lost with a gateway. */
-  public int getFailoverCount() {
-    return connection.getGeneration();
   }
 
   @Override

@@ -3,7 +3,7 @@ package io.sealstore.client.internal.request;
 import io.sealstore.client.internal.connection.GatewayConnection;
 
 /** The origin of requests on a connection: one client, with its retry budget. */
-public final class Requester {
+public abstract class Requester {
   /**
    * A reply earns one token, so lasting overload is retried for at most a tenth of the requests.
    */
@@ -15,7 +15,7 @@ public final class Requester {
   final Throttle throttle;
   private int retryTokens = MAX_RETRY_TOKENS;
 
-  Requester(GatewayConnection connection, Throttle throttle) {
+  protected Requester(GatewayConnection connection, Throttle throttle) {
     this.connection = connection;
     this.throttle = throttle;
   }

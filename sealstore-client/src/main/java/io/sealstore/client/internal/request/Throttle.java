@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * here in order, and the gateway is told how many, so it alone decides whether that is an overload.
  * Only then are they refused. See journal/overload.md.
  */
-final class Throttle {
+public final class Throttle {
   /** Bounds the queue in the socket, which the gateway can neither see nor refuse. */
   private static final int MAX_UNANSWERED_COUNT = 1024;
 
@@ -36,6 +36,8 @@ final class Throttle {
   private boolean hasReportedQueue;
   private boolean wasWindowFull;
   private int unreportedRefusalCount;
+
+  Throttle() {}
 
   boolean allowsRequest(long nowNanos, RandomGenerator random) {
     boolean isOverloaded = notice.isValid(nowNanos);

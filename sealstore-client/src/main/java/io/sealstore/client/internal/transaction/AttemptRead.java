@@ -19,7 +19,7 @@ abstract class AttemptRead<T> extends Request implements Runnable {
 
   AttemptRead(Attempt attempt, boolean isTracked) {
     super(
-        attempt.transaction.getSession().requester,
+        attempt.transaction.getSession(),
         attempt.transaction.getOptions().priority(),
         attempt.transaction.getDeadlineNanos());
     this.attempt = attempt;

@@ -61,7 +61,7 @@ final class Commit extends Request {
       WriteBuffer writes,
       Contention contention,
       Listener listener) {
-    super(session.requester, priority, deadlineNanos);
+    super(session, priority, deadlineNanos);
     this.session = session;
     this.writes = writes;
     this.contention = contention;

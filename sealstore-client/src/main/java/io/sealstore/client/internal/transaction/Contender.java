@@ -114,8 +114,7 @@ final class Contender {
   private void releaseReservation() {
     if (reservationId != NO_RESERVATION) {
       session.dispatcher.sendNotice(
-          session.requester,
-          new UnreserveRequest(session.environment.createRequestId(), reservationId));
+          session, new UnreserveRequest(session.environment.createRequestId(), reservationId));
       reservationId = NO_RESERVATION;
     }
   }
@@ -148,7 +147,7 @@ final class Contender {
         @Nullable Key conflictKey,
         LongConsumer onTurn,
         Consumer<RuntimeException> onFailure) {
-      super(session.requester, options.priority(), deadlineNanos);
+      super(session, options.priority(), deadlineNanos);
       this.claim = claim;
       this.conflictKey = conflictKey;
       this.onTurn = onTurn;

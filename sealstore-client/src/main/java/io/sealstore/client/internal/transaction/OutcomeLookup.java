@@ -23,7 +23,7 @@ final class OutcomeLookup extends Request {
   private final CompletableFuture<Optional<Position>> result = new CompletableFuture<>();
 
   OutcomeLookup(Session session, TransactionOptions options, String transactionId) {
-    super(session.requester, options.priority(), session.computeDeadlineNanos(options));
+    super(session, options.priority(), session.computeDeadlineNanos(options));
     this.session = session;
     this.transactionId = transactionId;
     this.cancellation = PrintableIds.parseCancellation(transactionId);

@@ -1,6 +1,7 @@
 package io.sealstore.client.internal.transaction;
 
 import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.internal.request.RequestChannel;
 import io.sealstore.client.internal.request.RequestDispatcher;
 import io.sealstore.client.internal.request.Requester;
 import io.sealstore.protocol.runtime.Environment;
@@ -11,13 +12,22 @@ import java.util.random.RandomGenerator;
 /**
  * One client: its id and slots (rule 9) and its read-your-writes position (rule 10). Only the
  * environment's thread accesses that state.
+ *
+ * <p>The layers of a client are subclasses, so that a thread with thousands of clients loads one
+ * object for each. See journal/code-structure.md.
  */
-final class Session {
+abstract class Session extends Requester {
+  /** What the sessions of one thread share. */
+  record SharedState(
+      Environment environment,
+      RequestDispatcher dispatcher,
+      RecentPosition recentPosition,
+      TransactionCounters counters) {}
+
   private static final int[] NO_SLOTS = {};
 
   final Environment environment;
   final RequestDispatcher dispatcher;
-  final Requester requester;
   final RecentPosition recentPosition;
   final TransactionCounters counters;
   final LastCommit lastCommit = new LastCommit();
@@ -28,17 +38,12 @@ final class Session {
   private int freeSlotCount;
   private long knownPosition;
 
-  Session(
-      Environment environment,
-      RequestDispatcher dispatcher,
-      Requester requester,
-      RecentPosition recentPosition,
-      TransactionCounters counters) {
-    this.environment = environment;
-    this.dispatcher = dispatcher;
-    this.requester = requester;
-    this.recentPosition = recentPosition;
-    this.counters = counters;
+  Session(RequestChannel channel, SharedState shared) {
+    super(channel.getConnection(), channel.getThrottle());
+    this.environment = shared.environment();
+    this.dispatcher = shared.dispatcher();
+    this.recentPosition = shared.recentPosition();
+    this.counters = shared.counters();
   }
 
   /** Returns the deadline of a call that starts now. Any thread may call this. */

@@ -14,6 +14,7 @@ import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.VersionedRecord;
 import io.sealstore.client.WriteOperations;
+import io.sealstore.client.internal.request.RequestChannel;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
 import java.util.Arrays;
 import java.util.List;
@@ -25,34 +26,33 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Maps each call of the client API to an operation of one {@link Session}. */
-final class SessionClient implements AsyncSealstoreClient {
-  private final Session session;
+/** Maps each call of the client API to an operation of its {@link Session}. */
+final class SessionClient extends Session implements AsyncSealstoreClient {
   private final int deletionPageSize;
 
-  SessionClient(Session session, int deletionPageSize) {
-    this.session = session;
+  SessionClient(RequestChannel channel, SharedState shared, int deletionPageSize) {
+    super(channel, shared);
     this.deletionPageSize = deletionPageSize;
   }
 
   @Override
   public <T extends @Nullable Object> CompletableFuture<TransactionResult<T>> runTransaction(
       TransactionOptions options, Function<AsyncTransaction, CompletionStage<T>> function) {
-    return new TransactionRunner<T>(session, options, function).startTransaction();
+    return new TransactionRunner<T>(this, options, function).startTransaction();
   }
 
   @Override
   public <T extends @Nullable Object> CompletableFuture<TransactionResult<T>> runReadOnly(
       TransactionOptions options, Function<AsyncReadTransaction, CompletionStage<T>> function) {
     rejectIdempotencyKey("runReadOnly", options);
-    return new TransactionRunner<T>(session, options, tx -> function.apply(tx.getSnapshotView()))
+    return new TransactionRunner<T>(this, options, tx -> function.apply(tx.getSnapshotView()))
         .startTransaction();
   }
 
   @Override
   public AsyncTransaction beginTransaction(TransactionOptions options) {
     rejectIdempotencyKey("beginTransaction", options);
-    return TransactionRunner.beginSingleAttempt(session, options);
+    return TransactionRunner.beginSingleAttempt(this, options);
   }
 
   @Override
@@ -60,13 +60,13 @@ final class SessionClient implements AsyncSealstoreClient {
       TransactionOptions options,
       List<Precondition> preconditions,
       Consumer<WriteOperations> writer) {
-    return new ConditionalCommit(session, options, preconditions, writer).startCommit();
+    return new ConditionalCommit(this, options, preconditions, writer).startCommit();
   }
 
   @Override
   public CompletableFuture<Optional<Position>> resolveOutcome(
       TransactionOptions options, String transactionId) {
-    return new OutcomeLookup(session, options, transactionId).startLookup();
+    return new OutcomeLookup(this, options, transactionId).startLookup();
   }
 
   @Override
@@ -74,7 +74,7 @@ final class SessionClient implements AsyncSealstoreClient {
       TransactionOptions options,
       List<String> tables,
       Function<List<VersionedRecord>, CompletionStage<?>> pageHandler) {
-    return new TableScan(session, options, tables, pageHandler).startScan();
+    return new TableScan(this, options, tables, pageHandler).startScan();
   }
 
   @Override
@@ -114,18 +114,18 @@ final class SessionClient implements AsyncSealstoreClient {
   @Override
   public CompletableFuture<ChangePage> readChanges(
       TransactionOptions options, Position after, Position through, Set<String> tables) {
-    return new ChangeRead(session, options, after, through, tables).startRequest();
+    return new ChangeRead(this, options, after, through, tables).startRequest();
   }
 
   @Override
   public CompletableFuture<Position> fetchLatestPosition(TransactionOptions options) {
-    return new LatestPositionRead(session, options).startRequest();
+    return new LatestPositionRead(this, options).startRequest();
   }
 
   private CompletableFuture<Long> deleteRanges(
       TransactionOptions options, List<ScanQuery> queries) {
     rejectIdempotencyKey("a deletion in several transactions", options);
-    return new RangeDeleter(session, options, queries, deletionPageSize).startDeletion();
+    return new RangeDeleter(this, options, queries, deletionPageSize).startDeletion();
   }
 
   private static void rejectIdempotencyKey(String method, TransactionOptions options) {

@@ -138,7 +138,7 @@ final class TableScan {
     private byte[] resumeToken = {};
 
     Cursor(String table, int shard) {
-      super(session.requester, options.priority(), /* deadlineNanos= */ 0);
+      super(session, options.priority(), /* deadlineNanos= */ 0);
       this.table = table;
       this.shard = shard;
     }

@@ -22,7 +22,7 @@ final class Validation extends Request {
 
   Validation(Attempt attempt, Listener listener) {
     super(
-        attempt.transaction.getSession().requester,
+        attempt.transaction.getSession(),
         attempt.transaction.getOptions().priority(),
         attempt.transaction.getDeadlineNanos());
     this.attempt = attempt;

@@ -137,7 +137,7 @@ class FailoverTest {
 
     assertThat(result).isCompleted();
     assertThat(cluster.getLastGatewayId()).isEqualTo("g1");
-    assertThat(cluster.channel.getFailoverCount()).isZero();
+    assertThat(cluster.channel.getConnection().getGeneration()).isZero();
   }
 
   @Test
@@ -194,11 +194,11 @@ class FailoverTest {
     cluster.sendReply(new Pong(0, List.of()));
     var unused = startRead("b");
     cluster.answerRead(SNAPSHOT, createValue("v"));
-    int failoverCount = cluster.channel.getFailoverCount();
+    int generation = cluster.channel.getConnection().getGeneration();
 
     cluster.sendReply(createPong(0, cluster.getLastGatewayId(), 0));
 
-    assertThat(cluster.channel.getFailoverCount()).isGreaterThan(failoverCount);
+    assertThat(cluster.channel.getConnection().getGeneration()).isGreaterThan(generation);
   }
 
   @Test
