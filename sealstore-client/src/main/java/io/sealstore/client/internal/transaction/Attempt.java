@@ -237,21 +237,21 @@ final class Attempt {
    * to validate it.
    */
   private @Nullable List<VersionedValue> reuseWrites(List<Key> keys) {
-    LastCommit lastCommit = transaction.getSession().lastCommit;
-    long position = lastCommit.getPosition();
-    long minimumPosition =
-        Math.max(
-            transaction.getSession().getKnownPosition(),
-            transaction.getOptions().minimumPosition().value());
-    long ageNanos =
-        transaction.getSession().environment.getNanoTime() - lastCommit.getAcknowledgeNanos();
-    if (ageNanos >= RecentPosition.MAX_ORIGIN_AGE_NANOS
+    if (!transaction.mayReuseWrites()
         || isSelectingSnapshot
         || waitingReads != null
         || hasServedSnapshot()
-        || !transaction.mayReuseWrites()
-        || reusedVersions.size() + keys.size() > LastCommit.MAX_KEY_COUNT
-        || (hasSnapshot() ? position != snapshot : position < minimumPosition)) {
+        || reusedVersions.size() + keys.size() > LastCommit.MAX_KEY_COUNT) {
+      return null;
+    }
+    Session session = transaction.getSession();
+    LastCommit lastCommit = session.lastCommit;
+    long position = lastCommit.getPosition();
+    long minimumPosition =
+        Math.max(session.getKnownPosition(), transaction.getOptions().minimumPosition().value());
+    if ((hasSnapshot() ? position != snapshot : position < minimumPosition)
+        || session.environment.getNanoTime() - lastCommit.getAcknowledgeNanos()
+            >= RecentPosition.MAX_ORIGIN_AGE_NANOS) {
       return null;
     }
     List<VersionedValue> values = lastCommit.findValues(keys);
@@ -263,7 +263,7 @@ final class Attempt {
       reusedVersions = new ArrayList<>(keys.size());
       snapshot = position;
       firstReadNanos = lastCommit.getAcknowledgeNanos();
-      transaction.getSession().counters.reusedReads.increment();
+      session.counters.reusedReads.increment();
     }
     for (int index = 0; index < keys.size(); index++) {
       reusedVersions.add(Condition.ofVersion(keys.get(index), values.get(index).version()));

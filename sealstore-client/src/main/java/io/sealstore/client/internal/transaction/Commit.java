@@ -169,7 +169,7 @@ final class Commit extends Request {
       }
       if (outcome.verdict() == Verdict.COMMITTED) {
         session.lastCommit.replaceCommit(
-            outcome.position(), session.dispatcher.getRecentNanos(), writes);
+            record.id().sequence(), writes, outcome.position(), session.dispatcher.getRecentNanos());
       }
       // A resubmission can return the position of a much earlier copy.
       if (outcome.verdict() == Verdict.COMMITTED && !hasUnansweredCopy()) {
@@ -218,6 +218,7 @@ final class Commit extends Request {
       listener.handleFailure(limitFailure);
       return;
     }
+    session.lastCommit.prepareCommit(id.sequence(), writes);
     forgetUnansweredCopies();
     session.dispatcher.submitRequest(this);
   }

@@ -1,5 +1,7 @@
 package io.sealstore.client.internal.transaction;
 
+import static io.sealstore.client.internal.transaction.RecentPosition.NO_POSITION;
+
 import io.sealstore.Key;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.VersionedValue;
@@ -27,8 +29,15 @@ final class LastCommit {
   private static final int DELETED = -1;
   private static final int MAX_SKIP_COUNT = 1024;
 
-  private ByteBuffer bytes = ByteBuffer.allocate(0);
-  private long position;
+  private byte[] bytes = {};
+  private int sizeBytes;
+
+  /** The attempt whose writes are in {@link #bytes}. Sequences are positive. */
+  private long preparedSequence;
+
+  /** {@code NO_POSITION} until that attempt has committed. */
+  private long position = NO_POSITION;
+
   private long acknowledgeNanos;
 
   /** A miss wastes an attempt, so matches are skipped for a while that doubles with each miss. */
@@ -44,25 +53,53 @@ final class LastCommit {
     return acknowledgeNanos;
   }
 
-  void replaceCommit(long commitPosition, long nowNanos, WriteBuffer writes) {
-    position = commitPosition;
-    acknowledgeNanos = nowNanos;
-    bytes.clear();
+  /**
+   * Forgets the last commit, and copies the {@code writes} of the attempt with {@code sequence}.
+   * They are in the CPU's cache when it is sent, and no longer when it is acknowledged.
+   */
+  void prepareCommit(long sequence, WriteBuffer writes) {
+    preparedSequence = sequence;
+    position = NO_POSITION;
+    sizeBytes = 0;
     List<Mutation> mutations = writes.getMutations();
     if (mutations.size() > MAX_KEY_COUNT || writes.getSizeBytes() > MAX_BYTES) {
       return;
     }
-    for (Mutation mutation : mutations) {
+    int maxBytes = HEADER_BYTES * mutations.size() + (int) writes.getSizeBytes();
+    if (bytes.length < maxBytes) {
+      bytes = new byte[maxBytes + maxBytes / 2];
+    }
+    ByteBuffer output = ByteBuffer.wrap(bytes);
+    for (int index = 0; index < mutations.size(); index++) {
+      Mutation mutation = mutations.get(index);
       // Only the gateway knows when the record expires, which a read returns.
       if (!mutation.hasExpiry()) {
-        addWrite(mutation);
+        byte[] key = mutation.key().getEncoded();
+        output
+            .putInt(key.length)
+            .putInt(mutation.isDelete() ? DELETED : mutation.value().length)
+            .put(key)
+            .put(mutation.value());
       }
     }
+    sizeBytes = output.position();
+  }
+
+  /** The attempt with {@code sequence} and {@code writes} has committed. */
+  void replaceCommit(long sequence, WriteBuffer writes, long commitPosition, long nowNanos) {
+    if (sequence != preparedSequence) {
+      prepareCommit(sequence, writes);
+    }
+    position = commitPosition;
+    acknowledgeNanos = nowNanos;
   }
 
   /** Returns null unless the commit wrote each of {@code keys}. */
   @Nullable List<VersionedValue> findValues(List<Key> keys) {
-    List<VersionedValue> values = new ArrayList<>();
+    if (position == NO_POSITION) {
+      return null;
+    }
+    List<VersionedValue> values = new ArrayList<>(keys.size());
     for (Key key : keys) {
       VersionedValue value = findValue(key.getEncoded());
       if (value == null) {
@@ -84,29 +121,17 @@ final class LastCommit {
     remainingSkipCount = isHit ? remainingSkipCount : skipCountAfterMiss;
   }
 
-  private void addWrite(Mutation mutation) {
-    byte[] key = mutation.key().getEncoded();
-    int sizeBytes = HEADER_BYTES + key.length + mutation.value().length;
-    if (bytes.remaining() < sizeBytes) {
-      bytes = ByteBuffer.allocate(2 * (bytes.position() + sizeBytes)).put(bytes.flip());
-    }
-    bytes
-        .putInt(key.length)
-        .putInt(mutation.isDelete() ? DELETED : mutation.value().length)
-        .put(key)
-        .put(mutation.value());
-  }
-
   private @Nullable VersionedValue findValue(byte[] key) {
-    for (int offset = 0; offset < bytes.position(); ) {
-      int valueSize = bytes.getInt(offset + Integer.BYTES);
+    ByteBuffer input = ByteBuffer.wrap(bytes);
+    for (int offset = 0; offset < sizeBytes; ) {
+      int valueSize = input.getInt(offset + Integer.BYTES);
       int keyOffset = offset + HEADER_BYTES;
-      int valueOffset = keyOffset + bytes.getInt(offset);
+      int valueOffset = keyOffset + input.getInt(offset);
       offset = valueOffset + Math.max(valueSize, 0);
-      if (Arrays.equals(bytes.array(), keyOffset, valueOffset, key, 0, key.length)) {
+      if (Arrays.equals(bytes, keyOffset, valueOffset, key, 0, key.length)) {
         return valueSize == DELETED
             ? VersionedValue.ABSENT
-            : new VersionedValue(position, Arrays.copyOfRange(bytes.array(), valueOffset, offset));
+            : new VersionedValue(position, Arrays.copyOfRange(bytes, valueOffset, offset));
       }
     }
     return null;

@@ -2,12 +2,10 @@ package io.sealstore.client.internal.transaction;
 
 import io.sealstore.Key;
 import io.sealstore.Limits;
-import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.RangeRead;
 import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.SortKeyRange;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,10 +28,9 @@ final class ReadTracker {
     ranges.add(new ScannedRange(partition, range));
   }
 
-  /** Returns whether every read is of a key that {@code writes} has written. */
+  /** Returns whether every read is of a key that the sealed {@code writes} has written. */
   boolean isCoveredBy(WriteBuffer writes) {
-    @Nullable Mutation[] mutations = writes.findMutations(keys);
-    return ranges == null && mutations != null && !Arrays.asList(mutations).contains(null);
+    return ranges == null && !writes.getMutations().isEmpty() && writes.containsAll(keys);
   }
 
   /** Returns whether {@link #createReadSet} would succeed and its result fits a request. */

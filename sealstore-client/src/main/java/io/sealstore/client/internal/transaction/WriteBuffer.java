@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The last write of each key in one attempt. It is the only state that the caller's threads access
  * directly: a write must be visible to the next read, and report its error, when its call returns.
+ *
+ * <p>A method that reads one field takes no lock. It sees every write that happens before its call,
+ * and a concurrent write may as well be the later call.
  */
 final class WriteBuffer implements WriteOperations {
   /** Up to this size, comparing hashes in a list is faster than building an index. */
@@ -30,9 +33,9 @@ final class WriteBuffer implements WriteOperations {
   private final List<Mutation> mutations = new ArrayList<>();
   private @Nullable Map<Key, Integer> indexesByKey;
   private @Nullable Map<Key, CounterUpdate> counterUpdates;
-  private byte @Nullable [] storedResult;
+  private volatile byte @Nullable [] storedResult;
   private int writeCount;
-  private long sizeBytes;
+  private int sizeBytes;
   private boolean isSealed;
 
   @Override
@@ -79,7 +82,7 @@ final class WriteBuffer implements WriteOperations {
     storedResult = result.clone();
   }
 
-  synchronized byte @Nullable [] getStoredResult() {
+  byte @Nullable [] getStoredResult() {
     return storedResult;
   }
 
@@ -99,11 +102,11 @@ final class WriteBuffer implements WriteOperations {
     return !wasSealed;
   }
 
-  synchronized boolean isEmpty() {
+  boolean isEmpty() {
     return writeCount == 0;
   }
 
-  synchronized long getSizeBytes() {
+  long getSizeBytes() {
     return sizeBytes;
   }
 
@@ -112,8 +115,14 @@ final class WriteBuffer implements WriteOperations {
     return mutations;
   }
 
-  synchronized List<CounterUpdate> getCounterUpdates() {
-    return counterUpdates == null ? List.of() : List.copyOf(counterUpdates.values());
+  List<CounterUpdate> getCounterUpdates() {
+    Map<Key, CounterUpdate> updates = counterUpdates;
+    if (updates == null) {
+      return List.of();
+    }
+    synchronized (this) {
+      return List.copyOf(updates.values());
+    }
   }
 
   synchronized long getCounterDelta(Key counterKey) {
@@ -122,16 +131,28 @@ final class WriteBuffer implements WriteOperations {
   }
 
   /** Returns the write of each of {@code keys} or null, or just null if there are no writes. */
-  synchronized @Nullable Mutation @Nullable [] findMutations(List<Key> keys) {
-    if (mutations.isEmpty()) {
+  @Nullable Mutation @Nullable [] findMutations(List<Key> keys) {
+    if (isEmpty()) {
       return null;
     }
     @Nullable Mutation[] result = new Mutation[keys.size()];
-    for (int keyIndex = 0; keyIndex < result.length; keyIndex++) {
-      int index = findIndex(keys.get(keyIndex));
-      result[keyIndex] = index < 0 ? null : mutations.get(index);
+    synchronized (this) {
+      for (int keyIndex = 0; keyIndex < result.length; keyIndex++) {
+        int index = findIndex(keys.get(keyIndex));
+        result[keyIndex] = index < 0 ? null : mutations.get(index);
+      }
     }
     return result;
+  }
+
+  /** Returns whether each of {@code keys} is written. The buffer must be sealed. */
+  boolean containsAll(List<Key> keys) {
+    for (int index = 0; index < keys.size(); index++) {
+      if (findIndex(keys.get(index)) < 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Returns the writes in {@code range} of {@code partition}, sorted by {@code order}. */
@@ -192,7 +213,7 @@ final class WriteBuffer implements WriteOperations {
   private void reserveCapacity(int addedCount, long addedBytes) {
     checkCapacity(addedCount, addedBytes);
     writeCount += addedCount;
-    sizeBytes += addedBytes;
+    sizeBytes += (int) addedBytes;
   }
 
   private void checkCapacity(int addedCount, long addedBytes) {

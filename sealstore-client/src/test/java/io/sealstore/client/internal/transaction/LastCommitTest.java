@@ -32,7 +32,8 @@ class LastCommitTest {
         }
       }
 
-      lastCommit.replaceCommit(position, 0, writes);
+      lastCommit.prepareCommit(position, writes);
+      lastCommit.replaceCommit(position, writes, position, 0);
 
       for (Mutation mutation : writes.getMutations()) {
         VersionedValue value = lastCommit.findValues(List.of(mutation.key())).get(0);
@@ -57,7 +58,7 @@ class LastCommitTest {
     var writes = new WriteBuffer();
     writes.put(FIRST_KEY, new byte[1], Duration.ofMinutes(1));
 
-    lastCommit.replaceCommit(1, 0, writes);
+    lastCommit.replaceCommit(1, writes, 1, 0);
 
     assertThat(lastCommit.findValues(List.of(FIRST_KEY))).isNull();
   }
@@ -76,11 +77,40 @@ class LastCommitTest {
     assertThat(matchCount).isBetween(2, 10);
   }
 
+  @Test
+  void hidesWritesUntilTheyCommit() {
+    replaceCommit(1, FIRST_KEY);
+
+    lastCommit.prepareCommit(2, createWrites(FIRST_KEY));
+
+    assertThat(lastCommit.findValues(List.of(FIRST_KEY))).isNull();
+  }
+
+  @Test
+  void returnsWritesOfEachConcurrentCommitWhenItIsAcknowledged() {
+    WriteBuffer firstWrites = createWrites(FIRST_KEY);
+    WriteBuffer secondWrites = createWrites(SECOND_KEY);
+    lastCommit.prepareCommit(1, firstWrites);
+    lastCommit.prepareCommit(2, secondWrites);
+
+    lastCommit.replaceCommit(1, firstWrites, 10, 0);
+    assertThat(lastCommit.findValues(List.of(FIRST_KEY)).get(0).version()).isEqualTo(10);
+    assertThat(lastCommit.findValues(List.of(SECOND_KEY))).isNull();
+
+    lastCommit.replaceCommit(2, secondWrites, 20, 0);
+    assertThat(lastCommit.findValues(List.of(FIRST_KEY))).isNull();
+    assertThat(lastCommit.findValues(List.of(SECOND_KEY)).get(0).version()).isEqualTo(20);
+  }
+
   private void replaceCommit(long position, Key... keys) {
+    lastCommit.replaceCommit(position, createWrites(keys), position, 0);
+  }
+
+  private static WriteBuffer createWrites(Key... keys) {
     var writes = new WriteBuffer();
     for (Key key : keys) {
       writes.put(key, new byte[1]);
     }
-    lastCommit.replaceCommit(position, 0, writes);
+    return writes;
   }
 }
