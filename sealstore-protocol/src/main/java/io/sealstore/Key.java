@@ -46,6 +46,15 @@ public final class Key implements Comparable<Key> {
     this.hash = KeyHashes.hashKey(partitionHash, encoded, sortKeyOffset, getSortKeySize());
   }
 
+  private Key(Key partition, byte[] sortKey) {
+    checkLimit("sortKeyBytes", sortKey.length, Limits.MAX_SORT_KEY_BYTES);
+    this.sortKeyOffset = partition.sortKeyOffset;
+    this.encoded = Arrays.copyOf(partition.encoded, sortKeyOffset + sortKey.length);
+    System.arraycopy(sortKey, 0, encoded, sortKeyOffset, sortKey.length);
+    this.partitionHash = partition.partitionHash;
+    this.hash = KeyHashes.hashKey(partitionHash, encoded, sortKeyOffset, sortKey.length);
+  }
+
   /** Returns the key with an empty sort key, which is the first key of its partition. */
   public static Key of(String table, String partitionKey) {
     return of(table, encodeText("partitionKey", partitionKey), EMPTY);
@@ -181,9 +190,7 @@ public final class Key implements Comparable<Key> {
 
   /** Returns the key with {@code sortKey} in the same partition. */
   public Key withSortKey(byte[] sortKey) {
-    byte[] result = Arrays.copyOf(encoded, sortKeyOffset + sortKey.length);
-    System.arraycopy(sortKey, 0, result, sortKeyOffset, sortKey.length);
-    return new Key(result);
+    return new Key(this, sortKey);
   }
 
   /** Internal. Returns the key of the record that holds the counter with this name. */
@@ -236,7 +243,8 @@ public final class Key implements Comparable<Key> {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Key key && hash == key.hash && Arrays.equals(encoded, key.encoded);
+    return other == this
+        || (other instanceof Key key && hash == key.hash && Arrays.equals(encoded, key.encoded));
   }
 
   @Override

@@ -119,6 +119,9 @@ final class FieldCodecs {
     if (size > MAX_LIST_SIZE) {
       throw new MalformedDataException("listSize=" + size + " exceeds " + MAX_LIST_SIZE);
     }
+    if (size == 0) {
+      return List.of();
+    }
     List<Object> elements = new ArrayList<>(size);
     for (int index = 0; index < size; index++) {
       elements.add((Object) elementReader.invokeExact(input));

@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.message.WireId;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,7 +18,10 @@ public final class MessageCodec {
 
   private static final List<Class<?>> TYPES = findRecordTypes(Message.class).toList();
   private static final @Nullable Class<?>[] TYPES_BY_ID = new Class<?>[256];
-  private static final Map<Class<?>, Integer> IDS_BY_TYPE = new HashMap<>();
+  private static final Map<Class<?>, Integer> IDS_BY_TYPE = new IdentityHashMap<>();
+
+  /** Filled on first use. Threads can race, because a codec is immutable. */
+  private static final @Nullable TypeCodec[] CODECS_BY_ID = new TypeCodec[TYPES_BY_ID.length];
 
   static {
     for (Class<?> type : TYPES) {
@@ -39,8 +42,8 @@ public final class MessageCodec {
   }
 
   public static void writeMessage(ByteBuf output, Message message) {
-    output.writeByte(Objects.requireNonNull(IDS_BY_TYPE.get(message.getClass())));
-    RecordCodec.write(output, message);
+    int id = Objects.requireNonNull(IDS_BY_TYPE.get(message.getClass()));
+    RecordCodec.write(getCodec(id, message.getClass()), output.writeByte(id), message);
   }
 
   /**
@@ -54,7 +57,16 @@ public final class MessageCodec {
     if (type == null) {
       throw new MalformedDataException("wireId=" + id + " is not a message type");
     }
-    return (Message) RecordCodec.read(type, input);
+    return (Message) RecordCodec.read(getCodec(id, type), type, input);
+  }
+
+  private static TypeCodec getCodec(int id, Class<?> type) {
+    TypeCodec codec = CODECS_BY_ID[id];
+    if (codec == null) {
+      codec = RecordCodec.getCodec(type);
+      CODECS_BY_ID[id] = codec;
+    }
+    return codec;
   }
 
   private static Stream<Class<?>> findRecordTypes(Class<?> type) {

@@ -31,7 +31,7 @@ public final class RecordCodec {
 
   public static byte[] encode(Record value) {
     ByteBuf output = Unpooled.buffer();
-    write(output, value);
+    write(getCodec(value.getClass()), output, value);
     return ByteBufUtil.getBytes(output);
   }
 
@@ -41,12 +41,16 @@ public final class RecordCodec {
    * @throws MalformedDataException if they are not exactly one valid {@code type}
    */
   public static <T extends Record> T decode(Class<T> type, byte[] bytes) {
-    return read(type, Unpooled.wrappedBuffer(bytes));
+    return read(getCodec(type), type, Unpooled.wrappedBuffer(bytes));
   }
 
-  static void write(ByteBuf output, Object value) {
+  static TypeCodec getCodec(Class<?> type) {
+    return CODECS.get(type);
+  }
+
+  static void write(TypeCodec codec, ByteBuf output, Object value) {
     try {
-      CODECS.get(value.getClass()).writer().invokeExact(output, value);
+      codec.writer().invokeExact(output, value);
     } catch (RuntimeException | Error e) {
       throw e;
     } catch (Throwable e) {
@@ -54,8 +58,7 @@ public final class RecordCodec {
     }
   }
 
-  static <T> T read(Class<T> type, ByteBuf input) {
-    TypeCodec codec = CODECS.get(type);
+  static <T> T read(TypeCodec codec, Class<T> type, ByteBuf input) {
     Object value;
     try {
       value = (Object) codec.reader().invokeExact(input);

@@ -5,7 +5,7 @@ import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.Message;
 import java.util.ArrayList;
 import java.util.EnumMap;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -28,7 +28,7 @@ public final class Environment {
   private final RandomGenerator random;
   private final Metrics metrics = new Metrics();
   private final Tracer tracer;
-  private final Map<Class<?>, BiConsumer<Peer, Message>> messageHandlers = new HashMap<>();
+  private final Map<Class<?>, BiConsumer<Peer, Message>> messageHandlers = new IdentityHashMap<>();
   private final List<Consumer<Peer>> disconnectHandlers = new ArrayList<>();
   private final Map<FlushStage, List<Runnable>> flushHandlersByStage =
       new EnumMap<>(FlushStage.class);

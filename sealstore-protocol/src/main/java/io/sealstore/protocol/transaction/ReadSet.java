@@ -14,8 +14,9 @@ public record ReadSet(long[] keyHashes, List<RangeRead> ranges) {
   /** Returns what these reads count towards {@link Limits#MAX_TRANSACTION_BYTES}. */
   public long getSizeBytes() {
     long sizeBytes = (long) keyHashes.length * Long.BYTES;
-    for (RangeRead read : ranges) {
-      sizeBytes += Long.BYTES + read.range().from().length + read.range().to().length;
+    for (int index = 0; index < ranges.size(); index++) {
+      SortKeyRange range = ranges.get(index).range();
+      sizeBytes += Long.BYTES + range.from().length + range.to().length;
     }
     return sizeBytes;
   }

@@ -56,11 +56,11 @@ public record TransactionRecord(
   private static long sumSizeBytes(
       ReadSet reads, List<Mutation> mutations, List<CounterUpdate> counterUpdates) {
     long sizeBytes = reads.getSizeBytes();
-    for (Mutation mutation : mutations) {
-      sizeBytes += mutation.getSizeBytes();
+    for (int index = 0; index < mutations.size(); index++) {
+      sizeBytes += mutations.get(index).getSizeBytes();
     }
-    for (CounterUpdate update : counterUpdates) {
-      sizeBytes += update.getSizeBytes();
+    for (int index = 0; index < counterUpdates.size(); index++) {
+      sizeBytes += counterUpdates.get(index).getSizeBytes();
     }
     return sizeBytes;
   }

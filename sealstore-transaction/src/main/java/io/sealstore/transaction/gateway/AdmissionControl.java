@@ -146,7 +146,12 @@ final class AdmissionControl {
   }
 
   ClientSession getSession(Peer client) {
-    return sessions.computeIfAbsent(client, _ -> new ClientSession(++lastSessionId, client));
+    ClientSession session = sessions.get(client);
+    if (session == null) {
+      session = new ClientSession(++lastSessionId, client);
+      sessions.put(client, session);
+    }
+    return session;
   }
 
   /**
