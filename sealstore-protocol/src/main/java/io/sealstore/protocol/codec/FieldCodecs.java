@@ -2,7 +2,6 @@ package io.sealstore.protocol.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.buffer.ByteBuf;
 import io.sealstore.Key;
 import java.lang.invoke.MethodHandle;
 import java.util.ArrayList;
@@ -18,31 +17,31 @@ final class FieldCodecs {
 
   private FieldCodecs() {}
 
-  static boolean readBoolean(ByteBuf input) {
-    return input.readBoolean();
+  static boolean readBoolean(FieldInput input) {
+    return input.readByte() != 0;
   }
 
-  static void writeBoolean(ByteBuf output, boolean value) {
-    output.writeBoolean(value);
+  static void writeBoolean(FieldOutput output, boolean value) {
+    output.writeByte(value ? 1 : 0);
   }
 
-  static int readInt(ByteBuf input) {
-    return input.readIntLE();
+  static int readInt(FieldInput input) {
+    return input.readInt();
   }
 
-  static void writeInt(ByteBuf output, int value) {
-    output.writeIntLE(value);
+  static void writeInt(FieldOutput output, int value) {
+    output.writeInt(value);
   }
 
-  static long readLong(ByteBuf input) {
-    return input.readLongLE();
+  static long readLong(FieldInput input) {
+    return input.readLong();
   }
 
-  static void writeLong(ByteBuf output, long value) {
-    output.writeLongLE(value);
+  static void writeLong(FieldOutput output, long value) {
+    output.writeLong(value);
   }
 
-  static long readVarint(ByteBuf input) {
+  static long readVarint(FieldInput input) {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       byte group = input.readByte();
@@ -54,7 +53,7 @@ final class FieldCodecs {
     throw new MalformedDataException("a varint exceeds 64 bits");
   }
 
-  static void writeVarint(ByteBuf output, long value) {
+  static void writeVarint(FieldOutput output, long value) {
     long remainder = value;
     while (remainder >>> 7 != 0) {
       output.writeByte((int) remainder | 0x80);
@@ -63,58 +62,56 @@ final class FieldCodecs {
     output.writeByte((int) remainder);
   }
 
-  static byte[] readBytes(ByteBuf input) {
-    byte[] bytes = new byte[readSize(input, Byte.BYTES)];
-    input.readBytes(bytes);
-    return bytes;
+  static byte[] readBytes(FieldInput input) {
+    return input.readBytes(readSize(input, Byte.BYTES));
   }
 
-  static void writeBytes(ByteBuf output, byte[] bytes) {
+  static void writeBytes(FieldOutput output, byte[] bytes) {
     writeVarint(output, bytes.length);
     output.writeBytes(bytes);
   }
 
-  static long[] readLongs(ByteBuf input) {
+  static long[] readLongs(FieldInput input) {
     long[] values = new long[readSize(input, Long.BYTES)];
     for (int index = 0; index < values.length; index++) {
-      values[index] = input.readLongLE();
+      values[index] = input.readLong();
     }
     return values;
   }
 
-  static void writeLongs(ByteBuf output, long[] values) {
+  static void writeLongs(FieldOutput output, long[] values) {
     writeVarint(output, values.length);
     for (long value : values) {
-      output.writeLongLE(value);
+      output.writeLong(value);
     }
   }
 
-  static String readString(ByteBuf input) {
+  static String readString(FieldInput input) {
     return new String(readBytes(input), UTF_8);
   }
 
-  static void writeString(ByteBuf output, String text) {
+  static void writeString(FieldOutput output, String text) {
     writeBytes(output, text.getBytes(UTF_8));
   }
 
-  static Key readKey(ByteBuf input) {
+  static Key readKey(FieldInput input) {
     return Key.wrapEncoded(readBytes(input));
   }
 
-  static void writeKey(ByteBuf output, Key key) {
+  static void writeKey(FieldOutput output, Key key) {
     writeBytes(output, key.getEncoded());
   }
 
-  static Object readEnum(Object[] constants, ByteBuf input) {
-    return constants[input.readUnsignedByte()];
+  static Object readEnum(Object[] constants, FieldInput input) {
+    return constants[input.readByte() & 0xFF];
   }
 
   @SuppressWarnings("EnumOrdinal") // The order of the constants is part of the wire format.
-  static void writeEnum(ByteBuf output, Enum<?> constant) {
+  static void writeEnum(FieldOutput output, Enum<?> constant) {
     output.writeByte(constant.ordinal());
   }
 
-  static List<Object> readList(MethodHandle elementReader, ByteBuf input) throws Throwable {
+  static List<Object> readList(MethodHandle elementReader, FieldInput input) throws Throwable {
     int size = readSize(input, Byte.BYTES);
     if (size > MAX_LIST_SIZE) {
       throw new MalformedDataException("listSize=" + size + " exceeds " + MAX_LIST_SIZE);
@@ -129,7 +126,7 @@ final class FieldCodecs {
     return elements;
   }
 
-  static void writeList(MethodHandle elementWriter, ByteBuf output, List<Object> elements)
+  static void writeList(MethodHandle elementWriter, FieldOutput output, List<Object> elements)
       throws Throwable {
     int size = elements.size();
     writeVarint(output, size);
@@ -139,11 +136,11 @@ final class FieldCodecs {
     }
   }
 
-  private static int readSize(ByteBuf input, int minimumElementBytes) {
+  private static int readSize(FieldInput input, int minimumElementBytes) {
     long size = readVarint(input);
-    if (size >>> Integer.SIZE != 0 || size * minimumElementBytes > input.readableBytes()) {
+    if (size >>> Integer.SIZE != 0 || size * minimumElementBytes > input.getRemainingBytes()) {
       throw new MalformedDataException(
-          "size=" + size + " exceeds remainingBytes=" + input.readableBytes());
+          "size=" + size + " exceeds remainingBytes=" + input.getRemainingBytes());
     }
     return (int) size;
   }

@@ -1,12 +1,12 @@
 package io.sealstore.protocol.codec;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.util.concurrent.FastThreadLocal;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.message.WireId;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +18,29 @@ public final class MessageCodec {
 
   private static final List<Class<?>> TYPES = findRecordTypes(Message.class).toList();
   private static final @Nullable Class<?>[] TYPES_BY_ID = new Class<?>[256];
-  private static final Map<Class<?>, Integer> IDS_BY_TYPE = new IdentityHashMap<>();
+  private static final IdentityHashMap<Class<?>, Integer> IDS_BY_TYPE = new IdentityHashMap<>();
 
   /** Filled on first use. Threads can race, because a codec is immutable. */
   private static final @Nullable TypeCodec[] CODECS_BY_ID = new TypeCodec[TYPES_BY_ID.length];
+
+  /** Holds most messages whole. Of a larger array, only this much is copied twice. */
+  private static final int WINDOW_BYTES = 2048;
+
+  private static final FastThreadLocal<FieldInput> INPUTS =
+      new FastThreadLocal<>() {
+        @Override
+        protected FieldInput initialValue() {
+          return FieldInput.createBuffered(WINDOW_BYTES);
+        }
+      };
+
+  private static final FastThreadLocal<FieldOutput> OUTPUTS =
+      new FastThreadLocal<>() {
+        @Override
+        protected FieldOutput initialValue() {
+          return new FieldOutput(WINDOW_BYTES);
+        }
+      };
 
   static {
     for (Class<?> type : TYPES) {
@@ -41,18 +60,23 @@ public final class MessageCodec {
     return TYPES;
   }
 
-  public static void writeMessage(ByteBuf output, Message message) {
+  public static void writeMessage(ByteBuf target, Message message) {
     int id = Objects.requireNonNull(IDS_BY_TYPE.get(message.getClass()));
-    RecordCodec.write(getCodec(id, message.getClass()), output.writeByte(id), message);
+    FieldOutput output = OUTPUTS.get();
+    output.open(target);
+    output.writeByte(id);
+    RecordCodec.write(getCodec(id, message.getClass()), output, message);
   }
 
   /**
-   * Decodes all readable bytes of {@code input}. The result does not refer to the buffer.
+   * Decodes all readable bytes of {@code source}. The result does not refer to the buffer.
    *
    * @throws MalformedDataException if they are not exactly one valid message
    */
-  public static Message readMessage(ByteBuf input) {
-    int id = input.isReadable() ? input.readUnsignedByte() : 0;
+  public static Message readMessage(ByteBuf source) {
+    FieldInput input = INPUTS.get();
+    input.open(source);
+    int id = input.getRemainingBytes() > 0 ? input.readByte() & 0xFF : 0;
     Class<?> type = TYPES_BY_ID[id];
     if (type == null) {
       throw new MalformedDataException("wireId=" + id + " is not a message type");

@@ -28,7 +28,8 @@ public final class Environment {
   private final RandomGenerator random;
   private final Metrics metrics = new Metrics();
   private final Tracer tracer;
-  private final Map<Class<?>, BiConsumer<Peer, Message>> messageHandlers = new IdentityHashMap<>();
+  private final IdentityHashMap<Class<?>, BiConsumer<Peer, Message>> messageHandlers =
+      new IdentityHashMap<>();
   private final List<Consumer<Peer>> disconnectHandlers = new ArrayList<>();
   private final Map<FlushStage, List<Runnable>> flushHandlersByStage =
       new EnumMap<>(FlushStage.class);

@@ -169,7 +169,10 @@ final class Commit extends Request {
       }
       if (outcome.verdict() == Verdict.COMMITTED) {
         session.lastCommit.replaceCommit(
-            record.id().sequence(), writes, outcome.position(), session.dispatcher.getRecentNanos());
+            record.id().sequence(),
+            writes,
+            outcome.position(),
+            session.dispatcher.getRecentNanos());
       }
       // A resubmission can return the position of a much earlier copy.
       if (outcome.verdict() == Verdict.COMMITTED && !hasUnansweredCopy()) {
