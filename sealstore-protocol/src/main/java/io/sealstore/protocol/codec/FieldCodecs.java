@@ -2,6 +2,7 @@ package io.sealstore.protocol.codec;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.buffer.ByteBuf;
 import io.sealstore.Key;
 import java.lang.invoke.MethodHandle;
 import java.util.ArrayList;
@@ -17,31 +18,31 @@ final class FieldCodecs {
 
   private FieldCodecs() {}
 
-  static boolean readBoolean(FieldInput input) {
-    return input.readByte() != 0;
+  static boolean readBoolean(ByteBuf input) {
+    return input.readBoolean();
   }
 
-  static void writeBoolean(FieldOutput output, boolean value) {
-    output.writeByte(value ? 1 : 0);
+  static void writeBoolean(ByteBuf output, boolean value) {
+    output.writeBoolean(value);
   }
 
-  static int readInt(FieldInput input) {
-    return input.readInt();
+  static int readInt(ByteBuf input) {
+    return input.readIntLE();
   }
 
-  static void writeInt(FieldOutput output, int value) {
-    output.writeInt(value);
+  static void writeInt(ByteBuf output, int value) {
+    output.writeIntLE(value);
   }
 
-  static long readLong(FieldInput input) {
-    return input.readLong();
+  static long readLong(ByteBuf input) {
+    return input.readLongLE();
   }
 
-  static void writeLong(FieldOutput output, long value) {
-    output.writeLong(value);
+  static void writeLong(ByteBuf output, long value) {
+    output.writeLongLE(value);
   }
 
-  static long readVarint(FieldInput input) {
+  static long readVarint(ByteBuf input) {
     long value = 0;
     for (int shift = 0; shift < Long.SIZE; shift += 7) {
       byte group = input.readByte();
@@ -53,7 +54,7 @@ final class FieldCodecs {
     throw new MalformedDataException("a varint exceeds 64 bits");
   }
 
-  static void writeVarint(FieldOutput output, long value) {
+  static void writeVarint(ByteBuf output, long value) {
     long remainder = value;
     while (remainder >>> 7 != 0) {
       output.writeByte((int) remainder | 0x80);
@@ -62,56 +63,58 @@ final class FieldCodecs {
     output.writeByte((int) remainder);
   }
 
-  static byte[] readBytes(FieldInput input) {
-    return input.readBytes(readSize(input, Byte.BYTES));
+  static byte[] readBytes(ByteBuf input) {
+    byte[] bytes = new byte[readSize(input, Byte.BYTES)];
+    input.readBytes(bytes);
+    return bytes;
   }
 
-  static void writeBytes(FieldOutput output, byte[] bytes) {
+  static void writeBytes(ByteBuf output, byte[] bytes) {
     writeVarint(output, bytes.length);
     output.writeBytes(bytes);
   }
 
-  static long[] readLongs(FieldInput input) {
+  static long[] readLongs(ByteBuf input) {
     long[] values = new long[readSize(input, Long.BYTES)];
     for (int index = 0; index < values.length; index++) {
-      values[index] = input.readLong();
+      values[index] = input.readLongLE();
     }
     return values;
   }
 
-  static void writeLongs(FieldOutput output, long[] values) {
+  static void writeLongs(ByteBuf output, long[] values) {
     writeVarint(output, values.length);
     for (long value : values) {
-      output.writeLong(value);
+      output.writeLongLE(value);
     }
   }
 
-  static String readString(FieldInput input) {
+  static String readString(ByteBuf input) {
     return new String(readBytes(input), UTF_8);
   }
 
-  static void writeString(FieldOutput output, String text) {
+  static void writeString(ByteBuf output, String text) {
     writeBytes(output, text.getBytes(UTF_8));
   }
 
-  static Key readKey(FieldInput input) {
+  static Key readKey(ByteBuf input) {
     return Key.wrapEncoded(readBytes(input));
   }
 
-  static void writeKey(FieldOutput output, Key key) {
+  static void writeKey(ByteBuf output, Key key) {
     writeBytes(output, key.getEncoded());
   }
 
-  static Object readEnum(Object[] constants, FieldInput input) {
-    return constants[input.readByte() & 0xFF];
+  static Object readEnum(Object[] constants, ByteBuf input) {
+    return constants[input.readUnsignedByte()];
   }
 
   @SuppressWarnings("EnumOrdinal") // The order of the constants is part of the wire format.
-  static void writeEnum(FieldOutput output, Enum<?> constant) {
+  static void writeEnum(ByteBuf output, Enum<?> constant) {
     output.writeByte(constant.ordinal());
   }
 
-  static List<Object> readList(MethodHandle elementReader, FieldInput input) throws Throwable {
+  static List<Object> readList(MethodHandle elementReader, ByteBuf input) throws Throwable {
     int size = readSize(input, Byte.BYTES);
     if (size > MAX_LIST_SIZE) {
       throw new MalformedDataException("listSize=" + size + " exceeds " + MAX_LIST_SIZE);
@@ -126,7 +129,7 @@ final class FieldCodecs {
     return elements;
   }
 
-  static void writeList(MethodHandle elementWriter, FieldOutput output, List<Object> elements)
+  static void writeList(MethodHandle elementWriter, ByteBuf output, List<Object> elements)
       throws Throwable {
     int size = elements.size();
     writeVarint(output, size);
@@ -136,11 +139,11 @@ final class FieldCodecs {
     }
   }
 
-  private static int readSize(FieldInput input, int minimumElementBytes) {
+  private static int readSize(ByteBuf input, int minimumElementBytes) {
     long size = readVarint(input);
-    if (size >>> Integer.SIZE != 0 || size * minimumElementBytes > input.getRemainingBytes()) {
+    if (size >>> Integer.SIZE != 0 || size * minimumElementBytes > input.readableBytes()) {
       throw new MalformedDataException(
-          "size=" + size + " exceeds remainingBytes=" + input.getRemainingBytes());
+          "size=" + size + " exceeds remainingBytes=" + input.readableBytes());
     }
     return (int) size;
   }

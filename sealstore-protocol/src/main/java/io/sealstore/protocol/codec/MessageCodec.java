@@ -1,7 +1,6 @@
 package io.sealstore.protocol.codec;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.util.concurrent.FastThreadLocal;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.message.WireId;
 import java.util.Arrays;
@@ -23,25 +22,6 @@ public final class MessageCodec {
   /** Filled on first use. Threads can race, because a codec is immutable. */
   private static final @Nullable TypeCodec[] CODECS_BY_ID = new TypeCodec[TYPES_BY_ID.length];
 
-  /** Holds most messages whole. Of a larger array, only this much is copied twice. */
-  private static final int WINDOW_BYTES = 2048;
-
-  private static final FastThreadLocal<FieldInput> INPUTS =
-      new FastThreadLocal<>() {
-        @Override
-        protected FieldInput initialValue() {
-          return FieldInput.createBuffered(WINDOW_BYTES);
-        }
-      };
-
-  private static final FastThreadLocal<FieldOutput> OUTPUTS =
-      new FastThreadLocal<>() {
-        @Override
-        protected FieldOutput initialValue() {
-          return new FieldOutput(WINDOW_BYTES);
-        }
-      };
-
   static {
     for (Class<?> type : TYPES) {
       int id = Objects.requireNonNull(type.getAnnotation(WireId.class), type.getName()).value();
@@ -60,23 +40,18 @@ public final class MessageCodec {
     return TYPES;
   }
 
-  public static void writeMessage(ByteBuf target, Message message) {
+  public static void writeMessage(ByteBuf output, Message message) {
     int id = Objects.requireNonNull(IDS_BY_TYPE.get(message.getClass()));
-    FieldOutput output = OUTPUTS.get();
-    output.open(target);
-    output.writeByte(id);
-    RecordCodec.write(getCodec(id, message.getClass()), output, message);
+    RecordCodec.write(getCodec(id, message.getClass()), output.writeByte(id), message);
   }
 
   /**
-   * Decodes all readable bytes of {@code source}. The result does not refer to the buffer.
+   * Decodes all readable bytes of {@code input}. The result does not refer to the buffer.
    *
    * @throws MalformedDataException if they are not exactly one valid message
    */
-  public static Message readMessage(ByteBuf source) {
-    FieldInput input = INPUTS.get();
-    input.open(source);
-    int id = input.getRemainingBytes() > 0 ? input.readByte() & 0xFF : 0;
+  public static Message readMessage(ByteBuf input) {
+    int id = input.isReadable() ? input.readUnsignedByte() : 0;
     Class<?> type = TYPES_BY_ID[id];
     if (type == null) {
       throw new MalformedDataException("wireId=" + id + " is not a message type");

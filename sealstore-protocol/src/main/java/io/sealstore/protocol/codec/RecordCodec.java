@@ -10,8 +10,6 @@ import io.netty.buffer.Unpooled;
  * enum, record, or a List of any of these but the primitives.
  */
 public final class RecordCodec {
-  private static final int WINDOW_BYTES = 256;
-
   private static final ClassValue<TypeCodec> CODECS =
       new ClassValue<>() {
         @Override
@@ -32,11 +30,9 @@ public final class RecordCodec {
   }
 
   public static byte[] encode(Record value) {
-    ByteBuf buffer = Unpooled.buffer();
-    var output = new FieldOutput(WINDOW_BYTES);
-    output.open(buffer);
+    ByteBuf output = Unpooled.buffer();
     write(getCodec(value.getClass()), output, value);
-    return ByteBufUtil.getBytes(buffer);
+    return ByteBufUtil.getBytes(output);
   }
 
   /**
@@ -45,14 +41,14 @@ public final class RecordCodec {
    * @throws MalformedDataException if they are not exactly one valid {@code type}
    */
   public static <T extends Record> T decode(Class<T> type, byte[] bytes) {
-    return read(getCodec(type), type, FieldInput.wrapArray(bytes));
+    return read(getCodec(type), type, Unpooled.wrappedBuffer(bytes));
   }
 
   static TypeCodec getCodec(Class<?> type) {
     return CODECS.get(type);
   }
 
-  static void write(TypeCodec codec, FieldOutput output, Object value) {
+  static void write(TypeCodec codec, ByteBuf output, Object value) {
     try {
       codec.writer().invokeExact(output, value);
     } catch (RuntimeException | Error e) {
@@ -60,10 +56,9 @@ public final class RecordCodec {
     } catch (Throwable e) {
       throw new AssertionError("a field writer threw a checked exception", e);
     }
-    output.flush();
   }
 
-  static <T> T read(TypeCodec codec, Class<T> type, FieldInput input) {
+  static <T> T read(TypeCodec codec, Class<T> type, ByteBuf input) {
     Object value;
     try {
       value = (Object) codec.reader().invokeExact(input);
@@ -73,9 +68,9 @@ public final class RecordCodec {
       throw new MalformedDataException(
           "invalid " + type.getSimpleName() + ": " + e.getMessage(), e);
     }
-    if (input.getRemainingBytes() > 0) {
+    if (input.isReadable()) {
       throw new MalformedDataException(
-          type.getSimpleName() + " is followed by extraBytes=" + input.getRemainingBytes());
+          type.getSimpleName() + " is followed by extraBytes=" + input.readableBytes());
     }
     return type.cast(value);
   }

@@ -2,6 +2,7 @@ package io.sealstore.protocol.codec;
 
 import static java.lang.invoke.MethodType.methodType;
 
+import io.netty.buffer.ByteBuf;
 import io.sealstore.Key;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -16,8 +17,8 @@ import java.util.Map;
  * The method handles that read and write one type, composed from those of its fields. The JIT
  * compiler inlines a composed handle, so it runs like a hand-written codec.
  *
- * @param reader {@code (FieldInput) -> T}
- * @param writer {@code (FieldOutput, T) -> void}
+ * @param reader {@code (ByteBuf) -> T}
+ * @param writer {@code (ByteBuf, T) -> void}
  */
 record TypeCodec(MethodHandle reader, MethodHandle writer) {
   private static final MethodHandles.Lookup LOOKUP = MethodHandles.lookup();
@@ -54,37 +55,37 @@ record TypeCodec(MethodHandle reader, MethodHandle writer) {
 
   TypeCodec castTo(Class<?> type) {
     return new TypeCodec(
-        reader.asType(methodType(type, FieldInput.class)),
-        writer.asType(methodType(void.class, FieldOutput.class, type)));
+        reader.asType(methodType(type, ByteBuf.class)),
+        writer.asType(methodType(void.class, ByteBuf.class, type)));
   }
 
   private static TypeCodec findLeaf(String name, Class<?> type)
       throws ReflectiveOperationException {
     return new TypeCodec(
-        findMethod("read" + name, type, FieldInput.class),
-        findMethod("write" + name, void.class, FieldOutput.class, type));
+        findMethod("read" + name, type, ByteBuf.class),
+        findMethod("write" + name, void.class, ByteBuf.class, type));
   }
 
   private static TypeCodec composeList(TypeCodec element) throws ReflectiveOperationException {
     return new TypeCodec(
-        findMethod("readList", List.class, MethodHandle.class, FieldInput.class)
+        findMethod("readList", List.class, MethodHandle.class, ByteBuf.class)
             .bindTo(element.reader),
-        findMethod("writeList", void.class, MethodHandle.class, FieldOutput.class, List.class)
+        findMethod("writeList", void.class, MethodHandle.class, ByteBuf.class, List.class)
             .bindTo(element.writer));
   }
 
   private static TypeCodec composeEnum(Class<?> type) throws ReflectiveOperationException {
     return new TypeCodec(
-            findMethod("readEnum", Object.class, Object[].class, FieldInput.class)
+            findMethod("readEnum", Object.class, Object[].class, ByteBuf.class)
                 .bindTo(type.getEnumConstants()),
-            findMethod("writeEnum", void.class, FieldOutput.class, Enum.class))
+            findMethod("writeEnum", void.class, ByteBuf.class, Enum.class))
         .castTo(type);
   }
 
   private static TypeCodec composeRecord(Class<?> type) throws ReflectiveOperationException {
     RecordComponent[] components = type.getRecordComponents();
     MethodHandle[] fieldReaders = new MethodHandle[components.length];
-    MethodHandle writer = MethodHandles.empty(methodType(void.class, FieldOutput.class, type));
+    MethodHandle writer = MethodHandles.empty(methodType(void.class, ByteBuf.class, type));
     // foldArguments runs its second argument first, so the writer is built from the last field.
     for (int index = components.length - 1; index >= 0; index--) {
       TypeCodec field =
@@ -100,11 +101,11 @@ record TypeCodec(MethodHandle reader, MethodHandle writer) {
     Class<?>[] fieldTypes =
         Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
     MethodHandle constructor = LOOKUP.findConstructor(type, methodType(void.class, fieldTypes));
-    // filterArguments applies the readers from left to right, and all of them get the one input.
+    // filterArguments applies the readers from left to right, and all of them get the one buffer.
     MethodHandle reader =
         MethodHandles.permuteArguments(
             MethodHandles.filterArguments(constructor, 0, fieldReaders),
-            methodType(type, FieldInput.class),
+            methodType(type, ByteBuf.class),
             new int[components.length]);
     return new TypeCodec(reader, writer);
   }
