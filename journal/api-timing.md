@@ -99,3 +99,36 @@ JVM. The first successful run of each is slower, because it saves its classes in
 of the jars, if that is writable.
 
 `checkpoint` took 5.8 s and `log verify` 7.0 s on the data of `bench-api`.
+
+## Expiry, counters, idempotency keys and deletions
+
+`scripts/benchmark features --millis 500`, two shards, one call at a time, one run at a load average of about 30 on 32 CPUs. Each cell is
+the median in milliseconds through Java / HTTP / Python. The small scale ran first, on colder servers, so its rows are the slower ones.
+
+| Call | 400,000 records | 40 million records |
+|---|--:|--:|
+| put | 2.9 / 6.1 / 6.1 | 2.5 / 2.8 / 3.7 |
+| put if a value matches | 3.5 / 7.0 / 8.1 | 2.7 / 3.0 / 5.6 |
+| put with a time to live | 2.7 / 5.0 / 4.6 | 2.0 / 3.0 / 4.0 |
+| put, and read until it has expired | 101.2 / 102.8 / 99.7 | 100.1 / 101.3 / 100.8 |
+| add with a maximum | 3.0 / 3.5 / 4.5 | 2.1 / 3.3 / 3.8 |
+| list 100 counters | 1.9 / 3.5 / 3.5 | 1.3 / 1.6 / 2.2 |
+| put with a key and a result | 3.3 / 4.8 / 5.4 | 2.6 / 3.2 / 3.7 |
+| repeat of a key | 1.3 / 2.8 / 2.8 | 1.0 / 1.7 / 1.7 |
+| delete a key | 4.6 / 5.8 / 4.8 | 3.9 / 3.8 / 3.4 |
+| delete 100 keys by prefix | 767.6 / 490.3 / 421.9 | 398.5 / 406.0 / 396.8 |
+| delete a range of 100 | 6.1 / 5.1 / 4.8 | 3.9 / 4.3 / 3.7 |
+| delete a range of 100000 | 532.7 / 279.0 / 372.0 | 295.7 / 219.7 / 312.3 |
+
+No call depends on the size of the store, and a time to live, a maximum or a key adds at most a millisecond to a put. The wait for an expiry is
+the sweeper's interval of 100 ms. Python has no conditional commit, so its row includes a read.
+
+**The gap: 100 keys by prefix took 400 ms,** 160 times a put, because each of the 256 partitions of the keys had a transaction of its own.
+
+| Option | Result |
+|---|---|
+| Run those transactions concurrently | Rejected: several could end with an unknown outcome, and the exception names one. |
+| One transaction scans all 256 partitions | Rejected: a page of 2,048 keys leaves 8 for each scan, so a large deletion needs a request per 8 keys. |
+| **One transaction scans 32 partitions** | 103 to 172 ms in a second run at a load average of 50 to 117, in which a put took 7 to 17 ms: 8 to 19 times a put. |
+
+A range of 100,000 records goes at 340,000 a second in Java. Scan and commit alternate; overlapping them was not tried.

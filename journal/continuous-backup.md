@@ -46,3 +46,16 @@ the start of the JVM. `onsale` ran for 25 s beside the backup, and `sealstore ch
 
 Both backups were one range. The cost to the cluster was not isolated: in the large run the p99 of cold transactions was 94 ms,
 against 82 ms in a shorter run before it, which is within this machine's noise. 250,000 commits/s has not been run.
+
+## At 40 million records
+
+`scripts/benchmark backup --bench-options '--scale S --rate 20000 --duration 10'`, two shards, one run each. The load average rose from 30 to over 100 on 32 CPUs
+during the runs, so the p99 does not isolate the backup's cost, which remains unmeasured on a quiet machine.
+
+| Records | First generation, s | Commits/s without, with | Cold p99 without, with, ms | Last commit durable after, s | Size | Restore to a time, s |
+|--:|--:|--:|--:|--:|--:|--:|
+| 433,227 | 4.4 | 21,966, 17,064 | 36, 82 | under 1.8 | 318 MB | 10 |
+| 40,040,485 | 18.5 | 24,752, 23,868 | 38, 191 | under 1.6 | 4.7 GB | 82 |
+
+The test of the continuous backup restored eight seats that one client had sold in turn, which cannot show half a transaction or a
+commit out of order. It now runs the history checker's workload throughout, and each restored cluster must equal the state after one prefix of that history.

@@ -91,3 +91,12 @@ Replay gained no step per record. `ReplayBenchmark 4 2000`, best pass of three a
 |---|---|---|
 | Without a store | 251, 320, 279 | 201, 239, 239 |
 | With a store | 595, 676, 694 | 821, 593, 585 |
+
+## Eight bytes less for an idempotency key
+
+A key of 36 characters had a block of 80 bytes: 16 of header, 6 for its partition, the name, 10 of value and 8 of expiry time, rounded up from 76.
+The heap element adds 16, and the two indexes about 29. With the flags in the version's byte and 40 bits of fingerprint, the block has 72 bytes, and 135,000 to 300,000
+keys took 117 bytes each instead of 125. The fingerprint only detects a caller's mistake, which it now misses once in 10^12.
+
+The 98 bytes of version 0.1.0 are out of reach: the expiry time and its heap element are what allow a chosen lifetime. Storing a UUID in 16 bytes would
+save 16 more, but break the deletion by prefix and the keys of version 1.

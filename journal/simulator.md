@@ -121,6 +121,15 @@ The stricter refusal check above, and the `VerdictOracle`'s acceptance of `UNKNO
 the future, were reviewed by someone other than their authors. Both were found as strict for every position that a correct
 client can send.
 
+## Deletions and full readers
+
+Random runs had no deletion outside of a transaction and no full reader. A commit of the workload is recognized by the value of its put, which a
+deletion lacks, so `Deleter` keeps one deletion open at a time. The client's page of 2,048 records is a parameter, 2 in the simulator. A memory limit for a whole run would
+have broken the check that commits resume, so `FULL_MEMORY` restarts a reader with a limit near its use, and later without it.
+
+They found no bug. Of 300 seeds, 69 refused a transaction for memory, 12 did so in replay, and 12 ended a deletion with `PartialDeletionException`, which no test had reached.
+The mutant that deletes at a stale snapshot survived 200 seeds while deletions started at random times. It fails once they also start right after another client's commit.
+
 ## Speed
 
 10,000 seeds took 1,244 CPU-seconds, compilation by the JVM included, for 76,754 simulated seconds: 0.12 s per seed. A
