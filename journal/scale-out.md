@@ -229,7 +229,7 @@ There were two runs, and both audits passed. The second has the [changes to the 
 The spare that replaced the storage node held 6.1 GB where its peers held 3.2 GB, and once logged a full disk. Copied entries share
 files with new ones, so none of those files can be deleted until the trim has passed the end of the repair.
 
-Not run: 1,000 machines, which was to follow a run that meets the objective.
+[A run on 1,000 machines](thousand-machines.md) followed later.
 
 ## The figures of version 0.1.0
 
