@@ -1,5 +1,7 @@
 package io.sealstore.log.storage;
 
+import static io.sealstore.log.Invariants.checkInvariant;
+
 import io.sealstore.log.client.ReleaseTracker;
 import io.sealstore.log.storage.file.EntryIndex;
 import io.sealstore.log.storage.file.LocalLog;
@@ -69,6 +71,11 @@ final class SealHandler {
   private Sealed createReport(Seal seal) {
     long epoch = seal.epoch();
     StorageState state = log.getDurableState();
+    checkInvariant(
+        state.sealedEpoch() >= epoch,
+        "epoch=%s is reported with durable sealedEpoch=%s",
+        epoch,
+        state.sealedEpoch());
     EntryIndex index = log.getIndex();
     Position lostEntryBound = log.getLostEntryBound();
     return new Sealed(

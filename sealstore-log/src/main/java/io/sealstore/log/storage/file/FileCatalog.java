@@ -1,5 +1,7 @@
 package io.sealstore.log.storage.file;
 
+import static io.sealstore.log.Invariants.checkInvariant;
+
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.DiskOwner;
@@ -124,7 +126,14 @@ final class FileCatalog {
   }
 
   private void releaseFiles(List<FileSummary> trimmedFiles) {
+    StorageState durable = state.getDurableState();
     for (FileSummary file : trimmedFiles) {
+      checkInvariant(
+          file.highestOffset() < durable.trimOffset()
+              && !durable.files().finishedFiles().contains(file),
+          "file=%s is released, but is listed or exceeds durable trimOffset=%s",
+          file,
+          durable.trimOffset());
       if (file.endPosition() >= settings.maxFileBytes() / 2) {
         recyclableFiles.add(file);
       } else {

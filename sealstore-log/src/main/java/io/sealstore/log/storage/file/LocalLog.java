@@ -1,5 +1,7 @@
 package io.sealstore.log.storage.file;
 
+import static io.sealstore.log.Invariants.checkInvariant;
+
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.DiskOwner;
@@ -148,7 +150,17 @@ public final class LocalLog {
 
   /** Writes a marker, or an entry for which {@link #needsEntry} holds, with the next group. */
   public void appendRecord(LogRecord record) {
+    checkInvariant(
+        record.isCopy() || !isSealed(record.epoch()),
+        "offset=%s is accepted in sealed epoch=%s",
+        record.offset(),
+        record.epoch());
     if (!record.isMarker()) {
+      checkInvariant(
+          index.lacksEntry(record.epoch(), record.offset()),
+          "offset=%s of epoch=%s is written twice",
+          record.offset(),
+          record.epoch());
       index.markPending(record.epoch(), record.offset());
     }
     space.recordAppend(RecordFormat.getRecordSize(record.entry().length));

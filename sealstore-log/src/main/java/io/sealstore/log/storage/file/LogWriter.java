@@ -1,5 +1,7 @@
 package io.sealstore.log.storage.file;
 
+import static io.sealstore.log.Invariants.checkInvariant;
+
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.storage.file.FileAllocator.EmptyFile;
 import io.sealstore.log.storage.file.FileAppender.Group;
@@ -136,6 +138,11 @@ final class LogWriter {
       fileIndex = new FileIndex(group.file());
     }
     long startPosition = getCurrentFileBytes();
+    checkInvariant(
+        group.firstPosition() > startPosition,
+        "a group at position=%s overwrites the durable records up to endPosition=%s",
+        group.firstPosition(),
+        startPosition);
     long recordBytes = 0;
     for (int recordIndex = 0; recordIndex < group.records().size(); recordIndex++) {
       LogRecord record = group.records().get(recordIndex);
@@ -149,6 +156,13 @@ final class LogWriter {
     progress.recordGroup();
     durableCount += group.records().size();
     backlogBytes -= recordBytes;
+    checkInvariant(
+        durableCount <= submittedCount && (backlogBytes == 0) == (durableCount == appendedCount),
+        "durableCount=%s contradicts submittedCount=%s, appendedCount=%s or backlogBytes=%s",
+        durableCount,
+        submittedCount,
+        appendedCount,
+        backlogBytes);
     groupCount.increment();
     writtenBytes.add(recordBytes);
     long nowNanos = environment.getNanoTime();

@@ -1,5 +1,7 @@
 package io.sealstore.log.storage.file;
 
+import static io.sealstore.log.Invariants.checkInvariant;
+
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.log.disk.StateFile;
@@ -38,14 +40,22 @@ final class StateStore {
 
   /** Applies {@code change} now and runs {@code onDurable} once its result is on disk. */
   void updateState(UnaryOperator<StorageState> change, Runnable onDurable) {
-    latestState = change.apply(latestState);
+    stageUpdate(change);
     callbacks.add(onDurable);
     startWrite();
   }
 
   /** Applies {@code change} now, and leaves it to the write of the next update. */
   void stageUpdate(UnaryOperator<StorageState> change) {
-    latestState = change.apply(latestState);
+    StorageState next = change.apply(latestState);
+    checkNotLowered("sealedEpoch", latestState.sealedEpoch(), next.sealedEpoch());
+    checkNotLowered("trimOffset", latestState.trimOffset(), next.trimOffset());
+    checkNotLowered("anchorOffset", latestState.anchorOffset(), next.anchorOffset());
+    latestState = next;
+  }
+
+  private static void checkNotLowered(String name, long oldValue, long newValue) {
+    checkInvariant(newValue >= oldValue, "%s=%s would fall to %s", name, oldValue, newValue);
   }
 
   @SuppressWarnings("ReferenceEquality") // A change without effect returns the same instance.
