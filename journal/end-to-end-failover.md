@@ -56,7 +56,8 @@ waits for a reader. On quiet gateways such requests were a stall, and ended the 
 | Every set between four shared nodes | 4,095 | 0 | 2,367 | 1,712 ms |
 | Random, 4 to 37 links | 2,000 | 0 | 514 | 1,716 ms |
 
-The whole first set takes about five CPU hours. On real processes on a busy machine, all three clients of the reported case
+The whole first set takes five to seven CPU hours. A profile showed no way to much less without losing cases: starting the cluster is 6% of a case, no method
+has more than 4%, and layout servers and sequencers have ranks, so they are not symmetric. The sets are divided among machines instead. On real processes on a busy machine, all three clients of the reported case
 had committed 1.38 and 1.39 s after the cut.
 
 ## What was removed with the old rules
