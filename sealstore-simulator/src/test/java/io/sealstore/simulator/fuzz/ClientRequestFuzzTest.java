@@ -13,7 +13,15 @@ import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.UnreserveRequest;
 import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.protocol.transaction.Contention;
+import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.Priority;
+import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.RetryRead;
+import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.simulator.ConvergenceCheck;
 import io.sealstore.simulator.SimulatedCluster;
@@ -26,12 +34,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Sends requests that are well formed but make no sense to a cluster with all of its oracles. */
 class ClientRequestFuzzTest {
-  private static final int REQUEST_COUNT = 6000;
+  private static final int REQUEST_COUNT = 8000;
   private static final int REQUEST_ID_OFFSET = 1;
   private static final int CLIENT_ID_OFFSET = 11;
 
@@ -48,7 +57,10 @@ class ClientRequestFuzzTest {
       Collection<Message> unanswered = sendRequests(cluster, new Mutator(seed));
       cluster.runFor(Duration.ofSeconds(30));
 
-      assertThat(unanswered).isEmpty();
+      assertThat(unanswered)
+          .filteredOn(request -> !(request instanceof UnreserveRequest))
+          .isEmpty();
+      assertThat(cluster.getSequencer().getMetric("filter_queued_transactions")).isZero();
       cluster.waitForResult(
           cluster
               .connectClient()
@@ -67,8 +79,46 @@ class ClientRequestFuzzTest {
             "replay_commits_total",
             "replay_unknown_total",
             "reader_rows_total",
+            "filter_reservations_total",
             "reader_refusals_invalid_request_total")
         .allMatch(count -> count > 10);
+  }
+
+  /** Such a commit waits for a reader, which does not show that the log has stalled. */
+  @Test
+  void keepsEpochWhileConditionsWaitForPositionThatIsNeverReached() {
+    try (var cluster = SimulatedCluster.startCluster(/* seed= */ 1, Samples.SPEC)) {
+      Key key = Key.of("seats", "A1");
+      long position = Position.getSnapshotAt(1 << 30);
+      for (int index = 1; index <= 100; index++) {
+        var record =
+            new TransactionRecord(
+                new TransactionId(index, 0, 1),
+                position,
+                position,
+                ReadSet.EMPTY,
+                List.of(Mutation.ofDelete(key)),
+                List.of());
+        cluster
+            .getOperator()
+            .sendRequest(
+                cluster.getNodes(Role.GATEWAY).get(index % 2).getId(),
+                id ->
+                    new CommitRequest(
+                        id,
+                        Priority.NORMAL,
+                        /* isResubmission= */ false,
+                        record,
+                        List.of(Condition.ofVersion(key, 1)),
+                        new Contention(Contention.NO_RESERVATION, /* isLastAttempt= */ false),
+                        RetryRead.NONE,
+                        /* isBarrierFirst= */ false));
+        cluster.runFor(Duration.ofMillis(50));
+      }
+      assertThat(cluster.getNodes(Role.GATEWAY))
+          .allMatch(gateway -> gateway.getMetric("gateway_in_flight_requests") >= 10);
+      assertThat(cluster.getLayout().epoch()).isEqualTo(1);
+    }
   }
 
   /** Returns a view of the requests that have no reply yet. */

@@ -11,8 +11,10 @@ import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.ChangeRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
+import io.sealstore.protocol.message.ClientMessage.ReserveRequest;
 import io.sealstore.protocol.message.ClientMessage.ScanRequest;
 import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
+import io.sealstore.protocol.message.ClientMessage.UnreserveRequest;
 import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.simulator.ClusterSpec;
@@ -38,7 +40,9 @@ final class Samples {
           ScanRequest.class,
           TableScanRequest.class,
           ValidateRequest.class,
-          ChangeRequest.class);
+          ChangeRequest.class,
+          ReserveRequest.class,
+          UnreserveRequest.class);
 
   /** A seed also selects the kinds of operations, so not every run sends every request type. */
   static final Samples INSTANCE =
