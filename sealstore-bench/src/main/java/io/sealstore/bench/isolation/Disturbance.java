@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.sealstore.Key;
 import io.sealstore.Limits;
+import io.sealstore.Position;
 import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.Transaction;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -31,6 +33,8 @@ public enum Disturbance {
   LARGE_COMMITS(2),
   /** Scans of 100,000 records. */
   LARGE_SCANS(10),
+  /** New subscribers of the change feed, which start before 50,000 small records. */
+  FEED_PAGES(10),
   /** Commits with conditions on 64 values of 1 MiB. */
   LARGE_CONDITIONS(100),
   /** Transactions that scan 100 ranges and commit after 70,000 writes beside them. */
@@ -56,6 +60,7 @@ public enum Disturbance {
       case LARGE_COMMITS ->
           _ -> commitRecords(data, data.scaleCount(Limits.MAX_TRANSACTION_KEYS), 300);
       case LARGE_SCANS -> prepareLargeScans(data);
+      case FEED_PAGES -> prepareFeedPages(data);
       case LARGE_CONDITIONS -> prepareLargeConditions(data);
       case OLD_SCANS -> index -> commitOldScans(data, index);
       case VALUE_SIZES -> index -> changeValueSizes(data, index);
@@ -106,6 +111,15 @@ public enum Disturbance {
     data.putRecords(recordCount, 40);
     return _ ->
         scanRecords(data, data.createScan(0, recordCount).withLimit(recordCount), recordCount);
+  }
+
+  private static IntConsumer prepareFeedPages(DisturbanceData data) {
+    Position start = data.client.fetchLatestPosition();
+    data.putRecords(data.scaleCount(50_000), 20);
+    return _ -> {
+      Position end = data.client.openChangeFeed(start, Set.of()).readPage().resumePosition();
+      checkResult("direction", Long.signum(end.value() - start.value()), 1);
+    };
   }
 
   private static IntConsumer prepareLargeConditions(DisturbanceData data) {
