@@ -8,6 +8,7 @@ import io.sealstore.bench.contention.Shape;
 import io.sealstore.bench.contention.Traffic.Summary;
 import io.sealstore.protocol.message.ReaderMessage.ReservationDecision;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,22 @@ class ContentionScenarioTest {
 
     assertThat(summaries.get("slow").successCount())
         .isGreaterThan(summaries.get("fast").successCount() / 40);
+  }
+
+  /** An attempt takes 36 ms here, and one of a slow client 180 ms of its timeout of 1 s. */
+  @Test
+  void refusesBeforeTimeoutAndAdmitsSlowClientsOnDistantCluster() {
+    try (var distant = ContentionBenchmark.startCluster(/* seed= */ 1, /* hopMicros= */ 4000)) {
+      assertThat(
+              ContentionRun.runShape(
+                  new ContentionBenchmark(distant), Shape.SLOW_CLIENTS, Duration.ofSeconds(8)))
+          .filteredOn(summary -> List.of("fast", "slow").contains(summary.name()))
+          .hasSize(2)
+          .allSatisfy(summary -> {
+            assertThat(summary.successCount()).isPositive();
+            assertThat(summary.failureCounts()).containsOnlyKeys("OVERLOADED");
+          });
+    }
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.sealstore.simulator;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -16,11 +18,22 @@ import org.junit.jupiter.params.provider.ValueSource;
 class FairnessScenarioTest {
   private static final Key KEY = Key.of("seat", "section", "1");
   private static final long FAST_THINK_NANOS = MICROSECONDS.toNanos(500);
+  private static final long SLOW_THINK_NANOS = MILLISECONDS.toNanos(20);
   private static final Duration DURATION = Duration.ofSeconds(4);
 
   @AutoClose
   private final SimulatedCluster cluster =
       ContentionBenchmark.startCluster(/* seed= */ 1, /* hopMicros= */ 250);
+
+  @Test
+  void commitsSlowClientAboutAsOftenAsFastOnes() {
+    var slow = new Client(SLOW_THINK_NANOS);
+    List<Client> fastClients = startFastClients(10);
+
+    cluster.runFor(DURATION);
+
+    assertThat(slow.commitCount).isGreaterThan(fastClients.getFirst().commitCount / 4);
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {3, 10, 100})

@@ -138,16 +138,20 @@ public final class ReservationQueue {
     }
     reservation = new Reservation(gateway, request, ++arrivalCount);
     reservation.lastRequestNanos = nowNanos;
+    long timeoutNanos = MILLISECONDS.toNanos(request.timeoutMillis());
+    // Without slack, the last grant would end in a timeout, and the refusal would come after one.
+    long turnNanos = reservation.getAttemptNanos() + timeoutNanos / 8;
     reservation.deadlineNanos =
-        nowNanos + MILLISECONDS.toNanos(request.remainingMillis()) - reservation.getAttemptNanos();
+        nowNanos + MILLISECONDS.toNanos(request.remainingMillis()) - turnNanos;
     joinWaitingReaders(reservation);
     Reservation blocker = findBlocker(reservation);
     if (blocker == null && !mayHold(reservation)) {
       sendDecision(reservation, Status.DISMISSED);
       return;
     }
-    // The limit ignores the length of the attempt, or a full queue would admit only fast clients.
-    long maxWaitNanos = MILLISECONDS.toNanos(request.timeoutMillis()) / 4 * 3;
+    // The limit leaves time for slow attempts. If it followed their length, only fast ones would
+    // fit.
+    long maxWaitNanos = timeoutNanos / 2;
     if (accessCount + reservation.getAccessCount() > MAX_ACCESS_COUNT
         || (blocker != null && estimator.estimateWaitNanos(reservation) > maxWaitNanos)) {
       overflowCounter.increment();

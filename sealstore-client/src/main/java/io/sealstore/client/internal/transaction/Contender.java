@@ -39,6 +39,7 @@ final class Contender {
   /** The conflicts with writes. Counting those with reservations would make each cause more. */
   private int lossCount;
 
+  private long causeHash;
   private long contentionStartNanos;
   private long reservationId = NO_RESERVATION;
 
@@ -56,6 +57,12 @@ final class Contender {
   /** Counts {@code conflict}, and returns whether the next attempt should wait for its turn. */
   boolean recordConflict(Outcome conflict) {
     conflictCount++;
+    causeHash = conflict.causeHash();
+    if (session.reservedCauseHash != 0 && session.reservedCauseHash == causeHash) {
+      // A slow client would otherwise lose as often again in each transaction on a hot key.
+      session.reservedCauseHash = 0;
+      lossCount = STARVATION_CONFLICT_COUNT;
+    }
     if (!conflict.isReserved()) {
       lossCount++;
     }
@@ -104,6 +111,9 @@ final class Contender {
   /** The attempt has ended. The filter has ended its reservation if it passed the record. */
   void finishAttempt(boolean isInLog) {
     if (isInLog) {
+      if (reservationId != NO_RESERVATION) {
+        session.reservedCauseHash = causeHash;
+      }
       reservationId = NO_RESERVATION;
     } else {
       releaseReservation();

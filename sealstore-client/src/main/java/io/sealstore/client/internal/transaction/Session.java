@@ -31,6 +31,10 @@ abstract class Session extends Requester {
   final RecentPosition recentPosition;
   final TransactionCounters counters;
   final LastCommit lastCommit = new LastCommit();
+
+  /** The key or partition that the last holder had lost, until the next conflict on it; or 0. */
+  long reservedCauseHash;
+
   private long clientId;
   private long lastSequence;
   private int slotCount;
