@@ -27,17 +27,24 @@ final class BenchContentionCommand implements Callable<Integer> {
   @Parameters(paramLabel = "SHAPE", description = "One of: ${COMPLETION-CANDIDATES}.")
   Shape shape = Shape.OVERLOADED_KEY;
 
+  @Option(
+      names = "--scale",
+      paramLabel = "S",
+      description = "Of its rates and clients, up to 10 (1).")
+  double scale = 1;
+
   @Option(names = "--duration", paramLabel = "SECONDS", description = "Of the arrivals (10).")
   int durationSeconds = 10;
 
   @Override
   public Integer call() {
-    if (durationSeconds < 1) {
-      throw new IllegalArgumentException("duration=" + durationSeconds + " must be positive");
+    if (!(scale > 0 && scale <= 10) || durationSeconds < 1) {
+      throw new IllegalArgumentException(
+          "scale=" + scale + " must be in (0, 10] and duration=" + durationSeconds + " positive");
     }
     try (var testbed = new RealTestbed(config.loadClientConfig(Access.READ_WRITE))) {
       List<Traffic.Summary> summaries =
-          ContentionRun.runShape(testbed, shape, Duration.ofSeconds(durationSeconds));
+          ContentionRun.runShape(testbed, shape, Duration.ofSeconds(durationSeconds), scale);
       output.printResult(
           summaries, summaries.stream().map(Traffic.Summary::formatText).collect(joining("\n")));
     }

@@ -22,6 +22,7 @@ public final class ContentionRun {
   private static final int UNRELATED_CALLS_PER_SECOND = 200;
 
   final Testbed testbed;
+  final double scale;
   private final List<AsyncSealstoreClient> clients;
   private final String partitionPrefix;
   private final List<Traffic> traffics = new ArrayList<>();
@@ -30,27 +31,44 @@ public final class ContentionRun {
   private final Duration duration;
   private volatile long endNanos;
 
-  private ContentionRun(Testbed testbed, Duration duration) {
+  private ContentionRun(Testbed testbed, Duration duration, double scale) {
+    this.scale = scale;
     this.testbed = testbed;
     this.duration = duration;
     this.clients = Stream.generate(testbed::connectClient).limit(CLIENT_COUNT).toList();
     this.partitionPrefix = Long.toHexString(testbed.getRandom().nextLong()) + "-";
   }
 
-  /** Returns a summary for each kind of transaction. Throws if the data is wrong afterwards. */
+  /** Runs {@code shape} at scale 1. */
   public static List<Traffic.Summary> runShape(Testbed testbed, Shape shape, Duration duration) {
-    var run = new ContentionRun(testbed, duration);
+    return runShape(testbed, shape, duration, /* scale= */ 1);
+  }
+
+  /**
+   * Returns a summary for each kind of transaction. Throws if the data is wrong afterwards.
+   *
+   * @param scale multiplies the shape's rates and its number of bookers
+   */
+  public static List<Traffic.Summary> runShape(
+      Testbed testbed, Shape shape, Duration duration, double scale) {
+    var run = new ContentionRun(testbed, duration, scale);
     run.clients.forEach(client ->
         testbed.waitForResult(
             client.runTransaction(tx -> run.addOne(tx, run.drawKey("unrelated"), 0))));
+    // The replies to a shape's requests would delay the others on their connection and thread.
+    AsyncSealstoreClient unrelatedClient = testbed.connectClient();
+    testbed.waitForResult(
+        unrelatedClient.runTransaction(tx -> run.addOne(tx, run.drawKey("unrelated"), 0)));
     run.restartClock();
     shape.startTraffic(run);
     Traffic unrelated = run.addTraffic("unrelated");
     run.startOpenLoop(
-        UNRELATED_CALLS_PER_SECOND,
+        UNRELATED_CALLS_PER_SECOND / scale,
         () ->
             unrelated.runTransaction(
-                TransactionOptions.DEFAULT, tx -> run.addOne(tx, run.drawKey("unrelated"), 0)));
+                unrelatedClient,
+                TransactionOptions.DEFAULT,
+                tx -> run.addOne(tx, run.drawKey("unrelated"), 0)));
     run.loops.forEach(testbed::waitForResult);
     run.audits.forEach(Runnable::run);
     return run.traffics.stream()
@@ -117,10 +135,10 @@ public final class ContentionRun {
     return result;
   }
 
-  /** Starts calls at random times until the run ends. */
+  /** Starts calls at random times until the run ends. The rate is that at scale 1. */
   void startOpenLoop(double callsPerSecond, Supplier<CompletableFuture<?>> call) {
     var result = new CompletableFuture<List<CompletableFuture<?>>>();
-    scheduleCall(testbed.getNanoTime(), callsPerSecond, call, new ArrayList<>(), result);
+    scheduleCall(testbed.getNanoTime(), scale * callsPerSecond, call, new ArrayList<>(), result);
     addLoop(
         result.thenCompose(
             calls -> CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))));

@@ -24,7 +24,6 @@ final class SeatShapes {
   private static final int BOOKER_COUNT = 200;
   private static final int HOLDS_PER_BOOKER = 3;
   private static final int SEATS_PER_HOLD = 2;
-  private static final int SECTION_SEAT_COUNT = BOOKER_COUNT * HOLDS_PER_BOOKER * SEATS_PER_HOLD;
   private static final int HOT_SEAT_COUNT = 10;
   private static final int VISITS_PER_SEAT_AND_SECOND = 800;
   private static final int MEAN_DELAY_MILLIS = 20;
@@ -32,22 +31,26 @@ final class SeatShapes {
   private static final byte[] HELD = {1};
 
   private final ContentionRun run;
+  private final int bookerCount;
+  private final int sectionSeatCount;
   private final Set<Key> heldSeats = ConcurrentHashMap.newKeySet();
 
   SeatShapes(ContentionRun run) {
     this.run = run;
+    this.bookerCount = (int) Math.ceil(run.scale * BOOKER_COUNT);
+    this.sectionSeatCount = bookerCount * HOLDS_PER_BOOKER * SEATS_PER_HOLD;
   }
 
   void startBestAvailable(int maxAttemptCount) {
     run.testbed.waitForResult(
         run.drawClient()
             .runTransaction(tx -> {
-              listSeats(0, SECTION_SEAT_COUNT).forEach(seat -> tx.put(seat, FREE));
+              listSeats(0, sectionSeatCount).forEach(seat -> tx.put(seat, FREE));
               return completedFuture(true);
             }));
     Traffic holds = run.addTraffic("holds");
     TransactionOptions options = DEFAULT.withMaxAttemptCount(maxAttemptCount);
-    for (int booker = 0; booker < BOOKER_COUNT; booker++) {
+    for (int booker = 0; booker < bookerCount; booker++) {
       run.addLoop(run.runClosedLoop(HOLDS_PER_BOOKER, () -> holdBestSeats(holds, options)));
     }
   }
@@ -71,7 +74,7 @@ final class SeatShapes {
 
   private CompletableFuture<?> holdBestSeats(Traffic holds, TransactionOptions options) {
     ScanQuery section =
-        ScanQuery.ofPartition(run.createKey("seats", "")).withLimit(SECTION_SEAT_COUNT + 1);
+        ScanQuery.ofPartition(run.createKey("seats", "")).withLimit(sectionSeatCount + 1);
     var chosenSeats = new AtomicReference<List<Key>>(List.of());
     return holds
         .runTransaction(
