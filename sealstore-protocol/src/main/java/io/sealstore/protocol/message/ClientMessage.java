@@ -366,7 +366,12 @@ public sealed interface ClientMessage extends Message {
     }
   }
 
-  /** Ends a reservation whose attempt appended no record. It has no reply. */
+  /**
+   * Ends a reservation whose attempt appended no record. It has no reply.
+   *
+   * @param hasDeclined whether the transaction chose to write nothing, rather than failed
+   */
   @WireId(38)
-  record UnreserveRequest(long requestId, long reservationId) implements ClientMessage {}
+  record UnreserveRequest(long requestId, long reservationId, boolean hasDeclined)
+      implements ClientMessage {}
 }

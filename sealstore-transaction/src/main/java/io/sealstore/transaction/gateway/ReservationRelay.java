@@ -72,7 +72,9 @@ final class ReservationRelay {
   private void handleDisconnect(Peer peer) {
     // The last one goes first, so that no release grants the next of them.
     for (Poll poll : endPolls(poll -> poll.call().session().client.equals(peer)).reversed()) {
-      sendToSequencer(new RelayedRelease(new UnreserveRequest(0, poll.reservationId())));
+      sendToSequencer(
+          new RelayedRelease(
+              new UnreserveRequest(0, poll.reservationId(), /* hasDeclined= */ false)));
     }
   }
 

@@ -138,20 +138,27 @@ public final class ReservationQueue {
     }
     reservation = new Reservation(gateway, request, ++arrivalCount);
     reservation.lastRequestNanos = nowNanos;
-    long timeoutNanos = MILLISECONDS.toNanos(request.timeoutMillis());
+    long timeoutNanos = MILLISECONDS.toNanos(Math.max(0, request.timeoutMillis()));
     // Without slack, the last grant would end in a timeout, and the refusal would come after one.
-    long turnNanos = reservation.getAttemptNanos() + timeoutNanos / 8;
+    long slackNanos = timeoutNanos / 8;
     reservation.deadlineNanos =
-        nowNanos + MILLISECONDS.toNanos(request.remainingMillis()) - turnNanos;
+        nowNanos
+            + MILLISECONDS.toNanos(request.remainingMillis())
+            - reservation.getAttemptNanos()
+            - slackNanos;
     joinWaitingReaders(reservation);
     Reservation blocker = findBlocker(reservation);
     if (blocker == null && !mayHold(reservation)) {
       sendDecision(reservation, Status.DISMISSED);
       return;
     }
-    // The limit leaves time for slow attempts. If it followed their length, only fast ones would
-    // fit.
-    long maxWaitNanos = timeoutNanos / 2;
+    // All leave time for two of the slowest attempts, or a full queue would admit only fast
+    // clients.
+    long maxWaitNanos =
+        Math.clamp(
+            timeoutNanos - slackNanos - 2 * estimator.recordAttempt(reservation),
+            timeoutNanos / 2,
+            timeoutNanos / 4 * 3);
     if (accessCount + reservation.getAccessCount() > MAX_ACCESS_COUNT
         || (blocker != null && estimator.estimateWaitNanos(reservation) > maxWaitNanos)) {
       overflowCounter.increment();
@@ -169,14 +176,15 @@ public final class ReservationQueue {
 
   /**
    * A holder that writes nothing has usually found the seat taken, and so will those that wait for
-   * it. They all look at once, because a turn for each would keep the queue alive.
+   * it. They all look at once, because a turn for each would keep the queue alive. One that has
+   * failed says nothing about them.
    */
   private void handleRelease(UnreserveRequest release) {
     Reservation released = reservationsById.get(release.reservationId());
     if (released == null) {
       return;
     }
-    if (released.isHolder() && !released.reads.isEmpty()) {
+    if (release.hasDeclined() && released.isHolder() && !released.reads.isEmpty()) {
       estimator.recordUnusedTurn(released);
       removeWithWaiters(released, _ -> true);
     } else {

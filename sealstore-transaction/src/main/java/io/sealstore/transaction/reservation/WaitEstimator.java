@@ -19,22 +19,37 @@ final class WaitEstimator {
   private static final class Backlog {
     final int[] countsByPriority = new int[Reservation.PRIORITY_COUNT];
     long turnNanos;
+    long maxAttemptNanos;
     int sampleCount;
   }
 
   private final Long2ObjectHashMap<Backlog> backlogsByHash = new Long2ObjectHashMap<>();
 
+  /** Returns 0 during the first turns, which are slowed by the burst that started the queue. */
   long estimateWaitNanos(Reservation reservation) {
     long waitNanos = 0;
     for (long hash : reservation.updatedHashes) {
       Backlog backlog = backlogsByHash.get(hash);
-      if (backlog != null && backlog.sampleCount >= MIN_SAMPLE_COUNT) {
+      if (backlog != null && backlog.sampleCount >= SMOOTHING) {
         int earlierCount =
             Arrays.stream(backlog.countsByPriority).skip(reservation.priorityLevel).sum();
         waitNanos = Math.max(waitNanos, earlierCount * backlog.turnNanos);
       }
     }
     return waitNanos;
+  }
+
+  /** Returns the longest attempt that has asked to join the queues of {@code arrival}. */
+  long recordAttempt(Reservation arrival) {
+    long maxAttemptNanos = 0;
+    for (long hash : arrival.updatedHashes) {
+      Backlog backlog = backlogsByHash.get(hash);
+      if (backlog != null) {
+        backlog.maxAttemptNanos = Math.max(backlog.maxAttemptNanos, arrival.getAttemptNanos());
+        maxAttemptNanos = Math.max(maxAttemptNanos, backlog.maxAttemptNanos);
+      }
+    }
+    return maxAttemptNanos;
   }
 
   /** Returns whether the recent holders of a key that {@code holder} updates have all written. */

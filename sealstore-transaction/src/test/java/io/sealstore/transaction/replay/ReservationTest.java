@@ -119,10 +119,21 @@ class ReservationTest {
     reserveKeys(1, readKeys(SEAT), SEAT);
     reserveKeys(2, readKeys(SEAT), SEAT);
 
-    environment.deliverMessage(gateway, new RelayedRelease(new UnreserveRequest(0, 1)));
+    environment.deliverMessage(
+        gateway, new RelayedRelease(new UnreserveRequest(0, 1, /* hasDeclined= */ true)));
 
     assertThat(decisions.get(2L).status()).isEqualTo(Status.DISMISSED);
     assertThat(writeKeys(0, SEAT)).isNull();
+  }
+
+  @Test
+  void grantsNextTurnAfterHolderHasFailed() {
+    reserveKeys(1, readKeys(SEAT), SEAT);
+    reserveKeys(2, readKeys(SEAT), SEAT);
+    environment.deliverMessage(
+        gateway, new RelayedRelease(new UnreserveRequest(0, 1, /* hasDeclined= */ false)));
+
+    assertThat(decisions.get(2L).status()).isEqualTo(Status.GRANTED);
   }
 
   @Test
@@ -172,7 +183,8 @@ class ReservationTest {
       Key written = writesById.remove(id);
       if (decisions.remove(id).status() == Status.GRANTED
           && (random.nextInt(20) == 0 || writeKeys(id, written) != null)) {
-        environment.deliverMessage(gateway, new RelayedRelease(new UnreserveRequest(0, id)));
+        environment.deliverMessage(
+            gateway, new RelayedRelease(new UnreserveRequest(0, id, random.nextBoolean())));
       }
     }
 

@@ -85,6 +85,9 @@ final class ConditionalCommit implements Commit.Listener {
   @Override
   public void handleOutcome(CommitReply reply) {
     Outcome outcome = reply.outcome();
+    if (!reply.isFromLog() && !reply.mismatches().isEmpty()) {
+      contender.declineTurn();
+    }
     contender.finishAttempt(reply.isFromLog());
     switch (outcome.verdict()) {
       case COMMITTED ->

@@ -101,7 +101,7 @@ final class Contender {
             conflictKey,
             position -> {
               if (!mayHold) {
-                releaseReservation();
+                releaseReservation(/* hasDeclined= */ false);
               }
               onTurn.accept(position);
             },
@@ -116,15 +116,21 @@ final class Contender {
       }
       reservationId = NO_RESERVATION;
     } else {
-      releaseReservation();
+      releaseReservation(/* hasDeclined= */ false);
     }
   }
 
+  /** The function has returned without a write, or a condition has failed. */
+  void declineTurn() {
+    releaseReservation(/* hasDeclined= */ true);
+  }
+
   /** If the message is lost, the lease ends the reservation. */
-  private void releaseReservation() {
+  private void releaseReservation(boolean hasDeclined) {
     if (reservationId != NO_RESERVATION) {
       session.dispatcher.sendNotice(
-          session, new UnreserveRequest(session.environment.createRequestId(), reservationId));
+          session,
+          new UnreserveRequest(session.environment.createRequestId(), reservationId, hasDeclined));
       reservationId = NO_RESERVATION;
     }
   }
@@ -202,7 +208,7 @@ final class Contender {
 
     @Override
     protected void handleFailure(Reason reason, String detail) {
-      releaseReservation();
+      releaseReservation(/* hasDeclined= */ false);
       onFailure.accept(new NotAppliedException(reason, conflictKey, detail));
     }
   }

@@ -256,7 +256,7 @@ final class TransactionRunner<T extends @Nullable Object>
     } else if (functionError == null && idempotencyRecord == null && !attempt.writes.isEmpty()) {
       commitAttempt();
     } else {
-      contender.finishAttempt(/* isInLog= */ false);
+      contender.declineTurn();
       finishWithoutWrites();
     }
   }
