@@ -118,7 +118,7 @@ faults once the timing differs, so these totals show only that nothing collapsed
 | Gateways that sent their clients away | 787 | 862 |
 | Repaired entries | 204,424 | 223,159 |
 
-Of the 67 independent values, 11 are limits, formats or facts of Linux, and 13 are in `Timing`. Most others were set by a
+Of the 67 independent values, 11 are limits, formats or facts of Linux, and 13 are in `Timing`. Many others were set by a
 measurement in another entry, such as the overload controllers' ([overload.md](overload.md)) and those of batching
 ([socket-io.md](socket-io.md)). Writing them as multiples of an unrelated period would lower the count and couple
 things that do not depend on each other. Fewer of them need fewer mechanisms.
