@@ -74,5 +74,13 @@ From the start of the build to the verified restore, under seven minutes passed.
 | `local start --base-port 43200` failed with "Address already in use", and no listener remained there. The port is in the range of outgoing connections, the probable cause. | The option's row advises a lower port. |
 | The backup's `firstTime` was in 1970. | It means the start of the log, and the page says so. |
 
-Not tried: separate machines, systemd,
-the status page, Prometheus, and the continuous backup.
+Not tried: separate machines, systemd
+and Prometheus.
+
+## A repetition after the client's split
+
+The recipes were built again from the archive with Spring Boot 3.5.6 on Java 17, beside a Python client, with TLS and a continuous backup. 700 visits with a gateway and the
+sequencer killed gave no error. The 694 sold seats were those that buyers were told and the sum of the counters, and a restore to a time lacked exactly the one later record.
+
+The status page was opened in Chromium with TLS, with `ca.crt` and the exported `read-only.p12` in its certificate store. It showed a paused reader's lag, three dead nodes,
+the right epoch history after a layout server's restart, and a remedy without any layout server.
