@@ -85,6 +85,24 @@ class SplitCommitScenarioTest {
   }
 
   @Test
+  void refusesOnlyLargeCommitsWhileTheyArriveFasterThanTheirParts() {
+    SimulatedNode gateway = cluster.getNodes(Role.GATEWAY).getFirst();
+    var verdicts = cluster.holdMessages(Verdicts.class);
+    verdicts.setDelay(MILLISECONDS.toNanos(15));
+    // Every second client connects to the first gateway.
+    for (int index = 0; index < 12; index++) {
+      var _ = cluster.connectClient();
+      var _ = startCommit(cluster.connectClient().getApi());
+      cluster.runFor(Duration.ofMillis(2));
+    }
+    cluster.waitUntil(() -> gateway.getCounter("gateway_upload_refusals") > 0, RECOVERY_TIMEOUT);
+
+    cluster.waitForResult(
+        client.commitConditionally(OPTIONS, List.of(), writes -> writes.delete(Key.of("t", "a"))));
+    assertThat(gateway.getCounter("gateway_refusals")).isZero();
+  }
+
+  @Test
   void uploadsAgainAfterCheckpointHasDiscardedParts() {
     var commit = startCommit();
     waitForParts(1);
@@ -140,7 +158,11 @@ class SplitCommitScenarioTest {
   }
 
   private CompletableFuture<TransactionResult<Boolean>> startCommit() {
-    return client.runTransaction(
+    return startCommit(client);
+  }
+
+  private CompletableFuture<TransactionResult<Boolean>> startCommit(AsyncSealstoreClient writer) {
+    return writer.runTransaction(
         OPTIONS,
         transaction -> {
           values.forEach(transaction::put);

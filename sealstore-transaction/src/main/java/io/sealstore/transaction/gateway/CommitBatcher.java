@@ -84,7 +84,9 @@ final class CommitBatcher {
   private final Counter batchCount;
   private final Counter filteredCount;
   private final Counter discardedUploadCount;
+  private final Counter uploadRefusalCount;
   private long queuedBytes;
+  private long uploadBytes;
   private int unansweredCount;
   private long lastProgressNanos;
 
@@ -107,6 +109,10 @@ final class CommitBatcher {
     this.batchCount = environment.getMetrics().getCounter("gateway_batches", "Batches appended");
     this.filteredCount =
         environment.getMetrics().getCounter("gateway_filtered", "Commits that the filter refused");
+    this.uploadRefusalCount =
+        environment
+            .getMetrics()
+            .getCounter("gateway_upload_refusals", "Large commits refused for overload");
     this.discardedUploadCount =
         environment
             .getMetrics()
@@ -145,6 +151,15 @@ final class CommitBatcher {
               0, Refusal.Reason.UNAVAILABLE, "the gateway has not yet read the cluster's time"));
       return;
     }
+    // Uploads are slow, and must not take the bytes that admission has for all other requests.
+    if (uploadBytes >= settings.maxInFlightBytes() / 4
+        && uploader.shouldSplit(submission.transaction().mutations())) {
+      uploadRefusalCount.increment();
+      call.sendReply(
+          new Refusal(
+              0, Refusal.Reason.OVERLOADED, "the gateway's queue of large commits is full"));
+      return;
+    }
     startUploadOrAppend(call, submission, handler, 0);
   }
 
@@ -152,10 +167,14 @@ final class CommitBatcher {
       ClientCall call, Submission submission, OutcomeHandler handler, int uploadCount) {
     List<Mutation> mutations = submission.transaction().mutations();
     if (uploadCount < MAX_UPLOAD_COUNT && uploader.shouldSplit(mutations)) {
+      uploadBytes += call.sizeBytes();
       uploader.startUpload(
           mutations,
           clock.getLatestMillis(),
-          parts -> addSubmission(call, submission, handler, new Split(parts, uploadCount + 1)));
+          parts -> {
+            uploadBytes -= call.sizeBytes();
+            addSubmission(call, submission, handler, new Split(parts, uploadCount + 1));
+          });
     } else {
       addSubmission(call, submission, handler, null);
     }
