@@ -138,3 +138,6 @@ commits on real processes, 14 attempts were refused. A file is now at most a six
 | Both changes, files of a sixteenth (chosen) | 2.15 / 1.22 | 1.57 / 1.14 | 1.57 / 1.15 | 1.35 / 1.15 |
 
 These disks have no allowance for the padding of groups, which the test had also been given (2.8%).
+
+The low capacity had hidden a third fault. With four records, each stream ended in a slice of empty buckets, which waited half a cycle for the slice before it,
+and 12 of 16 seeds filled the disk before the first trim. Empty buckets now join the previous slice, and none does.

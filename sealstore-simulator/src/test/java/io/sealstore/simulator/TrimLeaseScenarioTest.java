@@ -39,7 +39,7 @@ class TrimLeaseScenarioTest {
         SmallDiskClusters.withCheckpointInterval(ClusterSpec.of(1, 1, 1, 0), 1 << 20);
     try (var cluster =
         SmallDiskClusters.startOnSharedFileSystem(
-            spec, /* checkpointsPerCopy= */ 4, /* hasBudget= */ true)) {
+            spec, /* checkpointsPerCopy= */ 4.1, /* hasBudget= */ true)) {
       var client = new ScenarioClient(cluster);
 
       for (int index = 0; index < 6 * SmallDiskClusters.RECORD_COUNT; index++) {

@@ -224,8 +224,13 @@ final class CheckpointScheduler {
   private BucketRange selectSlice(int from, BucketRange range, long rangeBytes, long targetOffset) {
     long remainingBytes = Math.max(rangeBytes / SLICES_PER_STREAM, (long) settings.getStepBytes());
     int to = from;
-    while (remainingBytes > 0 && to < range.to() && catalog.getStartOffset(to) < targetOffset) {
-      remainingBytes -= currentState.get().estimateBucketBytes(to++);
+    for (; to < range.to() && catalog.getStartOffset(to) < targetOffset; to++) {
+      long bucketBytes = currentState.get().estimateBucketBytes(to);
+      // A last slice of only empty buckets would delay the trim by the share of the one before it.
+      if (remainingBytes <= 0 && bucketBytes > 0) {
+        break;
+      }
+      remainingBytes -= bucketBytes;
     }
     return new BucketRange(from, to);
   }
