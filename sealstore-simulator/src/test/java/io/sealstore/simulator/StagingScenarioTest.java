@@ -34,6 +34,7 @@ class StagingScenarioTest extends LoadedScenario {
 
   @Test
   void assignsNoOffsetToCheckpointEntryInTransfer() {
+    var client = new ScenarioClient(cluster);
     MessageRule transfers =
         cluster
             .getNetwork()
@@ -45,7 +46,13 @@ class StagingScenarioTest extends LoadedScenario {
         SimulatedCluster.RECOVERY_TIMEOUT);
     long offset = cluster.getLogOracle().getEndOffset();
 
-    cluster.runFor(Duration.ofMillis(150));
+    // The random workload may commit nothing in this time.
+    Duration remainingTime = Duration.ofMillis(150);
+    for (int index = 0; index < 6; index++) {
+      remainingTime = remainingTime.minus(client.commitRecord(index, 10));
+    }
+    assertThat(remainingTime).isPositive();
+    cluster.runFor(remainingTime);
 
     assertThat(cluster.getSequencer().getCounter("sequencer_holes")).isZero();
     assertThat(cluster.getLogOracle().getEndOffset()).isGreaterThan(offset + 5);
