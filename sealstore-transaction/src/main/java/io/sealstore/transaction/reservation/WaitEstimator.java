@@ -13,6 +13,9 @@ final class WaitEstimator {
   /** The inverse of the weight that the newest turn has in the average. */
   private static final int SMOOTHING = 16;
 
+  /** One holder's pause would otherwise count once for every sixteenth waiter. */
+  private static final int MAX_SAMPLE_FACTOR = 4;
+
   /** Until so many holders in a row have written, the next may well dismiss the whole queue. */
   private static final int MIN_SAMPLE_COUNT = 4;
 
@@ -89,7 +92,11 @@ final class WaitEstimator {
     for (long hash : holder.updatedHashes) {
       Backlog backlog = requireNonNull(backlogsByHash.get(hash));
       backlog.sampleCount = Math.min(backlog.sampleCount + 1, SMOOTHING);
-      backlog.turnNanos += (turnNanos - backlog.turnNanos) / backlog.sampleCount;
+      long sampleNanos =
+          backlog.sampleCount == SMOOTHING
+              ? Math.min(turnNanos, MAX_SAMPLE_FACTOR * backlog.turnNanos)
+              : turnNanos;
+      backlog.turnNanos += (sampleNanos - backlog.turnNanos) / backlog.sampleCount;
     }
   }
 }

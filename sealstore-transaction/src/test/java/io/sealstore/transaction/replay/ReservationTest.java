@@ -137,6 +137,20 @@ class ReservationTest {
   }
 
   @Test
+  void refusesNobodyForOneSlowTurn() {
+    for (long id = 1; id <= 500; id++) {
+      reserveKeys(id, readKeys(SEAT), SEAT);
+    }
+    for (long id = 1; id <= 20; id++) {
+      network.runFor(MILLISECONDS.toNanos(id == 20 ? 200 : 10));
+      assertThat(writeKeys(id, SEAT)).isNull();
+    }
+    reserveKeys(501, readKeys(SEAT), SEAT);
+
+    assertThat(decisions).doesNotContainKey(501L);
+  }
+
+  @Test
   void grantsNoTurnToTransactionThatOnlyMetReservation() {
     var claim = new Claim(readKeys(SEAT), List.of(SEAT), 10_000, /* isStarving= */ false);
 
