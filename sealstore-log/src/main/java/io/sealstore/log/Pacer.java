@@ -1,5 +1,6 @@
 package io.sealstore.log;
 
+import io.sealstore.protocol.runtime.Knob;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.sealstore.protocol.Role;
@@ -25,6 +26,7 @@ public final class Pacer {
   private final long intervalNanos;
   private final OnDemandTimer wakeUpTimer;
   private long slotNanos;
+  private boolean hasSlots;
   private long nextBatchNanos;
 
   /** Creates a pacer without slots, for the sequencer's own batches. */
@@ -51,7 +53,8 @@ public final class Pacer {
       return false;
     }
     long delayNanos =
-        intervalNanos * Math.min(itemCount - 1, FULL_INTERVAL_ITEMS) / FULL_INTERVAL_ITEMS;
+        (!hasSlots && Knob.BIND.value > 0 ? Knob.BIND.value * 1000 : intervalNanos) * Math.min(itemCount - 1, FULL_INTERVAL_ITEMS) / FULL_INTERVAL_ITEMS;
+    long slotNanos = this.slotNanos / 170 * Knob.SLOT.value;
     long nextSlotNanos = slotNanos == 0 ? 0 : (nowNanos / slotNanos + 1) * slotNanos;
     nextBatchNanos = Math.max(nowNanos + delayNanos, nextSlotNanos);
     return true;
@@ -63,6 +66,7 @@ public final class Pacer {
   }
 
   private void updateSlot(NodeContext context) {
+    hasSlots = true;
     int gatewayCount = context.getTopology().getNodeIds(Role.GATEWAY).size();
     slotNanos =
         gatewayCount <= MAX_GATEWAY_COUNT_WITHOUT_SLOTS ? 0 : gatewayCount * SLOT_NANOS_PER_GATEWAY;

@@ -1,5 +1,6 @@
 package io.sealstore.transport;
 
+import io.sealstore.protocol.runtime.Knob;
 import io.netty.channel.SingleThreadEventLoop;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -33,6 +34,7 @@ final class EventBatcher {
     this.host = host;
     this.eventLoop = eventLoop;
     this.clientFlusher = new ClientFlusher(host);
+    Knob.writeOutput = () -> { while (eventLoop.inEventLoop() && !unflushedPeers.isEmpty()) { unflushedPeers.remove().flushOutput(); } };
   }
 
   /** Called between two messages from a socket. */

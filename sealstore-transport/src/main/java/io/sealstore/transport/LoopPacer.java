@@ -1,5 +1,6 @@
 package io.sealstore.transport;
 
+import io.sealstore.protocol.runtime.Knob;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -51,7 +52,7 @@ final class LoopPacer {
       peerCount = 0;
       writeCount = 0;
     }
-    long delayNanos = isPacing ? Math.max(0, iterationStartNanos + PERIOD_NANOS - nowNanos) : 0;
+    long delayNanos = isPacing ? Math.max(0, iterationStartNanos + Knob.PACE.value * 1000 - nowNanos) : 0;
     iterationStartNanos = nowNanos + delayNanos;
     return delayNanos;
   }

@@ -1,5 +1,6 @@
 package io.sealstore.transport;
 
+import io.sealstore.protocol.runtime.Knob;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -35,6 +36,7 @@ abstract class SocketPeer implements Peer {
   final NetworkHost host;
   private @Nullable Channel channel;
   private boolean isConnected;
+  private long congestion;
   private @Nullable ByteBuf output;
   private int nextBufferBytes = MIN_BUFFER_BYTES;
   private boolean isFlushRequested;
@@ -206,6 +208,15 @@ abstract class SocketPeer implements Peer {
     }
     pacerWindowEndNanos = host.batcher.loopPacer.recordWrite(pacerWindowEndNanos);
     prepareWrite(channel);
+    if (congestion != Knob.CONGESTION.value && channel instanceof io.netty.channel.epoll.EpollSocketChannel epoll) {
+      congestion = Knob.CONGESTION.value;
+      try {
+        byte[] name = (congestion == 0 ? "bbr\0\0" : congestion == 1 ? "reno\0" : "cubic").getBytes(java.nio.charset.StandardCharsets.US_ASCII);
+        ((io.netty.channel.unix.Socket) epoll.fd()).setRawOpt(6, 13, java.nio.ByteBuffer.wrap(name));
+      } catch (IOException e) {
+        LOG.debug("Cannot set the congestion control", e);
+      }
+    }
     int sizeBytes = frames == null ? 0 : frames.writerIndex();
     if (socket != null) {
       socket.flushFrames(frames);

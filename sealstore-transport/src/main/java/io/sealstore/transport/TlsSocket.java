@@ -1,5 +1,6 @@
 package io.sealstore.transport;
 
+import io.sealstore.protocol.runtime.Knob;
 import static javax.net.ssl.SSLEngineResult.HandshakeStatus.NEED_WRAP;
 import static javax.net.ssl.SSLEngineResult.Status.BUFFER_OVERFLOW;
 import static javax.net.ssl.SSLEngineResult.Status.CLOSED;

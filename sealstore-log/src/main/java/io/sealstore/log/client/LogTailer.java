@@ -1,5 +1,6 @@
 package io.sealstore.log.client;
 
+import io.sealstore.protocol.runtime.Knob;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.NodeContext;
@@ -151,7 +152,7 @@ public final class LogTailer {
         reportTrimmed(releases.getTrimOffset());
         return;
       }
-      if (stepBytes >= MAX_STEP_BYTES) {
+      if (stepBytes >= Knob.STEP.value << 10) {
         nextStepTimer.arm(0);
         hasNextStep = true;
         break;
@@ -200,6 +201,7 @@ public final class LogTailer {
     tracer.startStage(TraceStage.REPLAY, offset);
     listener.handleEntry(epoch, offset, entry);
     tracer.finishStage(TraceStage.REPLAY, offset);
+    if (Knob.EARLY.value > 0) { Knob.writeOutput.run(); }
   }
 
   private void fetchOverdueEntries() {

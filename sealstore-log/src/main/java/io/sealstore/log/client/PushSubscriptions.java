@@ -1,5 +1,6 @@
 package io.sealstore.log.client;
 
+import io.sealstore.protocol.runtime.Knob;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.NodeContext;
@@ -61,7 +62,7 @@ final class PushSubscriptions {
   /** Subscribes at {@code nodeId}, which has supplied an entry that the source did not push. */
   void switchSource(int stripeIndex, String nodeId) {
     String sourceNodeId = getSourceNodeId(stripeIndex);
-    if (!sourceNodeId.isEmpty()
+    if (Knob.PUSH.value == 0 && !sourceNodeId.isEmpty()
         && !sourceNodeId.equals(nodeId)
         && environment.getNanoTime() >= nextSwitchNanos
         && context.layouts().getLayout().stripes().get(stripeIndex).hasNode(nodeId)) {
@@ -85,6 +86,11 @@ final class PushSubscriptions {
       if (!memberIds.contains(sourceNodeIds.get(stripeIndex))) {
         sourceNodeIds.set(
             stripeIndex, memberIds.get(environment.getRandom().nextInt(memberIds.size())));
+      }
+      if (Knob.PUSH.value > 0) {
+        String assigned = memberIds.get(Math.floorMod(context.getTopology().getNodeIds(io.sealstore.protocol.Role.READER).indexOf(environment.getSelf().nodeId()) / 4 + stripeIndex, memberIds.size()));
+        String previous = sourceNodeIds.set(stripeIndex, assigned);
+        if (!previous.equals(assigned)) { sendSubscription(previous, false); }
       }
       sendSubscription(sourceNodeIds.get(stripeIndex), true);
     }

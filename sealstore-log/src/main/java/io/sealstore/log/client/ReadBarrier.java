@@ -1,5 +1,6 @@
 package io.sealstore.log.client;
 
+import io.sealstore.protocol.runtime.Knob;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.NodeContext;
@@ -133,7 +134,7 @@ public final class ReadBarrier {
 
   private void sendRequests(Round round, int replicaMask) {
     Layout layout = context.layouts().getLayout();
-    environment
+    if (Knob.DIRECT.value != 2 || replicaMask == ALL_REPLICAS && rounds.size() == MAX_ROUND_COUNT) environment
         .getPeer(layout.sequencer().nodeId())
         .send(new WatermarkRequest(layout.epoch(), round.requestId));
     List<Member> replicas = getStripe(round).members();
@@ -203,7 +204,7 @@ public final class ReadBarrier {
   private void handleWatermark(Peer unusedSender, Watermark reply) {
     Round round = findRound(reply.requestId());
     if (round != null) {
-      round.watermark = reply.watermark();
+      round.watermark = Math.max(round.watermark, reply.watermark());
       finishIfConfirmed(round);
     }
   }

@@ -1,5 +1,7 @@
 package io.sealstore.log.client;
 
+import io.sealstore.protocol.message.LogMessage.Acknowledge;
+import io.sealstore.protocol.runtime.Knob;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.NodeContext;
@@ -37,6 +39,18 @@ public final class ReleaseTracker {
   public ReleaseTracker(NodeContext context, boolean isContinuous) {
     this.environment = context.environment();
     this.isContinuous = isContinuous;
+    if (isContinuous) {
+      var masks = new java.util.TreeMap<Long, Integer>();
+      environment.addMessageHandler(Acknowledge.class, (_, acknowledge) -> {
+        if (acknowledge.epoch() == layout.epoch() && hasReceivedRelease) {
+          for (long offset : acknowledge.entryOffsets()) {
+            masks.merge(offset, 1 << layout.getStripe(offset).getIndex(acknowledge.replica()), (a, b) -> a | b);
+          }
+          while (Integer.bitCount(masks.getOrDefault(endOffset, 0)) >= 2) { endOffset++; }
+          masks.headMap(endOffset).clear();
+        }
+      });
+    }
     environment.addMessageHandler(Release.class, this::handleRelease);
     environment.scheduleRepeatedly(POLL_INTERVAL_NANOS, this::pollIfDue);
     context.layouts().addListener(this::handleLayout);

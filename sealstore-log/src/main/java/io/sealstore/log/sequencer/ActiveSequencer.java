@@ -1,5 +1,6 @@
 package io.sealstore.log.sequencer;
 
+import io.sealstore.protocol.runtime.Knob;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.NodeContext;
@@ -33,6 +34,9 @@ final class ActiveSequencer {
   private final Binder binder;
   private final Map<Peer, Grantee> grantees = new HashMap<>();
   private final Counter grantCount;
+  private final java.util.List<Map.Entry<Peer, Watermark>> watermarks = new java.util.ArrayList<>();
+  private long nextReleaseNanos;
+  private boolean isReleaseTimerArmed;
 
   ActiveSequencer(NodeContext context, Layout layout, GrantFilter filter) {
     this.context = context;
@@ -126,8 +130,7 @@ final class ActiveSequencer {
   }
 
   void handleWatermarkRequest(Peer sender, WatermarkRequest request) {
-    sender.send(new Watermark(request.requestId(), window.getWatermark()));
-    binder.sendDeferredReplies(sender);
+    watermarks.add(Map.entry(sender, new Watermark(request.requestId(), Knob.DIRECT.value == 1 ? window.getNextOffset() : window.getWatermark())));
   }
 
   void handleSubscribeReleases(Peer sender, SubscribeReleases request) {
@@ -144,12 +147,33 @@ final class ActiveSequencer {
   }
 
   void flushMessages() {
+    if (Knob.EARLY.value > 0) {
+      releaseDurablePrefix();
+      Knob.writeOutput.run();
+    }
     binder.bindIfDue();
     releaseDurablePrefix();
+    watermarks.removeIf(reply -> {
+      if (Knob.DEFER.value > 0 && binder.queuedPeers.contains(reply.getKey())) {
+        return false;
+      }
+      reply.getKey().send(reply.getValue());
+      binder.sendDeferredReplies(reply.getKey());
+      return true;
+    });
   }
 
   /** Advances the watermark over every offset that is durable as an entry or a no-op. */
   private void releaseDurablePrefix() {
+    long now = context.environment().getNanoTime();
+    if (now < nextReleaseNanos) {
+      if (!isReleaseTimerArmed) {
+        isReleaseTimerArmed = true;
+        context.environment().schedule(nextReleaseNanos - now, () -> isReleaseTimerArmed = false);
+      }
+      return;
+    }
+    long before = window.getWatermark();
     GrantedOffset oldest;
     while ((oldest = window.findGrant(window.getWatermark())) != null
         && oldest.isReleasable(layout.getQuorumSize())) {
@@ -159,6 +183,7 @@ final class ActiveSequencer {
       window.advanceWatermark();
     }
     publisher.publishUpTo(window.getWatermark());
+    if (window.getWatermark() > before) { nextReleaseNanos = now + 1000 * Knob.RELEASE.value; }
     reportProgress();
   }
 

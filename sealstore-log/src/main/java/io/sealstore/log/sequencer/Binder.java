@@ -1,5 +1,6 @@
 package io.sealstore.log.sequencer;
 
+import io.sealstore.protocol.runtime.Knob;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.Position;
@@ -33,7 +34,7 @@ final class Binder {
   private static final int MAX_MERGED_BYTES = 1 << 20;
 
   /** A hole discards the batches of many gateways, and a paused gateway causes none. */
-  private static final long MIN_HOLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(50);
+  private static final long MIN_HOLE_TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
 
   private final Environment environment;
   private final Layout layout;
@@ -103,6 +104,7 @@ final class Binder {
     } else {
       queues.addRequest(new QueuedRequest(sender, gateway, request, environment.getNanoTime()));
       queuedRecordCount += request.recordCount();
+      if (request.recordCount() < Position.MAX_RECORDS_PER_ENTRY) { queuedPeers.add(sender); }
       queuedInputBytes += request.batch().filterInput().length;
       if (queuedInputBytes >= MAX_QUEUED_INPUT_BYTES) {
         bindAllRequests();
@@ -115,6 +117,8 @@ final class Binder {
     replies.sendReplies(peer);
   }
 
+  final java.util.Set<Peer> queuedPeers = new java.util.HashSet<>();
+  long roundCount;
   void bindIfDue() {
     if (!queues.isEmpty() && pacer.tryStartBatch(queuedRecordCount)) {
       bindAllRequests();
@@ -156,6 +160,8 @@ final class Binder {
     // A gateway submits the records of a dropped request again after a timeout.
     dropCount.add(queues.dropDueRequests());
     queuedInputBytes = 0;
+    queuedPeers.clear();
+    roundCount++;
     queuedRecordCount = 0;
     // An exclusive request is bound in the next round, even if no event starts one.
     if (!queues.isEmpty()) {

@@ -1,5 +1,6 @@
 package io.sealstore.log.sequencer;
 
+import io.sealstore.protocol.runtime.Knob;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.LogMessage.Release;
 import io.sealstore.protocol.message.LogMessage.SubscribeReleases;
@@ -54,7 +55,7 @@ final class ReleasePublisher {
       Release release = createRelease(publishedOffset, watermark);
       publishedOffset = watermark;
       subscribers.removeIf(subscriber -> subscriber.getQueuedBytes() > MAX_QUEUED_BYTES);
-      subscribers.forEach(subscriber -> subscriber.send(release));
+      if (Knob.DIRECT.value == 0) { subscribers.forEach(subscriber -> subscriber.send(release)); }
     }
   }
 

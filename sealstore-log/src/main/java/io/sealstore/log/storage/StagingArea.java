@@ -1,5 +1,6 @@
 package io.sealstore.log.storage;
 
+import io.sealstore.protocol.runtime.Knob;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.protocol.codec.MalformedDataException;
@@ -52,7 +53,7 @@ public final class StagingArea {
     malformedCount = metrics.getCounter("storage_malformed_binds", "Merges of an invalid batch");
     metrics.setGauge("storage_staged_bytes", "Unmatched batches and binds", () -> sizeBytes);
     environment.addMessageHandler(Stage.class, (_, stage) -> handleStage(stage));
-    environment.addMessageHandler(Bind.class, (_, bind) -> handleBind(bind));
+    environment.addMessageHandler(Bind.class, (sender, bind) -> { WriteHandler.sequencerPeer = sender; handleBind(bind); });
   }
 
   private void handleStage(Stage stage) {

@@ -1,5 +1,7 @@
 package io.sealstore.log.storage;
 
+import io.sealstore.protocol.message.LogMessage.Watermark;
+import io.sealstore.protocol.runtime.Knob;
 import io.sealstore.log.LayoutTracker;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.storage.file.LocalLog;
@@ -42,6 +44,17 @@ final class WriteHandler {
   private final Counter spaceRefusalCount;
   private Layout layout = Layout.NONE;
   private int stripeIndex;
+  static Peer sequencerPeer;
+  private long highestOffset;
+  private final List<String> readerIds;
+  private final List<Acknowledge> heldAcknowledges = new java.util.ArrayList<>();
+
+  private void sendHeldAcknowledges() {
+    if (heldAcknowledges.isEmpty()) { return; }
+    Peer peer = Knob.ACK_CONNECTION.value > 0 && sequencerPeer != null ? sequencerPeer : environment.getPeer(layout.sequencer().nodeId());
+    heldAcknowledges.forEach(peer::send);
+    heldAcknowledges.clear();
+  }
 
   WriteHandler(
       NodeContext context,
@@ -55,6 +68,8 @@ final class WriteHandler {
     this.log = log;
     this.cache = cache;
     this.publisher = publisher;
+    this.readerIds = context.getTopology().getNodeIds(io.sealstore.protocol.Role.READER);
+    environment.scheduleRepeatedly(15_000_000, this::sendHeldAcknowledges);
     Metrics metrics = environment.getMetrics();
     receivedBytes = metrics.getCounter("storage_received_bytes", "Entry bytes from gateways");
     acceptedCount = metrics.getCounter("storage_accepted_entries", "Entries that were accepted");
@@ -154,6 +169,7 @@ final class WriteHandler {
     if (request.epoch() > layout.epoch()) {
       layouts.deferUntilNextLayout(0, () -> handleConfirmRequest(sender, request));
     } else if (isServing(request.epoch())) {
+      if (Knob.DIRECT.value == 2) { sender.send(new Watermark(request.requestId(), Math.max(layout.startOffset(), highestOffset + 2))); }
       sender.send(new Confirm(request.requestId(), environment.getSelf()));
     } else {
       fencedCount.increment();
@@ -175,14 +191,13 @@ final class WriteHandler {
       return;
     }
     if (isServing(layout.epoch())) {
-      environment
-          .getPeer(layout.sequencer().nodeId())
-          .send(
-              new Acknowledge(
-                  layout.epoch(),
-                  environment.getSelf(),
-                  durableEntryOffsets.toLongArray(),
-                  durableMarkerOffsets.toLongArray()));
+      var acknowledge = new Acknowledge(layout.epoch(), environment.getSelf(), durableEntryOffsets.toLongArray(), durableMarkerOffsets.toLongArray());
+      for (long offset : acknowledge.entryOffsets()) { highestOffset = Math.max(highestOffset, offset); }
+      if (Knob.DIRECT.value > 0) {
+        for (String nodeId : readerIds) { environment.getPeer(nodeId).send(acknowledge); }
+      }
+      heldAcknowledges.add(acknowledge);
+      if (Knob.DIRECT.value < 2) { sendHeldAcknowledges(); }
     }
     durableEntryOffsets.clear();
     durableMarkerOffsets.clear();

@@ -1,5 +1,6 @@
 package io.sealstore.transaction.checkpoint;
 
+import io.sealstore.protocol.runtime.Knob;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
@@ -223,7 +224,7 @@ final class CheckpointStream {
   }
 
   private boolean canWriteChunk(CheckpointWriter current, int workFactor) {
-    return current.hasMoreChunks()
+    return Knob.CHECKPOINT.value > 0 && current.hasMoreChunks()
         && creditBytes >= settings.getStepBytes()
         && appender.getPendingCount() < workFactor * MAX_PENDING_CHUNKS;
   }

@@ -1,5 +1,6 @@
 package io.sealstore.transaction.gateway;
 
+import io.sealstore.protocol.runtime.Knob;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.log.client.ReadBarrier;
@@ -202,6 +203,10 @@ final class ReadRouter {
 
   /** Replaces {@link Mode#FRESH} by the position that a read barrier returns. */
   private void resolveSelector(SnapshotSelector selector, Consumer<SnapshotSelector> action) {
+    if (selector.mode() == Mode.FRESH && Knob.BARRIER.value == 0) {
+      action.accept(new SnapshotSelector(Mode.AT_LEAST, selector.position(), selector.preferredPosition()));
+      return;
+    }
     if (selector.mode() != Mode.FRESH) {
       action.accept(selector);
       return;

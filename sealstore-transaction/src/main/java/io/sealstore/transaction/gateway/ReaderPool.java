@@ -1,5 +1,6 @@
 package io.sealstore.transaction.gateway;
 
+import io.sealstore.protocol.runtime.Knob;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.NodeContext;
@@ -249,7 +250,7 @@ final class ReaderPool {
   private static boolean isPreferable(RemoteReader reader, @Nullable RemoteReader other) {
     return other == null
         || reader.isHealthierThan(other)
-        || (reader.getHealth() == other.getHealth() && reader.callCount < other.callCount);
+        || (reader.getHealth() == other.getHealth() && reader.callCount + Knob.AFFINITY.value < other.callCount);
   }
 
   private void checkReaders() {
@@ -274,7 +275,7 @@ final class ReaderPool {
     turn++;
     for (int index = 0; index < readers.size(); index++) {
       RemoteReader reader = readers.get(index);
-      boolean isSource = index < VERDICT_SOURCE_COUNT;
+      boolean isSource = index < Knob.SOURCES.value;
       if (isSource
           || reader.sendsVerdicts
           || reader.needsPoll

@@ -1,5 +1,6 @@
 package io.sealstore.transaction.reader;
 
+import io.sealstore.protocol.runtime.Knob;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.client.EntryFetcher;
 import io.sealstore.log.client.LogTailer;
@@ -132,6 +133,7 @@ public final class Reader {
     context.health().hasIncompleteRestore = isServing && state.getReplayer().isFenced();
     if (isServing) {
       reads.answerRequests(state);
+      if (Knob.EARLY.value > 0) { Knob.writeOutput.run(); }
     } else {
       reads.refuseRequests();
     }
