@@ -1,43 +1,31 @@
 package io.sealstore.log;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
-
-import io.sealstore.protocol.Role;
 import io.sealstore.protocol.runtime.Environment;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Spaces out the batches of a gateway, or the binds of the sequencer. A message costs far more CPU
  * than a record, so a busy sender waits briefly for a larger batch, while an idle one does not wait
  * at all.
  *
- * <p>On a gateway, time is also divided into slots of at most one batch each. They grow with the
- * gateway count, which bounds the sequencer's packet rate in a cluster of any size. All pacers of a
- * node have the same slots, so their batches share packets. See journal/scale-out.md.
+ * <p>The pacers of a gateway also share its {@link BatchSlots}, so their batches share packets.
  */
 public final class Pacer {
   /** A smaller batch shows that there is little to wait for, and shortens the next interval. */
   private static final int FULL_INTERVAL_ITEMS = 8;
 
-  private static final long SLOT_NANOS_PER_GATEWAY = MICROSECONDS.toNanos(170);
-  private static final int MAX_GATEWAY_COUNT_WITHOUT_SLOTS = 6;
-
   private final Environment environment;
   private final long intervalNanos;
   private final OnDemandTimer wakeUpTimer;
-  private long slotNanos;
+  private final @Nullable BatchSlots slots;
   private long nextBatchNanos;
 
-  /** Creates a pacer without slots, for the sequencer's own batches. */
-  public Pacer(Environment environment, long intervalNanos) {
+  /** Starts at most one batch in each of {@code slots}, unless that is null. */
+  public Pacer(Environment environment, long intervalNanos, @Nullable BatchSlots slots) {
     this.environment = environment;
     this.intervalNanos = intervalNanos;
     this.wakeUpTimer = new OnDemandTimer(environment, () -> {});
-  }
-
-  public Pacer(NodeContext context, long intervalNanos) {
-    this(context.environment(), intervalNanos);
-    updateSlot(context);
-    context.topologies().addListener(() -> updateSlot(context));
+    this.slots = slots;
   }
 
   /**
@@ -52,19 +40,12 @@ public final class Pacer {
     }
     long delayNanos =
         intervalNanos * Math.min(itemCount - 1, FULL_INTERVAL_ITEMS) / FULL_INTERVAL_ITEMS;
-    long nextSlotNanos = slotNanos == 0 ? 0 : (nowNanos / slotNanos + 1) * slotNanos;
-    nextBatchNanos = Math.max(nowNanos + delayNanos, nextSlotNanos);
+    nextBatchNanos = Math.max(nowNanos + delayNanos, slots == null ? 0 : slots.enterSlot(nowNanos));
     return true;
   }
 
   /** Runs the flush handlers again when the next batch may start. */
   public void requestNextBatch() {
     wakeUpTimer.arm(Math.max(0, nextBatchNanos - environment.getNanoTime()));
-  }
-
-  private void updateSlot(NodeContext context) {
-    int gatewayCount = context.getTopology().getNodeIds(Role.GATEWAY).size();
-    slotNanos =
-        gatewayCount <= MAX_GATEWAY_COUNT_WITHOUT_SLOTS ? 0 : gatewayCount * SLOT_NANOS_PER_GATEWAY;
   }
 }

@@ -2,6 +2,7 @@ package io.sealstore.log.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.sealstore.log.BatchSlots;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.OnDemandTimer;
 import io.sealstore.log.Pacer;
@@ -59,6 +60,7 @@ public final class ReadBarrier {
   private final Environment environment;
   private final int gatewayIndex;
   private final StripeProbe probe;
+  private final BatchSlots slots;
   private final Pacer pacer;
   private final OnDemandTimer resendTimer;
   private final Counter roundCount;
@@ -73,12 +75,13 @@ public final class ReadBarrier {
   private int preferredReplicaMask = ALL_REPLICAS;
 
   /** Starts rounds at least {@code roundIntervalNanos} apart. */
-  public ReadBarrier(NodeContext context, long roundIntervalNanos) {
+  public ReadBarrier(NodeContext context, long roundIntervalNanos, BatchSlots slots) {
     this.context = context;
     this.environment = context.environment();
     this.gatewayIndex = context.findGatewayIndex();
     this.probe = new StripeProbe(context);
-    this.pacer = new Pacer(context, roundIntervalNanos);
+    this.slots = slots;
+    this.pacer = new Pacer(environment, roundIntervalNanos, slots);
     this.resendTimer = new OnDemandTimer(environment, this::resendIfStalled);
     this.roundCount = environment.getMetrics().getCounter("barrier_rounds", "Read barrier rounds");
     this.stripeChangeCount =
@@ -204,6 +207,7 @@ public final class ReadBarrier {
   private void handleWatermark(Peer unusedSender, Watermark reply) {
     Round round = findRound(reply.requestId());
     if (round != null) {
+      slots.recordRoundTrip(environment.getNanoTime() - round.startNanos);
       round.watermark = reply.watermark();
       finishIfConfirmed(round);
     }

@@ -27,6 +27,7 @@ final class ActiveSequencer {
   private final GrantWindow window;
   private final HoleFiller holeFiller;
   private final ReleasePublisher publisher;
+  private final RoundReplies replies = new RoundReplies();
   private final Binder binder;
   private final Map<Peer, Grantee> grantees = new HashMap<>();
   private final Counter grantCount;
@@ -45,6 +46,7 @@ final class ActiveSequencer {
             window,
             holeFiller,
             filter,
+            replies,
             context.staging().intervalNanos());
     this.grantCount =
         context.environment().getMetrics().getCounter("sequencer_grants", "Offsets granted");
@@ -124,8 +126,7 @@ final class ActiveSequencer {
   }
 
   void handleWatermarkRequest(Peer sender, WatermarkRequest request) {
-    sender.send(new Watermark(request.requestId(), window.getWatermark()));
-    binder.sendDeferredReplies(sender);
+    replies.addReply(sender, () -> new Watermark(request.requestId(), window.getWatermark()));
   }
 
   void handleSubscribeReleases(Peer sender, SubscribeReleases request) {
@@ -142,8 +143,10 @@ final class ActiveSequencer {
   }
 
   void flushMessages() {
-    binder.bindIfDue();
     releaseDurablePrefix();
+    binder.bindIfDue();
+    replies.sendDueReplies();
+    reportProgress();
   }
 
   /** Advances the watermark over every offset that is durable as an entry or a no-op. */
@@ -157,7 +160,6 @@ final class ActiveSequencer {
       window.advanceWatermark();
     }
     publisher.publishUpTo(window.getWatermark());
-    reportProgress();
   }
 
   private void reportProgress() {

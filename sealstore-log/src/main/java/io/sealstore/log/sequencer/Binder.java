@@ -1,5 +1,6 @@
 package io.sealstore.log.sequencer;
 
+import static io.sealstore.log.Invariants.checkInvariant;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.Position;
@@ -41,7 +42,7 @@ final class Binder {
   private final HoleFiller holeFiller;
   private final GrantFilter filter;
   private final Pacer pacer;
-  private final DeferredReplies replies;
+  private final RoundReplies replies;
 
   /** The hole timeouts of the bound offsets. */
   private final List<Grantee> granteesByStripe = new ArrayList<>();
@@ -64,15 +65,16 @@ final class Binder {
       GrantWindow window,
       HoleFiller holeFiller,
       GrantFilter filter,
+      RoundReplies replies,
       long intervalNanos) {
     this.environment = environment;
     this.layout = layout;
     this.window = window;
     this.holeFiller = holeFiller;
     this.filter = filter;
-    this.pacer = new Pacer(environment, intervalNanos);
+    this.pacer = new Pacer(environment, intervalNanos, /* slots= */ null);
     this.queues = new BindQueues(layout.stripes().size());
-    this.replies = new DeferredReplies(environment);
+    this.replies = replies;
     for (int index = 0; index < layout.stripes().size(); index++) {
       int stripeIndex = index;
       granteesByStripe.add(new Grantee(MIN_HOLE_TIMEOUT_NANOS, () -> probeStripe(stripeIndex)));
@@ -101,18 +103,17 @@ final class Binder {
       excludedCount.increment();
       grantHandler.accept(sender, request.batch());
     } else {
-      queues.addRequest(new QueuedRequest(sender, gateway, request, environment.getNanoTime()));
+      var queued = new QueuedRequest(sender, gateway, request, environment.getNanoTime());
+      queues.addRequest(queued);
+      if (!queued.isExclusive()) {
+        replies.holdUntilRound(sender);
+      }
       queuedRecordCount += request.recordCount();
       queuedInputBytes += request.batch().filterInput().length;
       if (queuedInputBytes >= MAX_QUEUED_INPUT_BYTES) {
         bindAllRequests();
       }
     }
-  }
-
-  /** Call this with any other message to {@code peer}, whose packet the replies then share. */
-  void sendDeferredReplies(Peer peer) {
-    replies.sendReplies(peer);
   }
 
   void bindIfDue() {
@@ -157,6 +158,7 @@ final class Binder {
     dropCount.add(queues.dropDueRequests());
     queuedInputBytes = 0;
     queuedRecordCount = 0;
+    replies.finishRound();
     // An exclusive request is bound in the next round, even if no event starts one.
     if (!queues.isEmpty()) {
       pacer.requestNextBatch();
@@ -179,6 +181,10 @@ final class Binder {
       GrantRequest batch = queued.request().batch();
       GrantFilter.Decision decision = filter.filterUnlessEmpty(offset, batch.filterInput());
       if (decision.needsOffset()) {
+        checkInvariant(
+            queued.request().stripeIndex() == getStripeIndex(offset),
+            "offset=%s is not of the stripe at which the batch is staged (rule 1)",
+            offset);
         boundRequests.add(queued);
         traceRequest(queued, offset);
         parts.add(new Bind.Part(batch.incarnation(), batch.requestId(), decision.output()));
@@ -210,10 +216,8 @@ final class Binder {
 
   private void sendReply(QueuedRequest queued, long offset, byte[] filterOutput) {
     long requestId = queued.request().batch().requestId();
-    replies.addReply(queued.sender(), new Bound(layout.epoch(), requestId, offset, filterOutput));
-    if (filterOutput.length > 0 || queued.isExclusive()) {
-      replies.sendReplies(queued.sender());
-    }
+    replies.addReply(
+        queued.sender(), () -> new Bound(layout.epoch(), requestId, offset, filterOutput));
   }
 
   private void sendBind(List<QueuedRequest> boundRequests, List<Bind.Part> parts, int entryBytes) {
@@ -241,8 +245,7 @@ final class Binder {
       bound
           .gateway()
           .recordHole(getStripeIndex(offset), environment.getNanoTime(), environment.getRandom());
-      replies.sendReplies(bound.sender());
-      bound.sender().send(new Filled(layout.epoch(), offset));
+      replies.addReply(bound.sender(), () -> new Filled(layout.epoch(), offset));
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.sealstore.log.sequencer;
 
+import static io.sealstore.log.Invariants.checkInvariant;
+
 import io.sealstore.protocol.runtime.TraceStage;
 import io.sealstore.protocol.runtime.Tracer;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,7 @@ final class GrantWindow {
 
   /** Assigns the next offset to {@code granted} and returns it. */
   long addGrant(GrantedOffset granted) {
+    checkInvariant(!isFull(), "nextOffset=%s would reuse an unreleased slot", nextOffset);
     tracer.startStage(TraceStage.REPLICATION, nextOffset);
     grants[getSlot(nextOffset)] = granted;
     return nextOffset++;
@@ -49,6 +52,7 @@ final class GrantWindow {
   }
 
   void advanceWatermark() {
+    checkInvariant(watermark < nextOffset, "watermark=%s was never granted", watermark);
     tracer.finishStage(TraceStage.ORDERING, watermark);
     grants[getSlot(watermark++)] = null;
   }

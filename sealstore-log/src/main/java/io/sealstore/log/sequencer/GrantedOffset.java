@@ -1,5 +1,7 @@
 package io.sealstore.log.sequencer;
 
+import static io.sealstore.log.Invariants.checkInvariant;
+
 import java.util.function.LongConsumer;
 
 /** What the sequencer knows about one unreleased offset. */
@@ -62,6 +64,7 @@ final class GrantedOffset {
   }
 
   void addMarkerAcknowledgement(int replicaIndex) {
+    checkInvariant(hasMarker, "replicaIndex=%s has a marker that was not issued", replicaIndex);
     markerReplicaMask |= 1 << replicaIndex;
   }
 

@@ -1,5 +1,7 @@
 package io.sealstore.log.sequencer;
 
+import static io.sealstore.log.Invariants.checkInvariant;
+
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.LogMessage.Release;
 import io.sealstore.protocol.message.LogMessage.SubscribeReleases;
@@ -41,6 +43,8 @@ final class ReleasePublisher {
   }
 
   void addNoOp(long offset) {
+    checkInvariant(
+        offset >= publishedOffset, "offset=%s was released as an entry (rule 2)", offset);
     noOpOffsets.add(offset);
   }
 
@@ -50,6 +54,11 @@ final class ReleasePublisher {
   }
 
   void publishUpTo(long watermark) {
+    checkInvariant(
+        watermark >= publishedOffset,
+        "watermark=%s is below publishedOffset=%s",
+        watermark,
+        publishedOffset);
     if (watermark > publishedOffset) {
       Release release = createRelease(publishedOffset, watermark);
       publishedOffset = watermark;

@@ -4,8 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.protocol.runtime.Timing;
 import java.util.BitSet;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 
 /**
@@ -23,18 +21,33 @@ final class StagingGateway {
   private static final int RECENT_REQUEST_COUNT = 1024;
 
   private final BitSet excludedStripes = new BitSet();
-  private final NavigableSet<Long> recentRequestIds = new TreeSet<>();
+
+  /** Ascending, so a request nearly always goes to the end. */
+  private final long[] recentRequestIds = new long[2 * RECENT_REQUEST_COUNT];
+
+  private int recentCount;
   private long forgottenRequestId = Long.MIN_VALUE;
   private long exclusionNanos;
   private long exclusionEndNanos = Long.MIN_VALUE;
 
   /** Rules 1 and 9: the filter could refuse a duplicate while the original commits. */
   boolean tryAcceptRequest(long requestId) {
-    boolean isNew = requestId > forgottenRequestId && recentRequestIds.add(requestId);
-    if (recentRequestIds.size() > RECENT_REQUEST_COUNT) {
-      forgottenRequestId = recentRequestIds.removeFirst();
+    int index = recentCount;
+    while (index > 0 && recentRequestIds[index - 1] > requestId) {
+      index--;
     }
-    return isNew;
+    if (requestId <= forgottenRequestId
+        || (index > 0 && recentRequestIds[index - 1] == requestId)) {
+      return false;
+    }
+    System.arraycopy(recentRequestIds, index, recentRequestIds, index + 1, recentCount++ - index);
+    recentRequestIds[index] = requestId;
+    if (recentCount == recentRequestIds.length) {
+      recentCount = RECENT_REQUEST_COUNT;
+      forgottenRequestId = recentRequestIds[recentCount - 1];
+      System.arraycopy(recentRequestIds, recentCount, recentRequestIds, 0, recentCount);
+    }
+    return true;
   }
 
   boolean isExcluded(int stripeIndex, long nowNanos) {

@@ -4,6 +4,7 @@ import static io.sealstore.log.Fixtures.createMember;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sealstore.log.BatchSlots;
 import io.sealstore.log.TestNetwork;
 import io.sealstore.log.TestNode;
 import io.sealstore.protocol.log.Member;
@@ -81,7 +82,7 @@ class LogClientTest {
 
   @Test
   void answersBarrierOnlyFromLaterRoundWithNamedQuorum() {
-    var barrier = new ReadBarrier(client.context, 0);
+    var barrier = new ReadBarrier(client.context, 0, new BatchSlots(client.context));
     barrier.requestBarrier(offset -> events.add("first " + offset));
     sequencer.sendMessage(client, new Filled(1, 1)); // Any event causes a flush.
     long requestId = sequencer.takeMessages(WatermarkRequest.class).getLast().requestId();

@@ -18,8 +18,10 @@ import io.sealstore.protocol.message.LogMessage.Grant;
 import io.sealstore.protocol.message.LogMessage.GrantRequest;
 import io.sealstore.protocol.message.LogMessage.Release;
 import io.sealstore.protocol.message.LogMessage.SubscribeReleases;
+import io.sealstore.protocol.message.LogMessage.Watermark;
 import io.sealstore.protocol.message.LogMessage.WatermarkRequest;
 import io.sealstore.protocol.message.LogMessage.WriteMarkers;
+import io.sealstore.protocol.runtime.Peer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -138,7 +140,6 @@ class SequencerTest {
     requestBinds(/* recordCount= */ 10, 1, 5, 6, 5, 1, 6);
 
     assertThat(takeBoundRequestIds()).containsExactly(List.of(1L), List.of(5L, 6L));
-    network.advanceTime(20);
     assertThat(gateway.takeMessages(Bound.class))
         .extracting(Bound::offset)
         .containsExactly(1L, 2L, 2L);
@@ -159,12 +160,20 @@ class SequencerTest {
   }
 
   @Test
-  void defersReplyToBindRequestUntilNextWatermark() {
-    requestBinds(/* recordCount= */ 1, 1);
-    assertThat(gateway.takeMessages(Bound.class)).isEmpty();
+  void answersBarrierWithNextRoundOnlyIfItsGatewayHasBatchInThatRound() {
+    var batch = new GrantRequest(1, 1, 1, 0, new byte[0]);
+    replica.sendMessage(sequencer, new BindRequest(batch, 0, 10, false));
+    Peer peer = gateway.context.environment().getPeer("sequencer");
+    peer.send(new BindRequest(new GrantRequest(1, 2, 2, 0, new byte[0]), 0, 10, false));
+    peer.send(new WatermarkRequest(1, 3));
+    replica.context.environment().getPeer("sequencer").send(new WatermarkRequest(1, 4));
 
-    gateway.sendMessage(sequencer, new WatermarkRequest(1, 2));
+    network.advanceTime(1);
+    assertThat(replica.takeMessages(Watermark.class)).hasSize(1);
+    assertThat(gateway.takeMessages(Watermark.class)).isEmpty();
 
+    network.advanceTime(2);
+    assertThat(gateway.takeMessages(Watermark.class)).hasSize(1);
     assertThat(gateway.takeMessages(Bound.class)).hasSize(1);
   }
 

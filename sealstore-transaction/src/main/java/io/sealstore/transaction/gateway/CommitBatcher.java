@@ -1,6 +1,7 @@
 package io.sealstore.transaction.gateway;
 
 import io.sealstore.Position;
+import io.sealstore.log.BatchSlots;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.Pacer;
 import io.sealstore.log.client.Append;
@@ -40,7 +41,7 @@ final class CommitBatcher {
   /** While the sequencer is slow, commits wait here, where they form larger batches. */
   private static final int MAX_GRANT_REQUESTS = 4;
 
-  /** The reply to a staged batch is deferred, so that request often lasts until its verdicts. */
+  /** A staged batch also waits for a round of binds, and a large one for its transfer. */
   private static final int MAX_BIND_REQUESTS = 8;
 
   /** A checkpoint can discard the parts of one upload. After that many, the commit is not split. */
@@ -93,7 +94,8 @@ final class CommitBatcher {
       GatewaySettings settings,
       ReaderPool readers,
       ReadRouter router,
-      DiskPressureTracker diskPressure) {
+      DiskPressureTracker diskPressure,
+      BatchSlots slots) {
     this.environment = context.environment();
     this.settings = settings;
     this.readers = readers;
@@ -103,7 +105,7 @@ final class CommitBatcher {
     this.appender = new LogAppender(context);
     this.uploader = new PayloadUploader(context, settings.partBytes(), diskPressure, appends);
     this.clock = new ClusterClock(context);
-    this.pacer = new Pacer(context, settings.batchIntervalNanos());
+    this.pacer = new Pacer(environment, settings.batchIntervalNanos(), slots);
     this.batchCount = environment.getMetrics().getCounter("gateway_batches", "Batches appended");
     this.filteredCount =
         environment.getMetrics().getCounter("gateway_filtered", "Commits that the filter refused");

@@ -1,6 +1,7 @@
 package io.sealstore.transaction.gateway;
 
 import io.sealstore.Key;
+import io.sealstore.log.BatchSlots;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.NodeHealth;
 import io.sealstore.log.client.DiskPressureTracker;
@@ -56,11 +57,12 @@ public final class Gateway {
             .getMetrics()
             .getCounter("gateway_memory_full_refusals", "Commits refused for reader memory");
     this.readers = new ReaderPool(context);
-    this.barrier = new ReadBarrier(context, settings.barrierIntervalNanos());
+    var slots = new BatchSlots(context);
+    this.barrier = new ReadBarrier(context, settings.barrierIntervalNanos(), slots);
     var calls = new ReaderCalls(environment, readers);
     this.router = new ReadRouter(readers, calls, barrier, environment);
     this.feed = new ChangeFeedService(context, readers, calls, barrier);
-    this.batcher = new CommitBatcher(context, settings, readers, router, diskPressure);
+    this.batcher = new CommitBatcher(context, settings, readers, router, diskPressure, slots);
     this.admission =
         new AdmissionControl(
             environment, settings.maxInFlightBytes(), this::getLogStallNanos, diskPressure);
