@@ -190,6 +190,9 @@ public final class Benchmark {
       NANOSECONDS.sleep(startNanos + SECONDS.toNanos(second) - System.nanoTime());
       Statistics statistics = takeStatistics();
       seconds.add(statistics.encode());
+      StringBuilder text = new StringBuilder("Q " + statistics.getCount(Store.Result.COMMITTED) + " " + statistics.getConflictCount() + " " + statistics.getCount(Store.Result.REJECTED));
+      for (var c : List.of(LatencyClass.COLD, LatencyClass.HOT)) { for (double q : new double[] {50, 75, 90, 95, 98, 99, 99.7, 100}) { text.append(String.format(" %.1f", statistics.getPercentileMillis(q, c))); } }
+      progress.accept(text.toString());
       progress.accept(
           "%-7s %4d s %s"
               .formatted(phase, second, BenchReport.Second.summarize(statistics).formatText()));

@@ -1,5 +1,6 @@
 package io.sealstore.log;
 
+import io.sealstore.protocol.runtime.Knob;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import io.sealstore.protocol.Role;
@@ -28,13 +29,13 @@ public final class BatchSlots {
 
   /** Notes the time that the sequencer took to answer a request. */
   public void recordRoundTrip(long roundTripNanos) {
-    slotNanos += (Math.min(roundTripNanos, maxSlotNanos) - slotNanos) / SMOOTHING_DIVISOR;
+    slotNanos += (Math.min(roundTripNanos, 15_000_000) - slotNanos) / SMOOTHING_DIVISOR;
   }
 
   /** Returns the end of the current slot. The first call after an end starts a new slot. */
   long enterSlot(long nowNanos) {
     if (nowNanos >= slotEndNanos) {
-      slotEndNanos = nowNanos + slotNanos;
+      slotEndNanos = nowNanos + Knob.SLOT.value * 1000 + slotNanos * Knob.PERCENT.value / 100;
     }
     return slotEndNanos;
   }

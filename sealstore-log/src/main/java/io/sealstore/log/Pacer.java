@@ -1,5 +1,6 @@
 package io.sealstore.log;
 
+import io.sealstore.protocol.runtime.Knob;
 import io.sealstore.protocol.runtime.Environment;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +40,7 @@ public final class Pacer {
       return false;
     }
     long delayNanos =
-        intervalNanos * Math.min(itemCount - 1, FULL_INTERVAL_ITEMS) / FULL_INTERVAL_ITEMS;
+        (slots == null && Knob.BIND.value > 0 ? Knob.BIND.value * 1000 : intervalNanos) * Math.min(itemCount - 1, FULL_INTERVAL_ITEMS) / FULL_INTERVAL_ITEMS;
     nextBatchNanos = Math.max(nowNanos + delayNanos, slots == null ? 0 : slots.enterSlot(nowNanos));
     return true;
   }

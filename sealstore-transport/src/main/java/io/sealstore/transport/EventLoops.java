@@ -1,5 +1,6 @@
 package io.sealstore.transport;
 
+import io.sealstore.protocol.runtime.Knob;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
@@ -18,7 +19,7 @@ public final class EventLoops {
     return new MultiThreadIoEventLoopGroup(
         threadCount,
         new DefaultThreadFactory(threadName, /* daemon= */ true),
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        Epoll.isAvailable() ? EpollIoHandler.newFactory(0, () -> (select, hasTasks) -> hasTasks || Knob.SPIN.value > 0 ? select.get() : io.netty.channel.SelectStrategy.SELECT) : NioIoHandler.newFactory());
   }
 
   /** Stops {@code group} after its queued tasks, without Netty's default quiet period. */

@@ -1,5 +1,6 @@
 package io.sealstore.transport;
 
+import io.sealstore.protocol.runtime.Knob;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -44,14 +45,14 @@ final class LoopPacer {
   long finishIteration(long nowNanos) {
     if (nowNanos >= windowEndNanos) {
       isPacing =
-          peerCount >= MIN_PEER_COUNT
+          peerCount >= Knob.MIN_PEERS.value
               && writeCount >= MIN_WRITE_COUNT
               && nowNanos < windowEndNanos + WINDOW_NANOS;
       windowEndNanos = nowNanos + WINDOW_NANOS;
       peerCount = 0;
       writeCount = 0;
     }
-    long delayNanos = isPacing ? Math.max(0, iterationStartNanos + PERIOD_NANOS - nowNanos) : 0;
+    long delayNanos = isPacing ? Math.max(0, iterationStartNanos + Knob.PACE.value * 1000 - nowNanos) : 0;
     iterationStartNanos = nowNanos + delayNanos;
     return delayNanos;
   }

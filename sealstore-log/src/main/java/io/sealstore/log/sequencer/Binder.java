@@ -1,5 +1,6 @@
 package io.sealstore.log.sequencer;
 
+import io.sealstore.protocol.runtime.Knob;
 import static io.sealstore.log.Invariants.checkInvariant;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -105,7 +106,7 @@ final class Binder {
     } else {
       var queued = new QueuedRequest(sender, gateway, request, environment.getNanoTime());
       queues.addRequest(queued);
-      if (!queued.isExclusive()) {
+      if (!queued.isExclusive() && Knob.DEFER.value > 0) {
         replies.holdUntilRound(sender);
       }
       queuedRecordCount += request.recordCount();
