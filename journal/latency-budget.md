@@ -148,10 +148,4 @@ through that machine, and 17 ms through an idle layout server. Its event loop wa
 network device had a queue, at 18,000 packets/s each way. So the first suspect was right for one machine. The switches that
 lowered its packet rate showed nothing, but they ran with 36 gateways and other queues in front.
 
-What to try next, in this order:
-
-1. Fewer packets at the sequencer: one message per gateway and round for both its offsets and the watermark, and one
-   acknowledgement per stripe.
-2. Acknowledgements from storage to the readers, which takes two of those four hops off the sequencer. The budget above values
-   it at more than the 4.5 ms for which it was ruled out.
-3. A warm-up of the checkpoint's code before a reader serves.
+[The next entry](sequencer-packets.md) lowers that packet rate in several ways.
