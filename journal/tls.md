@@ -80,3 +80,9 @@ compiler is still at work, so this is no estimate of the cost at saturation.
 
 At saturation, on 14 CPUs with the default cluster, scale 0.1 and 2,048 clients on 8 connections, alternating: 179k,
 198k and 213k commits/s without TLS, and 140k, 151k and 168k with it. Server CPU per commit rose from 28-33 to 37-44 us.
+
+## A successor with the same name
+
+The check for retired authorities compared names, so an authority that was replaced under its own name kept its connections. Verifying every connection's
+signature again at each reload would block a gateway's loop when certificates differ. A connection instead remembers the authority that signed its certificate,
+and a reload compares that authority's name and key. Finding it takes 9 us for a shared certificate, whose verification the JDK caches.
