@@ -18,6 +18,7 @@ from .workload import (
     count_seconds_until_objective,
     find_longest_gap,
     format_outcomes,
+    format_worst_latency,
     start_below_capacity,
     wait_for_report,
 )
@@ -103,7 +104,7 @@ def print_fault(table, report, fault, start_second):
     table.print_row(
         fault,
         fault_gap["durationMillis"],
-        round(max(second["p999Millis"] for second in seconds)),
+        format_worst_latency(seconds),
         count_seconds_until_objective(seconds),
         sum(second["rejectionCount"] for second in seconds),
         return_gap["durationMillis"],

@@ -5,7 +5,13 @@ import signal
 import time
 
 from .table import Table
-from .workload import find_longest_gap, format_outcomes, start_measurement, wait_for_report
+from .workload import (
+    find_longest_gap,
+    format_outcomes,
+    format_worst_latency,
+    start_measurement,
+    wait_for_report,
+)
 
 IDLE_SECONDS = 3
 
@@ -91,7 +97,7 @@ def print_operation(table, report, name, start_second, end_second):
         round(end_second - start_second, 1),
         gap["durationMillis"],
         round(gap["startMillis"] / 1000, 1),
-        round(max(second["p999Millis"] for second in seconds)),
+        format_worst_latency(seconds),
         sum(second["rejectionCount"] for second in seconds),
     )
 

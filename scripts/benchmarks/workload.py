@@ -6,6 +6,8 @@ import threading
 from .options import list_arguments
 
 LOAD_FRACTION = 0.7
+# The latency that the report gives to a refused or unanswered transaction.
+UNBOUNDED_MILLIS = 3_600_000
 
 
 def run_workload(cluster, name, options):
@@ -49,6 +51,12 @@ def format_outcomes(report):
         f" {report['timeoutCount']} timeouts, {report['unknownOutcomeCount']} unknown outcomes,"
         f" audit {'passed' if report['auditPassed'] else 'FAILED'}"
     )
+
+
+def format_worst_latency(seconds):
+    """Returns the highest p99.9 of the given seconds."""
+    millis = max(second["p999Millis"] for second in seconds)
+    return "refused" if millis >= UNBOUNDED_MILLIS else round(millis)
 
 
 def meets_objective(second):
