@@ -151,3 +151,23 @@ that meets a reservation learns its fate when the holder has finished (47 ms ins
 
 Not built: time slots from the sequencer, which need no message per turn but leave the key idle for every error in the estimate;
 and a reason of its own for a refusal by a reservation, which programs that retry on `CONFLICT` would not know.
+
+## Later corrections
+
+In simulated time unless noted.
+
+| Fault | Change | Before | After |
+|---|---|---|---|
+| A waiter was granted a turn, or refused, too late for its deadline | It leaves the queue an eighth of its timeout earlier | 3 of 667 failures timed out | 0 of 676; 0 of 46,000 on real processes |
+| That left no time for an attempt of 180 ms in a queue of 750 ms | The limit leaves room for two of the slowest attempts | 0 of 42 slow transactions commit | 10 of 48, with a limit of half the timeout |
+| A slow client in a closed loop lost twelve attempts in every transaction | A client that has needed a turn for a key starves at its next conflict there | 14 commits against 105-128 | Over a quarter of a fast client's |
+| A holder that lost its attempt dismissed all waiters, whose last attempts collided | Only a holder that chose not to write dismisses them | 114 of 564 holds failed in one real run | None in six |
+| The first turns of a burst are slow, so the estimate refused what had time | No refusal before 16 turns, and a turn counts at most four times the mean | Up to 98 of 590 holds refused, at a load of 60 | 2 of 600 at a load of 32, before the second change |
+
+A fixed limit of half the timeout was tried first, and refused holds of `best-available-recipe` on a slow machine. A client's memory of a key
+costs `hot-seats-short-timeout` 8% of its holds (617 to 568 a second), because its eight clients each run hundreds of transactions; when all of a client's
+transactions used the memory, it was 11%. `hot-seats` is unchanged.
+
+The unrelated p99 of 143 ms beside `best-available-recipe` is most likely its opening burst: 400 scans of 1,200 seats, in code that is not compiled yet, whose
+replies share the gateways' connections to the readers. It was 108 ms in a new cluster's first run and 5 to 6 ms in the next two, and in a later run
+the slow calls lay in the first 45 ms.

@@ -217,3 +217,16 @@ many runnable threads as cores. The noise exceeds any difference, so this shows 
 | First seconds with a commit p99 above 400 ms | 3, 5 | 4, 2 |
 | Commit p99 afterwards | 118-207, 97-150 ms | 77-108, 86-132 ms |
 | Refusal p99 afterwards | 13-98, 28-60 ms | 16-35, 14-56 ms |
+
+## Refusals that outlast the queue
+
+On separate machines, the clients of a few gateways were refused for about 7 s after a stall. There are no figures per gateway, so this
+cause is a candidate, found with `ConcurrencyLimit` in a model of 8 or 24 gateways and one queue.
+
+The base delay is that of an idle cluster, say 5 ms. An overload then starts above 57 ms, and its target is 32 ms. If batching keeps the usual delay at 34 ms, no
+refusal reaches that target. The limit falls by 5% per round, down to its minimum, and only there is the base measured again. Refusals ended 1.6 to 3.7 s after the
+capacity had returned, differently on each gateway, although the queue ended after 0.1 s. A usual delay of 60 ms recovered in 1.2 s, because it falls faster, so
+the existing test with 150 ms saw nothing.
+
+The target is now at least 1.25 times the usual delay, a minimum that rises by 4 ms per second outside overloads. The worst of 60 cases is 0.7 s. Raising
+the target to the threshold would cost every overload 25 ms.

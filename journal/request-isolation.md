@@ -97,13 +97,87 @@ speed. Two builds ran side by side at a load average of 45; the cells have the p
 
 The smaller page makes large scans take 40 to 100% longer, for a gain that this noise does not establish.
 
-## Large commits: not solved
+[Large commits](large-commits.md) have an entry of their own.
 
-**The goal is missed by ten times or more.** A commit is one entry, and every later offset waits until it has been encoded, sent,
-synced and applied. For 20,000 records and 7 MB, a profile showed roughly 60 ms on the gateway's loop and 20 ms on a reader's. Two
-of them per second block the log for more than a hundredth of the time, so the p99 is the duration of one.
+## The change feed
 
-The small entries behind a large one also exceed their hole timeout, and are appended again. Letting an offset inherit the transfer
-allowance of its predecessor cut the holes from 40 to 6 in 40 commits, but the p99 of four runs went only from 110, 166, 327 and 292 ms to 95, 169, 321 and
-222, so it was not kept. The remedy is to append a large commit as paced parts that readers stage, followed by a small record that decides
-them, and to apply it in steps while reads stay at the snapshot before it. That changes the log format, checkpoints, the change feed and backups, and was not built.
+A request decoded a megabyte per stripe in one event, and up to 16 requests could do so in the same iteration. They now share 128 KiB per
+iteration. `feed-pages` does not show a gain: its ten subscribers a second disturbed 0.1.0 only on an overloaded machine (137 to 2,957 ms, one run). A single transaction
+is still turned into rows at once, and the 16 reads are taken in order, not by connection.
+
+## Every shape, before and after
+
+Three alternating rounds on two local clusters of tolerance 1 with TLS, with the same benchmark classes compiled against each client. The machine's
+load average was 19 to 84 on 32 cores, and one build's isolation shapes ran beside the other's contention shapes. **A high load raises the p99 alone, and so
+flatters every ratio.** The new build's isolation shapes ran after its warm-up. A first round of 0.1.0, at a load of 90 to 130, was repeated.
+
+The unrelated p99 alone and disturbed, and the median of the disturbance's own calls, in ms, for 4 s each. `long-keys` commits a scan after
+120,000 sort keys of 1,000 bytes elsewhere.
+
+| Shape | Scale | 0.1.0 | Now |
+|---|---|---|---|
+| `queue-head` | 0.1 | 39 to 76, own 50; 7 to 13, own 7; 4 to 6, own 5 | 28 to 75, own 14; 40 to 48, own 7; 5 to 8, own 1 |
+| `queue-head` | 1 | 21 to 2240, own 7930 with 3694 of 4000 failed; 7 to 1745, own 6713 with 3802 of 4000 failed; 37 to 2447, own 6861 with 3540 of 4000 failed | 49 to 50, own 10; 31 to 34, own 6; 9 to 7, own 1 |
+| `large-scans` | 0.1 | 45 to 48, own 25; 9 to 6, own 9; 10 to 6, own 9 | 21 to 33, own 18; 37 to 174, own 40; 6 to 5, own 11 |
+| `large-scans` | 1 | 23 to 42, own 80; 9 to 14, own 51; 15 to 17, own 55 | 140 to 105, own 466; 25 to 57, own 282; 5 to 14, own 82 |
+| `large-values` | 0.1 | 33 to 41, own 33; 6 to 6, own 8; 4 to 5, own 8 | 38 to 42, own 45; 28 to 23, own 22; 11 to 20, own 25 |
+| `large-values` | 1 | 33 to 65, own 79; 12 to 55, own 76; 8 to 51, own 74 | 50 to 57, own 277; 36 to 52, own 198; 6 to 18, own 81 |
+| `large-commits` | 0.1 | 32 to 40, own 25; 4 to 7, own 10; 4 to 6, own 11 | 40 to 69, own 80; 34 to 45, own 66; 24 to 26, own 41 |
+| `large-commits` | 1 | 6 to 111, own 126; 8 to 72, own 94; 7 to 57, own 78 | 62 to 113, own 318; 31 to 56, own 206; 7 to 25, own 101 |
+| `large-conditions` | 0.1 | 29 to 726 with 979 failed, own 328 with 127 of 400 failed; 6 to 42, own 30; 5 to 47, own 33 | 62 to 86, own 25; 27 to 33, own 10; 11 to 8, own 3 |
+| `large-conditions` | 1 | 22 to 507 with 2969 failed, own 391 with 382 of 400 failed; 5 to 355 with 3156 failed, own 287 with 390 of 400 failed; 11 to 347 with 3001 failed, own 281 with 390 of 400 failed | 39 to 58, own 16; 4 to 26, own 2; 4 to 4, own 2 |
+| `feed-pages` | 0.1 | 45 to 46, own 15; 5 to 5, own 5; 5 to 9, own 5 | 53 to 100, own 22; 28 to 28, own 10; 21 to 20, own 9 |
+| `feed-pages` | 1 | 28 to 23, own 7; 11 to 14, own 4; 6 to 8, own 4 | 32 to 47, own 11; 33 to 37, own 9; 10 to 7, own 4 |
+| `old-scans` | 0.1 | 36 to 50, own 346 with 4 of 4 failed; 6 to 7, own 90 with 4 of 4 failed; 5 to 5, own 85 with 4 of 4 failed | 56 to 59, own 454; 22 to 30, own 293; 12 to 14, own 99 |
+| `old-scans` | 1 | 23 to 47, own 751 with 4 of 4 failed; 17 to 17, own 217 with 4 of 4 failed; 6 to 7, own 243 with 4 of 4 failed | 42 to 44, own 993; 4 to 4, own 192; 5 to 6, own 215 |
+| `long-keys` | 0.1 | commits; commits; commits | commits; commits; commits |
+| `long-keys` | 1 | too old; too old; too old | commits; commits; commits |
+
+Times in ms. Attempts of 2.5 s delayed nobody, and committed only after the writers had stopped.
+
+| Shape | Scale | 0.1.0 | Now |
+|---|---|---|---|
+| `overloaded-key`: share of one client, median failure | 1 | 111%, 1005; 101%, 1006; 103%, 1005 | 91%, 21; 95%, 1; 96%, 1 |
+| `overloaded-key` | 2 | 74%, 1005; 80%, 1005; 84%, 1005 | 96%, 6; 95%, 1; 97%, 1 |
+| `slow-clients`: their share | 1 | 1.5%; 0.5%; 1.7% | 3.4%; 5.3%; 3.8% |
+| `slow-clients` | 2 | 2.4%; 0.0%; 2.0% | 4.3%; 4.0%; 5.4% |
+| `single-attempts`: aborts without a write | 1 | 169 of 301; 111 of 237; 194 of 228 | 0 of 270; 0 of 136; 0 of 232 |
+| `single-attempts` | 2 | 451 of 713; 425 of 661; 512 of 630 | 0 of 644; 0 of 596; 0 of 648 |
+| `slow-scan`: p99 of neighbors, unrelated | 1 | 365, 39; 320, 21; 322, 9 | 30, 37; 5, 7; 5, 5 |
+| `slow-scan` | 2 | 355, 61; 308, 25; 310, 9 | 14, 15; 5, 5; 7, 6 |
+| `unused-reservation`: slowest writer, unrelated | 1 | 1464, 48; 1470, 38; 1523, 20 | 42, 48; 7, 8; 5, 6 |
+| `unused-reservation` | 2 | 1638, 66; 1577, 41; 1469, 10 | 13, 32; 9, 9; 71, 48 |
+| `long-attempts`: the same | 1 | 2079, 99; 2150, 36; 2120, 29 | 61, 46; 46, 61; 6, 6 |
+| `long-attempts` | 2 | 5988, 44; 2118, 46; 2187, 13 | 16, 28; 19, 16; 24, 18 |
+| `best-available-recipe`: holds, unrelated p99 | 1 | 22, 145; 15, 43; 27, 32 | 598, 108; 600, 5; 600, 6 |
+| `best-available-recipe` | 2 | 27, 79; 48, 24; 51, 130 | 1200, 58; 1200, 43; 1200, 11 |
+| `shared-key`: p99 of readers, writer | 1 | 2478, 2716; 2084, 2148; 2832, 2646 | 2910, 451; 2220, 6; 2822, 396 |
+| `shared-key` | 2 | 2812, 3066; 5444, 5890; 4645, 4620 | 2953, 455; 2828, 404; 2824, 406 |
+| `shared-key-recipe`: the same | 1 | 320, 56; 233, 20; 215, 6 | 222, 12; 206, 4; 205, 3 |
+| `shared-key-recipe` | 2 | 243, 29; 209, 8; 210, 6 | 239, 23; 214, 8; 206, 4 |
+
+Every failure of an overloaded key was `OVERLOADED`; in 0.1.0 nearly all were timeouts. The two missing holds were refused as overloaded, before
+[the last change](fairness.md#later-corrections) of the estimate. At four times the rate, 0.1.0 commits more than the queue does.
+
+One run each, at tolerance 0 and without a warm-up:
+
+| | 0.1.0 | Now |
+|---|---|---|
+| A read and a commit after 31 s | Too old, after 22M writes | Commits, after 14.6M writes |
+| 420 and 4,200 subscribers that never read: probes answered | 30 of 30; 0 of 6 | 30 of 30; 30 of 30 |
+| `value-sizes` under 128 MiB, 20 s: memory for 23 MiB of records | 490 MiB | 166 MiB |
+| Its unrelated p99, at scale 0.1 and 1 | 14 to 47; 10 to 30 | 80 to 109; **22 to 176** |
+| `old-versions` at scale 0.1 | 12 to 161 | 17 to 13 |
+
+Two more runs of `value-sizes` gave 20 to 139 and 57 to 335 ms. The reader was 15% busy, and the gateway's four collections paused it for 334 ms in all; the cause is
+not established. The lookup of outcomes at 250,000 commits/s was not run; `OutcomeRetentionTest` covers it in replay.
+
+### Without a warm-up, and with smaller pages
+
+Two new clusters and the old one in turn, at a load of 31 to 78. The variant has pages of 4,608 steps and two parts in flight. Its scans took up to 2.6 s instead of 0.3 s, for no clear gain.
+
+| Shape | 0.1.0, already warm | Now | Variant |
+|---|---|---|---|
+| `large-scans` | 8 to 26; 13 to 92; 5 to 20 | 13 to 65; 32 to 46; 18 to 29; 36 to 11 | 26 to 178; 10 to 17; 80 to 62; 4 to 5 |
+| `large-values` | 7 to 53; 25 to 90; 3 to 34 | 11 to 42; 13 to 25; 14 to 38; 18 to 12 | 18 to 68; 57 to 39; 31 to 28; 4 to 10 |
+| `large-commits` | 8 to 70; 12 to 71; 4 to 46 | 7 to 76; 11 to 56; 12 to 43; 3 to 27 | 15 to 122; 8 to 45; 19 to 32; 10 to 32 |

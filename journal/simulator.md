@@ -121,6 +121,15 @@ The stricter refusal check above, and the `VerdictOracle`'s acceptance of `UNKNO
 the future, were reviewed by someone other than their authors. Both were found as strict for every position that a correct
 client can send.
 
+### An epoch change in the fuzz test
+
+`ClientRequestFuzzTest` once ended in epoch 2. In a trace of that build, the gateways refused everything else as overloaded and reported a stall, so the
+sequencer was replaced. That build counted a commit as stalled while it waited for a reader, which a position in the future makes it do. Since f08c6113
+only the wait for the log counts, and a directed test now keeps that so. 450 further seeds changed no epoch. Three of them wrote one key twice in a
+record, which `ExpiryOracle` had not expected.
+
+With the reservation queue, 1,200 seeds grant 38,193 reservations in 1,143 seeds. 1,411 expire, 30,720 records meet one, and 6,626 transactions are refused.
+
 ## Deletions and full readers
 
 Random runs had no deletion outside of a transaction and no full reader. A commit of the workload is recognized by the value of its put, which a
