@@ -45,15 +45,16 @@ class SplitCommitScenarioTest {
   private static final TransactionOptions OPTIONS =
       TransactionOptions.DEFAULT.withTimeout(Duration.ofMinutes(1));
 
-  private final SimulatedCluster cluster;
-  private final AsyncSealstoreClient client;
   private final Map<Key, byte[]> values = createValues();
+  private final ClusterSpec spec;
+  private SimulatedCluster cluster;
+  private AsyncSealstoreClient client;
 
   SplitCommitScenarioTest(boolean isStaged) {
-    ClusterSpec spec = ClusterSpec.of(1, 2, 2, 0);
+    ClusterSpec base = ClusterSpec.of(1, 2, 2, 0);
     var settings =
         new NodeSettings(
-                spec.settings().layout(),
+                base.settings().layout(),
                 StorageSettings.DEFAULT,
                 ReaderSettings.DEFAULT,
                 GatewaySettings.DEFAULT)
@@ -61,7 +62,8 @@ class SplitCommitScenarioTest {
                 isStaged
                     ? StagingSettings.ofInterval(MILLISECONDS.toNanos(1))
                     : StagingSettings.OFF);
-    this.cluster = SimulatedCluster.startCluster(/* seed= */ 1, spec.withSettings(settings));
+    this.spec = base.withSettings(settings);
+    this.cluster = SimulatedCluster.startCluster(/* seed= */ 1, spec);
     this.client = cluster.connectClient().getApi();
   }
 
@@ -81,6 +83,27 @@ class SplitCommitScenarioTest {
 
     assertVisibleOnce(commit);
     assertThat(listEntries()).allMatch(entry -> entry.length < 256 << 10);
+    assertThat(countEntries(EntryKind.SPLIT_BATCH)).isOne();
+  }
+
+  /** One part per round trip of 80 ms would outlast the timeouts of the client and of the feed. */
+  @Test
+  void uploadsOnceAndFeedsLargestCommitWhenRoundTripsAreLong() {
+    for (int index = 0; index < 5; index++) {
+      values.put(Key.of(TABLE, "maximum-" + index), new byte[Limits.MAX_VALUE_BYTES]);
+    }
+    cluster.close();
+    cluster =
+        SimulatedCluster.startCluster(
+            /* seed= */ 1,
+            new ClusterSpec(
+                spec.topology(),
+                spec.settings(),
+                /* networkLatencyNanos= */ MILLISECONDS.toNanos(20),
+                spec.diskLatencyNanos()));
+    client = cluster.connectClient().getApi();
+
+    assertVisibleOnce(startCommit());
     assertThat(countEntries(EntryKind.SPLIT_BATCH)).isOne();
   }
 

@@ -154,7 +154,7 @@ final class ChangeFeedService {
     while (!waitingReads.isEmpty() && startNanosByRead.size() < MAX_ACTIVE_READS) {
       ChangePageRead read = waitingReads.remove();
       waitingBytes -= read.getRange().getHeapBytes();
-      read.startFetches(fetcher);
+      read.startFetches(fetcher, environment);
       startNanosByRead.put(read, environment.getNanoTime());
       timer.arm(Timing.POLL_INTERVAL_NANOS);
     }

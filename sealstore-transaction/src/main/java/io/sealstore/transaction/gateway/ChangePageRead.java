@@ -14,13 +14,13 @@ import io.sealstore.protocol.message.ClientMessage.ChangeReply;
 import io.sealstore.protocol.message.ClientMessage.ChangeRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.VerdictReply;
+import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.EntryVerdicts;
 import io.sealstore.protocol.transaction.VerdictRange;
 import io.sealstore.transaction.format.BatchEntry;
 import io.sealstore.transaction.format.EntryKind;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -44,6 +44,7 @@ final class ChangePageRead {
   private final List<EntryFetcher.Fetch> fetches = new ArrayList<>();
   private final Long2ObjectHashMap<byte[]> entriesByOffset = new Long2ObjectHashMap<>();
   private int pendingFetchCount;
+  private int requestedPartCount;
   private long nextOffset;
   private int verdictIndex;
   private boolean isFinished;
@@ -77,7 +78,7 @@ final class ChangePageRead {
     return isFinished;
   }
 
-  void startFetches(EntryFetcher fetcher) {
+  void startFetches(EntryFetcher fetcher, Environment environment) {
     int stride = range.stripeCount();
     for (long first = range.fromOffset(); first < range.fromOffset() + stride; first++) {
       var offsets = new LongArrayList();
@@ -93,7 +94,7 @@ final class ChangePageRead {
         startFetch(fetcher, query, () -> {});
       }
     }
-    fetchNextPart(fetcher, range.parts().iterator());
+    fetchPart(fetcher, environment, 0);
   }
 
   /** Returns whether the fetches have ended, and {@link #collectChanges} has work to do. */
@@ -137,14 +138,18 @@ final class ChangePageRead {
     }
   }
 
-  /** Parts are fetched one at a time, as they were paced when they were appended. */
-  private void fetchNextPart(EntryFetcher fetcher, Iterator<EntryAddress> parts) {
-    if (parts.hasNext()) {
-      EntryAddress part = parts.next();
-      long[] offsets = {part.offset()};
-      var query = new EntryFetcher.Query(part.epoch(), part.stripeIndex(), offsets, PAYLOAD_TAGS);
-      startFetch(fetcher, query, () -> fetchNextPart(fetcher, parts));
+  /** The next part is requested when this one has arrived, or sooner if the round trip is long. */
+  private void fetchPart(EntryFetcher fetcher, Environment environment, int partIndex) {
+    if (isFinished || partIndex < requestedPartCount || partIndex == range.parts().size()) {
+      return;
     }
+    requestedPartCount++;
+    EntryAddress part = range.parts().get(partIndex);
+    long[] offsets = {part.offset()};
+    var query = new EntryFetcher.Query(part.epoch(), part.stripeIndex(), offsets, PAYLOAD_TAGS);
+    Runnable fetchNextPart = () -> fetchPart(fetcher, environment, partIndex + 1);
+    startFetch(fetcher, query, fetchNextPart);
+    environment.schedule(PayloadUploader.MAX_PART_INTERVAL_NANOS, fetchNextPart);
   }
 
   private void startFetch(EntryFetcher fetcher, EntryFetcher.Query query, Runnable onFetched) {

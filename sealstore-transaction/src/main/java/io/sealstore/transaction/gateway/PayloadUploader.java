@@ -8,6 +8,7 @@ import io.sealstore.protocol.message.ReaderMessage.Verdicts;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.Metrics.Counter;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.transaction.format.BatchEntry;
 import io.sealstore.transaction.format.PartReference;
@@ -25,7 +26,12 @@ import org.agrona.collections.Long2ObjectHashMap;
  * links, disks and readers. See journal/large-commits.md.
  */
 final class PayloadUploader {
-  private static final int WINDOW_PART_COUNT = 4;
+  /** However long a round trip is, the parts of the largest commit pass before a client resends. */
+  static final long MAX_PART_INTERVAL_NANOS = Timing.TICK_NANOS / 2;
+
+  private static final int MIN_WINDOW_PART_COUNT = 4;
+  private static final int MAX_WINDOW_PART_COUNT = 32;
+  private static final long NO_LATENCY = Long.MAX_VALUE;
   private static final byte[] NO_FILTER_INPUT = {};
 
   private static final class Upload {
@@ -58,6 +64,9 @@ final class PayloadUploader {
   private final Long2ObjectHashMap<PartAppend> appendsByBatchId = new Long2ObjectHashMap<>();
   private final Counter partCount;
 
+  /** The shortest append since the uploader was last idle, which includes the least queueing. */
+  private long minLatencyNanos = NO_LATENCY;
+
   PayloadUploader(
       NodeContext context,
       int partBytes,
@@ -79,9 +88,9 @@ final class PayloadUploader {
     appender.recordAppliedOffset(offset);
   }
 
-  /** Returns whether the values of {@code mutations} exceed what the parts in flight may hold. */
+  /** Returns whether the values of {@code mutations} exceed the smallest window of parts. */
   boolean shouldSplit(List<Mutation> mutations) {
-    return sumValueBytes(mutations) > (long) WINDOW_PART_COUNT * partBytes;
+    return sumValueBytes(mutations) > (long) MIN_WINDOW_PART_COUNT * partBytes;
   }
 
   static long sumValueBytes(List<Mutation> mutations) {
@@ -95,6 +104,9 @@ final class PayloadUploader {
   /** Calls {@code onReplayed} when a reader has replayed all parts. Uploads run in order. */
   void startUpload(
       List<Mutation> mutations, long expiryBaseMillis, Consumer<PartReference> onReplayed) {
+    if (uploads.isEmpty() && appendsByBatchId.isEmpty()) {
+      minLatencyNanos = NO_LATENCY;
+    }
     var writer = new SplitPayloadWriter(mutations, expiryBaseMillis);
     uploads.add(new Upload(environment.getRandom().nextLong(), writer, onReplayed));
     startAppends();
@@ -102,13 +114,18 @@ final class PayloadUploader {
 
   private void startAppends() {
     while ((!lostParts.isEmpty() || !uploads.isEmpty())
-        && appendsByBatchId.size() < WINDOW_PART_COUNT
+        && appendsByBatchId.size() < computeWindowPartCount()
         && diskPressure.acceptsDeletes()) {
       var append = new PartAppend(lostParts.isEmpty() ? encodeNextPart() : lostParts.remove());
       appendsByBatchId.put(append.batchId, append);
       partCount.increment();
       appender.startAppend(append);
     }
+  }
+
+  private int computeWindowPartCount() {
+    long count = minLatencyNanos == NO_LATENCY ? 0 : minLatencyNanos / MAX_PART_INTERVAL_NANOS;
+    return Math.clamp(count, MIN_WINDOW_PART_COUNT, MAX_WINDOW_PART_COUNT);
   }
 
   private Part encodeNextPart() {
@@ -126,6 +143,7 @@ final class PayloadUploader {
       return;
     }
     appender.completeAppend(append);
+    minLatencyNanos = Math.min(minLatencyNanos, environment.getNanoTime() - append.startNanos);
     append.part.cohort().finishRequest(/* isCompleted= */ true);
     Upload upload = append.part.upload();
     if (++upload.replayedCount == upload.encodedCount && !upload.writer.hasNextPart()) {
@@ -136,6 +154,7 @@ final class PayloadUploader {
   /** One attempt to append a part. Replay ignores a second copy. */
   private final class PartAppend implements Append {
     private final long batchId = environment.createRequestId();
+    private final long startNanos = environment.getNanoTime();
     private final Part part;
 
     PartAppend(Part part) {
