@@ -1,8 +1,10 @@
 package io.sealstore.cli;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.stream.Collectors.joining;
 
 import io.sealstore.bench.BenchReport;
+import io.sealstore.bench.BenchReport.Second;
 import io.sealstore.tools.local.Directories;
 import io.sealstore.tools.local.LocalCluster;
 import io.sealstore.tools.local.LocalTopology;
@@ -26,8 +28,8 @@ import tools.jackson.databind.json.JsonMapper;
     description = "Compare the first seconds of onsale on new and on warm processes, locally.",
     sortOptions = false)
 final class BenchStartCommand implements Callable<Integer> {
-  private static final int MEASURED_SECONDS = 5;
-  private static final int WARM_SECONDS = 20;
+  private static final int RUN_SECONDS = 25;
+  private static final int COMPARED_SECONDS = 5;
   private static final int OVERLOAD_FACTOR = 4;
 
   /** The state of the processes when the load begins. */
@@ -42,11 +44,15 @@ final class BenchStartCommand implements Callable<Integer> {
     NEW_BOTH
   }
 
-  /** {@code readyMillis} is the time from the restart until the end of all warm-ups, or 0. */
-  record Run(
-      Scenario scenario, boolean isOverload, long readyMillis, List<BenchReport.Second> seconds) {}
+  /**
+   * One run of the load.
+   *
+   * @param startMillis the time from the restart until the end of all warm-ups, or 0
+   * @param warmCommitCount the median of the run's last seconds, because a machine's speed drifts
+   */
+  record Run(Scenario scenario, long startMillis, long warmCommitCount, List<Second> seconds) {}
 
-  record Report(long warmCommitsPerSecond, List<Run> runs) {}
+  record Report(List<Run> runs) {}
 
   @Option(names = "--scenarios", split = ",", description = "Of ${COMPLETION-CANDIDATES} (all).")
   List<Scenario> scenarios = List.of(Scenario.values());
@@ -82,9 +88,9 @@ final class BenchStartCommand implements Callable<Integer> {
     LocalTopology topology =
         shape.applyTo(LocalTopology.createDefault(shape.getTolerance()).withFreePorts());
     cluster.startNodes(topology, isTlsRequired, System.err::println);
-    BenchReport warm = runInThisProcess(listArguments(cluster, WARM_SECONDS, 0));
-    long rate = isOverload ? OVERLOAD_FACTOR * warm.finishedVisitsPerSecond() : 0;
-    List<String> arguments = listArguments(cluster, 0, rate);
+    BenchReport closedLoop = runInThisProcess(listArguments(cluster, /* rate= */ 0));
+    List<String> arguments =
+        listArguments(cluster, isOverload ? OVERLOAD_FACTOR * estimateCapacity(closedLoop) : 0);
     if (isOverload) {
       // Compiles the code that handles refusals.
       runInThisProcess(arguments);
@@ -92,17 +98,31 @@ final class BenchStartCommand implements Callable<Integer> {
 
     List<Run> runs = new ArrayList<>();
     for (Scenario scenario : scenarios.stream().sorted().toList()) {
-      long readyMillis = restartsNodes(scenario) ? restartNodes(cluster, topology) : 0;
+      long startMillis = restartsNodes(scenario) ? restartNodes(cluster, topology) : 0;
       Thread.sleep(1000L * idleSeconds);
       BenchReport report =
           scenario == Scenario.WARM || scenario == Scenario.NEW_SERVERS
               ? runInThisProcess(arguments)
               : runInNewProcess(arguments);
-      runs.add(new Run(scenario, isOverload, readyMillis, report.timeline()));
+      runs.add(new Run(scenario, startMillis, getWarmCommitCount(report), report.timeline()));
     }
-    var report = new Report(warm.commitsPerSecond(), runs);
-    output.printResult(report, formatReport(report));
+    output.printResult(
+        new Report(runs), runs.stream().map(BenchStartCommand::formatRun).collect(joining("\n")));
     return ExitCode.OK;
+  }
+
+  private static long getWarmCommitCount(BenchReport report) {
+    return report.timeline().subList(RUN_SECONDS - COMPARED_SECONDS, RUN_SECONDS).stream()
+        .mapToLong(Second::commitCount)
+        .sorted()
+        .toArray()[COMPARED_SECONDS / 2];
+  }
+
+  /** Returns the visits per second at the end of a closed loop. */
+  private static long estimateCapacity(BenchReport report) {
+    return getWarmCommitCount(report)
+        * report.finishedVisitsPerSecond()
+        / report.commitsPerSecond();
   }
 
   private static boolean restartsNodes(Scenario scenario) {
@@ -122,7 +142,7 @@ final class BenchStartCommand implements Callable<Integer> {
   }
 
   /** Returns the arguments of {@code sealstore bench}. A {@code rate} of 0 is a closed loop. */
-  private List<String> listArguments(LocalCluster cluster, int warmUpSeconds, long rate) {
+  private List<String> listArguments(LocalCluster cluster, long rate) {
     return List.of(
         "onsale",
         "--config=" + cluster.getClusterFile(),
@@ -131,8 +151,8 @@ final class BenchStartCommand implements Callable<Integer> {
         "--clients=" + 512 * threadCount,
         "--connections=" + 3 * threadCount,
         "--rate=" + rate,
-        "--warm-up=" + warmUpSeconds,
-        "--duration=" + MEASURED_SECONDS,
+        "--warm-up=0",
+        "--duration=" + RUN_SECONDS,
         "--json");
   }
 
@@ -160,17 +180,13 @@ final class BenchStartCommand implements Callable<Integer> {
     return report;
   }
 
-  private static String formatReport(Report report) {
-    var text =
-        new StringBuilder(
-            String.format(Locale.ROOT, "warm rate: %,d commits/s", report.warmCommitsPerSecond()));
-    for (Run run : report.runs()) {
-      text.append("\n\n").append(run.scenario().name().toLowerCase(Locale.ROOT));
-      text.append(run.readyMillis() > 0 ? ", ready after " + run.readyMillis() + " ms" : "");
-      for (BenchReport.Second second : run.seconds().subList(0, MEASURED_SECONDS)) {
-        long percentage = 100 * second.commitCount() / Math.max(1, report.warmCommitsPerSecond());
-        text.append(String.format(Locale.ROOT, "\n%4d%% %s", percentage, second.formatText()));
-      }
+  private static String formatRun(Run run) {
+    var text = new StringBuilder(run.scenario().name().toLowerCase(Locale.ROOT));
+    text.append(run.startMillis() > 0 ? ", started in " + run.startMillis() + " ms" : "");
+    text.append(String.format(Locale.ROOT, ", %,d commits/s at the end", run.warmCommitCount()));
+    for (Second second : run.seconds().subList(0, COMPARED_SECONDS)) {
+      long percentage = 100 * second.commitCount() / Math.max(1, run.warmCommitCount());
+      text.append(String.format(Locale.ROOT, "\n%4d%% %s", percentage, second.formatText()));
     }
     return text.toString();
   }
