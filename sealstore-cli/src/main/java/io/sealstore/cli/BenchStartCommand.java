@@ -66,8 +66,8 @@ final class BenchStartCommand implements Callable<Integer> {
   @Option(names = "--no-warm-up", description = "Start the nodes without their warm-up.")
   boolean isWarmUpDisabled;
 
-  @Option(names = "--scale", paramLabel = "S", description = "Data size; 1 is 40M records (0.02).")
-  double scale = 0.02;
+  @Option(names = "--scale", paramLabel = "S", description = "Data size; 1 is 40M records (0.1).")
+  double scale = 0.1;
 
   @Option(names = "--threads", paramLabel = "N", description = "Client threads (CPUs / 4).")
   int threadCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 4);
