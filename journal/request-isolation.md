@@ -181,3 +181,14 @@ Two new clusters and the old one in turn, at a load of 31 to 78. The variant has
 | `large-scans` | 8 to 26; 13 to 92; 5 to 20 | 13 to 65; 32 to 46; 18 to 29; 36 to 11 | 26 to 178; 10 to 17; 80 to 62; 4 to 5 |
 | `large-values` | 7 to 53; 25 to 90; 3 to 34 | 11 to 42; 13 to 25; 14 to 38; 18 to 12 | 18 to 68; 57 to 39; 31 to 28; 4 to 10 |
 | `large-commits` | 8 to 70; 12 to 71; 4 to 46 | 7 to 76; 11 to 56; 12 to 43; 3 to 27 | 15 to 122; 8 to 45; 19 to 32; 10 to 32 |
+
+### With nothing else of this benchmark running
+
+The old cluster and the first of the new ones, both warm by now, strictly in turn, at a load of 12 to 27. `value-sizes` has the default memory limit here.
+
+| Shape | 0.1.0 | Now |
+|---|---|---|
+| `large-scans` | 3 to 14, own 59; 18 to 29, own 73; 13 to 27, own 77 | 13 to 15, own 100; 21 to 19, own 109; 17 to 25, own 124 |
+| `large-values` | 4 to 40, own 55; 14 to 51, own 78; 16 to 65, own 78 | 11 to 19, own 99; 13 to 21, own 111; 14 to 26, own 141 |
+| `large-commits` | 4 to 52, own 87; 13 to 72, own 99; 25 to 74, own 96 | 11 to 33, own 133; 11 to 31, own 133; 21 to 53, own 237 |
+| `value-sizes` | 4 to 9; 19 to 25; 21 to 31 | 11 to 40; 13 to 16; 19 to 25 |
