@@ -237,7 +237,9 @@ class FullDiskScenarioTest {
 
   @Test
   void keepsRoomForCheckpointOfEveryReplicaOnSharedFileSystem() {
-    ClusterSpec spec = withCheckpointInterval(ClusterSpec.of(1, 1, 1, 0), 64 << 10);
+    // With larger chunks, the checkpoints keep up and no disk becomes full.
+    ClusterSpec spec =
+        withCheckpointInterval(ClusterSpec.of(1, 1, 1, 0), 64 << 10, /* chunkBytes= */ 4 << 10);
     try (var cluster = startOnSharedFileSystem(spec, 3.5, /* hasBudget= */ false)) {
       var client = new ScenarioClient(cluster);
 

@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class InterruptedCheckpointScenarioTest {
   private static final int FAULT_COUNT = 3;
-  private static final int MAX_ATTEMPT_COUNT = 600;
+  private static final int MAX_ATTEMPT_COUNT = 400;
   private static final long DATA_BYTES = (long) RECORD_COUNT * RECORD_BYTES;
   private static final long KEY_BYTES = 1000;
   private static final List<Key> ABSENT_KEYS =

@@ -62,11 +62,15 @@ final class SmallDiskClusters {
   }
 
   static ClusterSpec withCheckpointInterval(ClusterSpec spec, long minLogBytes) {
+    return withCheckpointInterval(spec, minLogBytes, /* chunkBytes= */ 16 << 10);
+  }
+
+  static ClusterSpec withCheckpointInterval(ClusterSpec spec, long minLogBytes, int chunkBytes) {
     var checkpoints =
         new CheckpointSettings(
             minLogBytes,
             Long.MAX_VALUE,
-            4 << 10,
+            chunkBytes,
             32 << 10,
             MILLISECONDS.toNanos(100),
             SECONDS.toNanos(5));

@@ -36,7 +36,8 @@ class TrimLeaseScenarioTest {
   @Test
   void ignoresTheLeaseWhenTheDisksAreShortOfSpace() {
     ClusterSpec spec =
-        SmallDiskClusters.withCheckpointInterval(ClusterSpec.of(1, 1, 1, 0), 1 << 20);
+        SmallDiskClusters.withCheckpointInterval(
+            ClusterSpec.of(1, 1, 1, 0), 1 << 20, /* chunkBytes= */ 4 << 10);
     try (var cluster =
         SmallDiskClusters.startOnSharedFileSystem(
             spec, /* checkpointsPerCopy= */ 4.1, /* hasBudget= */ true)) {
