@@ -43,9 +43,6 @@ public final class LogAppender {
   private static final Backoff GRANT_TIMEOUT =
       new Backoff(Timing.STALL_TIMEOUT_NANOS, Timing.STORAGE_TIMEOUT.maximumNanos());
 
-  /** Extends the timeout of a transfer as for a link of 20 MB/s. */
-  private static final long TRANSFER_NANOS_PER_BYTE = 50;
-
   private record PendingRequest(
       Append append, boolean isStaged, long sendNanos, long timeoutNanos) {}
 
@@ -147,7 +144,7 @@ public final class LogAppender {
     }
     Group stripe = stripes.get(stripeIndex);
     byte[] entry = append.createEntry();
-    long transferNanos = TRANSFER_NANOS_PER_BYTE * entry.length * stripe.members().size();
+    long transferNanos = Timing.TRANSFER_NANOS_PER_BYTE * entry.length * stripe.members().size();
     long requestId =
         addRequest(append, /* isStaged= */ true, bindTimeout.getTimeoutNanos() + transferNanos);
     // The replicas come first, so that a pause between the sends leaves no hole.

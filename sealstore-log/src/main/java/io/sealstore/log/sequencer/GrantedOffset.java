@@ -2,13 +2,11 @@ package io.sealstore.log.sequencer;
 
 import static io.sealstore.log.Invariants.checkInvariant;
 
+import io.sealstore.protocol.runtime.Timing;
 import java.util.function.LongConsumer;
 
 /** What the sequencer knows about one unreleased offset. */
 final class GrantedOffset {
-  /** Extends the hole timeout of a large entry as for a transfer at 20 MB/s. */
-  private static final long TRANSFER_NANOS_PER_BYTE = 50;
-
   private final Grantee grantee;
   private final LongConsumer holeListener;
   private final long grantNanos;
@@ -22,7 +20,7 @@ final class GrantedOffset {
     this.holeListener = holeListener;
     this.grantee = grantee;
     this.grantNanos = grantNanos;
-    this.timeoutNanos = grantee.getHoleTimeoutNanos() + entryBytes * TRANSFER_NANOS_PER_BYTE;
+    this.timeoutNanos = grantee.getHoleTimeoutNanos() + entryBytes * Timing.TRANSFER_NANOS_PER_BYTE;
   }
 
   Grantee getGrantee() {

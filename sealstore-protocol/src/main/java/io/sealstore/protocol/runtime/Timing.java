@@ -61,6 +61,9 @@ public final class Timing {
   /** A condition that has lasted this long is not transient. */
   public static final long SETTLING_TIME_NANOS = SECONDS.toNanos(10);
 
+  /** Extends the timeout of a large entry as for a link of 20 MB/s. */
+  public static final long TRANSFER_NANOS_PER_BYTE = 50;
+
   // Backoffs.
 
   /** The range of a timeout that follows the latency of storage nodes. */
