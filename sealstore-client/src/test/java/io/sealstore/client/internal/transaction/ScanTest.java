@@ -12,7 +12,6 @@ import io.sealstore.client.ScanPage;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.internal.ScriptedCluster;
-import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.ScanReply;
 import io.sealstore.protocol.message.ClientMessage.ScanRequest;
@@ -154,8 +153,10 @@ class ScanTest {
                     sortKey + Arrays.toString(encodeText(merged.getOrDefault(sortKey, ""))))
                 .toList());
 
+    // Only a scan without any request leaves the commit without an origin position.
+    boolean needsOrigin = cluster.openPeers.isEmpty();
     var unusedCommit = tx.commit();
-    if (cluster.isNextRequest(ReadRequest.class)) {
+    if (needsOrigin) {
       cluster.answerRead(SNAPSHOT);
     }
     List<RangeRead> trackedRanges = cluster.acceptCommit().transaction().reads().ranges();
