@@ -129,6 +129,6 @@ the sweeper's interval of 100 ms. Python has no conditional commit, so its row i
 |---|---|
 | Run those transactions concurrently | Rejected: several could end with an unknown outcome, and the exception names one. |
 | One transaction scans all 256 partitions | Rejected: a page of 2,048 keys leaves 8 for each scan, so a large deletion needs a request per 8 keys. |
-| **One transaction scans 32 partitions** | 103 to 172 ms in a second run at a load average of 50 to 117, in which a put took 7 to 17 ms: 8 to 19 times a put. |
+| **One transaction scans 32 partitions** | 103 to 172 ms in a second run at a load average of 50 to 117, in which a put took 7 to 17 ms: 8 to 19 times a put. In a third, at about 30: 63 to 110 ms on the cold, small cluster, and 29 / 22 / 73 ms at 40 million records, beside puts of 4 to 7 ms. |
 
 A range of 100,000 records goes at 340,000 a second in Java. Scan and commit alternate; overlapping them was not tried.
