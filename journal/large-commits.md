@@ -38,6 +38,18 @@ gateway's byte budget, and saw 300 seeds pass. Then 59 of 30,000 failed the same
 commits were refused, which production would do too at a higher rate. The queue now has a quarter of the budget, and only large commits are refused. The first failures
 had shown the mechanism, and the new setting only made it rarer.
 
+**A fixed window fails on a slow network.** The change feed fetched one part per round trip under one timeout of 3 s, and a client resends
+a commit after 2 s, which starts another upload. Now the feed requests a part at least every 10 ms. The upload's window is its
+shortest append divided by 10 ms, between 4 and 32 parts, so it is unchanged below 50 ms. A minimum would not do for the feed, which asks near and
+distant replicas at random. Simulated milliseconds for one commit of 7.7 MiB and for its page of the feed, with one seed:
+
+| Mean round trip between any two hosts | Unsplit | Fixed window | Now |
+|---|---|---|---|
+| 20 | 190; 70 | 1,110; 1,320 | 950; 680 |
+| 40 | 350; 130 | 2,190; 4,710 | 1,130; 710 |
+| 60 | 560; 190 | 9,490; no page in 40 s | 1,360; 820 |
+| 80 | 760; 260 | Unknown outcome after 10 s; no page in 40 s | 1,720; 880 |
+
 Two parts in flight instead of four gave 39, 28 and 68 ms against 25, 39 and 42 ms for `large-values`, within the noise.
 
 ## Results
