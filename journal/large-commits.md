@@ -36,7 +36,8 @@ because the filter needs it, so 20,000 long keys still travel as one message.
 **A window limits throughput.** With parts of 16 to 60 bytes, 2 of 200 simulated runs never recovered. I took that for an unrealistic setting, tied the part size to the
 gateway's byte budget, and saw 300 seeds pass. Then 59 of 30,000 failed the same way. Queued uploads held the whole budget, so small
 commits were refused, which production would do too at a higher rate. The queue now has a quarter of the budget, and only large commits are refused. The first failures
-had shown the mechanism, and the new setting only made it rarer.
+had shown the mechanism, and the new setting only made it rarer. One seed in 42,000 then found the rest of it: a quarter of the budget is
+also the most that one connection may hold, so its own small requests were still refused. Uploads now count only against their queue.
 
 **A fixed window fails on a slow network.** The change feed fetched one part per round trip under one timeout of 3 s, and a client resends
 a commit after 2 s, which starts another upload. Now the feed requests a part at least every 10 ms. The upload's window is its

@@ -126,6 +126,21 @@ class SplitCommitScenarioTest {
   }
 
   @Test
+  void admitsSmallCommitOnConnectionWhoseLargeOnesFillTheirQueue() {
+    SimulatedNode gateway = cluster.getNodes(Role.GATEWAY).getFirst();
+    cluster.holdMessages(Verdicts.class).setDelay(MILLISECONDS.toNanos(15));
+    for (int index = 0; index < 12; index++) {
+      var _ = startCommit();
+      cluster.runFor(Duration.ofMillis(2));
+    }
+    cluster.waitUntil(() -> gateway.getCounter("gateway_upload_refusals") > 0, RECOVERY_TIMEOUT);
+
+    cluster.waitForResult(
+        client.commitConditionally(OPTIONS, List.of(), writes -> writes.delete(Key.of("t", "a"))));
+    assertThat(gateway.getCounter("gateway_refusals")).isZero();
+  }
+
+  @Test
   void uploadsAgainAfterCheckpointHasDiscardedParts() {
     var commit = startCommit();
     waitForParts(1);

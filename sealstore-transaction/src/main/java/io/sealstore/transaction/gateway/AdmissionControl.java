@@ -210,6 +210,12 @@ final class AdmissionControl {
     }
   }
 
+  /** {@code sizeBytes} is negative for a call that ends, or that another limit takes over. */
+  void addBytes(ClientSession session, long sizeBytes) {
+    session.inFlightBytes += sizeBytes;
+    inFlightBytes += sizeBytes;
+  }
+
   private void handleBacklog(Peer client, Backlog backlog) {
     ClientSession session = getSession(client);
     session.waitingCount = backlog.waitingCount();
@@ -253,8 +259,7 @@ final class AdmissionControl {
 
   private void addLoad(ClientCall call, int sign) {
     ClientSession session = call.session();
-    session.inFlightBytes += sign * call.sizeBytes();
-    inFlightBytes += sign * call.sizeBytes();
+    addBytes(session, sign * call.sizeBytes());
     if (call.kind() != ClientCall.Kind.LONG_POLL) {
       activeSessionCount -= session.inFlightCount > 0 ? 1 : 0;
       session.inFlightCount += sign;

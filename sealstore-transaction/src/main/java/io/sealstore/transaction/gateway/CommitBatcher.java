@@ -153,7 +153,6 @@ final class CommitBatcher {
               0, Refusal.Reason.UNAVAILABLE, "the gateway has not yet read the cluster's time"));
       return;
     }
-    // Uploads are slow, and must not take the bytes that admission has for all other requests.
     if (uploadBytes >= settings.maxInFlightBytes() / 4
         && uploader.shouldSplit(submission.transaction().mutations())) {
       uploadRefusalCount.increment();
@@ -169,17 +168,23 @@ final class CommitBatcher {
       ClientCall call, Submission submission, OutcomeHandler handler, int uploadCount) {
     List<Mutation> mutations = submission.transaction().mutations();
     if (uploadCount < MAX_UPLOAD_COUNT && uploader.shouldSplit(mutations)) {
-      uploadBytes += call.sizeBytes();
+      moveToUploadBytes(call, call.sizeBytes());
       uploader.startUpload(
           mutations,
           clock.getLatestMillis(),
           parts -> {
-            uploadBytes -= call.sizeBytes();
+            moveToUploadBytes(call, -call.sizeBytes());
             addSubmission(call, submission, handler, new Split(parts, uploadCount + 1));
           });
     } else {
       addSubmission(call, submission, handler, null);
     }
+  }
+
+  /** Uploads are slow, and must not take the bytes of other requests, even of their connection. */
+  private void moveToUploadBytes(ClientCall call, long sizeBytes) {
+    uploadBytes += sizeBytes;
+    call.admission().addBytes(call.session(), -sizeBytes);
   }
 
   private void addSubmission(
