@@ -33,7 +33,7 @@ public final class FileDirectory implements Directory {
   private static final Path HOST_NAME_PATH = Path.of("/proc/sys/kernel/hostname");
 
   private static final OpenOption DIRECT = findDirectOption();
-  private static final ThreadLocal<ByteBuffer> READ_BUFFER =
+  private static final ThreadLocal<ByteBuffer> BLOCK_BUFFER =
       ThreadLocal.withInitial(() -> ByteBuffer.allocate(0));
 
   private final Path path;
@@ -73,7 +73,7 @@ public final class FileDirectory implements Directory {
     // The JDK requires multiples of the file system's block size, which is 128 KiB on ZFS.
     return isInMemory() || BLOCK_BYTES % getFileStore().getBlockSize() != 0
         ? openFile(name)
-        : register(new ChannelFile(openDirectChannel(name)));
+        : register(new BlockWriteFile(openDirectChannel(name)));
   }
 
   @Override
@@ -154,6 +154,21 @@ public final class FileDirectory implements Directory {
     return fileStore;
   }
 
+  /** Returns this thread's aligned buffer, which holds at least {@link #MAX_TRANSFER_BYTES}. */
+  private static ByteBuffer getBlockBuffer(int blockBytes) {
+    ByteBuffer buffer = BLOCK_BUFFER.get();
+    int sizeBytes = roundUp(MAX_TRANSFER_BYTES, blockBytes) + blockBytes;
+    if (buffer.capacity() < sizeBytes) {
+      buffer = ByteBuffer.allocateDirect(sizeBytes);
+      BLOCK_BUFFER.set(buffer);
+    }
+    return buffer.alignedSlice(blockBytes);
+  }
+
+  private static int roundUp(long sizeBytes, int blockBytes) {
+    return Math.toIntExact(Math.ceilDiv(sizeBytes, blockBytes) * blockBytes);
+  }
+
   /** A file with {@code O_DIRECT}, which transfers only whole blocks. */
   private final class UncachedFile extends ChannelFile {
     private final int blockBytes;
@@ -166,12 +181,13 @@ public final class FileDirectory implements Directory {
     @Override
     public void read(ByteBuffer target, long startPosition) throws IOException {
       long endPosition = Math.min(startPosition + target.remaining(), getSize());
-      ByteBuffer blocks = getReadBuffer();
+      ByteBuffer blocks = getBlockBuffer(blockBytes);
       for (long position = startPosition; position < endPosition; ) {
         int skippedBytes = (int) (position % blockBytes);
         long neededBytes = Math.min(skippedBytes + endPosition - position, blocks.capacity());
         int count =
-            channel.read(blocks.clear().limit(roundUp(neededBytes)), position - skippedBytes);
+            channel.read(
+                blocks.clear().limit(roundUp(neededBytes, blockBytes)), position - skippedBytes);
         int size = (int) Math.min(count, neededBytes) - skippedBytes;
         if (size <= 0) {
           return;
@@ -180,19 +196,29 @@ public final class FileDirectory implements Directory {
         position += size;
       }
     }
+  }
 
-    private ByteBuffer getReadBuffer() {
-      ByteBuffer buffer = READ_BUFFER.get();
-      int sizeBytes = roundUp(MAX_TRANSFER_BYTES) + blockBytes;
-      if (buffer.capacity() < sizeBytes) {
-        buffer = ByteBuffer.allocateDirect(sizeBytes);
-        READ_BUFFER.set(buffer);
-      }
-      return buffer.alignedSlice(blockBytes);
+  /**
+   * A file with {@code O_DIRECT}. JDK 25 would copy a heap buffer through an aligned native one,
+   * and leak that on nearly every write ({@code Util.getTemporaryAlignedDirectBuffer}).
+   */
+  private final class BlockWriteFile extends ChannelFile {
+    BlockWriteFile(FileChannel channel) {
+      super(channel);
     }
 
-    private int roundUp(long sizeBytes) {
-      return Math.toIntExact(Math.ceilDiv(sizeBytes, blockBytes) * blockBytes);
+    @Override
+    public void write(ByteBuffer source, long position) throws IOException {
+      if (source.isDirect()) {
+        super.write(source, position);
+        return;
+      }
+      long basePosition = position - source.position();
+      while (source.hasRemaining()) {
+        ByteBuffer blocks = getBlockBuffer(BLOCK_BYTES).put(sliceTransfer(source)).flip();
+        super.write(blocks, basePosition + source.position());
+        source.position(source.position() + blocks.limit());
+      }
     }
   }
 
@@ -240,7 +266,7 @@ public final class FileDirectory implements Directory {
       channel.close();
     }
 
-    private static ByteBuffer sliceTransfer(ByteBuffer buffer) {
+    static ByteBuffer sliceTransfer(ByteBuffer buffer) {
       return buffer.slice(buffer.position(), Math.min(buffer.remaining(), MAX_TRANSFER_BYTES));
     }
   }
