@@ -105,6 +105,41 @@ Without a limit, the round trip alone loses on a small cluster, whose sequencer 
 
 The ceiling is the readers' single thread: each replays every commit, which is about half of its time, and also serves reads.
 
+## The run of 600 s
+
+`6ddd48bd`, on 237 cores whose nodes had warmed up, committed 256,281/s at a cold p50 of 40.7 and a p99 of 113 ms. The run before these changes had 49 and
+133 ms, on other machines, so most of that difference may be the sequencer's machine. The hot p99 was worse, 274 against 194 ms, at 96,000 against
+80,000 conflicts/s; that was not traced. The first checkpoint caused no refusal.
+
+| ms | Median | Slowest 1% |
+|---|--:|--:|
+| Commit: five network hops | 17.5 | 37.8 |
+| Commit: batching at the gateway and the sequencer | 4.9 | 6.6 |
+| Commit: merge, write and fsync | 2.1 | 3.8 |
+| Commit: earlier offsets, the reader's queue, replay, collector pauses | 3.0 | 10.5 |
+| Read: barrier | 8.1 | 15.9 |
+| Read: two network hops | 10.0 | 43.8 |
+| Read: the reader's queue, collector pauses | 1.4 | 19.8 |
+| Bare datagram beside the load, 7 hops and an fsync: p50 and p99 | 13.7 to 15.4 | 28 to 35 |
+| The same, 13 hops | 28 to 34 | 54 to 58 |
+
+A "network hop" ends when the receiver's handler runs, so it includes the wait for that event loop. At the readers this is the larger part,
+and most of the tail. The median cold transaction is about one commit, with 7 hops. Its 40.7 ms are 2.7 times the bare datagram's 15, and 1.3 times that of 13 hops.
+The budget's 27.5 ms cover five of those hops, where the datagram needs about 11: they explain 16 of the 26 ms above the floor.
+**The other 10 ms are not traced.** They are the two hops to the client with both event loops, and the fact that the median of all cold
+transactions lies above that of the commits, because a third of them are holds.
+
+A second run on that data had the faults that [the manual](../docs/sizing.md#faults-under-load) lists. After the sequencer's pause, the throughput fell
+a second time, two seconds later, and 477,000 transactions were refused; the cause was not traced. After the restart of all nodes, the readers
+took 4 s to start, 21 to 24 s to restore and over 30 s to replay 100,000 offsets. The first commit came 63 s after the restart command, against a target of 60.
+
+On 51 cores, the same build committed 5.4 times as much as [PostgreSQL](peers-on-separate-machines.md), within the objective. That is one run of 20 s, on other machines than
+PostgreSQL's. On a third set, 53,000 commits/s had a p99 of 48 to 62 ms, so the margin is within the difference between machines.
+
+The run's samples also showed a leak. Half of the storage nodes grew by 2 to 4 GB, all in the disk's background thread, until they began to
+recycle files. JDK 25 drops a cached native buffer, without freeing it, whenever it needs an aligned one for `O_DIRECT`. A node escaped once `malloc` happened to return an aligned address.
+Preallocation now copies its zeros through a buffer of its own.
+
 ## What could still reach the objective
 
 Only fewer hops of a different kind: records at the gateways, which would need a replay that costs a gateway far less than today's,
