@@ -52,9 +52,13 @@ waits for a reader. On quiet gateways such requests were a stall, and ended the 
 
 | Sets | Run | Failed | With a placement | Longest gap |
 |---|--:|--:|--:|--:|
-| Up to three links of separate nodes, before the fix of 5 | over 104,000 of 171,051 | 0 | all | at most 2 s |
-| Every set between four shared nodes | 4,095 | 0 | 2,367 | 1,712 ms |
-| Random, 4 to 37 links | 2,000 | 0 | 514 | 1,716 ms |
+| Up to three links of separate nodes | 171,051 | 0 | all | 1,358 ms |
+| Every set between four shared nodes | 4,095 | 0 | 2,367 | 1,477 ms |
+| Random, 4 to 37 links | 5,000 | **3** | 1,324 | 2,308 ms |
+
+The runs are of `e6154587`. The three failures (seeds 206, 3470 and 3905) have 9 to 18 cuts and gaps of 2.04 to 2.31 s, and each needed three
+epochs. In 3905, a sequencer that only one gateway could use was replaced by one that reached no quorum. The link tests had just
+started again, and an untested link counts as working. Requiring a finished test before such a move should fix that one; the other two were not traced.
 
 The whole first set takes five to seven CPU hours. A profile showed no way to much less without losing cases: starting the cluster is 6% of a case, no method
 has more than 4%, and layout servers and sequencers have ranks, so they are not symmetric. The sets are divided among machines instead. On real processes on a busy machine, all three clients of the reported case

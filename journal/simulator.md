@@ -189,3 +189,40 @@ No seed reached these counters:
 | `gateway_memory_full_refusals` | A memory limit, which only `FullMemoryScenarioTest` sets |
 | `filter_reservation_overflows` | A queue that is too long for a timeout |
 | `reader_refusals_` with `disk_full`, `memory_full`, `permission_denied` or `position_trimmed` | Reasons that only other roles give |
+
+## Coverage of 100,000 seeds on version 0.2.0
+
+Seeds 1 to 100,000 simulated 226 hours in 11.9 CPU hours on `e6154587`, and all passed. Two earlier runs of that day had found the
+[overload by large commits](large-commits.md#what-failed).
+
+| Rare path | Counter | Seeds | Events |
+|---|---|--:|--:|
+| Hole filled | `sequencer_holes` | 85,124 | 2,705,095 |
+| No-op decided by a seal | `layout_sealed_no_ops` | 76,811 | 2,073,516 |
+| Entry copied during a seal | `layout_copied_entries` | 56,523 | 442,024 |
+| Seal during a pending fsync | `storage_backlog_seals` | 44,727 | 252,778 |
+| Controller preempted | `layout_preemptions` | 55,742 | 305,925 |
+| Another controller's proposal adopted | `layout_adopted_proposals` | 14,342 | 19,808 |
+| Node quarantined | `layout_quarantines` | 29,808 | 164,404 |
+| Recovery refused (rule 4) | `layout_refusals` | 803 | 4,179 |
+| Torn file after power loss | `disk_torn_files` | 47,020 | 375,412 |
+| Damaged entry found | `storage_damaged_entries` | 15,567 | 176,247 |
+| Log file lost | `storage_lost_files` | 18,407 | 31,254 |
+| Read dropped under overload | `storage_dropped_reads` | 2,036 | 11,539 |
+| Commit refused for a full disk | `gateway_disk_full_refusals` | 4,790 | 208,999 |
+| Commit refused for delay | `gateway_delay_refusals` | 7 | 423 |
+| Duplicate record in the log | `replay_duplicates` | 94,020 | 9,836,649 |
+| Verdict `SNAPSHOT_TOO_OLD` | `replay_snapshot_too_old` | 41,871 | 1,092,442 |
+| Verdict `UNKNOWN` | `replay_unknown` | 46,600 | 5,091,346 |
+| Reservation expired | `filter_reservation_expiries` | 44,572 | 121,289 |
+| Checkpoint taken over | `checkpoint_takeovers` | 58,730 | 966,788 |
+| Restore overtaken by a trim | `restore_restarts` | 1,025 | 1,255 |
+| Restore without an anchor | `restore_log_scans` | 572 | 1,074 |
+| Client throttled | `client_throttled_requests` | 29,723 | 3,299,275 |
+| Commit appended in parts | `gateway_parts` | 20,707 | 24,593,012 |
+| Upload discarded by a checkpoint | `gateway_discarded_uploads` | 16,418 | 619,559 |
+| Commit refused for memory | `gateway_memory_full_refusals` | 26,503 | 2,446,463 |
+| Failed fsync | `disk_failed_syncs` | 24,974 | 65,262 |
+| Record expired | `oracle_expiries` | 92,040 | 4,350,870 |
+
+No seed reached the counters of malformed input, of diverged readers, of refusals that readers do not give, or `replay_restoring`, which needs the restore tool.
