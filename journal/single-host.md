@@ -1,9 +1,9 @@
 # 40M records on one machine
 
 The goal was 500,000 commits/s of `onsale` on 32 CPUs within the latency objective, and at least 250,000. Neither is
-met: 250,000 is reached, but not within the objective ([figures](../docs/benchmarks.md#one-machine-of-32-cpus)). All
-figures are single runs on a quiet virtual machine with touched memory. Only [the last section](#the-five-minute-runs) is
-from `b9f3125`; the others are from before `73f6b11`, and unaudited unless marked.
+met: 250,000 is reached, but not within the objective ([figures](../docs/benchmarks.md#one-machine-of-32-cpus)). The figures
+before [the five-minute runs](#the-five-minute-runs) are single runs from before `73f6b11`, on a quiet virtual machine with touched memory, and unaudited
+unless marked. [The last section](#version-020) has the current state.
 Three earlier obstacles have their own pages: the [load generator](overload.md#the-load-generator-sustained-its-own-overload),
 [new memory](garbage-collection.md#nineteen-nodes-on-one-machine) and [socket writes](socket-io.md#lingering-again-at-twice-the-load).
 
@@ -136,7 +136,7 @@ the last two with much steal time. A profile of a further pair, in microseconds 
 | `8954518` | 242,631 | 15.2 | 9,179 | 15 | 575 | 56.4 |
 | `dea18c3`, zeros limited | 244,063 | 11.3 | 27,928 | 19 | 520 | 57.5 |
 
-## Removing the regression
+## Reducing the regression
 
 **Method.** Consecutive runs of one build differ by 10% and more, so small gains need pairs. Code changes ran side by side with their
 parent, as above. Constants were switched at random once a second within one run, through a shared memory file that is not in the
@@ -145,7 +145,7 @@ product. Each setting then has 8 to 10 seconds of the same cluster on the same h
 **Profile.** With 192 connections, `send` and `recv` are 45% of a gateway, 25% of the generator and 12% of a reader. No other method
 has more than 7% of any of them, and the leaders are first accesses to objects that have left the cache during a round trip. Checkpoints
 are 12% of the loop of a reader with one shard, half of it Zstandard. Between 22 and 32 s of load the compiler still takes 1.8 of the 14 CPUs,
-and ten seconds later 0.4, so all figures below have a warm-up of 35 s or more unless they say otherwise.
+and ten seconds later 0.4, so the final runs have 35 s of warm-up.
 
 | Change | Side by side after 22 s of warm-up, old to new | Kept |
 |---|---|---|
@@ -169,7 +169,11 @@ The constants, as thousands of commits/s and the total CPU per commit in microse
 | `ClientFlusher` up to 3 ms | | 147; 63.1 | | 189; 55.0 |
 | Reno instead of the machine's BBR | | | 278; 42.8 | 199; 54.9 |
 
-No gain repeated, so none was kept.
+No gain repeated, so none was kept. Nor did `ClientFlusher` at 1 ms (177 against 184 thousand), no `LoopPacer` (187), both (195), or batches and
+barrier rounds every 0.5 ms (178) differ reliably.
+
+**Compression on a thread of its own** took 6 to 8% of a core off the busiest reader's loop. With one shard, switched each second, it gave 193
+against 186 thousand commits/s, which is at the limit of the method. It passed its tests and 300 simulations, but is not in version 0.2.0.
 
 ## The bytes of a commit
 
@@ -184,5 +188,35 @@ The file system adds 30 to 35 MB/s. So three replicas on one disk need this much
 | Storage compresses the batches (1.48 times with `zstd --fast=1` on a log file, in blocks of 32 KiB) | 510 | 415 | At 220 MB/s it costs 6 us per commit, and 0.5 ms before each fsync. |
 | No checkpoints while the disk is slow | 435 | 360 | It leaves the disk over 90% busy, and then needs 690 MB/s to catch up. |
 
-On the machine of this measurement the disk took 550 MB/s for 27 s, and then 330 to 400 MB/s for 27 s, with refusals. The batches alone
-nearly fill that, so the guess that checkpoints are the lever was wrong. None of these options was built.
+On one machine the disk took 550 MB/s for 27 s, and then mostly 330 to 400 MB/s for 27 s, with refusals. The batches alone
+nearly fill that, so fewer checkpoint bytes cannot be the whole answer. On two others it fell to 380 to 450 MB/s for 6 to 12 s, which
+the last option would probably bridge. None of these options was built.
+
+The CPUs suffice. With the log on `tmpfs`, 4 shards, 7 gateways and 56 connections committed 271,857/s for 40 s, at a cold p99 of 16.9 ms, a hot p99
+of 20.4 ms and a p99.9 of 32.5 ms. That is one run, with the compression thread. On the disk, the same build with 3 shards and 6 gateways committed 255,342/s at a cold
+p99 of 285 ms, with 1,715 refusals/s. In the three final runs the slowest 1% of the commits spent 112 to 243 ms in write and fsync.
+
+## Version 0.2.0
+
+[The final figures](../docs/benchmarks.md#14-cpus) show that **the regression is not removed.** The closed loop's median is 243,897 commits/s against 266,606 of
+`8954518`, and the ranges overlap only through the old build's first run, which followed steal time. One earlier pair side by side on `tmpfs` had
+given 235 against 228 thousand. CPU per commit in the closed loops, in microseconds:
+
+| Build | Gateways | Readers | Storage | Sequencer and layout servers | Generator |
+|---|---|---|---|---|---|
+| `8954518` | 11.0, 10.1, 10.5 | 13.1, 11.9, 12.5 | 7.6, 6.3, 6.9 | 2.4, 2.0, 2.1 | 10.7, 10.2, 10.5 |
+| `e6154587` | 11.1, 11.1, 10.6 | 14.3, 14.1, 13.2 | 7.2, 7.1, 6.6 | 2.3, 2.3, 2.2 | 12.0, 12.1, 11.5 |
+
+The readers and the generator each still take 1.5 us more, and their threads are the busiest, at 87 to 88%. Zstandard is about 0.6 us of the readers' part, and
+in return the disk gets 430 MB/s instead of 550. The rest was not attributed to any method. In the open loop, 22 of 36 seconds met the objective with either build, but
+the new build's worst seconds were worse in the two pairs without steal time: 193 and 147 ms against 78 and 35 ms.
+
+**Against the baseline,** in the same session: setup `baseline` for 12 s after 20 s of warm-up, alternating, all audited.
+
+| Build | Commits/s | Cold p99, ms | Hot p99, ms | Server CPU per commit, us | Written, MB/s |
+|---|---|---|---|---|---|
+| `246be2e` | 190,047; 184,438; 196,203 | 10.8; 10.5; 10.4 | 14.2; 14.3; 13.6 | 32.8; 34.6; 32.4 | 617; 617; 654 |
+| `e6154587` | 195,267; 190,208; 172,393 | 14.6; 14.6; 16.5 | 16.8; 16.3; 18.2 | 36.6; 37.5; 43.0 | 353; 345; 310 |
+
+The medians are equal, for 14% more CPU and a worse p99, so the [17% gain of `113b8cc`](baseline.md#against-the-baseline) is gone in this setup. The compiler is still
+at work after 20 s, which may explain part of it; no longer run was made.
