@@ -58,9 +58,9 @@ final class Contender {
   boolean recordConflict(Outcome conflict) {
     conflictCount++;
     causeHash = conflict.causeHash();
-    if (session.reservedCauseHash != 0 && session.reservedCauseHash == causeHash) {
+    if (causeHash != 0 && session.getReservedCauseHash() == causeHash) {
       // A slow client would otherwise lose as often again in each transaction on a hot key.
-      session.reservedCauseHash = 0;
+      session.setReservedCauseHash(0);
       lossCount = STARVATION_CONFLICT_COUNT;
     }
     if (!conflict.isReserved()) {
@@ -112,7 +112,7 @@ final class Contender {
   void finishAttempt(boolean isInLog) {
     if (isInLog) {
       if (reservationId != NO_RESERVATION) {
-        session.reservedCauseHash = causeHash;
+        session.setReservedCauseHash(causeHash);
       }
       reservationId = NO_RESERVATION;
     } else {

@@ -33,7 +33,7 @@ abstract class Session extends Requester {
   final LastCommit lastCommit = new LastCommit();
 
   /** The key or partition that the last holder had lost, until the next conflict on it; or 0. */
-  long reservedCauseHash;
+  private long reservedCauseHash;
 
   private long clientId;
   private long lastSequence;
@@ -81,6 +81,14 @@ abstract class Session extends Requester {
       freeSlots = Arrays.copyOf(freeSlots, 2 * freeSlotCount + 2);
     }
     freeSlots[freeSlotCount++] = slot;
+  }
+
+  long getReservedCauseHash() {
+    return reservedCauseHash;
+  }
+
+  void setReservedCauseHash(long causeHash) {
+    reservedCauseHash = causeHash;
   }
 
   /** Records a snapshot that was at the head of the released log a moment ago. */
