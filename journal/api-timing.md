@@ -49,6 +49,21 @@ with the request 0.25 s. There is no single large part left.
   gateway 6 s, compilation included. The readers are the first suspects: with one shard, each inserts every record on
   one thread. This was not profiled.
 
+## Summary of version 0.1.0
+
+These are the ranges of the p50 in two runs of version 0.1.0 on a busy machine.
+
+| Keys x value bytes | `getAll`, ms | `scan`, ms | `put`, ms | `getAll` and `put`, ms |
+|---|--:|--:|--:|--:|
+| 1 x 16 | 0.9-1.1 | 0.9-1.2 | 2.5-4.0 | 3.1-4.2 |
+| 1,000 x 16 | 1.4-2.3 | 1.2-1.3 | 3.8-4.8 | 5.9-6.3 |
+| 1,000 x 1,000 | 3.9-9.2 | 3.3-7.4 | 12-20 | 24-26 |
+| 10 x 100,000 | 2.6-5.1 | 2.8-3.9 | 7.6-12 | 11-14 |
+
+A table scan of a million records takes 1.1 to 1.4 s, and one client loads 130,000 to 260,000 records/s. The commands `get`,
+`put`, `delete`, `scan` and `status` take 0.8 to 1.7 s, almost all of it the start of the JVM. The first successful run of each is slower,
+because it saves its classes in `class-archives`, beside the directory of the jars, if that is writable.
+
 ## All rows of version 0.1.0
 
 The figures are p50 in milliseconds, as the range of two runs on a shared machine (load average 40 to 60 on 32 CPUs).

@@ -79,3 +79,18 @@ seconds. The commit "Store each YCSB field as a record" replaced the first bindi
 
 One partition for all rows would make scans trivial, but put every row on one shard. Partitions by the first two digits
 of the key keep the order and spread the rows.
+
+### Results of YCSB
+
+`scripts/benchmark ycsb --records 500000 --duration 8`. One run of version 0.1.0 with 256 threads, ten fields of 100 bytes, and a local cluster with two gateways. The 32 CPUs were shared with other
+work (load average 40 to 60), so these are lower bounds. No operation or check failed.
+
+| Workload | Operations/s | p50 / p99 ms |
+|---|--:|---|
+| Load | 13,000 | insert 15.5 / 76.5 |
+| A | 26,100 | read 5.1 / 36.2, update 7.0 / 36.9 |
+| B | 24,400 | read 7.2 / 28.5, update 8.9 / 31.8 |
+| C | 23,300 | read 6.9 / 34.6 |
+| D | 16,600 | read 8.0 / 71.4, insert 9.7 / 84.7 |
+| E | 3,900 | scan 43.9 / 198.5, insert 33.7 / 167.0 |
+| F | 15,300 | read 6.0 / 30.5, read-modify-write 15.3 / 54.4 |

@@ -310,3 +310,8 @@ or it would force its correct replica to reload too. And in a tie the reader tel
 otherwise the correct one could always be first, and reload forever. The comparison detects a divergence within about a
 second, and does not prevent answers or a checkpoint from the diverged state meanwhile. A value that is corrupted in
 memory changes the digest only when it is overwritten or deleted.
+
+## Verdicts alone in version 0.1.0
+
+Verdicts alone, without records, take 280 to 380 ns per transaction on one core of a busy machine, and 470 to 580 ns if
+snapshots are 50,000 transactions old (`ReplayBenchmark 4 2000 false` and `4 50000 false`, three passes after the first).
