@@ -39,8 +39,7 @@ public record NodeSettings(
 
     long totalBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    Executor populator =
-        Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("populator").factory());
+    Executor populator = createExecutor("populator");
     ReaderSettings reader =
         DEFAULT
             .reader
@@ -52,7 +51,13 @@ public record NodeSettings(
                     System.getProperty(MEMORY_LIMIT_PROPERTY)))
             .withCounterLimit(Runtime.getRuntime().maxMemory() / COUNTER_HEAP_DIVISOR);
     return new NodeSettings(DEFAULT.layout, DEFAULT.storage, reader, DEFAULT.gateway)
-        .withCluster(cluster);
+        .withCluster(cluster)
+        .withCompressor(createExecutor("compressor"));
+  }
+
+  /** See {@link CheckpointSettings#compressor}. */
+  public NodeSettings withCompressor(Executor compressor) {
+    return withCheckpoints(reader.checkpoints().withCompressor(compressor));
   }
 
   public NodeSettings withReaderMemoryLimit(long limitBytes) {
@@ -75,6 +80,12 @@ public record NodeSettings(
 
   public NodeSettings withStaging(StagingSettings staging) {
     return new NodeSettings(layout, storage, reader, gateway.withStaging(staging));
+  }
+
+  /** Its thread starts with the first task. */
+  private static Executor createExecutor(String threadName) {
+    return Executors.newSingleThreadExecutor(
+        Thread.ofPlatform().daemon().name(threadName).factory());
   }
 
   static int countHostReaders(ClusterConfig cluster, String nodeId) {

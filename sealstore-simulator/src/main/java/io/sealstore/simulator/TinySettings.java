@@ -7,6 +7,7 @@ import io.sealstore.log.StagingSettings;
 import io.sealstore.log.layout.cluster.LayoutSettings;
 import io.sealstore.log.storage.StorageSettings;
 import io.sealstore.log.storage.file.FileSettings;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.disk.SimulatedDirectory;
 import io.sealstore.simulator.runtime.Simulation;
@@ -19,6 +20,9 @@ import java.util.function.LongBinaryOperator;
 
 /** Settings with which a few hundred transactions cause eviction, checkpoints and trim. */
 final class TinySettings {
+  /** A writer's next step still finds the chunk unfinished. */
+  private static final long COMPRESSION_DELAY_NANOS = 3 * Timing.STEP_DELAY_NANOS / 2;
+
   /** Picks a value from the range between its two arguments. */
   private final LongBinaryOperator picker;
 
@@ -39,7 +43,8 @@ final class TinySettings {
             simulation.drawBoolean(0.2) ? LayoutSettings.DEFAULT : settings.createLayoutSettings(),
             /* hasTinyParts= */ true)
         .withStaging(
-            simulation.drawBoolean(0.5) ? StagingSettings.OFF : settings.createStagingSettings());
+            simulation.drawBoolean(0.5) ? StagingSettings.OFF : settings.createStagingSettings())
+        .withCompressor(task -> simulation.schedule(COMPRESSION_DELAY_NANOS, task));
   }
 
   /** A low limit makes some batches wait for their transfer. */

@@ -103,7 +103,7 @@ final class CheckpointScheduler {
         () -> (long) Math.min(pace.cycleLogBytes(), pace.cycleDiskBytes()));
     metrics.setGauge(
         "checkpoint_pending_chunks",
-        "Chunks that are appended but not replayed",
+        "Chunks that are copied but not replayed",
         () -> streams.stream().mapToLong(CheckpointStream::getPendingCount).sum());
     createStreams();
     context.topologies().addListener(this::createStreams);

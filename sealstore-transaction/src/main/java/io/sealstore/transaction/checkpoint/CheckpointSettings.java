@@ -2,6 +2,8 @@ package io.sealstore.transaction.checkpoint;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import java.util.concurrent.Executor;
+
 /**
  * When and how fast checkpoints are written. None of this affects a verdict.
  *
@@ -13,6 +15,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * @param minBytesPerSecond the pace of all started checkpoints together while the log is idle
  * @param takeoverDelayNanos how long each replica waits for chunks of the one before it
  * @param minTrimDelayNanos how long the log below a new checkpoint is kept for lagging readers
+ * @param compressor runs the compression of each chunk, at once or later on any thread
  */
 public record CheckpointSettings(
     long minLogBytes,
@@ -20,7 +23,8 @@ public record CheckpointSettings(
     int chunkBytes,
     long minBytesPerSecond,
     long takeoverDelayNanos,
-    long minTrimDelayNanos) {
+    long minTrimDelayNanos,
+    Executor compressor) {
   public static final CheckpointSettings DEFAULT =
       createDefault(/* maxReplayBytes= */ 10_000_000_000L);
 
@@ -30,6 +34,34 @@ public record CheckpointSettings(
    */
   public static final CheckpointSettings SEPARATE_HOSTS =
       createDefault(/* maxReplayBytes= */ 6_500_000_000L);
+
+  public CheckpointSettings(
+      long minLogBytes,
+      long maxReplayBytes,
+      int chunkBytes,
+      long minBytesPerSecond,
+      long takeoverDelayNanos,
+      long minTrimDelayNanos) {
+    this(
+        minLogBytes,
+        maxReplayBytes,
+        chunkBytes,
+        minBytesPerSecond,
+        takeoverDelayNanos,
+        minTrimDelayNanos,
+        Runnable::run);
+  }
+
+  public CheckpointSettings withCompressor(Executor newCompressor) {
+    return new CheckpointSettings(
+        minLogBytes,
+        maxReplayBytes,
+        chunkBytes,
+        minBytesPerSecond,
+        takeoverDelayNanos,
+        minTrimDelayNanos,
+        newCompressor);
+  }
 
   /** Returns how much one step copies. A chunk is built in several, between which reads run. */
   int getStepBytes() {

@@ -102,7 +102,7 @@ final class CheckpointStream {
   }
 
   int getPendingCount() {
-    return appender.getPendingCount();
+    return appender.getPendingCount() + (writer == null ? 0 : writer.getCompressingCount());
   }
 
   /** Returns the size of this reader's last checkpoint as a share of its estimate. */
@@ -197,12 +197,13 @@ final class CheckpointStream {
     addCredit(now, pace, workFactor);
     for (int count = 0; count < workFactor && canWriteChunk(writer, workFactor); count++) {
       long copiedBytes = writer.getCopiedBytes();
-      writtenBytesCounter.add(writer.writeChunk(settings.chunkBytes()));
+      writer.copyChunk(settings.chunkBytes(), settings.compressor());
       creditBytes -= writer.getCopiedBytes() - copiedBytes;
     }
+    writtenBytesCounter.add(writer.appendCompressedChunks());
     if (appender.getPendingCount() > 0) {
       chunkNanos = creditedNanos;
-    } else if (writer.hasMoreChunks()
+    } else if ((writer.hasMoreChunks() || writer.getCompressingCount() > 0)
         && creditedNanos - chunkNanos >= settings.takeoverDelayNanos() / 2) {
       writer.writeKeepAlive();
     }
@@ -213,7 +214,7 @@ final class CheckpointStream {
     long nowNanos = environment.getNanoTime();
     double idleBytes = (nowNanos - creditedNanos) / 1e9 * rate.minBytesPerSecond();
     creditBytes += Math.max(idleBytes, rate.bytesPerCycle() * pace.countCycles(creditedPoint, now));
-    if (rate.isUnpaced() && appender.getPendingCount() < MAX_UNPACED_PENDING_CHUNKS) {
+    if (rate.isUnpaced() && getPendingCount() < MAX_UNPACED_PENDING_CHUNKS) {
       creditBytes = Math.max(creditBytes, settings.getStepBytes());
     }
     // Bounds the burst after a stall.
@@ -225,7 +226,7 @@ final class CheckpointStream {
   private boolean canWriteChunk(CheckpointWriter current, int workFactor) {
     return current.hasMoreChunks()
         && creditBytes >= settings.getStepBytes()
-        && appender.getPendingCount() < workFactor * MAX_PENDING_CHUNKS;
+        && getPendingCount() < workFactor * MAX_PENDING_CHUNKS;
   }
 
   private boolean contains(BucketRange other) {

@@ -5,6 +5,10 @@ import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkList;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ManifestHeader;
 import io.sealstore.transaction.checkpoint.CheckpointPace.LogPoint;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -26,6 +30,7 @@ final class CheckpointWriter {
   private final ChunkSource source;
   private final LongArrayList chunkEpochs = new LongArrayList();
   private final LongArrayList chunkOffsets = new LongArrayList();
+  private final Queue<CompletableFuture<byte[]>> compressingChunks = new ArrayDeque<>();
   private Phase phase = Phase.COPYING;
   private long writtenBytes;
 
@@ -58,16 +63,31 @@ final class CheckpointWriter {
     return phase == Phase.AUDITING;
   }
 
-  /**
-   * Appends at most one chunk, of about {@code targetBytes} before compression, and returns its
-   * size.
-   */
-  int writeChunk(int targetBytes) {
+  /** Returns the number of chunks that are copied but not yet appended. */
+  int getCompressingCount() {
+    return compressingChunks.size();
+  }
+
+  /** Copies at most one chunk of about {@code targetBytes}, and starts its compression. */
+  void copyChunk(int targetBytes, Executor compressor) {
     byte[] plainChunk = source.buildChunk(header, targetBytes);
-    if (plainChunk == null) {
-      return 0;
+    if (plainChunk != null) {
+      compressingChunks.add(
+          CompletableFuture.supplyAsync(
+              () -> ChunkCompression.compressChunk(plainChunk), compressor));
     }
-    byte[] chunk = ChunkCompression.compressChunk(plainChunk);
+  }
+
+  /** Appends the compressed chunks in the order of their copies, and returns their size. */
+  long appendCompressedChunks() {
+    long previousBytes = writtenBytes;
+    while (!compressingChunks.isEmpty() && compressingChunks.element().isDone()) {
+      appendChunk(compressingChunks.remove().join());
+    }
+    return writtenBytes - previousBytes;
+  }
+
+  private void appendChunk(byte[] chunk) {
     int index = chunkOffsets.size();
     writtenBytes += chunk.length;
     chunkEpochs.addLong(0);
@@ -78,7 +98,6 @@ final class CheckpointWriter {
           chunkEpochs.setLong(index, epoch);
           chunkOffsets.setLong(index, offset);
         });
-    return chunk.length;
   }
 
   /** Appends an empty chunk, which shows the other readers that this writer is only slow. */
@@ -89,7 +108,7 @@ final class CheckpointWriter {
 
   /** Returns whether the last chunk is appended, and the audit is next. */
   boolean isCopied() {
-    return phase == Phase.COPYING && !source.hasMoreChunks();
+    return phase == Phase.COPYING && !source.hasMoreChunks() && compressingChunks.isEmpty();
   }
 
   boolean matchesDigest() {

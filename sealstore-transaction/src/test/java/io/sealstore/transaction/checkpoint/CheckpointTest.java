@@ -16,6 +16,8 @@ import io.sealstore.transaction.replay.RandomRecords;
 import io.sealstore.transaction.replay.ReplayFormat;
 import io.sealstore.transaction.store.StoreFaults;
 import io.sealstore.transaction.store.StoreSettings;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
@@ -50,7 +52,7 @@ class CheckpointTest {
           /* memoryLimitBytes= */ Long.MAX_VALUE,
           Long.MAX_VALUE);
 
-  private final ReaderCluster cluster = new ReaderCluster(SETTINGS);
+  private ReaderCluster cluster = new ReaderCluster(SETTINGS);
   private final RandomRecords generator = new RandomRecords(1);
 
   @AfterEach
@@ -104,6 +106,32 @@ class CheckpointTest {
     cluster.assertReadersEqualReference();
 
     cluster.assertReadableSnapshotsEqualReference(FIRST_REPLICA);
+  }
+
+  @Test
+  void completesNoCheckpointBeforeItsChunksAreCompressedInAnyOrder() {
+    Deque<Runnable> compressions = new ArrayDeque<>();
+    cluster.close();
+    cluster =
+        new ReaderCluster(
+            SETTINGS.withCheckpoints(SETTINGS.checkpoints().withCompressor(compressions::push)));
+    cluster.startReaders(1, 1);
+    long initialTrimOffset = cluster.log.getTrimOffset();
+    appendUntil(() -> cluster.log.getStoredBytes() > 4 * MIN_LOG_BYTES);
+    assertThat(compressions).isNotEmpty();
+    assertThat(getMetric(FIRST_REPLICA, "checkpoint_written_bytes_total")).isZero();
+    assertThat(cluster.log.getTrimOffset()).isEqualTo(initialTrimOffset);
+
+    appendUntil(() -> {
+      while (!compressions.isEmpty()) {
+        compressions.pop().run();
+      }
+      return cluster.log.getTrimOffset() > initialTrimOffset;
+    });
+    cluster.startReaders(1, 1);
+
+    cluster.assertReadersEqualReference();
+    assertThat(cluster.sumReaderMetrics("restore_starts_total")).isEqualTo(1);
   }
 
   @Test
