@@ -135,3 +135,54 @@ the last two with much steal time. A profile of a further pair, in microseconds 
 |---|--:|--:|--:|--:|--:|--:|
 | `8954518` | 242,631 | 15.2 | 9,179 | 15 | 575 | 56.4 |
 | `dea18c3`, zeros limited | 244,063 | 11.3 | 27,928 | 19 | 520 | 57.5 |
+
+## Removing the regression
+
+**Method.** Consecutive runs of one build differ by 10% and more, so small gains need pairs. Code changes ran side by side with their
+parent, as above. Constants were switched at random once a second within one run, through a shared memory file that is not in the
+product. Each setting then has 8 to 10 seconds of the same cluster on the same host, and its median is good to about 4%.
+
+**Profile.** With 192 connections, `send` and `recv` are 45% of a gateway, 25% of the generator and 12% of a reader. No other method
+has more than 7% of any of them, and the leaders are first accesses to objects that have left the cache during a round trip. Checkpoints
+are 12% of the loop of a reader with one shard, half of it Zstandard. Between 22 and 32 s of load the compiler still takes 1.8 of the 14 CPUs,
+and ten seconds later 0.4, so all figures below have a warm-up of 35 s or more unless they say otherwise.
+
+| Change | Side by side after 22 s of warm-up, old to new | Kept |
+|---|---|---|
+| `LastCommit` copies the writes when they are sent, not when they are acknowledged; `WriteBuffer` reads single fields without its lock, which saves about ten atomic operations per commit; and, measured together with these, fewer lookups and empty lists per message | 212 to 222 and 220 to 234 thousand commits/s. Generator 13.5 to 12.4 and 12.8 to 11.8 us, gateways 12.7 to 12.2 and 12.5 to 11.6 us | Yes |
+| The codec reads and writes an array, and copies each message once to or from Netty's buffer (`ec072fe5`) | 227 to 220 and 234 to 225 thousand commits/s | No (`50390b69`) |
+
+The second was a wrong guess. The codec and the buffer are 15% of a gateway, and the compiler's log showed their calls being deoptimized for a
+second buffer class. But their time is probably the first access to the bytes and the allocation, which an array does not remove.
+
+The constants, as thousands of commits/s and the total CPU per commit in microseconds. The first two runs had a slow host.
+
+| Setting | 3 connections | 192 connections | 3 connections | 192 connections, one shard |
+|---|--:|--:|--:|--:|
+| Unchanged | 143; 59.1 | 153; 68.1 | 282; 40.4 | 193; 53.3 |
+| A batch of events ends after 256 messages per peer, not 64 | 156; 58.3 | 150; 67.3 | 279; 41.7 | |
+| It never ends early | | | 271; 38.7 | |
+| 2 ms between a gateway's batches, not 1 | 155; 59.0 | 157; 64.3 | 266; 41.9 | |
+| 2 ms between barrier rounds, not 1 | 167; 56.7 | 154; 66.7 | | |
+| `LoopPacer` on every node | 139; 60.0 | 154; 68.0 | | |
+| `LoopPacer` at 1 ms | | 151; 63.5 | | 189; 54.2 |
+| `ClientFlusher` up to 3 ms | | 147; 63.1 | | 189; 55.0 |
+| Reno instead of the machine's BBR | | | 278; 42.8 | 199; 54.9 |
+
+No gain repeated, so none was kept.
+
+## The bytes of a commit
+
+The storage counters show 435 bytes of batch per commit, about 260 of them values. Checkpoints add 113 at 4M records, and by arithmetic 215 at 40M.
+The file system adds 30 to 35 MB/s. So three replicas on one disk need this much for 250,000 commits/s at 40M records:
+
+| Option | Bytes per commit | MB/s | Why not |
+|---|--:|--:|---|
+| Today | 650 | 520 | |
+| A restart may replay 14 GB instead of 10 | 590 | 475 | A restart would take about 55 s of its limit of 60. |
+| Checkpoints of only what changed | 565 | 455 | [Disk space and restore time](rolling-checkpoints.md#fewer-bytes) |
+| Storage compresses the batches (1.48 times with `zstd --fast=1` on a log file, in blocks of 32 KiB) | 510 | 415 | At 220 MB/s it costs 6 us per commit, and 0.5 ms before each fsync. |
+| No checkpoints while the disk is slow | 435 | 360 | It leaves the disk over 90% busy, and then needs 690 MB/s to catch up. |
+
+On the machine of this measurement the disk took 550 MB/s for 27 s, and then 330 to 400 MB/s for 27 s, with refusals. The batches alone
+nearly fill that, so the guess that checkpoints are the lever was wrong. None of these options was built.
