@@ -4,7 +4,7 @@ This audit was run and written by a model that had written none of the code. It 
 virtual machines, injected faults under load, and compared what clients received with each promise. It found no lost
 commit and no wrong answer. It found one failover bug, which is fixed, and several [missed targets](#targets).
 A [second audit](#second-audit) repeated it after the append path and the formats had changed, and a
-[third audit](#third-audit) on `113b8cc`.
+[third audit](#third-audit) on `113b8cc`. Version 0.2.0 has [an audit of its own](independent-audit-0.2.0.md).
 
 ## Setup
 
