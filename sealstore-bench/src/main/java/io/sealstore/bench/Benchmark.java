@@ -1,5 +1,6 @@
 package io.sealstore.bench;
 
+import io.sealstore.protocol.runtime.Sums;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -190,6 +191,7 @@ public final class Benchmark {
       NANOSECONDS.sleep(startNanos + SECONDS.toNanos(second) - System.nanoTime());
       Statistics statistics = takeStatistics();
       seconds.add(statistics.encode());
+      progress.accept(Sums.takeSums() + " " + phase + " " + statistics.getPercentileMillis(50, LatencyClass.COLD) + " " + statistics.getPercentileMillis(99, LatencyClass.COLD));
       progress.accept(
           "%-7s %4d s %s"
               .formatted(phase, second, BenchReport.Second.summarize(statistics).formatText()));

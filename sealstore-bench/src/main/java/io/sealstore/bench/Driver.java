@@ -1,5 +1,6 @@
 package io.sealstore.bench;
 
+import io.sealstore.protocol.runtime.Sums;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -214,6 +215,7 @@ public final class Driver {
 
   private void startVisit(Visitor visitor, long arrivalNanos) {
     openVisitCount++;
+    Sums.addDuration("late", System.nanoTime() - arrivalNanos);
     visitor.startVisit(arrivalNanos);
   }
 

@@ -1,5 +1,6 @@
 package io.sealstore.bench;
 
+import io.sealstore.protocol.runtime.Sums;
 import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -57,6 +58,7 @@ final class Statistics {
   }
 
   void recordLatency(LatencyClass latencyClass, long latencyNanos) {
+    Sums.addDuration(latencyClass.name(), Math.min(latencyNanos, 1_000_000_000L));
     recordTime(getHistogram(latencies, latencyClass), latencyNanos);
   }
 

@@ -39,6 +39,7 @@ public abstract class Request {
   private long deadlineNanos;
   private State state = State.UNSENT;
   private long requestId;
+  long sendNanos;
 
   /** Null unless the request is in flight. */
   private @Nullable Peer recipient;
@@ -163,6 +164,7 @@ public abstract class Request {
   final void transitionToInFlight(Peer peer, long tickNanos) {
     leaveUnsent(State.IN_FLIGHT);
     recipient = peer;
+    sendNanos = System.nanoTime();
     connectionGeneration = requester.connection.getGeneration();
     sendTickNanos = tickNanos;
     lastRefusal = null;

@@ -1,5 +1,6 @@
 package io.sealstore.client.internal.request;
 
+import io.sealstore.protocol.runtime.Sums;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.client.NotAppliedException;
@@ -249,6 +250,7 @@ public final class RequestDispatcher {
     }
     table.removeRequest(request);
     request.transitionToUnsent(/* isAnswered= */ true);
+    Sums.addDuration(reply instanceof CommitReply commit ? (commit.isFromLog() ? "commit" : "filtered") : reply instanceof ReadReply ? "read" : "other", System.nanoTime() - request.sendNanos);
     Requester requester = request.requester;
     Refusal refusal = reply instanceof Refusal refused ? refused : null;
     // After a migration, the previous gateway's replies say nothing about the current one.
