@@ -124,10 +124,22 @@ The ceiling is the readers' single thread: each replays every commit, which is a
 | The same, 13 hops | 28 to 34 | 54 to 58 |
 
 A "network hop" ends when the receiver's handler runs, so it includes the wait for that event loop. At the readers this is the larger part,
-and most of the tail. The median cold transaction is about one commit, with 7 hops. Its 40.7 ms are 2.7 times the bare datagram's 15, and 1.3 times that of 13 hops.
-The budget's 27.5 ms cover five of those hops, where the datagram needs about 11: they explain 16 of the 26 ms above the floor.
-**The other 10 ms are not traced.** They are the two hops to the client with both event loops, and the fact that the median of all cold
-transactions lies above that of the commits, because a third of them are holds.
+and most of the tail. The cold p50 of 40.7 ms is 2.7 times the bare datagram's over the 7 hops of a commit, and 1.3 times that over 13.
+
+### From the budget to the client
+
+Medians do not add up, and the budget ends at the gateway. So one more run (`da3d20d8`, 50 s at 256,000 commits/s, no audit) also timed every
+request in the generators. Those times and the delay of the arrivals were 99.9% of all transactions' latency. A cold transaction had 0.75 reads and 0.59 commits.
+
+| Mean, ms | Read | Commit | Cold transaction | Its floor | Share of the distance |
+|---|--:|--:|--:|--:|--:|
+| From admission to the reply, at the gateway | 24.0 | 28.7 | 34.9 | 11.5 | 81% |
+| Between client and gateway, with both event loops | 6.7 | 6.9 | 9.1 | 4.0 | 17% |
+| A late start in the generator | | | 0.5 | 0 | 2% |
+| Total | 30.7 | 35.6 | 44.5 | 15.5 | |
+
+The floor is the median of a bare datagram beside the load, over three gateways: 10.3 ms for a read's 6 hops, 13.2 for a commit's 7, and 3.0 to the gateway
+and back. Its mean is somewhat higher. So the budget's stages hold four fifths of the distance.
 
 A second run on that data had the faults that [the manual](../docs/sizing.md#faults-under-load) lists. After the sequencer's pause, the throughput fell
 a second time, two seconds later, and 477,000 transactions were refused; the cause was not traced. After the restart of all nodes, the readers
@@ -138,7 +150,7 @@ PostgreSQL's. On a third set, 53,000 commits/s had a p99 of 48 to 62 ms, so the 
 
 The run's samples also showed a leak. Half of the storage nodes grew by 2 to 4 GB, all in the disk's background thread, until they began to
 recycle files. JDK 25 drops a cached native buffer, without freeing it, whenever it needs an aligned one for `O_DIRECT`. A node escaped once `malloc` happened to return an aligned address.
-Preallocation now copies its zeros through a buffer of its own.
+Preallocation now copies its zeros through a buffer of its own, and in the next run no storage node exceeded 541 MB without a warm-up.
 
 ## What could still reach the objective
 

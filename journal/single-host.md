@@ -172,7 +172,7 @@ The constants, as thousands of commits/s and the total CPU per commit in microse
 No gain repeated, so none was kept. Nor did `ClientFlusher` at 1 ms (177 against 184 thousand), no `LoopPacer` (187), both (195), or batches and
 barrier rounds every 0.5 ms (178) differ reliably.
 
-**Compression on a thread of its own** took 6 to 8% of a core off the busiest reader's loop. With one shard, switched each second, it gave 193
+**Compression on a thread of its own** (`987b4398`, not in the tree) took 6 to 8% of a core off the busiest reader's loop. With one shard, switched each second, it gave 193
 against 186 thousand commits/s, which is at the limit of the method. It passed its tests and 300 simulations, but is not in version 0.2.0.
 
 ## The bytes of a commit
