@@ -1,4 +1,4 @@
-# Fault runs of version 0.1.0
+# Fault runs
 
 The runs behind the [manual's summary](../docs/fault-testing.md#what-a-fault-costs). They predate
 [failover by completion](end-to-end-failover.md), which removed the gradual return, and [rolling checkpoints](rolling-checkpoints.md).
@@ -93,3 +93,60 @@ competed for those CPUs by mistake. [A run on a busier host](storage-fsync.md#th
 | Resident memory of all nodes | 8,077 MiB at the start, 8,704 at minute 15 and 8,823 at minute 30 |
 | Latency objective, whole run | **Missed**: cold p99 35 ms, hot p99 34 ms, p99.9 65 ms |
 | The other 1,089 s, with checkpoints and trims | Cold p99 was within 25 ms in 1,081 of them |
+
+## Version 0.2.0
+
+The sections above are of version 0.1.0. These runs had 14 CPUs of a shared virtual machine, and 2,048 clients. No run had a timeout or an unknown outcome, and every audit passed.
+
+**Faults**, on `95a1b646` at 100,113 commits/s, with nothing else on the machine. The measured capacity was only 140,410/s, so the host was probably busy.
+
+| Fault             | Gap ms | p99.9 ms | Objective s | Rejected | Return gap ms | Gap by thread ms |
+| ----------------- | -----: | -------: | ----------: | -------: | ------------: | ---------------: |
+| none:gateway      |     13 |       23 |           0 |        0 |            16 |      14 15 14 14 |
+| kill:sequencer    |    119 |      208 |           1 |        0 |            19 |  123 119 120 121 |
+| pause:sequencer   |    519 |      680 |           2 |        0 |           155 |  519 523 523 520 |
+| holes:sequencer   |    141 |      222 |           1 |        0 |            15 |  142 145 147 142 |
+| kill:gateway      |     49 |       71 |           1 |        0 |            12 |      55 49 50 54 |
+| kill:storage      |     54 |      334 |           0 |        0 |            21 |     69 70 109 55 |
+| kill:reader       |     22 |       73 |           1 |        0 |            21 |      24 28 32 22 |
+| pause:gateway     |     89 |  refused |           3 |    33017 |            38 |     89 90 740 90 |
+| pause:storage     |     32 |       58 |           3 |        0 |            32 |      32 33 33 38 |
+| pause:reader      |     26 |       66 |           0 |        0 |            13 |      26 36 35 28 |
+| slow:gateway      |     49 |  refused |           5 |    60252 |            27 |      51 49 77 51 |
+| slow:storage      |      9 |       51 |           0 |        0 |            10 |      10 10 10 10 |
+| slow:reader       |     77 |      112 |           3 |        0 |            25 |      77 78 77 78 |
+
+An earlier run, on `810fa107` at 98,435 commits/s, shared the machine with builds and tests. It missed the gap for a paused gateway, and three times the objective.
+
+| Fault             | Gap ms | p99.9 ms | Objective s | Rejected | Return gap ms | Gap by thread ms |
+| ----------------- | -----: | -------: | ----------: | -------: | ------------: | ---------------: |
+| none:gateway      |     16 |       33 |           0 |        0 |            14 |      17 22 18 17 |
+| kill:sequencer    |    131 |      266 |           1 |        0 |            16 |  134 134 132 135 |
+| pause:sequencer   |    525 |      623 |           2 |        0 |            42 |  525 526 527 525 |
+| holes:sequencer   |    126 |      178 |           1 |        0 |            12 |  126 130 126 126 |
+| kill:gateway      |     52 |       95 |           3 |        0 |            14 |      81 53 80 81 |
+| kill:storage      |     93 |  refused |           1 |     3761 |            22 |    94 102 105 93 |
+| kill:reader       |     24 |       92 |           1 |        0 |           112 |      26 28 28 27 |
+| pause:gateway     |    122 |      991 |           - |        0 |            83 |  123 122 790 123 |
+| pause:storage     |     43 |       87 |           - |        0 |            42 |      49 45 44 46 |
+| pause:reader      |     25 |       54 |           0 |        0 |            13 |      27 25 26 26 |
+| slow:gateway      |     28 |  refused |           - |    36332 |            25 |     42 42 146 42 |
+| slow:storage      |     15 |       77 |           1 |        0 |            22 |      20 20 20 23 |
+| slow:reader       |     50 |       71 |           4 |        0 |            61 |      51 52 52 50 |
+
+**A reader far behind**, on `94a35246`, with 10M records and the log on `tmpfs`, beside the next run. `log verify` found no difference.
+
+| | Behind | Caught up in | Replayed/s | Appended/s | Ratio (target 3) |
+|---|--:|--:|--:|--:|--:|
+| Paused | 5.0M | 22.0 s | 356,594 | 128,266 | **2.8** |
+| Past a trim, with a restore | 10.4M | 20.5 s | 636,747 | 128,665 | 4.9 |
+
+**30 minutes without a fault**, on `94a35246`, at 170,000 visits/s and 148,744 commits/s. There was no epoch change. Disk use stayed within 7 MiB of 17,110.
+Resident memory of all nodes rose from 10.9 to 11.6 GB in the first 9 minutes, and by 0.1 GB in the other 21.
+
+The objective was **missed**: the cold p99 was 28.5 ms, and 1,251 of 1,800 seconds met it.
+
+- Seconds 4 and 5 refused 118,000 transactions. The nodes had not warmed up, and the test suite was running on the other CPUs.
+- From minute 2 to minute 17, with checkpoints and trims throughout, all but 5 seconds had a cold p99 within 25 ms.
+- Minutes 18 to 29 had up to 55 ms, and then the latency fell again. Little else ran on the machine for most of that time, and the fault run's low capacity followed it.
+  A busy host is the guess; it was not traced.
