@@ -1,6 +1,6 @@
 # Fault runs
 
-The runs behind the [manual's summary](../docs/fault-testing.md#what-a-fault-costs). They predate
+[The last section](#version-020) has the runs behind the [manual's summary](../docs/fault-testing.md#what-a-fault-costs). The others are of version 0.1.0, before
 [failover by completion](end-to-end-failover.md), which removed the gradual return, and [rolling checkpoints](rolling-checkpoints.md).
 
 ## What a fault costs
@@ -96,7 +96,7 @@ competed for those CPUs by mistake. [A run on a busier host](storage-fsync.md#th
 
 ## Version 0.2.0
 
-The sections above are of version 0.1.0. These runs had 14 CPUs of a shared virtual machine, and 2,048 clients. No run had a timeout or an unknown outcome, and every audit passed.
+These runs had 14 CPUs of a shared virtual machine, and 2,048 clients. No run had a timeout or an unknown outcome, and every audit passed.
 
 **Faults**, on `95a1b646` at 100,113 commits/s, with nothing else on the machine. The measured capacity was only 140,410/s, so the host was probably busy.
 
