@@ -7,6 +7,7 @@ import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.Position;
 import io.sealstore.client.AsyncTransaction;
+import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.Transaction;
 import io.sealstore.client.TransactionOptions;
@@ -17,6 +18,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -78,12 +80,13 @@ public enum Disturbance {
     List<Transaction> transactions =
         Stream.generate(() -> data.client.beginTransaction(LONG_TIMEOUT)).limit(1000).toList();
     transactions.forEach(transaction -> transaction.get(data.createKey(1)));
-    for (int round = data.scaleCount(500); round > 0; round--) {
-      Stream.generate(() ->
-              client.runTransaction(LONG_TIMEOUT, transaction -> addOne(transaction, counter)))
-          .limit(2000)
-          .toList()
-          .forEach(CompletableFuture::join);
+    for (long missingCount = 2000L * data.scaleCount(500); missingCount > 0; ) {
+      var calls =
+          Stream.generate(() ->
+                  client.runTransaction(LONG_TIMEOUT, transaction -> addOne(transaction, counter)))
+              .limit(Math.min(2000, missingCount))
+              .toList();
+      missingCount -= calls.stream().filter(Disturbance::awaitCommit).count();
     }
     return index -> {
       Transaction transaction = transactions.get(index % transactions.size());
@@ -91,6 +94,20 @@ public enum Disturbance {
         checkResult("counter", transaction.getCounter(counter), 0);
       }
     };
+  }
+
+  /** Returns false if a gateway refused the call, as it may in a burst above its capacity. */
+  private static boolean awaitCommit(CompletableFuture<?> call) {
+    try {
+      call.join();
+      return true;
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof NotAppliedException refusal
+          && refusal.getReason() == NotAppliedException.Reason.OVERLOADED) {
+        return false;
+      }
+      throw e;
+    }
   }
 
   private static CompletableFuture<Boolean> addOne(AsyncTransaction transaction, Key counter) {
