@@ -80,13 +80,20 @@ public enum Disturbance {
     List<Transaction> transactions =
         Stream.generate(() -> data.client.beginTransaction(LONG_TIMEOUT)).limit(1000).toList();
     transactions.forEach(transaction -> transaction.get(data.createKey(1)));
+    long progressNanos = System.nanoTime();
     for (long missingCount = 2000L * data.scaleCount(500); missingCount > 0; ) {
       var calls =
           Stream.generate(() ->
                   client.runTransaction(LONG_TIMEOUT, transaction -> addOne(transaction, counter)))
               .limit(Math.min(2000, missingCount))
               .toList();
-      missingCount -= calls.stream().filter(Disturbance::awaitCommit).count();
+      long commitCount = calls.stream().filter(Disturbance::awaitCommit).count();
+      missingCount -= commitCount;
+      if (commitCount > 0) {
+        progressNanos = System.nanoTime();
+      } else if (System.nanoTime() - progressNanos > LONG_TIMEOUT.timeout().toNanos()) {
+        throw new IllegalStateException("all of missingCount=" + missingCount + " stay refused");
+      }
     }
     return index -> {
       Transaction transaction = transactions.get(index % transactions.size());
