@@ -1,5 +1,7 @@
 # Recovering without a member that does not return
 
+The recovery after a clean stop that this entry describes [was removed](bug-clean-stop-volume-snapshot.md).
+
 ## Problem
 
 A recovery quorum was f+1 incarnations that had never restarted, or all members. After a stop of the whole cluster, one dead

@@ -25,7 +25,7 @@ controllers that crash or lose.
 | `log-reader` | quick | 3 epochs, 2 batches, reader, repair | 99,118 |
 | `log-degraded-repair` | quick | 3 epochs, degraded groups, 2 empty disks with repair between them, no markers | 87,700 |
 | `log-refusal` | quick | 3 epochs, 2 empty disks at once, stale controllers, no markers | 758,939 |
-| `log-clean-stop` | quick | 2 clean or unclean restarts, damage that leaves the stop record valid, degraded groups | 1,700,610 |
+| `log-degraded-damage` | quick | 2 restarts, an empty or damaged disk, degraded groups | 436,272 |
 | `log-lost-member` | quick | 3 epochs, 1 restart, a member that is declared lost and still runs, degraded groups, no markers | 216,757 |
 | `log-lost-member-refusal` | quick | a lost member and an empty or damaged disk at once | 186,542 |
 | `log-damaged-quorum` | quick | 1 restart, 3 checksum failures or empty disks at once | 694,423 |
@@ -58,10 +58,8 @@ Unless a row says otherwise, a search has 1 instance, 3 servers and 2 competing 
 | `layout-old-disks` | quick | 2 old or empty disks with a rejoin between them | 341,174 |
 | `layout-server-change` | quick | 2 instances, 3 ballots, 1 server replaced | 679,411 |
 | `layout-refusal` | quick | 2 empty disks at once | 1,859,837 |
-| `layout-clean-stop` | quick | 2 servers stop cleanly | 136,891 |
-| `layout-damage-after-stop` | quick | a file is lost after a clean stop | 144,383 |
 | `layout-lost-member` | quick | a server that is declared lost and still runs, and an empty disk at once | 2,432,390 |
-| `layout-full-clean-stop` | full | 2 servers stop cleanly, and a disk is empty or a copy from that stop | 10,731,685 |
+| `layout-full-volume-snapshot` | full | 2 servers stop cleanly, and a disk is empty or a volume snapshot of that stop | 17,612,777 |
 | `layout-full-lost-member` | full | 1 restart, and a server is declared lost or has an empty disk | 6,334,895 |
 | `layout-full-power-loss` | full | all servers restart at once | 2,535,518 |
 | `layout-full-restart` | full | 1 restart and an empty disk | 5,746,304 |

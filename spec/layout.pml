@@ -42,8 +42,8 @@ proctype inject_restarts() provided (restart_count < RESTART_LIMIT) {
         if
 #ifdef WITH_POWER_LOSS
         STEP(restart_server(0); restart_server(1); restart_server(2))
-#elif defined(WITH_CLEAN_STOPS)
-        STEP(restart_server_cleanly(0); restart_server_cleanly(1))
+#elif defined(WITH_VOLUME_SNAPSHOTS)
+        STEP(restart_server(0); restart_server(1))
 #else
         ANY(SERVER_COUNT, restart_server)
 #endif
@@ -61,8 +61,8 @@ proctype inject_disk_faults() provided (disk_fault_count < DISK_FAULT_LIMIT) {
 #ifdef WITH_LOST_MEMBERS
         ANY(SERVER_COUNT, declare_lost)
 #endif
-#ifdef WITH_STOPPED_DISKS
-        ANY(SERVER_COUNT, restart_with_stopped_disk)
+#ifdef WITH_VOLUME_SNAPSHOTS
+        ANY(SERVER_COUNT, restart_with_volume_snapshot)
 #endif
 #ifdef WITH_OLD_DISKS
         ANY_PAIR(SERVER_COUNT, INSTANCE_COUNT, restart_with_old_layout)

@@ -31,7 +31,6 @@ typedef Disk {
 
 typedef LayoutServer {
     byte incarnation;
-    byte predecessors;                     /* the set of incarnations from which only clean stops lead here */
     bool has_finished_query;               /* for the instance of disk.layout_epoch */
     byte reported;                         /* sets of nodes */
     byte reported_as_current;
@@ -60,15 +59,13 @@ byte lost_servers[INSTANCE_COUNT + 1];     /* the set that an operator has decla
 bool has_unrepaired_disk_fault;
 byte named_voters;                         /* history: the nodes whose first incarnation has voted */
 
-hidden byte each_node, is_repaired, kept_predecessors;
+hidden byte each_node, is_repaired;
 
 #define DISK(node) layout_servers[node].disk
 #define INSTANCE_OF(attempt) attempts[attempt].instance
 #define IS_NAMED(node, epoch) (layouts[epoch].named_incarnation[node] == layout_servers[node].incarnation)
 #define LACKS_START_RECORD(node, epoch) (CONTAINS(layouts[epoch].servers, node) && \
     !CONTAINS(DISK(node).start_records, layouts[epoch].named_incarnation[node]))
-#define IS_SUCCESSOR(node, epoch) (CONTAINS(layouts[epoch].servers, node) && \
-    CONTAINS(layout_servers[node].predecessors, layouts[epoch].named_incarnation[node]))
 #define HAS_LATER_LAYOUT(node, epoch) (DISK(node).layout_epoch != NONE && DISK(node).layout_epoch > epoch)
 
 /* A controller that restarts on an old disk repeats its round number, and only the incarnation differs. */
@@ -125,7 +122,7 @@ inline handle_NewLayout(node, epoch) {
 }
 
 inline record_vote(node) {
-#ifdef WITH_STOPPED_DISKS
+#ifdef WITH_VOLUME_SNAPSHOTS
     ADD_IF(layout_servers[node].incarnation == 0, named_voters, node);
 #endif
     skip
@@ -251,16 +248,8 @@ inline send_NewLayout(attempt) {
 
 inline restart_server(node) {
     layout_servers[node].incarnation++;
-    layout_servers[node].predecessors = 0;
     ADD(DISK(node).start_records, layout_servers[node].incarnation);
     reset_query(node)
-}
-
-/* The next incarnation finds the stop record, with the files unchanged, and deletes it before it votes. */
-inline restart_server_cleanly(node) {
-    kept_predecessors = layout_servers[node].predecessors | SET_OF(layout_servers[node].incarnation);
-    restart_server(node);
-    layout_servers[node].predecessors = kept_predecessors
 }
 
 #ifdef WITH_EXCESS_DISK_FAULTS
@@ -274,25 +263,15 @@ inline restart_with_empty_disk(node) {
     has_unrepaired_disk_fault = true;
     store_layout(node, NONE);
     DISK(node).start_records = 0;
-#ifdef WITH_DAMAGE_AFTER_CLEAN_STOP
-    restart_server_cleanly(node)
-#else
     restart_server(node)
-#endif
 }
 
-/*
- * The disk returns to its state at a clean stop of the named incarnation that had not voted. The stop record of a
- * copy is invalid, but nothing reveals a snapshot of the whole volume.
- */
-inline restart_with_stopped_disk(node) {
-    TOLERATES_DISK_FAULT && CONTAINS(layout_servers[node].predecessors, 0) && !CONTAINS(named_voters, node) ->
+/* The disk returns to its state at a clean stop of the named incarnation that had not voted. Nothing reveals that. */
+inline restart_with_volume_snapshot(node) {
+    TOLERATES_DISK_FAULT && layout_servers[node].incarnation > 0 && !CONTAINS(named_voters, node) ->
     has_unrepaired_disk_fault = true;
     store_layout(node, 0);
-    restart_server(node);
-#ifdef WITH_VOLUME_SNAPSHOTS
-    layout_servers[node].predecessors = SET_OF(0)
-#endif
+    restart_server(node)
 }
 
 /* The server may go on running, as if it were only partitioned. */

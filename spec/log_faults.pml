@@ -2,7 +2,7 @@
 
 /* The epoch of each stripe's unrepaired disk fault. The tolerance is one such fault in a stripe. */
 byte disk_fault_epoch[STRIPE_COUNT] = NONE;
-hidden byte each_position, kept_predecessors;
+hidden byte each_position;
 
 inline restart_gateway() {
     gateway_incarnation++;
@@ -48,24 +48,8 @@ inline restart_node(node) {
     }
     check_durability();
 #endif
-    nodes[node].predecessors = 0;
     discard_write_buffer(node)
 }
-
-/* The next incarnation finds the stop record, with the files unchanged, and deletes it before it writes. */
-inline restart_node_cleanly(node) {
-    IS_RUNNING(node) ->
-    kept_predecessors = nodes[node].predecessors | SET_OF(nodes[node].incarnation);
-    restart_node(node);
-    nodes[node].predecessors = kept_predecessors
-}
-
-/* Damage below the file system leaves a stop record valid. */
-#ifdef WITH_DAMAGE_AFTER_CLEAN_STOP
-#define restart_with_damage restart_node_cleanly
-#else
-#define restart_with_damage restart_node
-#endif
 
 #ifdef WITH_EXCESS_DISK_FAULTS
 #define TOLERATES_DISK_FAULT(node) IS_RUNNING(node)
@@ -102,14 +86,6 @@ inline restart_with_empty_disk(node) {
 #endif
     nodes[node].disk.trim_offset = 0;
     record_disk_fault(node)
-}
-
-/* The worst damage that leaves a stop record valid. */
-inline lose_records_after_clean_stop(node) {
-    TOLERATES_DISK_FAULT(node) ->
-    kept_predecessors = nodes[node].predecessors | SET_OF(nodes[node].incarnation);
-    restart_with_empty_disk(node);
-    nodes[node].predecessors = kept_predecessors
 }
 
 /* The node may go on running, as if it were only partitioned, but its copies no longer count as durable. */
@@ -183,7 +159,7 @@ inline fail_checksum(node, epoch, offset) {
 #ifndef MUTANT_RULE_5_DAMAGE_IS_TORN_TAIL
         nodes[node].disk.lost_end_offset[epoch] = MAX(nodes[node].disk.lost_end_offset[epoch], offset + 1);
 #endif
-        restart_with_damage(node)
+        restart_node(node)
     fi;
     record_disk_fault(node)
 }
@@ -195,7 +171,7 @@ inline fail_marker_checksum(node, epoch, offset) {
 #ifndef MUTANT_RULE_4_LOST_MARKER_KEEPS_START_RECORD
     nodes[node].disk.start_records[epoch] = 0;
 #endif
-    restart_with_damage(node);
+    restart_node(node);
     record_disk_fault(node)
 }
 

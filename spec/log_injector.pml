@@ -12,9 +12,6 @@ bool has_controller_crashed;
 inline inject_restart() {
     if
     ANY(SERVER_COUNT, restart_node)
-#ifdef WITH_CLEAN_STOPS
-    ANY(SERVER_COUNT, restart_node_cleanly)
-#endif
 #ifdef WITH_SEQUENCER_RESTARTS
     ANY(EPOCH_COUNT, restart_sequencer)
 #endif
@@ -40,9 +37,6 @@ inline inject_disk_fault(index) {
     ANY_PAIR(EPOCH_COUNT, OFFSET_COUNT, fail_marker_checksum, 0)
     ANY_PAIR(EPOCH_COUNT, OFFSET_COUNT, fail_marker_checksum, 1)
     ANY_PAIR(EPOCH_COUNT, OFFSET_COUNT, fail_marker_checksum, 2)
-#endif
-#ifdef WITH_DAMAGE_AFTER_CLEAN_STOP
-    ANY(SERVER_COUNT, lose_records_after_clean_stop)
 #endif
 #ifdef WITH_LOST_MEMBERS
     ANY(SERVER_COUNT, declare_lost)

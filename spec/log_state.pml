@@ -67,7 +67,6 @@ typedef Disk {
 
 typedef StorageNode {
     byte incarnation;                      /* NONE after a permanent crash */
-    byte predecessors;                     /* the set of incarnations from which only clean stops lead here */
     bool is_buffered[POSITION_COUNT];      /* accepted, but not yet durable */
     bool needs_fsync;
 #ifdef MUTANT_RULE_3_TRUST_PAGE_CACHE
@@ -115,8 +114,6 @@ hidden byte each_node, each_epoch, each_offset, checked_node, checked_offset, co
 #define IS_NAMED(node, epoch) \
     (IS_RUNNING(node) && layouts[epoch].named_incarnation[node] == nodes[node].incarnation)
 #endif
-#define IS_SUCCESSOR(node, epoch) (CONTAINS(layouts[epoch].members, node) && \
-    CONTAINS(nodes[node].predecessors, layouts[epoch].named_incarnation[node]))
 #define LOST_IN(epoch) ((epoch) == lost_epoch -> lost_nodes : 0)
 #define IS_SERVING(node, epoch) (IS_NAMED(node, epoch) && !IS_SEALED(node, epoch))
 #define IS_DECIDED_ENTRY(offset) (decided_entry[offset] < NO_OP)

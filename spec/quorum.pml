@@ -11,7 +11,7 @@
 
 /*
  * `replied` are the nodes that replied or are declared lost, and `current` those that replied as the named
- * incarnation or as its successor after clean stops.
+ * incarnation.
  */
 #ifdef MUTANT_RULE_4_PLAIN_MAJORITY
 #define IS_RECOVERY_QUORUM(group, replied, current) HAS_MORE_THAN_F((replied) & (group))
@@ -20,12 +20,11 @@
     (HAS_MORE_THAN_F((current) & (group)) || IS_SUBSET(group, replied))
 #endif
 
-/* Damage below the file system leaves the stop record valid, so a successor also needs the start record. */
-#ifdef MUTANT_RULE_4_SUCCESSOR_WITHOUT_START_RECORD
-#define IS_CURRENT(node, epoch) (IS_NAMED(node, epoch) || IS_SUCCESSOR(node, epoch))
+/* The mutant trusts a restarted member whose disk looks intact, and is checked where every stop is clean. */
+#ifdef MUTANT_RULE_4_TRUST_CLEAN_STOP
+#define IS_CURRENT(node, epoch) (IS_NAMED(node, epoch) || !LACKS_START_RECORD(node, epoch))
 #else
-#define IS_CURRENT(node, epoch) \
-    (IS_NAMED(node, epoch) || (IS_SUCCESSOR(node, epoch) && !LACKS_START_RECORD(node, epoch)))
+#define IS_CURRENT(node, epoch) IS_NAMED(node, epoch)
 #endif
 
 /* A member that is declared lost and has not replied counts as an empty disk. */

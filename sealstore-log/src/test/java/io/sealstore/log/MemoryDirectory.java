@@ -146,11 +146,6 @@ public final class MemoryDirectory implements Directory {
   }
 
   @Override
-  public long getChangeStamp(String name) {
-    throw new UnsupportedOperationException("only a StopRecorder reads the change stamp");
-  }
-
-  @Override
   public long getFreeBytes() {
     return Math.max(0, capacityBytes - getUsedBytes());
   }

@@ -13,7 +13,6 @@ import io.sealstore.client.config.NodeConfig;
 import io.sealstore.http.HttpService;
 import io.sealstore.http.server.HttpLimits;
 import io.sealstore.log.NodeContext;
-import io.sealstore.log.StopRecorder;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.IncompatibleDiskException;
 import io.sealstore.protocol.Role;
@@ -212,18 +211,14 @@ public final class NodeServer {
         .add(restartCount);
     var context = NodeContext.create(environment, reloader.getCluster().toTopology());
     reloader.attachTo(host, context);
-    var recorder = new StopRecorder(context, disk);
-    roleStarter.accept(context, recorder);
+    roleStarter.accept(context, disk);
     environment.addMessageHandler(
         RestartRequest.class,
         (sender, request) -> {
           sender.send(new AdminSuccess(request.requestId()));
           requestStop();
         });
-    gracefulStopTask =
-        () ->
-            host.execute(
-                () -> GracefulStop.startStop(context, () -> recorder.recordStop(host::close)));
+    gracefulStopTask = () -> host.execute(() -> GracefulStop.startStop(context, host::close));
     if (stopRequest.getCount() == 0) {
       gracefulStopTask.run();
     }

@@ -3,7 +3,6 @@ package io.sealstore.simulator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.NodeContext;
-import io.sealstore.log.StopRecorder;
 import io.sealstore.log.disk.IncompatibleDiskException;
 import io.sealstore.log.storage.file.DamagedEntryException;
 import io.sealstore.protocol.Role;
@@ -20,7 +19,6 @@ import io.sealstore.simulator.runtime.Host;
 import io.sealstore.simulator.runtime.Property;
 import io.sealstore.simulator.runtime.SimulatedProcess;
 import io.sealstore.simulator.runtime.Simulation;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +37,6 @@ public final class SimulatedNode {
   private long diskLatencyNanos;
   private @Nullable NodeContext context;
   private @Nullable SimulatedDisk disk;
-  private @Nullable StopRecorder stopRecorder;
 
   /** Changes with each start and stop, which cancels a pending automatic restart. */
   private long generation;
@@ -112,9 +109,7 @@ public final class SimulatedNode {
         new SimulatedDisk(
             process, directory, () -> simulation.getRandom().nextLong(diskLatencyNanos));
     disk = startedDisk;
-    var recorder = new StopRecorder(started, startedDisk);
-    stopRecorder = recorder;
-    process.runEvent(() -> NodeRoles.start(started, recorder, spec.settings()));
+    process.runEvent(() -> NodeRoles.start(started, startedDisk, spec.settings()));
   }
 
   /** Ends the process like {@code SIGTERM}, once it has handed over its work. */
@@ -129,9 +124,7 @@ public final class SimulatedNode {
           }
         };
     if (running != null && process != null) {
-      StopRecorder recorder = Objects.requireNonNull(stopRecorder);
-      Runnable recordStop = () -> recorder.recordStop(() -> simulation.schedule(0, exit));
-      process.runEvent(() -> GracefulStop.startStop(running, recordStop));
+      process.runEvent(() -> GracefulStop.startStop(running, () -> simulation.schedule(0, exit)));
     }
   }
 

@@ -34,7 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** All nodes stop under load, and some do not return (rule 4). */
 class LostHostScenarioTest {
-  private static final Duration PROOF_TIMEOUT =
+  private static final Duration OBSERVATION_TIME =
       Duration.ofNanos(Timing.SETTLING_TIME_NANOS).plusSeconds(3);
   private static final Pattern COMMAND_PATTERN =
       Pattern.compile("'sealstore declare-lost --config FILE (.+?)'. This assumes");
@@ -53,16 +53,13 @@ class LostHostScenarioTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void recoversUnaidedAfterCleanStop(long seed) {
+  void recoversFromCleanStopOnlyWithCommandThatStatusPrints(long seed) {
     startRandomCluster(seed);
     stopCleanly();
-    List<String> lostIds = drawLostNodes();
-    startNodesExcept(lostIds);
-    if (seed % 2 == 0) {
-      cluster.runFor(Duration.ofSeconds(1));
-      stopCleanly();
-      startNodesExcept(lostIds);
-    }
+    startNodesExcept(drawLostNodes());
+    assertNoEpochChange(OBSERVATION_TIME);
+
+    runPrintedCommand();
 
     workload.waitUntilCommitsResume();
     checkHealing();
@@ -100,43 +97,24 @@ class LostHostScenarioTest {
     checkHealing();
   }
 
-  /** Without the check of the copy, the members 0 and 2 would decide an epoch a second time. */
+  /** If the members 0 and 1 ran without 2, then 0 and 2 would decide the same epoch again. */
   @Test
-  void waitsForMissingMemberIfDiskIsCopyFromCleanStop() {
+  void losesNoCommitIfOneDiskReturnsToVolumeSnapshotOfCleanStop() {
     startCluster(1, ClusterSpec.of(1, 1, 1, 0));
     stopCleanly();
     List<SimulatedNode> nodes = Stream.of("layout-0", "storage-0").map(cluster::getNode).toList();
     List<SimulatedDirectory> copies =
         nodes.stream().map(node -> node.getDirectory().createCopy()).toList();
     startNodesExcept(List.of("layout-2", "storage-2"));
-    workload.waitUntilCommitsResume();
+    cluster.runFor(OBSERVATION_TIME);
     cluster.getNodes().forEach(SimulatedNode::kill);
     for (int index = 0; index < nodes.size(); index++) {
       nodes.get(index).replaceDirectory(copies.get(index));
     }
     startNodesExcept(List.of("layout-1", "storage-1"));
 
-    assertNoEpochChange(PROOF_TIMEOUT);
+    assertNoEpochChange(OBSERVATION_TIME);
     assertThat(fetchProblems()).anyMatch(found -> found.cause().contains("no recovery quorum"));
-    checkHealing();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void waitsForMissingMemberIfSurvivorCrashesOrLosesVotesAfterCleanStop(boolean losesVotes) {
-    startCluster(1, ClusterSpec.of(1, 1, 1, 0));
-    stopCleanly();
-    SimulatedNode survivor = cluster.getNode("layout-0");
-    if (losesVotes) {
-      survivor.getDirectory().flipBit("layout"::equals);
-    } else {
-      survivor.start();
-      cluster.runFor(Duration.ofSeconds(1));
-      survivor.losePower();
-    }
-    startNodesExcept(List.of("layout-2"));
-
-    assertNoEpochChange(PROOF_TIMEOUT);
     checkHealing();
   }
 

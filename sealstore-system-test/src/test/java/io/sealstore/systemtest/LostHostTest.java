@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.tools.local.LocalCluster;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -32,14 +33,10 @@ class LostHostTest {
   }
 
   @Test
-  void recoversFromCrashWithPrintedCommandAndFromCleanStopUnaided() throws Exception {
+  void recoversFromCrashAndFromCleanStopWithPrintedCommand() throws Exception {
     cluster.killNodes();
     launchSurvivors();
-    cluster.waitUntilStatus(status ->
-        status
-            .get("problems")
-            .toString()
-            .contains("'sealstore declare-lost --config FILE layout-3 storage-3'. This assumes"));
+    waitUntilCommandIsPrinted();
     cluster.runSubcommand("declare-lost", "storage-1").assertFailure("is running");
     cluster.runSubcommand("declare-lost", "storage-9").assertFailure("storage-9");
 
@@ -53,9 +50,21 @@ class LostHostTest {
     cluster.waitUntilStatus(status -> status.get("fullyReplicated").asBoolean());
 
     cluster.stopNodes().assertSuccess();
+    // Version 0.2.0 left this file at a clean stop.
+    Files.writeString(directory.resolve("data/storage-1/stop"), "obsolete");
     launchSurvivors();
+    waitUntilCommandIsPrinted();
+    cluster.runSubcommand("declare-lost", LOST_IDS.toArray()).assertSuccess();
 
     assertServesBooking();
+  }
+
+  private void waitUntilCommandIsPrinted() throws Exception {
+    cluster.waitUntilStatus(status ->
+        status
+            .get("problems")
+            .toString()
+            .contains("'sealstore declare-lost --config FILE layout-3 storage-3'. This assumes"));
   }
 
   private void launchSurvivors() throws Exception {

@@ -36,12 +36,6 @@ public interface Directory {
 
   void sync() throws IOException;
 
-  /**
-   * Returns a number that survives a reboot, but that differs after another program has written the
-   * file {@code name} or has replaced it by a copy.
-   */
-  long getChangeStamp(String name) throws IOException;
-
   /** Returns how many more bytes the file system can hold. */
   long getFreeBytes() throws IOException;
 

@@ -27,7 +27,6 @@ import io.sealstore.protocol.message.AdminMessage.DeclareLostRequest;
 import io.sealstore.protocol.message.AdminMessage.DrainRequest;
 import io.sealstore.protocol.message.AdminMessage.StatusReply;
 import io.sealstore.protocol.message.AdminMessage.StatusRequest;
-import io.sealstore.protocol.message.LayoutMessage.CleanStart;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.PauseAwareClock;
 
@@ -93,8 +92,6 @@ public final class LayoutServer {
         BootstrapRequest.class, (sender, request) -> sender.send(admin.handleBootstrap(request)));
     environment.addMessageHandler(
         AdvanceRequest.class, (sender, request) -> sender.send(admin.handleAdvance(request)));
-    environment.addMessageHandler(
-        CleanStart.class, (_, start) -> cluster.getRecoveryQuorum().handleCleanStart(start));
     environment.addMessageHandler(
         DeclareLostRequest.class,
         (sender, request) -> sender.send(admin.handleDeclareLost(request)));

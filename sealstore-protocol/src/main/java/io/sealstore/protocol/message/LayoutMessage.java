@@ -155,10 +155,6 @@ public sealed interface LayoutMessage extends Message {
     public static final DiskPressure NONE = new DiskPressure(List.of(), true, false);
   }
 
-  /** The disk of {@code node} is exactly as the clean stops of {@code predecessors} left it. */
-  @WireId(141)
-  record CleanStart(Member node, long[] predecessors) implements LayoutMessage {}
-
   /** The recent epoch changes that one layout server knows, sent to the others. */
   @WireId(144)
   record EpochHistory(List<EpochChange> changes) implements LayoutMessage {}

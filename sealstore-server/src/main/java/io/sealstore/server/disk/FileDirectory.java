@@ -5,7 +5,6 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.DiskFile;
@@ -16,7 +15,6 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
-import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -91,12 +89,6 @@ public final class FileDirectory implements Directory {
     try (FileChannel channel = FileChannel.open(path, READ)) {
       channel.force(/* metaData= */ true);
     }
-  }
-
-  /** Unlike the modification time, the status change time cannot be set, so no copy keeps it. */
-  @Override
-  public long getChangeStamp(String name) throws IOException {
-    return ((FileTime) Files.getAttribute(path.resolve(name), "unix:ctime")).to(NANOSECONDS);
   }
 
   @Override

@@ -23,7 +23,6 @@ public final class SimulatedDirectory implements Directory {
   private static final long UNLIMITED_BYTES = 1L << 40;
 
   private final Simulation simulation;
-  private final long directoryId;
   private final Map<String, SimulatedFile> files = new TreeMap<>();
   private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
   private final List<Consumer<Map<String, SimulatedFile>>> unsyncedChanges = new ArrayList<>();
@@ -37,8 +36,7 @@ public final class SimulatedDirectory implements Directory {
 
   public SimulatedDirectory(Simulation simulation) {
     this.simulation = simulation;
-    this.directoryId = simulation.getRandom().nextLong();
-    this.fileSystemId = directoryId;
+    this.fileSystemId = simulation.getRandom().nextLong();
   }
 
   @Override
@@ -88,12 +86,6 @@ public final class SimulatedDirectory implements Directory {
     beginOperation();
     unsyncedChanges.forEach(change -> change.accept(durableFiles));
     unsyncedChanges.clear();
-  }
-
-  /** Reveals a copy and a truncation, but no flipped bit, which is damage below the file system. */
-  @Override
-  public long getChangeStamp(String name) {
-    return directoryId + Objects.requireNonNull(files.get(name)).getSize();
   }
 
   @Override

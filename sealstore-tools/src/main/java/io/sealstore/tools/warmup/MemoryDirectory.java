@@ -61,12 +61,6 @@ final class MemoryDirectory implements Directory {
   @Override
   public void sync() {}
 
-  /** No other program can change a file. */
-  @Override
-  public long getChangeStamp(String name) {
-    return 0;
-  }
-
   @Override
   public long getFreeBytes() {
     long usedBytes = filesByName.values().stream().mapToLong(MemoryFile::getSize).sum();

@@ -9,7 +9,6 @@ import io.sealstore.client.ClientConnection;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.log.NodeContext;
-import io.sealstore.log.StopRecorder;
 import io.sealstore.log.disk.Directory;
 import io.sealstore.log.storage.StorageSettings;
 import io.sealstore.log.storage.file.FileSettings;
@@ -113,7 +112,7 @@ final class PrivateCluster implements AutoCloseable {
       host.updateAddresses(addressesByNodeId);
       host.execute(() -> {
         var context = NodeContext.create(host.getEnvironment(), config.toTopology());
-        NodeRoles.start(context, new StopRecorder(context, disk), settings);
+        NodeRoles.start(context, disk, settings);
       });
     }
   }

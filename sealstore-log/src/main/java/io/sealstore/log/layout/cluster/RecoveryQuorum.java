@@ -4,8 +4,6 @@ import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
-import io.sealstore.protocol.message.LayoutMessage.CleanStart;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -23,12 +21,7 @@ public final class RecoveryQuorum {
   public static final String LOST_DISKS_REMEDY =
       "Restart the nodes with their original disks, or restore a backup into an empty cluster.";
 
-  private final Map<String, CleanStart> cleanStartsByNode = new HashMap<>();
   private final Map<String, Long> lostEpochsByNode = new HashMap<>();
-
-  public void handleCleanStart(CleanStart start) {
-    cleanStartsByNode.put(start.node().nodeId(), start);
-  }
 
   /** Lets {@code nodeIds} count as members with empty disks, until {@code layout} is replaced. */
   public void declareLost(Layout layout, Collection<String> nodeIds) {
@@ -40,30 +33,23 @@ public final class RecoveryQuorum {
     return lostEpoch != null && lostEpoch == layout.epoch();
   }
 
-  /** Like the other overload, for heartbeats, which show no start record. */
+  /**
+   * Returns whether f+1 named incarnations have replied, or all members that are not declared lost.
+   * However a node stopped, its next incarnation may have an old copy of the disk.
+   */
   public boolean isReached(
       Layout layout, Group group, Function<String, @Nullable Member> findReplier) {
-    return isReached(layout, group, findReplier, _ -> false);
-  }
-
-  /** Returns whether f+1 current members have replied, or all that are not declared lost. */
-  public boolean isReached(
-      Layout layout,
-      Group group,
-      Function<String, @Nullable Member> findReplier,
-      Predicate<Member> lacksStartRecord) {
-    int currentCount = 0;
+    int namedCount = 0;
     int awaitedCount = 0;
     for (Member member : group.members()) {
       Member replier = findReplier.apply(member.nodeId());
       if (replier == null) {
         awaitedCount += isDeclaredLost(layout, member.nodeId()) ? 0 : 1;
-      } else if (replier.equals(member)
-          || (isSuccessor(replier, member) && !lacksStartRecord.test(member))) {
-        currentCount++;
+      } else if (replier.equals(member)) {
+        namedCount++;
       }
     }
-    return currentCount > layout.tolerance() || awaitedCount == 0;
+    return namedCount > layout.tolerance() || awaitedCount == 0;
   }
 
   /**
@@ -91,13 +77,5 @@ public final class RecoveryQuorum {
             "In %s, the disks of nodes=%s lack the start record of epoch=%s. That exceeds tolerance=%s, so committed data may be missing."
                 .formatted(groupName, nodeIds, layout.epoch(), layout.tolerance()),
             LOST_DISKS_REMEDY));
-  }
-
-  /** Returns whether only clean stops lie between {@code named} and {@code replier}. */
-  private boolean isSuccessor(Member replier, Member named) {
-    CleanStart start = cleanStartsByNode.get(replier.nodeId());
-    return start != null
-        && start.node().equals(replier)
-        && Arrays.stream(start.predecessors()).anyMatch(value -> value == named.incarnation());
   }
 }

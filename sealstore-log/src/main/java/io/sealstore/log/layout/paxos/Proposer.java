@@ -113,7 +113,7 @@ public final class Proposer {
   }
 
   private boolean hasQuorum(Map<String, Member> voters) {
-    return quorum.isReached(layout, layout.layoutServers(), voters::get, this::lacksStartRecord)
+    return quorum.isReached(layout, layout.layoutServers(), voters::get)
         && findRefusal(voters).isEmpty();
   }
 

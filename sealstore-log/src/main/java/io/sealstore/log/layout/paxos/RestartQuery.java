@@ -106,9 +106,7 @@ public final class RestartQuery {
     }
     reports.put(report.server().nodeId(), report);
     Layout layout = cluster.getLayout();
-    if (cluster
-            .getRecoveryQuorum()
-            .isReached(layout, layout.layoutServers(), this::findReplier, this::lacksStartRecord)
+    if (cluster.getRecoveryQuorum().isReached(layout, layout.layoutServers(), this::findReplier)
         && findRefusal().isEmpty()) {
       finishedEpoch = layout.epoch();
       finishedCounter.increment();

@@ -61,8 +61,7 @@ final class SealRound {
 
   boolean hasRecoveryQuorums() {
     return layout.stripes().stream()
-        .allMatch(
-            stripe -> quorum.isReached(layout, stripe, this::findReplier, this::lacksStartRecord));
+        .allMatch(stripe -> quorum.isReached(layout, stripe, this::findReplier));
   }
 
   /** Returns why the replies must not become the next layout. */

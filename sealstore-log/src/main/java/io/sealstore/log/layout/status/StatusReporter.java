@@ -322,7 +322,7 @@ public final class StatusReporter {
     List<String> downIds = selectNodeIds(group, member -> !monitor.isUp(member.nodeId()));
     List<String> restartedIds = selectNodeIds(group, monitor::hasRestarted);
     return new Problem(
-        "%s has no recovery quorum: downNodes=%s, restartedNodes=%s. It needs %s members that have not restarted or that stopped cleanly, or all members."
+        "%s has no recovery quorum: downNodes=%s, restartedNodes=%s. It needs %s members that have not restarted, or all members."
             .formatted(groupName, downIds, restartedIds, cluster.getLayout().getQuorumSize()),
         downIds.isEmpty()
             ? "Wait until the restarted nodes have read their disks."

@@ -6,7 +6,6 @@ import io.sealstore.log.Fixtures;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
-import io.sealstore.protocol.message.LayoutMessage.CleanStart;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,9 +16,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Rule 4. */
 class RecoveryQuorumTest {
   /**
-   * Per member: N is a reply of the named incarnation, R of a restarted one, S of one that follows
-   * a clean stop, D of such a one without its start record, and T of one that crashed after it. L
-   * is a member that is declared lost, O one that was in an earlier epoch, and - is no reply.
+   * Per member: N is a reply of the named incarnation, and R of a restarted one. L is a member that
+   * is declared lost, O one that was in an earlier epoch, and - is no reply.
    */
   @ParameterizedTest
   @CsvSource({
@@ -37,20 +35,14 @@ class RecoveryQuorumTest {
     "2, RRRRR, true",
     "2, NN-, false",
     "2, NRRR, true",
-    "1, SS-, true",
-    "1, NS-, true",
-    "1, SR-, false",
-    "1, SD-, false",
-    "1, ST-, false",
     "1, RRL, true",
     "1, RL, true",
     "1, R-L, false",
     "1, RRO, false",
-    "2, SSRR-, false",
     "2, RRRLL, true",
     "2, RRRL-, false"
   })
-  void requiresCurrentMajorityOrAllRemainingMembers(
+  void requiresNamedMajorityOrAllRemainingMembers(
       int tolerance, String replies, boolean isExpected) {
     Group group =
         Fixtures.createGroup(
@@ -64,24 +56,14 @@ class RecoveryQuorumTest {
       String nodeId = Integer.toString(index);
       switch (replies.charAt(index)) {
         case 'N' -> repliers.put(nodeId, new Member(nodeId, 1));
-        case 'R', 'S', 'D' -> repliers.put(nodeId, new Member(nodeId, 2));
-        case 'T' -> repliers.put(nodeId, new Member(nodeId, 3));
+        case 'R' -> repliers.put(nodeId, new Member(nodeId, 2));
         case 'L' -> quorum.declareLost(layout, List.of(nodeId));
         case 'O' -> quorum.declareLost(createLayout(1, tolerance, group), List.of(nodeId));
         default -> {}
       }
-      if ("SDT".indexOf(replies.charAt(index)) >= 0) {
-        quorum.handleCleanStart(new CleanStart(new Member(nodeId, 2), new long[] {1}));
-      }
     }
 
-    assertThat(
-            quorum.isReached(
-                layout,
-                group,
-                repliers::get,
-                member -> replies.charAt(group.getIndex(member)) == 'D'))
-        .isEqualTo(isExpected);
+    assertThat(quorum.isReached(layout, group, repliers::get)).isEqualTo(isExpected);
   }
 
   private static Layout createLayout(long epoch, int tolerance, Group group) {
