@@ -3,7 +3,10 @@ package io.sealstore.log.disk;
 import io.sealstore.protocol.codec.RecordCodec;
 import io.sealstore.protocol.log.Entries;
 import java.nio.ByteBuffer;
+import java.util.Map;
 import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
 
@@ -14,12 +17,38 @@ import java.util.zip.CRC32C;
  * envelope = u32 crc32c of the rest, u32 size of {@link Body}, u32 version, {@link Body}
  * </pre>
  */
-public record Envelope<T extends Record>(Class<T> type, int version, DiskOwner owner) {
-  private static final int VERSION_INDEX = 2 * Integer.BYTES;
+public final class Envelope<T extends Record> {
   private static final int PREFIX_BYTES = 3 * Integer.BYTES;
+
+  private final int version;
+  private final DiskOwner owner;
+  private final SortedMap<Integer, Function<byte[], T>> decodersByVersion;
 
   /** What follows the prefix, encoded by {@link RecordCodec}. */
   public record Body(DiskOwner owner, byte[] value) {}
+
+  /** {@code version} must change whenever the components of {@code type} do. */
+  public Envelope(Class<T> type, int version, DiskOwner owner) {
+    this(version, owner, new TreeMap<>(Map.of(version, bytes -> RecordCodec.decode(type, bytes))));
+  }
+
+  private Envelope(
+      int version, DiskOwner owner, SortedMap<Integer, Function<byte[], T>> decodersByVersion) {
+    this.version = version;
+    this.owner = owner;
+    this.decodersByVersion = decodersByVersion;
+  }
+
+  /**
+   * Returns an envelope that also decodes {@code earlierVersion}, which stores an {@code
+   * earlierType}.
+   */
+  public <P extends Record> Envelope<T> withEarlierVersion(
+      int earlierVersion, Class<P> earlierType, Function<P, T> upgrade) {
+    var decoders = new TreeMap<>(decodersByVersion);
+    decoders.put(earlierVersion, bytes -> upgrade.apply(RecordCodec.decode(earlierType, bytes)));
+    return new Envelope<>(version, owner, decoders);
+  }
 
   public byte[] encode(T value) {
     byte[] body = RecordCodec.encode(new Body(owner, RecordCodec.encode(value)));
@@ -31,7 +60,7 @@ public record Envelope<T extends Record>(Class<T> type, int version, DiskOwner o
   /**
    * Decodes the envelope at the start of {@code bytes}, or returns empty if it is damaged.
    *
-   * @throws IncompatibleDiskException if it is intact but has another version or owner
+   * @throws IncompatibleDiskException if it is intact but has an unknown version or another owner
    */
   public Optional<T> decode(String fileName, byte[] bytes) {
     if (bytes.length < PREFIX_BYTES) {
@@ -46,24 +75,17 @@ public record Envelope<T extends Record>(Class<T> type, int version, DiskOwner o
         || checksum != computeChecksum(bytes, bodySize)) {
       return Optional.empty();
     }
-    if (storedVersion != version) {
+    Function<byte[], T> decoder = decodersByVersion.get(storedVersion);
+    if (decoder == null) {
       throw new IncompatibleDiskException(
-          "file=%s has formatVersion=%d, but this build supports only formatVersion=%d"
-              .formatted(fileName, storedVersion, version));
+          "file=%s has formatVersion=%d, but this build supports only formatVersions=%s"
+              .formatted(fileName, storedVersion, decodersByVersion.keySet()));
     }
     byte[] bodyBytes = new byte[bodySize];
     input.get(bodyBytes);
     Body body = RecordCodec.decode(Body.class, bodyBytes);
     checkOwner(fileName, body.owner());
-    return Optional.of(RecordCodec.decode(type, body.value()));
-  }
-
-  /** Like {@link #decode(String, byte[])}, but also accepts the version before this one. */
-  public <P extends Record> Optional<T> decode(
-      String fileName, byte[] bytes, Class<P> previousType, Function<P, T> upgrade) {
-    return bytes.length >= PREFIX_BYTES && Entries.wrap(bytes).getInt(VERSION_INDEX) == version - 1
-        ? new Envelope<>(previousType, version - 1, owner).decode(fileName, bytes).map(upgrade)
-        : decode(fileName, bytes);
+    return Optional.of(decoder.apply(body.value()));
   }
 
   private void checkOwner(String fileName, DiskOwner storedOwner) {

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
-import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,28 +23,22 @@ public final class StateFile<T extends Record> {
 
   /** {@code version} must change whenever the components of {@code type} do. */
   public StateFile(String name, Class<T> type, int version, DiskOwner owner) {
+    this(name, new Envelope<>(type, version, owner));
+  }
+
+  /** Reads every version that {@code envelope} decodes. */
+  public StateFile(String name, Envelope<T> envelope) {
     this.name = name;
-    this.envelope = new Envelope<>(type, version, owner);
+    this.envelope = envelope;
   }
 
   /**
    * Returns the stored value, which is durable, or empty if the file is missing or damaged. The
    * caller treats both like an empty disk (rule 3).
    *
-   * @throws IncompatibleDiskException if the file has another version or owner
+   * @throws IncompatibleDiskException if the file has an unknown version or another owner
    */
   public Optional<T> read(Directory directory) throws IOException {
-    return readValue(directory, bytes -> envelope.decode(name, bytes));
-  }
-
-  /** Like {@link #read(Directory)}, but also accepts the version before this file's. */
-  public <P extends Record> Optional<T> read(
-      Directory directory, Class<P> previousType, Function<P, T> upgrade) throws IOException {
-    return readValue(directory, bytes -> envelope.decode(name, bytes, previousType, upgrade));
-  }
-
-  private Optional<T> readValue(Directory directory, Function<byte[], Optional<T>> decoder)
-      throws IOException {
     if (!directory.listFiles().contains(name)) {
       return Optional.empty();
     }
@@ -54,7 +47,7 @@ public final class StateFile<T extends Record> {
     try (DiskFile file = directory.openFile(name)) {
       ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(file.getSize()));
       file.read(contents, 0);
-      Optional<T> value = decoder.apply(contents.array());
+      Optional<T> value = envelope.decode(name, contents.array());
       if (value.isEmpty()) {
         LOG.warn("file={} fails its checksum and is treated as missing", name);
       }

@@ -20,7 +20,8 @@ public final class BackupDirectory {
 
   private static final String MANIFEST_NAME = "manifest";
   private static final Envelope<BackupManifest> ENVELOPE =
-      new Envelope<>(BackupManifest.class, FORMAT_VERSION, new DiskOwner("", "backup"));
+      new Envelope<>(BackupManifest.class, FORMAT_VERSION, new DiskOwner("", "backup"))
+          .withEarlierVersion(1, Version1.class, Version1::toManifest);
   private static final String LOCK_NAME = "backup.lock";
 
   private final Path path;
@@ -43,7 +44,7 @@ public final class BackupDirectory {
               : "directory=" + path + " holds no backup");
     }
     return ENVELOPE
-        .decode(file.toString(), Files.readAllBytes(file), Version1.class, Version1::toManifest)
+        .decode(file.toString(), Files.readAllBytes(file))
         .orElseThrow(() -> new IOException("file=" + file + " fails its checksum"));
   }
 

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
-import java.util.function.Function;
 
 /**
  * The records of one log file, in file order. It is stored beside a finished log file so that
@@ -36,7 +35,7 @@ public final class FileIndex {
       throws IOException {
     String name = file.getIndexName();
     return createEnvelope(owner)
-        .decode(name, BlockReader.readFile(directory, name), Stored.class, Function.identity())
+        .decode(name, BlockReader.readFile(directory, name))
         .map(stored -> createIndex(file, stored.fields()));
   }
 
@@ -84,6 +83,7 @@ public final class FileIndex {
   }
 
   private static Envelope<Stored> createEnvelope(DiskOwner owner) {
-    return new Envelope<>(Stored.class, LogFile.FORMAT_VERSION, owner);
+    return new Envelope<>(Stored.class, LogFile.FORMAT_VERSION, owner)
+        .withEarlierVersion(1, Stored.class, stored -> stored);
   }
 }

@@ -30,7 +30,8 @@ public record LogFile(long number, long salt) {
   public record Header() {}
 
   static Envelope<Header> createHeaderEnvelope(DiskOwner owner) {
-    return new Envelope<>(Header.class, FORMAT_VERSION, owner);
+    return new Envelope<>(Header.class, FORMAT_VERSION, owner)
+        .withEarlierVersion(1, Header.class, header -> header);
   }
 
   static Optional<LogFile> parseName(String name) {

@@ -15,7 +15,6 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,10 +58,7 @@ final class LogLoader {
     this.directory = directory;
     this.owner = owner;
     this.names = new TreeSet<>(directory.listFiles());
-    this.storedState =
-        StateStore.createFile(owner)
-            .read(directory, StorageState.Version1.class, StorageState.Version1::upgradeState)
-            .orElse(StorageState.EMPTY);
+    this.storedState = StateStore.createFile(owner).read(directory).orElse(StorageState.EMPTY);
     this.progress = new ProgressFile(owner).read(directory).orElse(Progress.NONE);
     this.expectedFiles = Set.copyOf(storedState.files().listAllFiles());
     this.index = new EntryIndex(stripeCount);
@@ -160,9 +156,7 @@ final class LogLoader {
   private void checkHeader(DiskFile handle, LogFile file) throws IOException {
     ByteBuffer header = ByteBuffer.allocate(LogFile.HEADER_BYTES);
     BlockReader.readRange(handle, header, 0);
-    if (LogFile.createHeaderEnvelope(owner)
-        .decode(file.getName(), header.array(), LogFile.Header.class, Function.identity())
-        .isEmpty()) {
+    if (LogFile.createHeaderEnvelope(owner).decode(file.getName(), header.array()).isEmpty()) {
       LOG.warn("file={} has a damaged header", file.getName());
     }
   }

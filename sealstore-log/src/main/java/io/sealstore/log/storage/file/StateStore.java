@@ -4,6 +4,7 @@ import static io.sealstore.log.Invariants.checkInvariant;
 
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.DiskOwner;
+import io.sealstore.log.disk.Envelope;
 import io.sealstore.log.disk.StateFile;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +27,11 @@ final class StateStore {
   }
 
   static StateFile<StorageState> createFile(DiskOwner owner) {
-    return new StateFile<>("storage.state", StorageState.class, LogFile.FORMAT_VERSION, owner);
+    return new StateFile<>(
+        "storage.state",
+        new Envelope<>(StorageState.class, LogFile.FORMAT_VERSION, owner)
+            .withEarlierVersion(
+                1, StorageState.Version1.class, StorageState.Version1::upgradeState));
   }
 
   /** Returns the state with every update, durable or not. */
