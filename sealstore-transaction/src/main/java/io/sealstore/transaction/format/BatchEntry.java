@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * header   = u8 version, u8 kind, i32 payloadBytes, i64 timeMillis, u16 originCount, origin*,
- *            conflict section, [i64 uploadId, i32 index]
+ *            conflict section, [i64 uploadId, i32 index], [i64 expiryBaseMillis]
  * origin   = i64 gatewayIncarnation, i64 batchId, u16 recordCount
  * </pre>
  *
@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The entries of a split commit (rule 14) end their header with a {@link PartReference}. A part
  * has no record and the fragments of a {@link SplitPayload}, and a split batch has one record and
- * no fragment. A discard has neither.
+ * no fragment. A discard has neither. From version 3 on, a split batch also has {@code
+ * expiryBaseMillis}.
  */
 public final class BatchEntry {
   private static final int FIXED_HEADER_BYTES = Integer.BYTES + Long.BYTES;
@@ -38,6 +39,7 @@ public final class BatchEntry {
   private int fullSizeBytes;
   private int formatVersion;
   private long timeMillis;
+  private long expiryBaseMillis;
 
   public BatchEntry(BucketRange buckets) {
     this.buckets = buckets;
@@ -80,7 +82,7 @@ public final class BatchEntry {
     var origins = List.of(new BatchOrigin(gatewayIncarnation, batchId, 0, 1));
     ByteBuffer section = ConflictSectionWriter.encodeSection(List.of(record), stamp.isMemoryFull());
     ByteBuffer output = writeHeader(EntryKind.SPLIT_BATCH, stamp.timeMillis(), origins, section, 0);
-    return reference.writeReference(output).array();
+    return reference.writeReference(output).putLong(stamp.expiryBaseMillis()).array();
   }
 
   public static byte[] encodePartDiscard() {
@@ -122,14 +124,20 @@ public final class BatchEntry {
         FIXED_HEADER_BYTES
             + BatchOrigin.computeSizeBytes(origins)
             + section.remaining()
-            + getReferenceBytes(kind);
+            + getTrailerBytes(kind, EntryKind.FORMAT_VERSION);
     ByteBuffer output = kind.allocateEntry(headerBytes, payloadBytes);
     BatchOrigin.writeOrigins(output.putInt(payloadBytes).putLong(timeMillis), origins);
     return output.put(section);
   }
 
-  private static int getReferenceBytes(EntryKind kind) {
-    return kind.hasPartReference() ? PartReference.SIZE_BYTES : 0;
+  /** Returns the size of the header's fields after the conflict section. */
+  private static int getTrailerBytes(EntryKind kind, int version) {
+    return (kind.hasPartReference() ? PartReference.SIZE_BYTES : 0)
+        + (hasExpiryBase(kind, version) ? Long.BYTES : 0);
+  }
+
+  private static boolean hasExpiryBase(EntryKind kind, int version) {
+    return kind == EntryKind.SPLIT_BATCH && version >= 3;
   }
 
   /**
@@ -147,13 +155,17 @@ public final class BatchEntry {
     origins = BatchOrigin.readOrigins(entry, originsOffset);
     int sectionEnd =
         section.decodeSection(entry, originsOffset + BatchOrigin.computeSizeBytes(origins));
-    if (sectionEnd + getReferenceBytes(kind) != header.limit()) {
+    if (sectionEnd + getTrailerBytes(kind, formatVersion) != header.limit()) {
       throw new MalformedDataException(
           "sectionEnd=" + sectionEnd + " differs from headerEnd=" + header.limit());
     }
     BatchOrigin.checkRecordCount(origins, section.getRecordCount());
     fullSizeBytes = header.limit() + header.getInt();
     partReference = kind.hasPartReference() ? PartReference.readReference(entry, sectionEnd) : null;
+    expiryBaseMillis =
+        hasExpiryBase(kind, formatVersion)
+            ? Bytes.getLong(entry, sectionEnd + PartReference.SIZE_BYTES)
+            : 0;
     splitPayload = null;
     if (kind != EntryKind.BATCH) {
       checkSplitEntry();
@@ -225,7 +237,7 @@ public final class BatchEntry {
     if (kind == EntryKind.BATCH) {
       payload.emitMutations(record, position, sink);
     } else {
-      requireNonNull(splitPayload).emitMutations(position, sink);
+      requireNonNull(splitPayload).emitMutations(position, expiryBaseMillis, sink);
     }
   }
 }

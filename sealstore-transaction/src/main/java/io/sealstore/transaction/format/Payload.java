@@ -194,7 +194,8 @@ final class Payload {
     Entries.beginFragment(output, bucket, computeFragmentSize(mutations, start, end));
     output.put(key.getEncoded(), 0, key.getSortKeyOffset());
     for (int index = start; index < end; index++) {
-      writeValue(output, mutations.get(index), expiryBaseMillis);
+      Mutation mutation = mutations.get(index);
+      writeValue(output, mutation, mutation.computeExpiryMillis(expiryBaseMillis));
     }
   }
 
@@ -203,12 +204,11 @@ final class Payload {
     return Integer.BYTES + mutation.value().length + (mutation.hasExpiry() ? Long.BYTES : 0);
   }
 
-  static void writeValue(ByteBuffer output, Mutation mutation, long expiryBaseMillis) {
+  static void writeValue(ByteBuffer output, Mutation mutation, long expiryMillis) {
     if (mutation.isDelete()) {
       output.putInt(
           mutation.kind() == Mutation.Kind.EXPIRE ? MutationSink.EXPIRE : MutationSink.DELETE);
     } else {
-      long expiryMillis = mutation.computeExpiryMillis(expiryBaseMillis);
       output.putInt(StoredValues.encodeSizeField(mutation.value().length, expiryMillis));
       StoredValues.writeExpiry(output.put(mutation.value()), expiryMillis);
     }

@@ -31,12 +31,13 @@ final class SplitPayload {
     }
   }
 
-  void emitMutations(long position, MutationSink sink) {
+  void emitMutations(long position, long expiryBaseMillis, MutationSink sink) {
     for (EncodedMutation mutation : mutations) {
       byte[] bytes = mutation.bytes();
       int sizeFieldOffset = mutation.valueOffset() - Integer.BYTES;
       int sizeField = Bytes.getInt(bytes, sizeFieldOffset);
       int sortKeyOffset = mutation.keyOffset() + mutation.prefixSize();
+      long expiryField = StoredValues.readExpiryMillis(bytes, mutation.valueOffset(), sizeField);
       sink.applyMutation(
           position,
           bytes,
@@ -45,7 +46,7 @@ final class SplitPayload {
           sizeFieldOffset - sortKeyOffset,
           mutation.valueOffset(),
           StoredValues.getValueSize(sizeField),
-          StoredValues.readExpiryMillis(bytes, mutation.valueOffset(), sizeField));
+          expiryField < 0 ? expiryBaseMillis - expiryField : expiryField);
     }
   }
 

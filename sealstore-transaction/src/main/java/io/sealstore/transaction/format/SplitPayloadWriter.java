@@ -16,19 +16,18 @@ import java.util.List;
  * mutation = u16 keySize, key, i32 sizeField, body
  * </pre>
  *
- * The size field and the body are those of a {@link Payload}.
+ * The size field and the body are those of a {@link Payload}. An upload can take any time, so a
+ * time to live is stored negated, and counts from the split batch's {@code expiryBaseMillis}.
  */
 public final class SplitPayloadWriter {
   private static final int PIECE_PREFIX_BYTES = Entries.FRAGMENT_PREFIX_BYTES + 1;
 
   private final Iterator<Mutation> mutations;
-  private final long expiryBaseMillis;
   private ByteBuffer mutationBytes = ByteBuffer.allocate(0);
   private int bucket;
 
-  public SplitPayloadWriter(List<Mutation> mutations, long expiryBaseMillis) {
+  public SplitPayloadWriter(List<Mutation> mutations) {
     this.mutations = mutations.iterator();
-    this.expiryBaseMillis = expiryBaseMillis;
   }
 
   public boolean hasNextPart() {
@@ -60,7 +59,9 @@ public final class SplitPayloadWriter {
       mutationBytes = Entries.wrap(new byte[sizeBytes]);
     }
     mutationBytes.clear().putShort((short) key.length).put(key);
-    Payload.writeValue(mutationBytes, mutation, expiryBaseMillis);
+    boolean isRelative = mutation.kind() == Mutation.Kind.PUT_WITH_TIME_TO_LIVE;
+    Payload.writeValue(
+        mutationBytes, mutation, isRelative ? -mutation.millis() : mutation.millis());
     mutationBytes.flip();
     bucket = BucketRange.getBucket(mutation.key().getPartitionHash());
   }

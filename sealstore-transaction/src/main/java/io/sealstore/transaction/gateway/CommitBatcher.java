@@ -171,7 +171,6 @@ final class CommitBatcher {
       moveToUploadBytes(call, call.sizeBytes());
       uploader.startUpload(
           mutations,
-          clock.getLatestMillis(),
           parts -> {
             moveToUploadBytes(call, -call.sizeBytes());
             addSubmission(call, submission, handler, new Split(parts, uploadCount + 1));

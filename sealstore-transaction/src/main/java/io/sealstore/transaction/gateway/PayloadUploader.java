@@ -102,12 +102,11 @@ final class PayloadUploader {
   }
 
   /** Calls {@code onReplayed} when a reader has replayed all parts. Uploads run in order. */
-  void startUpload(
-      List<Mutation> mutations, long expiryBaseMillis, Consumer<PartReference> onReplayed) {
+  void startUpload(List<Mutation> mutations, Consumer<PartReference> onReplayed) {
     if (uploads.isEmpty() && appendsByBatchId.isEmpty()) {
       minLatencyNanos = NO_LATENCY;
     }
-    var writer = new SplitPayloadWriter(mutations, expiryBaseMillis);
+    var writer = new SplitPayloadWriter(mutations);
     uploads.add(new Upload(environment.getRandom().nextLong(), writer, onReplayed));
     startAppends();
   }

@@ -21,6 +21,8 @@ import io.sealstore.transaction.checkpoint.CheckpointEntries.ManifestHeader;
 import io.sealstore.transaction.format.BatchEntry;
 import io.sealstore.transaction.format.BatchMerger;
 import io.sealstore.transaction.format.BatchStamp;
+import io.sealstore.transaction.format.PartReference;
+import io.sealstore.transaction.format.SplitPayloadWriter;
 import io.sealstore.transaction.replay.ReplayFormat;
 import io.sealstore.transaction.replay.ReplaySnapshot;
 import io.sealstore.transaction.replay.Replayer;
@@ -35,6 +37,8 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares one entry of each kind with the stored bytes of each format version, which existing logs
@@ -48,23 +52,32 @@ class LogFormatTest {
   private static final Key EVENT = Key.of("event", "A");
   private static final Key STOCK = Key.of("stock", "A", "1").toCounterKey();
 
+  private static final String SPLIT_PART_OF_VERSION_TWO =
+      "3000000002051b0000000000000000000000010007000000000000000800000000000000000000000100"
+          + "000000000000000000009e051500000001050001000174700100004004d107000000000000";
+  private static final String SPLIT_BATCH_OF_VERSION_TWO =
+      "61000000020600000000e803000000000000010007000000000000000800000000000000010001000900"
+          + "000000000000010000000100000000000000000000000000000001000000000001000039c7a8eeea43c5"
+          + "a09e050000010000000000000001000000";
+
   private final List<String> lines = new ArrayList<>();
 
   /**
    * Replay must derive the stored checkpoint. Only the version in each entry's header has changed.
    */
-  @Test
-  void replaysVersionOne() throws IOException {
-    List<String> stored = readLines(1);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void replaysEarlierVersion(int version) throws IOException {
+    List<String> stored = readLines(version);
     addDerivedLines(HexFormat.of().parseHex(stored.getFirst().substring("batch ".length())));
 
     assertThat(lines)
-        .map(line -> line.replaceFirst("(?<=(Chunk|manifest|request) .{8})02", "01"))
+        .map(line -> line.replaceFirst("(?<=(Chunk|manifest|request) .{8})03", "0" + version))
         .isEqualTo(stored);
   }
 
   @Test
-  void encodesVersionTwo() throws IOException {
+  void encodesVersionThree() throws IOException {
     List<TransactionRecord> records = new ArrayList<>(createRecords());
     List<Mutation> writes =
         List.of(
@@ -92,9 +105,39 @@ class LogFormatTest {
                 List.of(
                     new EntryMerger.Part(first, new byte[0]),
                     new EntryMerger.Part(second, new byte[0]))));
-    Files.write(Path.of("target/log-format-2.txt"), lines);
+    addLine(
+        "part",
+        BatchEntry.encodePart(
+            7,
+            8,
+            new PartReference(1, 0),
+            new SplitPayloadWriter(writes).encodeNextPart(CHUNK_BYTES)));
+    addLine(
+        "splitBatch",
+        BatchEntry.encodeSplitBatch(
+            7,
+            8,
+            new BatchStamp(1000, 1001, /* isMemoryFull= */ false),
+            records.get(5),
+            new PartReference(1, 1)));
+    Files.write(Path.of("target/log-format-3.txt"), lines);
 
-    assertThat(lines).isEqualTo(readLines(2));
+    assertThat(lines).isEqualTo(readLines(3));
+  }
+
+  /** Its parts hold expiry times, and its split batch has no expiry base. */
+  @Test
+  void replaysSplitCommitOfVersionTwo() {
+    byte[] part = HexFormat.of().parseHex(SPLIT_PART_OF_VERSION_TWO);
+    var batch = new BatchEntry(BucketRange.ALL);
+    batch.decodeEntry(HexFormat.of().parseHex(SPLIT_BATCH_OF_VERSION_TWO));
+    batch.decodeParts(List.of(part));
+    List<Long> expiryTimes = new ArrayList<>();
+    batch.emitMutations(
+        batch.getSection().getRecord(0),
+        1,
+        (_, _, _, _, _, _, _, expiryMillis) -> expiryTimes.add(expiryMillis));
+    assertThat(expiryTimes).containsExactly(2001L);
   }
 
   private static List<String> readLines(int version) throws IOException {

@@ -21,6 +21,7 @@ import io.sealstore.transaction.format.MutationSink;
 import io.sealstore.transaction.format.PartReference;
 import io.sealstore.transaction.format.SplitPayloadWriter;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HexFormat;
@@ -165,7 +166,7 @@ class SplitReplayTest {
   }
 
   private static List<byte[]> encodeParts(long uploadId, int partBytes) {
-    var writer = new SplitPayloadWriter(RECORD.mutations(), STAMP.expiryBaseMillis());
+    var writer = new SplitPayloadWriter(RECORD.mutations());
     List<byte[]> parts = new ArrayList<>();
     while (writer.hasNextPart()) {
       var reference = new PartReference(uploadId, parts.size());
@@ -187,7 +188,10 @@ class SplitReplayTest {
       random.nextBytes(value);
       mutations.add(
           switch (index % 3) {
-            case 0 -> Mutation.ofPut(key, value);
+            case 0 ->
+                index % 2 == 0
+                    ? Mutation.ofPut(key, value)
+                    : Mutation.ofPut(key, value, Instant.ofEpochMilli(index));
             case 1 -> Mutation.ofPut(key, value, Duration.ofSeconds(index));
             default -> Mutation.ofDelete(key);
           });
