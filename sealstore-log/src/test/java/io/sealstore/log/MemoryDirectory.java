@@ -24,6 +24,8 @@ public final class MemoryDirectory implements Directory {
     /** Every read that includes this position fails, as on a bad sector. */
     public long unreadablePosition = -1;
 
+    public long writtenBytes;
+
     @Override
     public long getSize() {
       return contents.length;
@@ -45,6 +47,13 @@ public final class MemoryDirectory implements Directory {
     @Override
     public void write(ByteBuffer source, long position) throws IOException {
       int endPosition = (int) position + source.remaining();
+      // The kernel reads a block before it changes a part of it.
+      if (unreadablePosition >= 0
+          && endPosition % BLOCK_BYTES != 0
+          && endPosition / BLOCK_BYTES == unreadablePosition / BLOCK_BYTES) {
+        throw new IOException("Input/output error");
+      }
+      writtenBytes += source.remaining();
       if (endPosition > contents.length) {
         if (endPosition - contents.length > getFreeBytes()) {
           throw new IOException("No space left on device");

@@ -56,6 +56,26 @@ class DurabilityScenarioTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"0, 1", "0, 2", "0, 3", "1, 1", "1, 2", "1, 3"})
+  void countsNothingThatFailedFlushLeftInDeviceCache(int tolerance, long seed) {
+    try (var cluster = SimulatedCluster.startCluster(seed, ClusterSpec.of(tolerance, 1, 1, 0))) {
+      var client = new ScenarioClient(cluster);
+      List<SimulatedNode> replicas = cluster.getReplicas(0);
+      for (int round = 0; round < 3; round++) {
+        cluster.runFor(IDLE_DURATION);
+        replicas.forEach(replica -> replica.getDirectory().failNextFlush());
+        cluster.waitForResult(startCommit(client, "value-" + round));
+        cluster.waitUntil(cluster::isFullyReplicated, RECOVERY_TIMEOUT);
+        cluster.getNodes().forEach(SimulatedNode::losePower);
+        cluster.startNodes();
+        new ConvergenceCheck(cluster).waitUntilConverged();
+      }
+      assertThat(cluster.getSimulation().getPathCounts().get("disk_failed_syncs"))
+          .isEqualTo(3L * replicas.size());
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void losesNothingToTornSectorsWithoutRedundancy(long seed) {
     try (var cluster = SimulatedCluster.startCluster(seed, ClusterSpec.of(0, 1, 1, 0))) {

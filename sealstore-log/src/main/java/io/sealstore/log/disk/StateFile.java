@@ -33,8 +33,8 @@ public final class StateFile<T extends Record> {
   }
 
   /**
-   * Returns the stored value, which is durable, or empty if the file is missing or damaged. The
-   * caller treats both like an empty disk (rule 3).
+   * Returns the stored value, which is durable, or empty if the file is missing, unreadable or
+   * damaged. The caller treats both like an empty disk (rule 3).
    *
    * @throws IncompatibleDiskException if the file has an unknown version or another owner
    */
@@ -46,7 +46,16 @@ public final class StateFile<T extends Record> {
     directory.sync();
     try (DiskFile file = directory.openFile(name)) {
       ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(file.getSize()));
-      file.read(contents, 0);
+      try {
+        file.read(contents, 0);
+      } catch (IOException e) {
+        // The error may be transient, so the next write must not destroy the contents.
+        String newName = name + ".unreadable";
+        directory.renameFile(name, newName);
+        LOG.warn(
+            "file={} is unreadable; it is now file={} and counts as missing", name, newName, e);
+        return Optional.empty();
+      }
       Optional<T> value = envelope.decode(name, contents.array());
       if (value.isEmpty()) {
         LOG.warn("file={} fails its checksum and is treated as missing", name);

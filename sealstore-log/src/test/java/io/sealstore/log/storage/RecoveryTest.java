@@ -239,6 +239,18 @@ class RecoveryTest {
     assertThat(node.restart().sealEpoch(1).entryRuns()).containsExactly(1, 1, 20);
   }
 
+  @Test
+  void keepsEntriesAndOldFileAfterUnreadableStateFile() {
+    node.writeEntries(1, 1, 21);
+    var stateFile = node.disk.openFile("storage.state");
+    stateFile.unreadablePosition = 0;
+
+    Sealed sealed = node.restart().sealEpoch(1);
+    assertThat(sealed.entryRuns()).containsExactly(1, 1, 20);
+    assertThat(sealed.hasStartRecord(node.getSelf())).isFalse();
+    assertThat(node.disk.openFile("storage.state.unreadable")).isSameAs(stateFile);
+  }
+
   /** The index of 1,000 markers is three times as large as the reserve file. */
   @Test
   void startsOnFullDiskWithoutSpaceForIndexFile() {

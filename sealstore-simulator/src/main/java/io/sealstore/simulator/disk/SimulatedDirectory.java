@@ -32,6 +32,7 @@ public final class SimulatedDirectory implements Directory {
   private int operationsUntilCrash;
   private @Nullable Runnable crashAction;
   private boolean failsNextSync;
+  private boolean hasDeviceCache;
   private boolean isDamaged;
 
   public SimulatedDirectory(Simulation simulation) {
@@ -156,6 +157,13 @@ public final class SimulatedDirectory implements Directory {
   /** Makes the next fsync of a file fail. The unwritten data stays readable until a power loss. */
   public void failNextSync() {
     failsNextSync = true;
+    hasDeviceCache = false;
+  }
+
+  /** Like {@link #failNextSync}, but a cache below the page cache serves the unwritten data too. */
+  public void failNextFlush() {
+    failsNextSync = true;
+    hasDeviceCache = true;
   }
 
   public void cancelCrash() {
@@ -301,7 +309,11 @@ public final class SimulatedDirectory implements Directory {
       beginOperation();
       if (failsNextSync) {
         failsNextSync = false;
-        file.persistPartially(simulation.getRandom());
+        if (hasDeviceCache) {
+          file.failFlush(simulation.getRandom());
+        } else {
+          file.persistPartially(simulation.getRandom());
+        }
         simulation.countPath("disk_failed_syncs", 1);
         throw new InjectedDiskFault("fsync failed");
       }

@@ -12,6 +12,10 @@ final class SimulatedFile {
   private static final double GARBAGE_RATE = 0.3;
 
   private final BitSet dirtySectors = new BitSet();
+
+  /** Sectors that the device's cache serves, although a failed flush never wrote them. */
+  private final BitSet volatileSectors = new BitSet();
+
   private byte[] cachedBytes = {};
   private byte[] durableBytes = {};
   private int size;
@@ -42,7 +46,8 @@ final class SimulatedFile {
       int sector = position / SECTOR_BYTES;
       int endPosition = Math.min(size, (sector + 1) * SECTOR_BYTES);
       int count = Math.min(target.remaining(), endPosition - position);
-      target.put(dirtySectors.get(sector) ? cachedBytes : durableBytes, position, count);
+      boolean isCached = dirtySectors.get(sector) || volatileSectors.get(sector);
+      target.put(isCached ? cachedBytes : durableBytes, position, count);
       position += count;
     }
   }
@@ -69,8 +74,15 @@ final class SimulatedFile {
       persistSectors(from, to);
       from = dirtySectors.nextSetBit(to);
     }
+    volatileSectors.andNot(dirtySectors);
     dirtySectors.clear();
     durableSize = size;
+  }
+
+  /** Like {@link #persistPartially}, but the device serves the new bytes until a power loss. */
+  void failFlush(RandomGenerator random) {
+    volatileSectors.or(dirtySectors);
+    persistPartially(random);
   }
 
   /**
@@ -95,6 +107,7 @@ final class SimulatedFile {
   boolean losePower(RandomGenerator random) {
     boolean wasDirty = !dirtySectors.isEmpty();
     persistPartially(random);
+    volatileSectors.clear();
     if (size > durableSize && random.nextBoolean()) {
       durableSize = random.nextBoolean() ? size : random.nextInt(durableSize, size);
     }

@@ -75,7 +75,11 @@ final class DiskFaults {
   /** A failed fsync loses nothing that was acknowledged, so it can hit any number of disks. */
   Runnable failSync(SimulatedNode node) {
     SimulatedDirectory directory = node.getDirectory();
-    directory.failNextSync();
+    if (simulation.drawBoolean(0.5)) {
+      directory.failNextFlush();
+    } else {
+      directory.failNextSync();
+    }
     return directory::cancelSyncFailure;
   }
 

@@ -42,7 +42,10 @@ public final class FileIndex {
   /** Stores this index. Every record in it must already be durable. */
   void write(Directory directory, DiskOwner owner) throws IOException {
     byte[] contents = createEnvelope(owner).encode(new Stored(Arrays.copyOf(fields, fieldCount)));
-    try (DiskFile handle = directory.openFile(summary.file().getIndexName())) {
+    String name = summary.file().getIndexName();
+    // A partial write to an unreadable block would fail at every start.
+    directory.deleteFile(name);
+    try (DiskFile handle = directory.openFile(name)) {
       handle.write(ByteBuffer.wrap(contents), 0);
       handle.sync();
     }
@@ -84,6 +87,7 @@ public final class FileIndex {
 
   private static Envelope<Stored> createEnvelope(DiskOwner owner) {
     return new Envelope<>(Stored.class, LogFile.FORMAT_VERSION, owner)
-        .withEarlierVersion(1, Stored.class, stored -> stored);
+        .withEarlierVersion(1, Stored.class, stored -> stored)
+        .withEarlierVersion(2, Stored.class, stored -> stored);
   }
 }

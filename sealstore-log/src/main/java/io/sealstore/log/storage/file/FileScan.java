@@ -6,12 +6,13 @@ import io.sealstore.protocol.codec.RecordCodec;
 import io.sealstore.protocol.log.Entries;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.Predicate;
 
 /**
  * The intact records of one log file, compared with the summaries of what was once durable in it. A
@@ -19,6 +20,19 @@ import java.util.Queue;
  * and so was never acknowledged.
  */
 final class FileScan {
+  /**
+   * What happens to the intact records after the last summary. Their fsync may have failed, so that
+   * only a cache of the device holds them (rule 3).
+   */
+  enum TailPolicy {
+    /** They were never acknowledged. */
+    IGNORE,
+    /** A lost summary may have counted them, so they count after another write and its fsync. */
+    REWRITE,
+    /** An earlier format version may have acknowledged them without a summary. */
+    KEEP
+  }
+
   private final FileIndex index;
   private final Queue<FileSummary> summaries =
       new PriorityQueue<>(Comparator.comparingLong(FileSummary::endPosition));
@@ -33,12 +47,30 @@ final class FileScan {
     this.lastSummary = index.getSummary();
   }
 
-  /** {@code storedSummaries} are the summaries of {@code file} that other files hold. */
-  static FileScan scanFile(Directory directory, LogFile file, List<FileSummary> storedSummaries)
+  /** {@code storedSummary} is the newest summary of its log file that another file holds. */
+  static FileScan scanFile(Directory directory, FileSummary storedSummary, TailPolicy tailPolicy)
       throws IOException {
+    LogFile file = storedSummary.file();
     var scan = new FileScan(file);
-    scan.summaries.addAll(storedSummaries);
-    for (StoredRecord record : scan.parseRecords(readDevice(directory, file), file.salt())) {
+    ByteBuffer contents = readDevice(directory, file);
+    List<StoredRecord> records = scan.parseRecords(contents, file.salt());
+    long tailPosition =
+        scan.summaries.stream()
+            .mapToLong(FileSummary::endPosition)
+            .reduce(storedSummary.endPosition(), Math::max);
+    // The caller reports a truncation, which needs no bound of the lost records.
+    if (contents.limit() >= storedSummary.endPosition()) {
+      scan.summaries.add(storedSummary);
+    }
+    Predicate<StoredRecord> isInTail =
+        record -> Extents.getPosition(record.extent()) >= tailPosition;
+    switch (tailPolicy) {
+      case IGNORE -> records.removeIf(isInTail);
+      case REWRITE ->
+          rewriteRecords(directory, file, contents, records.stream().filter(isInTail).toList());
+      case KEEP -> {}
+    }
+    for (StoredRecord record : records) {
       scan.compareSummariesThrough(Extents.getPosition(record.extent()));
       scan.index.addRecord(record.epoch(), record.offset(), record.extent());
     }
@@ -77,10 +109,24 @@ final class FileScan {
 
   private record StoredRecord(long epoch, long offset, long extent) {}
 
-  /** Returns only durable bytes (rule 3). */
+  private static void rewriteRecords(
+      Directory directory, LogFile file, ByteBuffer contents, List<StoredRecord> records)
+      throws IOException {
+    try (DiskFile handle = directory.openFile(file.getName())) {
+      for (StoredRecord record : records) {
+        int position = Math.toIntExact(Extents.getPosition(record.extent()));
+        int size = RecordFormat.HEADER_BYTES + Extents.getEntrySize(record.extent());
+        handle.write(contents.slice(position, size), position);
+      }
+      handle.sync();
+    }
+  }
+
+  /** Bypasses the page cache, which hides damage. */
   private static ByteBuffer readDevice(Directory directory, LogFile file) throws IOException {
     try (DiskFile handle = directory.openUncachedFile(file.getName())) {
-      // After a process crash, the last group may not have reached the medium yet.
+      // After a crash of an earlier format version, the last group may not have reached the medium
+      // yet.
       handle.sync();
       ByteBuffer contents = Entries.wrap(new byte[Math.toIntExact(handle.getSize())]);
       BlockReader.readRange(handle, contents, 0);
@@ -89,8 +135,8 @@ final class FileScan {
   }
 
   /** After padding or a bad record, it continues at the next aligned occurrence of the salt. */
-  private Queue<StoredRecord> parseRecords(ByteBuffer contents, long salt) {
-    Queue<StoredRecord> records = new ArrayDeque<>();
+  private List<StoredRecord> parseRecords(ByteBuffer contents, long salt) {
+    List<StoredRecord> records = new ArrayList<>();
     int position = LogFile.HEADER_BYTES;
     while (position < contents.limit()) {
       if (!RecordFormat.isIntact(contents, position, salt)) {

@@ -3,11 +3,13 @@ package io.sealstore.log.storage.file;
 import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.DiskFile;
 import io.sealstore.log.disk.DiskOwner;
+import io.sealstore.log.storage.file.FileScan.TailPolicy;
 import io.sealstore.log.storage.file.ProgressFile.Progress;
 import io.sealstore.log.storage.file.StorageState.FileList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +44,8 @@ final class LogLoader {
   private final DiskOwner owner;
   private final NavigableSet<String> names;
   private final StorageState storedState;
-  private final Progress progress;
+  private final boolean hasSyncedProgress;
+  private final List<Progress> progressContents;
   private final Set<LogFile> expectedFiles;
   private final Map<LogFile, FileSummary> finalSummaries = new HashMap<>();
   private final EntryIndex index;
@@ -58,8 +61,11 @@ final class LogLoader {
     this.directory = directory;
     this.owner = owner;
     this.names = new TreeSet<>(directory.listFiles());
-    this.storedState = StateStore.createFile(owner).read(directory).orElse(StorageState.EMPTY);
-    this.progress = new ProgressFile(owner).read(directory).orElse(Progress.NONE);
+    StoredState stored =
+        StoredState.createFile(owner).read(directory).orElse(StoredState.of(StorageState.EMPTY));
+    this.storedState = stored.state();
+    this.hasSyncedProgress = stored.hasSyncedProgress();
+    this.progressContents = new ProgressFile(owner).read(directory);
     this.expectedFiles = Set.copyOf(storedState.files().listAllFiles());
     this.index = new EntryIndex(stripeCount);
     index.trimBelow(storedState.trimOffset());
@@ -79,6 +85,12 @@ final class LogLoader {
         reportLoss(file, findFinalSummary(file, readStoredIndex(file)), "is missing");
       }
     }
+    if (hasSyncedProgress
+        && progressContents.isEmpty()
+        && !storedState.files().unfinishedFiles().isEmpty()) {
+      LOG.warn("No progress file is intact, so the log may lack its end; the disk counts as old");
+      highestLostEpoch = Long.MAX_VALUE;
+    }
     // Nothing is changed before this point, so the disk of another node is refused intact.
     SpaceMonitor.createReserveFile(settings).releaseIfExhausted(directory);
     // Without the start record of an epoch whose records it lost, this disk counts as an old one.
@@ -86,10 +98,13 @@ final class LogLoader {
     StorageState state =
         storedState
             .withFiles(new FileList(List.of(), files))
-            .withReleasedEnd(progress.releasedEnd())
+            .withReleasedEnd(
+                progressContents.stream()
+                    .map(Progress::releasedEnd)
+                    .reduce(Position.NONE, Position::selectHigher))
             .withoutStartRecords(highestLostEpoch);
     directory.sync();
-    StateStore.createFile(owner).write(directory, state);
+    StoredState.createFile(owner).write(directory, StoredState.of(state));
     // These two would destroy the evidence of a loss, so they follow the state.
     new ProgressFile(owner).reset(directory);
     rewriteIndexFiles(settings);
@@ -116,8 +131,8 @@ final class LogLoader {
     }
     Optional<FileIndex> storedIndex = readStoredIndex(file);
     Optional<FileSummary> finalSummary = findFinalSummary(file, storedIndex);
-    Optional<FileSummary> summary = finalSummary.or(() -> findProgressSummary(file));
-    boolean isTruncated = size < summary.orElse(FileSummary.createEmpty(file)).endPosition();
+    FileSummary summary = finalSummary.orElseGet(() -> getProgressSummary(file));
+    boolean isTruncated = size < summary.endPosition();
     if (isTruncated && expectedFiles.contains(file)) {
       reportLoss(file, finalSummary, "is truncated to sizeBytes=" + size);
     }
@@ -125,14 +140,24 @@ final class LogLoader {
       // A crash during creation leaves such a file. Listed, it would count as lost at the next
       // start.
       headerlessFiles.add(file);
-    } else if (isTruncated) {
-      scanFile(file, List.of());
-    } else if (storedIndex.isPresent() && summary.equals(storedIndex.map(FileIndex::getSummary))) {
+    } else if (!isTruncated
+        && storedIndex.isPresent()
+        && summary.equals(storedIndex.get().getSummary())) {
       storedIndex.get().copyTo(index);
-      files.add(storedIndex.get().getSummary());
+      files.add(summary);
     } else {
-      scanFile(file, summary.stream().toList());
+      scanFile(summary, finalSummary.isPresent() ? TailPolicy.IGNORE : selectTailPolicy(file));
     }
+  }
+
+  private TailPolicy selectTailPolicy(LogFile unfinishedFile) {
+    if (!hasSyncedProgress) {
+      return TailPolicy.KEEP;
+    }
+    return expectedFiles.contains(unfinishedFile)
+            && progressContents.size() == ProgressFile.FILE_COUNT
+        ? TailPolicy.IGNORE
+        : TailPolicy.REWRITE;
   }
 
   private Optional<FileIndex> readStoredIndex(LogFile file) throws IOException {
@@ -146,10 +171,12 @@ final class LogLoader {
         .or(() -> storedIndex.map(FileIndex::getSummary));
   }
 
-  private Optional<FileSummary> findProgressSummary(LogFile file) {
-    return Stream.of(progress.currentFile(), progress.previousFile())
+  private FileSummary getProgressSummary(LogFile file) {
+    return progressContents.stream()
+        .flatMap(progress -> Stream.of(progress.currentFile(), progress.previousFile()))
         .filter(summary -> summary.file().equals(file))
-        .findFirst();
+        .max(Comparator.comparingLong(FileSummary::endPosition))
+        .orElse(FileSummary.createEmpty(file));
   }
 
   /** Throws if the header names another owner. Records stay usable after a damaged header. */
@@ -161,15 +188,15 @@ final class LogLoader {
     }
   }
 
-  private void scanFile(LogFile file, List<FileSummary> summaries) throws IOException {
-    FileScan scan = FileScan.scanFile(directory, file, summaries);
+  private void scanFile(FileSummary summary, TailPolicy tailPolicy) throws IOException {
+    FileScan scan = FileScan.scanFile(directory, summary, tailPolicy);
     scans.add(scan);
     scan.getIndex().copyTo(index);
     files.add(scan.createSummary());
     if (scan.getLostRecordCount() > 0) {
       LOG.warn(
           "file={} has recordCount={} damaged records; they will be repaired from other nodes",
-          file.getName(),
+          summary.file().getName(),
           scan.getLostRecordCount());
     }
     lostEntryBound = lostEntryBound.selectHigher(scan.getLostEntryBound());

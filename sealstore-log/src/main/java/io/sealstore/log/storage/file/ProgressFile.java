@@ -6,26 +6,29 @@ import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.log.disk.Envelope;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Holds the summary of the newest group, which no later group holds yet, where a truncation of the
- * log cannot remove it. Every version of the contents stays true, so the file is overwritten in
- * place and no commit waits for its fsync. The methods block, so they run in disk tasks.
+ * log cannot remove it. The summary is written after the group's fsync, and is durable before the
+ * group counts as stored. Two files are overwritten alternately, so a torn write never destroys the
+ * summary of an acknowledged group. The methods block, so they run in disk tasks.
  */
 public final class ProgressFile {
-  private static final String NAME = "storage.progress";
+  private static final List<String> NAMES = List.of("storage.progress", "storage.progress2");
+
+  static final int FILE_COUNT = NAMES.size();
 
   /**
-   * The contents, which have a constant size.
+   * The contents, which have a constant size. Every version of them stays true.
    *
    * @param previousFile is needed until the state file holds it
    * @param releasedEnd the lowest position that is not known to be released
    */
   public record Progress(FileSummary previousFile, FileSummary currentFile, Position releasedEnd) {
     private static final FileSummary NO_FILE = FileSummary.createEmpty(new LogFile(0, 0));
-    static final Progress NONE = new Progress(NO_FILE, NO_FILE, Position.NONE);
+    private static final Progress NONE = new Progress(NO_FILE, NO_FILE, Position.NONE);
 
     Progress withSummary(FileSummary summary) {
       boolean isSameFile = summary.file().equals(currentFile.file());
@@ -38,51 +41,59 @@ public final class ProgressFile {
   }
 
   private final Envelope<Progress> envelope;
-  private @Nullable DiskFile openedHandle;
+  private final List<DiskFile> handles = new ArrayList<>();
+  private int nextFileIndex;
   private Progress writtenProgress = Progress.NONE;
 
   ProgressFile(DiskOwner owner) {
-    this.envelope = new Envelope<>(Progress.class, LogFile.FORMAT_VERSION, owner);
+    this.envelope =
+        new Envelope<>(Progress.class, LogFile.FORMAT_VERSION, owner)
+            .withEarlierVersion(2, Progress.class, progress -> progress);
   }
 
-  /** Returns empty if the file is missing or torn, which only leaves less evidence. */
-  Optional<Progress> read(Directory directory) throws IOException {
-    return directory.listFiles().contains(NAME)
-        ? envelope.decode(NAME, BlockReader.readFile(directory, NAME))
-        : Optional.empty();
+  /** Returns the contents of each file that is neither missing, torn nor damaged. */
+  List<Progress> read(Directory directory) throws IOException {
+    List<Progress> contents = new ArrayList<>();
+    for (String name : NAMES) {
+      if (directory.listFiles().contains(name)) {
+        envelope.decode(name, BlockReader.readFile(directory, name)).ifPresent(contents::add);
+      }
+    }
+    return contents;
   }
 
-  /** Allocates the file's block, so that a later write needs no free space. */
+  /** Allocates each file's block, so that a later write needs no free space. */
   void reset(Directory directory) throws IOException {
-    // A partial write to an unreadable block would fail at every start.
-    directory.deleteFile(NAME);
-    try (DiskFile handle = directory.openFile(NAME)) {
-      handle.write(ByteBuffer.wrap(envelope.encode(Progress.NONE)), 0);
-      handle.sync();
+    for (String name : NAMES) {
+      // A partial write to an unreadable block would fail at every start.
+      directory.deleteFile(name);
+      try (DiskFile handle = directory.openFile(name)) {
+        writeDurably(handle, Progress.NONE);
+      }
     }
   }
 
-  /** Writes to the page cache, which survives the process. Only the log queue calls this. */
+  /** Makes {@code summary} durable. Only the log queue calls this. */
   void writeSummary(Directory directory, FileSummary summary) throws IOException {
     write(directory, writtenProgress.withSummary(summary));
   }
 
-  /** Like {@link #writeSummary}. */
+  /** Like {@link #writeSummary}. Afterwards, both files hold the newest summary. */
   void writeReleasedEnd(Directory directory, Position releasedEnd) throws IOException {
     write(directory, writtenProgress.withReleasedEnd(releasedEnd));
   }
 
-  void sync(Directory directory) throws IOException {
-    try (DiskFile handle = directory.openFile(NAME)) {
-      handle.sync();
+  private void write(Directory directory, Progress progress) throws IOException {
+    if (handles.size() == nextFileIndex) {
+      handles.add(directory.openFile(NAMES.get(nextFileIndex)));
     }
+    writeDurably(handles.get(nextFileIndex), progress);
+    nextFileIndex = (nextFileIndex + 1) % FILE_COUNT;
+    writtenProgress = progress;
   }
 
-  private void write(Directory directory, Progress progress) throws IOException {
-    if (openedHandle == null) {
-      openedHandle = directory.openFile(NAME);
-    }
-    openedHandle.write(ByteBuffer.wrap(envelope.encode(progress)), 0);
-    writtenProgress = progress;
+  private void writeDurably(DiskFile handle, Progress progress) throws IOException {
+    handle.write(ByteBuffer.wrap(envelope.encode(progress)), 0);
+    handle.sync();
   }
 }

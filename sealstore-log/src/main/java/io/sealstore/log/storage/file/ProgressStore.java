@@ -6,16 +6,19 @@ import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.protocol.runtime.Timing;
 import java.util.function.Supplier;
 
-/** Keeps the {@link ProgressFile} current, and syncs it while that delays few commits. */
+/**
+ * Adds the released end to the {@link ProgressFile}, and with it a second copy of the newest
+ * summary, while that delays few commits.
+ */
 final class ProgressStore {
-  /** In a busy log each group holds the summary of the one before, so syncs can be rare. */
+  /** In a busy log each group holds the summary of the one before, so copies can be rare. */
   private static final int MAX_BUSY_TICK_COUNT = 10;
 
   private final Disk disk;
   private final ProgressFile file;
   private Supplier<Position> releasedEndSource = () -> Position.NONE;
   private Position writtenReleasedEnd = Position.NONE;
-  private boolean hasUnsyncedGroup;
+  private boolean hasUncopiedSummary;
   private boolean hasRecentGroup;
   private boolean isSyncing;
   private int busyTickCount;
@@ -38,19 +41,19 @@ final class ProgressStore {
     return file;
   }
 
-  /** Called after a group, whose summary the log queue has written to the file. */
+  /** Called after a group, whose summary the log queue has written to one of the files. */
   void recordGroup() {
     hasRecentGroup = true;
-    hasUnsyncedGroup = true;
+    hasUncopiedSummary = true;
   }
 
   private void handleTick() {
     Position releasedEnd = getReleasedEnd();
     boolean isDue = !hasRecentGroup || ++busyTickCount >= MAX_BUSY_TICK_COUNT;
     hasRecentGroup = false;
-    if (isDue && !isSyncing && (hasUnsyncedGroup || !releasedEnd.equals(writtenReleasedEnd))) {
+    if (isDue && !isSyncing && (hasUncopiedSummary || !releasedEnd.equals(writtenReleasedEnd))) {
       busyTickCount = 0;
-      hasUnsyncedGroup = false;
+      hasUncopiedSummary = false;
       writtenReleasedEnd = releasedEnd;
       isSyncing = true;
       disk.submit(
@@ -59,17 +62,7 @@ final class ProgressStore {
             file.writeReleasedEnd(directory, releasedEnd);
             return releasedEnd;
           },
-          _ -> syncFile());
+          _ -> isSyncing = false);
     }
-  }
-
-  private void syncFile() {
-    disk.submit(
-        Disk.Queue.BACKGROUND,
-        directory -> {
-          file.sync(directory);
-          return file;
-        },
-        _ -> isSyncing = false);
   }
 }

@@ -4,7 +4,6 @@ import static io.sealstore.log.Invariants.checkInvariant;
 
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.DiskOwner;
-import io.sealstore.log.disk.Envelope;
 import io.sealstore.log.disk.StateFile;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +12,7 @@ import java.util.function.UnaryOperator;
 /** Keeps the {@link StorageState} durable. Updates during one write are combined in the next. */
 final class StateStore {
   private final Disk disk;
-  private final StateFile<StorageState> file;
+  private final StateFile<StoredState> file;
   private StorageState latestState;
   private StorageState durableState;
   private List<Runnable> callbacks = new ArrayList<>();
@@ -21,17 +20,9 @@ final class StateStore {
 
   StateStore(Disk disk, DiskOwner owner, StorageState state) {
     this.disk = disk;
-    this.file = createFile(owner);
+    this.file = StoredState.createFile(owner);
     this.latestState = state;
     this.durableState = state;
-  }
-
-  static StateFile<StorageState> createFile(DiskOwner owner) {
-    return new StateFile<>(
-        "storage.state",
-        new Envelope<>(StorageState.class, LogFile.FORMAT_VERSION, owner)
-            .withEarlierVersion(
-                1, StorageState.Version1.class, StorageState.Version1::upgradeState));
   }
 
   /** Returns the state with every update, durable or not. */
@@ -79,7 +70,7 @@ final class StateStore {
     disk.submit(
         Disk.Queue.STORAGE_STATE,
         directory -> {
-          file.write(directory, state);
+          file.write(directory, StoredState.of(state));
           return state;
         },
         writtenState -> {

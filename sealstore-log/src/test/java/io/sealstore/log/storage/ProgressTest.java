@@ -1,0 +1,135 @@
+package io.sealstore.log.storage;
+
+import static io.sealstore.log.storage.StorageFixture.SETTINGS;
+import static io.sealstore.log.storage.StorageFixture.createEntry;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.log.storage.StorageFixture.Node;
+import io.sealstore.protocol.message.LayoutMessage.Sealed;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the progress files prove about the end of the log. */
+class ProgressTest {
+  static final List<String> NAMES = List.of("storage.progress", "storage.progress2");
+
+  private final StorageFixture fixture = new StorageFixture(4);
+  private final Node node = fixture.startMember(SETTINGS);
+
+  static IntStream createSeeds() {
+    return IntStream.range(0, 20);
+  }
+
+  @Test
+  void ignoresReadableEntryWhoseFsyncFailed() {
+    node.writeEntries(1, 1, 3);
+    failFsyncOfEntry(3);
+
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      Sealed sealed = node.restart().sealEpoch(1);
+      assertThat(sealed.entryRuns()).containsExactly(1, 1, 2);
+      assertThat(sealed.lostOffset()).isZero();
+      assertThat(sealed.hasStartRecord(node.getSelf())).isTrue();
+      node.disk.listLogFiles().forEach(name -> node.disk.deleteFile(name + ".index"));
+    }
+  }
+
+  /** The missing file may have counted the entry, so it is kept, and must then be durable. */
+  @ParameterizedTest
+  @FieldSource("NAMES")
+  void writesEntryAgainThatMissingProgressFileMayHaveCounted(String name) {
+    node.writeEntries(1, 1, 3);
+    failFsyncOfEntry(3);
+    node.disk.deleteFile(name);
+    var logFile = node.disk.openFile(node.disk.listLogFiles().getFirst());
+    logFile.writtenBytes = 0;
+
+    assertThat(node.restart().sealEpoch(1).entryRuns()).containsExactly(1, 1, 3);
+    assertThat(logFile.writtenBytes).isGreaterThanOrEqualTo(StorageFixture.ENTRY_BYTES);
+  }
+
+  @ParameterizedTest
+  @MethodSource("createSeeds")
+  void reportsDamageToLastAcknowledgedEntryAfterPowerLoss(int seed) {
+    node.writeEntries(1, 1, 4);
+    assertThat(node.takeAcknowledgedOffsets()).contains(3);
+    node.disk.losePower(new SplittableRandom(seed));
+    node.disk.corruptEntry(createEntry(1, 3), 0);
+
+    assertThat(node.restart().sealEpoch(1).lostOffset()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @FieldSource("NAMES")
+  void reportsDamageToLastEntryBesideDamagedProgressFile(String name) {
+    node.writeEntries(1, 1, 4);
+    fixture.runFor(300);
+    node.disk.openFile(name).flipBit(40);
+    node.disk.corruptEntry(createEntry(1, 3), 0);
+
+    assertThat(node.restart().sealEpoch(1).lostOffset()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @FieldSource("NAMES")
+  void countsAsOldDiskAfterTruncationOfLogAndProgressFile(String name) {
+    node.writeEntries(1, 1, 4);
+    node.disk.openFile(name).truncate(0);
+    node.disk.openFile(node.disk.listLogFiles().getFirst()).truncate(4096 + 1500);
+
+    assertThat(node.restart().restart().sealEpoch(1).hasStartRecord(node.getSelf())).isFalse();
+  }
+
+  @ParameterizedTest
+  @FieldSource("NAMES")
+  void losesNothingToOneDamagedProgressFile(String name) {
+    node.writeEntries(1, 1, 4);
+    node.disk.openFile(name).flipBit(40);
+
+    Sealed sealed = node.restart().restart().sealEpoch(1);
+    assertThat(sealed.entryRuns()).containsExactly(1, 1, 3);
+    assertThat(sealed.hasStartRecord(node.getSelf())).isTrue();
+  }
+
+  @Test
+  void keepsEntriesButNoStartRecordWithoutAnyProgressFile() {
+    node.writeEntries(1, 1, 4);
+    NAMES.forEach(node.disk::deleteFile);
+
+    Sealed sealed = node.restart().restart().sealEpoch(1);
+    assertThat(sealed.entryRuns()).containsExactly(1, 1, 3);
+    assertThat(sealed.hasStartRecord(node.getSelf())).isFalse();
+  }
+
+  /** A start replaces both progress files, so this interrupts it in each of its fsyncs. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14})
+  void keepsStartRecordAcrossPowerLossDuringStart(int syncCount) {
+    node.writeEntries(1, 1, 4);
+    fixture.expectsFailure = true;
+    node.disk.syncsUntilFailure = syncCount;
+    assertThat(node.restart().failure).isNotNull();
+    node.disk.syncsUntilFailure = Long.MAX_VALUE;
+    node.disk.losePower(new SplittableRandom(syncCount));
+
+    Sealed sealed = node.restart().sealEpoch(1);
+    assertThat(sealed.entryRuns()).containsExactly(1, 1, 3);
+    assertThat(sealed.hasStartRecord(node.getSelf())).isTrue();
+  }
+
+  private void failFsyncOfEntry(long offset) {
+    fixture.runFor(300);
+    fixture.expectsFailure = true;
+    node.disk.syncsUntilFailure = 0;
+    node.writeEntries(1, offset, offset + 1);
+    assertThat(node.failure).isNotNull();
+    fixture.expectsFailure = false;
+    node.disk.syncsUntilFailure = Long.MAX_VALUE;
+  }
+}
