@@ -7,7 +7,7 @@ from datetime import timedelta
 from pathlib import Path
 from typing import cast
 
-from ._errors import NotAppliedError, OutcomeUnknownError, SealstoreError
+from ._errors import NotAppliedError, OutcomeUnknownError
 from ._gateways import Deadline, Gateways, RefusedAfterLostReply, create_tls_context
 from ._reads import MAX_PAGE_SIZE, encode_range, read_records, scan_records
 from ._transaction import Transaction
@@ -30,8 +30,9 @@ class Client:
     """A thread-safe client. A process needs only one.
 
     urls are those of the gateways' HTTP listeners, as a list or comma-separated. With TLS,
-    credentials_directory holds ca.crt and the identity's .pem file. timeout_seconds limits each
-    call, with all of its retries.
+    credentials_directory holds ca.crt and the identity's .pem file. Without TLS, only loopback
+    addresses are accepted, unless allow_insecure is true. timeout_seconds limits each call, with
+    all of its retries.
     """
 
     def __init__(
@@ -41,11 +42,12 @@ class Client:
         *,
         identity: str = "read-write",
         timeout_seconds: float = 10,
+        allow_insecure: bool = False,
     ) -> None:
         tls_context = None
         if credentials_directory is not None:
             tls_context = create_tls_context(Path(credentials_directory), identity)
-        self._gateways = Gateways(urls.split(",") if isinstance(urls, str) else urls, tls_context)
+        self._gateways = Gateways(urls.split(",") if isinstance(urls, str) else urls, tls_context, allow_insecure)
         self._timeout_seconds = timeout_seconds
 
     def __enter__(self) -> "Client":
@@ -130,9 +132,10 @@ class Client:
             value, function_error = cast(T, None), None
             try:
                 value = function(transaction)
-            except SealstoreError:
+            except KeyboardInterrupt:
                 raise
-            except Exception as error:
+            except BaseException as error:
+                # Even the failure of a read can result from outdated ones, which selected its keys.
                 function_error = error
             writes = transaction._encode_writes() if function_error is None else {}
             if "storedResult" in writes and idempotency_key is None:

@@ -1,21 +1,27 @@
 """Sends requests to one gateway at a time, and repeats them at the next after a failure."""
 
 import http.client
+import ipaddress
 import json
 import os
 import random
+import socket
 import ssl
-import threading
 import time
-from collections.abc import Sequence
+from collections import deque
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
 from pathlib import Path
 from urllib.parse import urlsplit
 
 from ._errors import NotAppliedError, OutcomeUnknownError
 from ._values import Json, decode_key
 
-# The time after which a silent gateway is left.
+# The time after which a silent gateway is left. Within a call, it doubles whenever it passes at that gateway.
 REQUEST_TIMEOUT_SECONDS = 3.0
+
+# A socket's timeout covers a whole sendall, so it measures silence only if a body is sent in chunks.
+CHUNK_BYTES = 64 << 10
 
 # The longest timeout that a gateway accepts.
 MAX_TIMEOUT_SECONDS = 60.0
@@ -39,6 +45,7 @@ class Deadline:
         self._end_time = time.monotonic() + timeout_seconds
         self._backoff_seconds = MIN_BACKOFF_SECONDS
         self._last_failure: Exception | None = None
+        self.silence_timeouts_by_index: dict[int, float] = {}
 
     def get_remaining_seconds(self) -> float:
         """Raises NotAppliedError once no time remains."""
@@ -47,6 +54,13 @@ class Deadline:
             message = f"timeout_seconds={self._timeout_seconds} passed; last_failure={self._last_failure!r}"
             raise NotAppliedError("timeout", message) from self._last_failure
         return remaining_seconds
+
+    def limit_socket_timeout(self, connection_socket: socket.socket, timeout_seconds: float) -> None:
+        """Sets the timeout of the socket's next operation. Raises TimeoutError once no time remains."""
+        remaining_seconds = self._end_time - time.monotonic()
+        if remaining_seconds <= 0:
+            raise TimeoutError(f"timeout_seconds={self._timeout_seconds} passed")
+        connection_socket.settimeout(min(timeout_seconds, remaining_seconds))
 
     def wait_for_retry(self, failure: Exception) -> None:
         self._last_failure = failure
@@ -57,31 +71,50 @@ class Deadline:
 class Gateway:
     """The idle connections to one URL."""
 
-    def __init__(self, url: str, tls_context: ssl.SSLContext | None) -> None:
+    def __init__(self, url: str, tls_context: ssl.SSLContext | None, allow_insecure: bool) -> None:
         parts = urlsplit(url)
         scheme = "https" if tls_context else "http"
         if parts.scheme != scheme or not parts.hostname or parts.path.strip("/"):
             raise ValueError(f"url={url} is not {scheme}://host:port; the scheme follows from credentials_directory")
+        if tls_context is None and not allow_insecure and not is_loopback(parts.hostname):
+            raise ValueError(
+                f"url={url} is not a loopback address, and there is no credentials_directory; pass that argument,"
+                " or permit connections without encryption and authentication with allow_insecure=True"
+            )
         self._url = url
         self._host, self._port = parts.hostname, parts.port
         self._tls_context = tls_context
-        self._lock = threading.Lock()
-        self._idle_connections: list[tuple[http.client.HTTPConnection, float, int]] = []
+        # Its operations are atomic. A lock would stay locked in a process that is forked while a thread holds it.
+        self._idle_connections: deque[tuple[http.client.HTTPConnection, float, int]] = deque()
 
-    def post_request(self, operation: str, body: Json, timeout_seconds: float) -> Json:
+    def post_request(self, operation: str, body: Json, timeout_seconds: float, deadline: Deadline) -> Json:
+        """timeout_seconds limits each silence, and the gateway's own work. deadline limits the whole request."""
         options = {"timeoutMillis": max(1, int(timeout_seconds * 1000))}
-        request_bytes = json.dumps({**body, "options": options}).encode()
+        request_bytes = json.dumps({**body, "options": options}, separators=(",", ":")).encode()
+        headers = {"Content-Type": "application/json", "Content-Length": str(len(request_bytes))}
         connection = self._take_connection(timeout_seconds)
+        connection_socket = connection.sock
+
+        def generate_chunks() -> Iterator[bytes]:
+            for offset in range(0, len(request_bytes), CHUNK_BYTES):
+                deadline.limit_socket_timeout(connection_socket, timeout_seconds)
+                yield request_bytes[offset : offset + CHUNK_BYTES]
+            deadline.limit_socket_timeout(connection_socket, timeout_seconds)
+
         try:
-            connection.request("POST", f"/v1/{operation}", request_bytes, {"Content-Type": "application/json"})
-            response = connection.getresponse()
-            reply: Json = json.load(response)
+            connection.request("POST", f"/v1/{operation}", generate_chunks(), headers)
+            reply_bytes = bytearray()
+            with connection.getresponse() as response:
+                while chunk := response.read1(CHUNK_BYTES):
+                    reply_bytes += chunk
+                    if response.length != 0:
+                        deadline.limit_socket_timeout(connection_socket, timeout_seconds)
+            reply: Json = json.loads(reply_bytes)
         except (OSError, http.client.HTTPException, ValueError) as error:
             connection.close()
             raise OutcomeUnknownError(f"url={self._url}: {error!r}") from error
         if not response.will_close:
-            with self._lock:
-                self._idle_connections.append((connection, time.monotonic(), os.getpid()))
+            self._idle_connections.append((connection, time.monotonic(), os.getpid()))
         if response.status == 200:
             return reply
         if isinstance(reply, dict) and reply.get("outcome") == "not_applied":
@@ -90,13 +123,13 @@ class Gateway:
         raise OutcomeUnknownError(f"url={self._url}: status={response.status}, body={reply}")
 
     def close_connections(self) -> None:
-        with self._lock:
-            while self._idle_connections:
+        with suppress(IndexError):
+            while True:
                 self._idle_connections.pop()[0].close()
 
     def _take_connection(self, timeout_seconds: float) -> http.client.HTTPConnection:
-        with self._lock:
-            while self._idle_connections:
+        with suppress(IndexError):
+            while True:
                 connection, last_use_time, process_id = self._idle_connections.pop()
                 # After a fork, the connection belongs to the parent.
                 if time.monotonic() - last_use_time < MAX_IDLE_SECONDS and process_id == os.getpid():
@@ -128,10 +161,10 @@ class RefusedAfterLostReply(OutcomeUnknownError):
 class Gateways:
     """Starts at a random gateway, so that many processes spread over all of them."""
 
-    def __init__(self, urls: Sequence[str], tls_context: ssl.SSLContext | None) -> None:
+    def __init__(self, urls: Sequence[str], tls_context: ssl.SSLContext | None, allow_insecure: bool) -> None:
         if not urls:
             raise ValueError("urls is empty")
-        self._gateways = [Gateway(url.strip(), tls_context) for url in urls]
+        self._gateways = [Gateway(url.strip(), tls_context, allow_insecure) for url in urls]
         random.shuffle(self._gateways)
         self._index = 0
 
@@ -142,12 +175,15 @@ class Gateways:
         can_take_effect = False
         try:
             while True:
-                timeout_seconds = deadline.get_remaining_seconds()
-                timeout_seconds = min(timeout_seconds, REQUEST_TIMEOUT_SECONDS if is_repeatable else MAX_TIMEOUT_SECONDS)
-                index = self._index
+                index, start_time = self._index, time.monotonic()
+                timeout_seconds = deadline.silence_timeouts_by_index.get(index, REQUEST_TIMEOUT_SECONDS)
+                timeout_seconds = timeout_seconds if is_repeatable else MAX_TIMEOUT_SECONDS
+                timeout_seconds = min(timeout_seconds, MAX_TIMEOUT_SECONDS, deadline.get_remaining_seconds())
                 try:
-                    return self._gateways[index].post_request(operation, body, timeout_seconds)
+                    return self._gateways[index].post_request(operation, body, timeout_seconds, deadline)
                 except (NotAppliedError, OutcomeUnknownError) as error:
+                    if time.monotonic() - start_time >= timeout_seconds:
+                        deadline.silence_timeouts_by_index[index] = 2 * timeout_seconds
                     if isinstance(error, OutcomeUnknownError):
                         can_take_effect = has_writes
                     elif error.reason not in TRANSIENT_REASONS:
@@ -168,6 +204,15 @@ class Gateways:
     def close_connections(self) -> None:
         for gateway in self._gateways:
             gateway.close_connections()
+
+
+def is_loopback(host: str) -> bool:
+    """Returns whether host resolves, and only to loopback addresses."""
+    try:
+        addresses = socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)
+    except OSError:
+        return False
+    return all(ipaddress.ip_address(address[4][0]).is_loopback for address in addresses)
 
 
 def create_tls_context(credentials_directory: Path, identity: str) -> ssl.SSLContext:

@@ -9,6 +9,7 @@ Json = dict[str, Any]
 T = TypeVar("T")
 
 EPOCH = datetime.fromtimestamp(0, timezone.utc)
+MAX_TIME = datetime.max.replace(tzinfo=timezone.utc)
 
 
 @dataclass(frozen=True, init=False)
@@ -93,7 +94,14 @@ def decode_key(key: Json) -> Key:
     return Key(key["table"], decode_bytes(key["partitionKey"]), decode_bytes(key.get("sortKey", "")))
 
 
+def decode_time(time_millis: int) -> datetime:
+    """A time after the year 9999 becomes the last that a datetime can hold."""
+    if time_millis >= convert_to_millis(MAX_TIME - EPOCH):
+        return MAX_TIME
+    return EPOCH + timedelta(milliseconds=time_millis)
+
+
 def decode_record(record: Json) -> Record:
     expiry_millis = record.get("expiryTimeMillis")
-    expiry_time = None if expiry_millis is None else EPOCH + timedelta(milliseconds=int(expiry_millis))
+    expiry_time = None if expiry_millis is None else decode_time(int(expiry_millis))
     return Record(decode_key(record["key"]), decode_bytes(record["value"]), int(record["version"]), expiry_time)

@@ -1,6 +1,7 @@
 """Tests against a running cluster, whose gateway is at the environment variable SEALSTORE_URL."""
 
 import http.server
+import json
 import os
 import socket
 import threading
@@ -137,6 +138,29 @@ class ClientTest(unittest.TestCase):
         with self.assertRaisesRegex(KeyError, "current"):
             self.client.run_transaction(raise_value)
         self.assertEqual(self.client.get_records([self.counter]), [None])
+
+    def test_validates_reads_before_any_type_of_exception(self):
+        for error in (NotAppliedError("unbalanced", ""), OutcomeUnknownError(), SystemExit()):
+            self.delete_record(self.seat)
+
+            def raise_after_outdated_read(tx):
+                value = tx.get(self.seat)
+                if value is None:
+                    self.put_value(self.seat, "current")
+                    tx.get(self.counter)
+                    raise error
+                return value
+
+            self.assertEqual(self.client.run_transaction(raise_after_outdated_read).value, b"current")
+
+    def test_reads_expiry_time_after_year_9999(self):
+        last_time = datetime.max.replace(tzinfo=timezone.utc)
+        self.client.run_transaction(lambda tx: tx.put(self.seat, "held", last_time))
+        key = {"table": "python-test", "partitionKey": self.partition}
+        put = {"key": key, "value": "", "expiryTimeMillis": str(2**63 - 1)}
+        self.assertEqual(forward_request("/v1/commit", json.dumps({"puts": [put]}).encode())[0], 200)
+        records = self.client.scan("python-test", self.partition)
+        self.assertEqual([record.expiry_time for record in records], [last_time] * 2)
 
     def test_names_counter_that_is_out_of_bounds(self):
         with self.assertRaises(NotAppliedError) as failure:

@@ -1,0 +1,101 @@
+"""Tests of the connections, against servers in this process."""
+
+import http.server
+import os
+import signal
+import socket
+import threading
+import time
+import unittest
+from unittest import mock
+
+from sealstore import Client, Key, NotAppliedError
+
+KEY = Key("python-test", "")
+REPLY = b'{"counters": [{"value": "7"}]}'
+TIMEOUT_SECONDS = 120
+
+
+class CounterHandler(http.server.BaseHTTPRequestHandler):
+    """Answers each request with REPLY, which the server's send_body sends."""
+
+    protocol_version = "HTTP/1.1"
+
+    def do_POST(self):
+        self.rfile.read(int(self.headers["Content-Length"]))
+        self.send_response(200)
+        self.send_header("Content-Length", str(len(REPLY)))
+        self.end_headers()
+        try:
+            self.server.send_body(self.wfile)
+        except OSError:
+            self.close_connection = True
+
+    def log_message(self, *arguments):
+        pass
+
+
+class GatewaysTest(unittest.TestCase):
+    def create_client(self, send_body=lambda output: output.write(REPLY), timeout_seconds=TIMEOUT_SECONDS):
+        server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), CounterHandler)
+        server.send_body = send_body
+        server.handle_error = lambda *arguments: None
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        self.addCleanup(server.server_close)
+        self.addCleanup(server.shutdown)
+        client = Client(f"http://127.0.0.1:{server.server_port}", timeout_seconds=timeout_seconds)
+        self.addCleanup(client.close)
+        return client
+
+    def test_accepts_other_than_loopback_addresses_only_with_allow_insecure(self):
+        # A client connects only at its first call.
+        for host in ("192.0.2.1", "[2001:db8::1]", "0.0.0.0"):
+            with self.assertRaisesRegex(ValueError, "not a loopback address.*allow_insecure"):
+                Client(f"http://127.0.0.1:7417,http://{host}:7417")
+            Client(f"http://{host}:7417", allow_insecure=True)
+        Client("http://127.0.0.2:7417,http://localhost:7417,http://[::1]:7417")
+
+    def test_works_in_process_that_was_forked_while_a_thread_took_a_connection(self):
+        client = self.create_client()
+        client.get_counter(KEY)
+        is_taking_connection, is_forked = threading.Event(), threading.Event()
+        thread = threading.Thread(target=client.get_counter, args=(KEY,))
+        set_timeout = socket.socket.settimeout
+
+        def wait_for_fork(connection_socket, timeout_seconds):
+            if threading.current_thread() is thread:
+                is_taking_connection.set()
+                is_forked.wait()
+            set_timeout(connection_socket, timeout_seconds)
+
+        with mock.patch.object(socket.socket, "settimeout", wait_for_fork):
+            thread.start()
+            is_taking_connection.wait()
+            process_id = os.fork()
+            if process_id == 0:
+                exit_code = 1
+                try:
+                    signal.alarm(30)
+                    exit_code = client.get_counter(KEY)
+                finally:
+                    os._exit(exit_code)
+            is_forked.set()
+            thread.join()
+        self.assertEqual(os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1]), 7)
+
+    def test_waits_longer_for_gateway_that_was_silent(self):
+        def send_late(output):
+            time.sleep(0.3)
+            output.write(REPLY)
+
+        with mock.patch("sealstore._gateways.REQUEST_TIMEOUT_SECONDS", 0.1):
+            self.assertEqual(self.create_client(send_late, timeout_seconds=30).get_counter(KEY), 7)
+
+    def test_ends_call_at_deadline_while_reply_keeps_arriving(self):
+        def send_slowly(output):
+            for byte in REPLY:
+                output.write(bytes([byte]))
+                time.sleep(0.1)
+
+        with self.assertRaisesRegex(NotAppliedError, "reason=timeout"):
+            self.create_client(send_slowly, timeout_seconds=1).get_counter(KEY)
