@@ -10,6 +10,7 @@ import io.sealstore.client.config.Address;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.http.api.ApiRoutes;
+import io.sealstore.http.api.DeletionBudget;
 import io.sealstore.http.monitoring.NodeRoutes;
 import io.sealstore.http.monitoring.StatusRoutes;
 import io.sealstore.http.server.HttpLimits;
@@ -22,6 +23,7 @@ import io.sealstore.transport.ClusterAddresses;
 import io.sealstore.transport.EventLoops;
 import io.sealstore.transport.security.Credentials;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -43,6 +45,7 @@ public final class HttpService implements AutoCloseable {
   private final Supplier<ClientConfig> currentConfig;
   private final @Nullable Credentials credentials;
   private final NodeConfig node;
+  private final DeletionBudget deletions;
   private @Nullable AdminClient admin;
 
   /**
@@ -57,7 +60,9 @@ public final class HttpService implements AutoCloseable {
       Address address,
       HttpLimits limits)
       throws IOException {
-    this.currentConfig = currentConfig;
+    Address localAddress = findLocalAddress(node);
+    this.currentConfig = () -> replaceAddress(currentConfig.get(), node.id(), localAddress);
+    this.deletions = new DeletionBudget(limits.getMaxDeletionBytes());
     this.credentials = credentials;
     this.node = node;
     this.eventLoops = EventLoops.createGroup("http", computeThreadCount(node));
@@ -82,6 +87,31 @@ public final class HttpService implements AutoCloseable {
     long count =
         Math.min(runtime.availableProcessors() / 2, runtime.maxMemory() / HEAP_BYTES_PER_THREAD);
     return node.hasRole(Role.GATEWAY) ? Math.clamp(count, 1, MAX_THREAD_COUNT) : 1;
+  }
+
+  /** Behind NAT, a node may be unable to reach the address that it advertises. */
+  private static Address findLocalAddress(NodeConfig node) throws IOException {
+    Address address = node.listenAddress();
+    if (address == null) {
+      return node.address();
+    }
+    return InetAddress.getByName(address.host()).isAnyLocalAddress()
+        ? new Address(InetAddress.getLoopbackAddress().getHostAddress(), address.port())
+        : address;
+  }
+
+  private static ClientConfig replaceAddress(ClientConfig config, String nodeId, Address address) {
+    List<NodeConfig> nodes =
+        config.cluster().nodes().stream()
+            .map(node -> node.id().equals(nodeId) ? node.withAddress(address) : node)
+            .toList();
+    // The node has already checked that its configuration permits the addresses.
+    return new ClientConfig(
+        config.cluster().withNodes(nodes),
+        config.clusterFile(),
+        config.identityName(),
+        /* isInsecureAllowed= */ true,
+        /* preferredGatewayId= */ null);
   }
 
   private synchronized AdminClient getAdminClient(ClusterAddresses addresses) {
@@ -109,7 +139,7 @@ public final class HttpService implements AutoCloseable {
     routes.addAll(new StatusRoutes(currentConfig, adminClient).getRoutes());
     if (node.hasRole(Role.GATEWAY)) {
       var connection = ClientConnection.openOnEventLoop(eventLoop, config, addresses, node.id());
-      routes.addAll(ApiRoutes.createRoutes(connection::createClient, eventLoop));
+      routes.addAll(ApiRoutes.createRoutes(connection::createClient, eventLoop, deletions));
     }
     return routes;
   }

@@ -182,6 +182,36 @@ class HttpFaultTest {
     }
   }
 
+  /** Nothing listens on the advertised address, as behind NAT without hairpinning. */
+  @Test
+  void reachesOwnNodeThroughItsListenAddress() throws Exception {
+    int port = PortRanges.reserveRange();
+    var httpAddress = new Address("127.0.0.1", port + 1);
+    NodeConfig running = cluster.getNode("gateway-1");
+    var node =
+        new NodeConfig(
+            running.id(),
+            new Address("127.0.0.1", port),
+            running.roles(),
+            running.dataDirectory(),
+            null,
+            null,
+            httpAddress,
+            new Address("0.0.0.0", running.address().port()),
+            null);
+    ClientConfig config = addNode(ClientConfig.load(cluster.getClusterFile()), node, node.id());
+    var limits = HttpLimits.ofResources(128 << 20, /* descriptorCount= */ 16);
+
+    try (var _ =
+        new HttpService(() -> config, /* credentials= */ null, node, httpAddress, limits)) {
+      var endpoint = new HttpEndpoint("http://" + httpAddress);
+      // The status page replaces the addresses that the probes use.
+      endpoint.getPath("/status.json").parseJson(200);
+      endpoint.getPath("/health").parseJson(200);
+      endpoint.postJson("/v1/read", Map.of("counters", List.of(COUNTER))).parseJson(200);
+    }
+  }
+
   private static ClientConfig addNode(
       ClientConfig config, NodeConfig added, @Nullable String removedId) {
     List<NodeConfig> nodes = new ArrayList<>(config.cluster().nodes());

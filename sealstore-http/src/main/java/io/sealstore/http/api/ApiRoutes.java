@@ -19,10 +19,10 @@ public final class ApiRoutes {
 
   /** Returns routes whose clients come from {@code clientFactory} and run on {@code eventLoop}. */
   public static List<Route> createRoutes(
-      Supplier<AsyncSealstoreClient> clientFactory, Executor eventLoop) {
+      Supplier<AsyncSealstoreClient> clientFactory, Executor eventLoop, DeletionBudget deletions) {
     AsyncSealstoreClient client = clientFactory.get();
     var reads = new ReadHandler(client);
-    var commits = new CommitHandler(client);
+    var commits = new CommitHandler(client, deletions);
     var pages = new ChangePages();
     return List.of(
         Route.ofPost("/v1/read", Access.READ_ONLY, ReadRequest.class, reads::readKeys),

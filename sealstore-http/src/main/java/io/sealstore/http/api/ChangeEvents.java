@@ -33,7 +33,8 @@ final class ChangeEvents {
   static Response encodeFailure(Throwable error) {
     var output = new ByteArrayOutputStream();
     try (JsonGenerator json = Json.createGenerator(output)) {
-      writeEvent(json, "event: failure", HttpFailure.fromThrowable(error).toBody());
+      writeEvent(
+          json, "event: failure", HttpFailure.fromThrowable(error, /* canWrite= */ false).toBody());
     }
     return Response.ofEvents(output.toByteArray(), null);
   }

@@ -33,6 +33,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,10 +41,15 @@ import org.jspecify.annotations.Nullable;
 final class CommitHandler {
   private static final int DEFAULT_DELETE_LIMIT = 1000;
 
-  private final AsyncSealstoreClient client;
+  /** How many keys the client library deletes in one transaction. */
+  private static final int IDEMPOTENCY_KEYS_PER_PAGE = 2048;
 
-  CommitHandler(AsyncSealstoreClient client) {
+  private final AsyncSealstoreClient client;
+  private final DeletionBudget deletions;
+
+  CommitHandler(AsyncSealstoreClient client, DeletionBudget deletions) {
     this.client = client;
+    this.deletions = deletions;
   }
 
   CompletionStage<CommitResponse> commitWrites(CommitRequest request) {
@@ -61,9 +67,9 @@ final class CommitHandler {
       throw new IllegalArgumentException(
           "idempotencyLifetimeMillis, idempotencyFingerprint and storedResult need an idempotencyKey");
     }
-    return client
-        .commitConditionally(options, preconditions, writer)
-        .thenApply(result ->
+    return createResponse(
+        client.commitConditionally(options, preconditions, writer),
+        result ->
             new CommitResponse(
                 result.position().value(),
                 result.isDuplicate(),
@@ -73,9 +79,13 @@ final class CommitHandler {
   CompletionStage<DeleteRangeResponse> deleteRange(ScanRequest request) {
     ScanQuery query =
         ScanRequests.createQuery(request, Limits.MAX_TRANSACTION_KEYS, DEFAULT_DELETE_LIMIT);
-    return client
-        .runTransaction(createOptions(request.options()), tx -> tx.deleteRange(query))
-        .thenApply(result ->
+    TransactionOptions options = createOptions(request.options());
+    return createResponse(
+        deletions.runDeletion(
+            query.getLimit(),
+            request.partitionKey().length,
+            () -> client.runTransaction(options, tx -> tx.deleteRange(query))),
+        result ->
             new DeleteRangeResponse(
                 result.position().value(),
                 result.value().deletedCount(),
@@ -85,15 +95,19 @@ final class CommitHandler {
   CompletionStage<DeleteIdempotencyKeysResponse> deleteIdempotencyKeys(
       DeleteIdempotencyKeysRequest request) {
     TransactionOptions options = createOptions(request.options());
-    if (request.key() != null && request.prefix() == null) {
-      return client
-          .deleteIdempotencyKey(options, request.key())
-          .thenApply(existed -> new DeleteIdempotencyKeysResponse(existed ? 1 : 0));
+    String prefix = request.prefix();
+    if (request.key() != null && prefix == null) {
+      return createResponse(
+          client.deleteIdempotencyKey(options, request.key()),
+          existed -> new DeleteIdempotencyKeysResponse(existed ? 1 : 0));
     }
-    if (request.key() == null && request.prefix() != null) {
-      return client
-          .deleteIdempotencyKeys(options, request.prefix())
-          .thenApply(DeleteIdempotencyKeysResponse::new);
+    if (request.key() == null && prefix != null) {
+      return createResponse(
+          deletions.runDeletion(
+              IDEMPOTENCY_KEYS_PER_PAGE,
+              /* partitionKeyBytes= */ 3,
+              () -> client.deleteIdempotencyKeys(options, prefix)),
+          DeleteIdempotencyKeysResponse::new);
     }
     throw new IllegalArgumentException("exactly one of key and prefix is required");
   }
@@ -103,6 +117,18 @@ final class CommitHandler {
         .resolveOutcome(Options.toTransactionOptions(request.options()), request.transactionId())
         .thenApply(position ->
             new OutcomeResponse(position.isPresent(), position.map(Position::value).orElse(null)));
+  }
+
+  /** A failure after {@code write} has succeeded must not pass for that of an invalid request. */
+  static <T, R> CompletionStage<R> createResponse(
+      CompletionStage<T> write, Function<T, R> encoder) {
+    return write.thenApply(result -> {
+      try {
+        return encoder.apply(result);
+      } catch (RuntimeException e) {
+        throw new IllegalStateException("cannot create the response to a committed write", e);
+      }
+    });
   }
 
   private static TransactionOptions createOptions(@Nullable Options requested) {

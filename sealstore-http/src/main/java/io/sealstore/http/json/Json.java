@@ -27,8 +27,8 @@ import tools.jackson.databind.type.LogicalType;
 public final class Json {
   private static final int MAX_NESTING_DEPTH = 8;
 
-  /** Bounds the objects of one request. The largest transaction has 35 tokens per key. */
-  private static final long MAX_TOKEN_COUNT = 40L * Limits.MAX_TRANSACTION_KEYS;
+  /** Bounds the objects of one request. In Base64, a condition and a write have up to 48 tokens. */
+  private static final long MAX_TOKEN_COUNT = 50L * Limits.MAX_TRANSACTION_KEYS;
 
   private static final int MAX_STRING_LENGTH = 2 * Limits.MAX_VALUE_BYTES;
   private static final int MAX_NAME_LENGTH = 100;

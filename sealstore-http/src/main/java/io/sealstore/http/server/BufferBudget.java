@@ -25,6 +25,11 @@ final class BufferBudget {
     return true;
   }
 
+  /** Counts a body that cannot be refused. */
+  synchronized void reserveBytes(int sizeBytes) {
+    usedBytes += sizeBytes;
+  }
+
   synchronized void releaseBytes(int sizeBytes) {
     usedBytes -= sizeBytes;
   }

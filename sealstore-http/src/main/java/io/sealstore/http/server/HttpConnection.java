@@ -6,9 +6,9 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.unix.Errors.NativeIoException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -26,8 +27,6 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.ReferenceCountUtil;
 import io.sealstore.transport.Sockets;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
@@ -44,6 +43,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'self'; frame-ancestors 'none'";
 
+  /** Netty copies what is written into a buffer of the connection, outside the heap. */
+  private static final int EVENT_CHUNK_BYTES = 64 << 10;
+
+  /** Linux's {@code -ETIMEDOUT}: the client has not acknowledged output within the timeout. */
+  private static final int SOCKET_TIMEOUT_ERROR = -110;
+
   private enum State {
     /** Waits for the client to send a request, or the rest of one. */
     READING,
@@ -57,9 +62,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Router router;
   private final Channel channel;
   private final ConnectionIdentity identity;
-
-  /** Pipelined input. Reading stops while there is any. */
-  private final Deque<HttpObject> deferredInput = new ArrayDeque<>();
+  private final RequestDecoder decoder;
 
   private State state = State.READING;
   private long stateStartNanos = System.nanoTime();
@@ -78,27 +81,34 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     this.identity = identity;
     this.timer = scheduleTimer(listener.limits.timeout().toNanos());
+    this.decoder = new RequestDecoder(() -> state == State.READING);
+  }
+
+  /** Adds the codec and this handler to the pipeline. */
+  void addHandlers() {
+    var encoder =
+        new HttpResponseEncoder() {
+          @Override
+          protected boolean isContentAlwaysEmpty(HttpResponse message) {
+            return isHeadRequest || super.isContentAlwaysEmpty(message);
+          }
+        };
+    channel.pipeline().addLast(decoder, encoder, this);
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    if (state == State.READING && deferredInput.isEmpty()) {
+    if (state == State.READING) {
       handleInput((HttpObject) message);
     } else {
-      deferredInput.add((HttpObject) message);
-      channel.config().setAutoRead(false);
+      // The end of a refused request without a body, which is decoded together with its head.
+      ReferenceCountUtil.release(message);
     }
   }
-
-  /** The default would ask for more input, and a decoder does so even while reading is off. */
-  @Override
-  public void channelReadComplete(ChannelHandlerContext context) {}
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     timer.cancel(false);
-    deferredInput.forEach(ReferenceCountUtil::release);
-    deferredInput.clear();
     if (state == State.READING) {
       releaseRequest();
     }
@@ -107,6 +117,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     LOG.debug("Closing the HTTP connection from {}", channel.remoteAddress(), cause);
+    countSocketTimeout(cause);
     Sockets.abortChannel(channel);
   }
 
@@ -114,6 +125,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     try {
       if (message.decoderResult().isFailure()) {
         isKeepAlive = false;
+        isHeadRequest = message instanceof HttpRequest head && isHeadRequest(head);
         throw new HttpFailure(
             ErrorCode.INVALID_REQUEST,
             "malformed HTTP: " + message.decoderResult().cause().getMessage());
@@ -131,7 +143,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
       }
     } catch (RuntimeException e) {
-      sendResponse(router.createErrorResponse(e));
+      sendFailure(e);
     } finally {
       ReferenceCountUtil.release(message);
     }
@@ -139,18 +151,24 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void startRequest(HttpRequest head) {
     listener.requestCount.increment();
-    isHeadRequest = head.method().equals(HttpMethod.HEAD);
+    isHeadRequest = isHeadRequest(head);
     boolean isContinueExpected = HttpUtil.is100ContinueExpected(head);
     boolean isKeepAliveRequested =
         head.protocolVersion().isKeepAliveDefault() && HttpUtil.isKeepAlive(head);
     // After a refusal, a client that waits for "100 Continue" may or may not send its body.
     isKeepAlive = isKeepAliveRequested && !isContinueExpected;
-    var uri = new QueryStringDecoder(head.uri());
-    route = router.findRoute(head, uri.rawPath());
-    identity.checkAccess(route.access());
-    var newReader = new RequestReader(listener, head, uri);
-    // A refusal for a limit closes the connection, which a client that never reads would keep.
-    isKeepAlive = false;
+    RequestReader newReader;
+    try {
+      var uri = new QueryStringDecoder(head.uri());
+      route = router.findRoute(head, uri.rawPath());
+      identity.checkAccess(route.access());
+      newReader = new RequestReader(listener, head, uri);
+    } catch (RuntimeException e) {
+      // Otherwise the senders of refused requests could occupy the connections of the probes.
+      route = null;
+      admitConnection(Route.Kind.REQUEST);
+      throw e;
+    }
     admitConnection(route.kind());
     reader = newReader;
     isKeepAlive = isKeepAliveRequested && route.kind() != Route.Kind.STREAM;
@@ -161,7 +179,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  private static boolean isHeadRequest(HttpRequest head) {
+    return head.method().equals(HttpMethod.HEAD);
+  }
+
   private void admitConnection(Route.Kind kind) {
+    // A refusal for a limit closes the connection, which a client that never reads would keep.
+    boolean wasKeepAlive = isKeepAlive;
+    isKeepAlive = false;
     if (kind != Route.Kind.PROBE && !isClient) {
       listener.addClient(channel);
       isClient = true;
@@ -169,13 +194,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (kind == Route.Kind.STREAM) {
       listener.streams.addStream(channel);
     }
+    isKeepAlive = wasKeepAlive;
   }
 
   private void awaitResponse(CompletionStage<Response> stage) {
     var _ =
         stage.handle((response, error) -> {
-          Runnable task =
-              () -> sendResponse(error == null ? response : router.createErrorResponse(error));
+          Runnable task = error == null ? () -> sendResponse(response) : () -> sendFailure(error);
           if (channel.eventLoop().inEventLoop()) {
             task.run();
           } else {
@@ -185,53 +210,80 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         });
   }
 
+  private void sendFailure(Throwable error) {
+    sendResponse(router.createErrorResponse(error, route != null && route.canWrite()));
+  }
+
   private void sendResponse(Response response) {
     releaseRequest();
     enterState(State.WRITING);
     int sizeBytes = response.body().length;
-    if (isStreaming && !response.contentType().equals(Response.EVENT_STREAM)) {
+    if (response.contentType().equals(Response.EVENT_STREAM)) {
+      startEvents(response);
+    } else if (isStreaming) {
       Sockets.abortChannel(channel);
-    } else if (response.contentType().equals(Response.EVENT_STREAM)) {
-      listener.streams.reserveBytes(channel, sizeBytes);
-      startWrite(response, () -> listener.streams.releaseBytes(channel));
     } else if (route != null && route.kind() == Route.Kind.PROBE) {
-      startWrite(response, () -> {});
+      writeResponse(response, /* reservedBytes= */ 0);
+    } else if (route != null && route.canWrite() && response.status() == 200) {
+      // The write has taken effect, so no refusal may replace this response.
+      listener.budget.reserveBytes(sizeBytes);
+      writeResponse(response, sizeBytes);
     } else if (listener.budget.tryReserve(0, sizeBytes)) {
-      startWrite(response, () -> listener.budget.releaseBytes(sizeBytes));
+      writeResponse(response, sizeBytes);
     } else {
-      // The response to a commit is always small, so this never hides one that took effect.
-      sendResponse(router.createErrorResponse(listener.budget.createOverloadFailure()));
+      // A failure with an unknown outcome is always small, so this request has had no effect.
+      sendFailure(listener.budget.createOverloadFailure());
     }
   }
 
-  private void startWrite(Response response, Runnable releaseBytes) {
-    writeResponse(response)
+  private void writeResponse(Response response, int reservedBytes) {
+    var message =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(response.status()),
+            Unpooled.wrappedBuffer(response.body()));
+    HttpUtil.setContentLength(message, response.body().length);
+    channel
+        .writeAndFlush(addHeaders(message, response))
         .addListener(result -> {
-          releaseBytes.run();
-          finishWrite(result.isSuccess(), response);
+          listener.budget.releaseBytes(reservedBytes);
+          finishWrite(result.cause(), /* nextPart= */ null);
         });
   }
 
-  /**
-   * A stream has neither a length nor chunks: it ends with the connection. The codec omits the body
-   * of a response to HEAD.
-   */
-  private ChannelFuture writeResponse(Response response) {
-    ByteBuf body = Unpooled.wrappedBuffer(response.body());
-    if (isStreaming) {
-      return channel.writeAndFlush(new DefaultHttpContent(body));
-    }
-    var status = HttpResponseStatus.valueOf(response.status());
-    isStreaming = response.nextPart() != null;
-    if (isStreaming) {
+  /** A stream has neither a length nor a transfer encoding: it ends with the connection. */
+  private void startEvents(Response response) {
+    if (!isStreaming) {
+      isStreaming = true;
+      var status = HttpResponseStatus.valueOf(response.status());
       var _ =
           channel.write(
               addHeaders(new DefaultHttpResponse(HttpVersion.HTTP_1_1, status), response));
-      return channel.writeAndFlush(new DefaultHttpContent(body));
     }
-    var message = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, body);
-    HttpUtil.setContentLength(message, response.body().length);
-    return channel.writeAndFlush(addHeaders(message, response));
+    listener.streams.addEvents(channel, response.body());
+    writeEvents(0, response.nextPart());
+  }
+
+  /** Only the budget refers to the events, so dropping this stream frees them at once. */
+  private void writeEvents(int offset, @Nullable Supplier<CompletionStage<Response>> nextPart) {
+    byte[] events = listener.streams.continueEvents(channel);
+    if (events == null) {
+      Sockets.abortChannel(channel);
+      return;
+    }
+    int endOffset = Math.min(events.length, offset + EVENT_CHUNK_BYTES);
+    boolean isLastChunk = endOffset == events.length;
+    ByteBuf chunk = channel.alloc().ioBuffer(endOffset - offset);
+    channel
+        .writeAndFlush(new DefaultHttpContent(chunk.writeBytes(events, offset, endOffset - offset)))
+        .addListener(result -> {
+          if (result.isSuccess() && !isLastChunk) {
+            writeEvents(endOffset, nextPart);
+          } else {
+            listener.streams.removeEvents(channel);
+            finishWrite(result.cause(), nextPart);
+          }
+        });
   }
 
   private HttpResponse addHeaders(HttpResponse message, Response response) {
@@ -245,31 +297,29 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     return message;
   }
 
-  private void finishWrite(boolean isSuccess, Response response) {
-    Supplier<CompletionStage<Response>> nextPart = response.nextPart();
-    if (isSuccess && nextPart != null && !isHeadRequest) {
+  private void finishWrite(
+      @Nullable Throwable failure, @Nullable Supplier<CompletionStage<Response>> nextPart) {
+    if (failure == null && nextPart != null && !isHeadRequest) {
       enterState(State.HANDLING);
       try {
         identity.checkAccess(requireNonNull(route).access());
         awaitResponse(nextPart.get());
       } catch (RuntimeException e) {
-        sendResponse(router.createErrorResponse(e));
+        sendFailure(e);
       }
-    } else if (isSuccess && isKeepAlive) {
+    } else if (failure == null && isKeepAlive) {
       enterState(State.READING);
-      if (!deferredInput.isEmpty()) {
-        channel.eventLoop().execute(this::handleDeferredInput);
-      }
+      decoder.resumeDecoding();
     } else {
+      countSocketTimeout(failure);
       var _ = channel.close();
     }
   }
 
-  private void handleDeferredInput() {
-    while (state == State.READING && !deferredInput.isEmpty()) {
-      handleInput(deferredInput.remove());
+  private void countSocketTimeout(@Nullable Throwable failure) {
+    if (failure instanceof NativeIoException error && error.expectedErr() == SOCKET_TIMEOUT_ERROR) {
+      listener.timeoutCount.increment();
     }
-    channel.config().setAutoRead(deferredInput.isEmpty());
   }
 
   private void releaseRequest() {

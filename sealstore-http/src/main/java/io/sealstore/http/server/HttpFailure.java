@@ -71,12 +71,15 @@ public final class HttpFailure extends RuntimeException {
             transactionId);
   }
 
-  /** Classifies {@code error}. The client library reports a bad argument before it sends. */
-  public static HttpFailure fromThrowable(Throwable error) {
+  /**
+   * Classifies {@code error}. If the request {@code canWrite}, its outcome is unknown unless the
+   * client library excludes an effect. That reports a bad argument only before it sends a commit.
+   */
+  public static HttpFailure fromThrowable(Throwable error, boolean canWrite) {
     String message = String.valueOf(error.getMessage());
     return switch (error) {
       case CompletionException wrapper when wrapper.getCause() != null ->
-          fromThrowable(wrapper.getCause());
+          fromThrowable(wrapper.getCause(), canWrite);
       case HttpFailure failure -> failure;
       case NotAppliedException failure ->
           new HttpFailure(
@@ -90,7 +93,7 @@ public final class HttpFailure extends RuntimeException {
               ErrorCode.OUTCOME_UNKNOWN, message, null, List.of(), failure.getTransactionId());
       case PartialDeletionException _ -> new HttpFailure(ErrorCode.OUTCOME_UNKNOWN, message);
       case IllegalArgumentException _ -> new HttpFailure(ErrorCode.INVALID_REQUEST, message);
-      case IOException _ -> new HttpFailure(ErrorCode.UNAVAILABLE, message);
+      case IOException _ when !canWrite -> new HttpFailure(ErrorCode.UNAVAILABLE, message);
       default -> new HttpFailure(ErrorCode.INTERNAL_ERROR, "see the node's log");
     };
   }

@@ -23,6 +23,11 @@ public record HttpLimits(
   private static final int HEAP_BYTES_PER_CONNECTION = 256 << 10;
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
+  /** Returns the size of the keys that all deletions can hold. They are copied less than bodies. */
+  public long getMaxDeletionBytes() {
+    return 2 * maxBufferedBytes;
+  }
+
   /** Returns how many of the connections can be event streams. */
   int getMaxStreamCount() {
     return Math.ceilDiv(maxConnectionCount, 16);

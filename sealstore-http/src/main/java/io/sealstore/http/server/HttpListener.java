@@ -3,7 +3,7 @@ package io.sealstore.http.server;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.sealstore.client.config.Address;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.transport.Sockets;
@@ -98,10 +98,12 @@ public final class HttpListener {
     }
     Router router = routersByEventLoop.computeIfAbsent(channel.eventLoop(), this::createRouter);
     channel.config().setAllocator(Sockets.ALLOCATOR);
+    if (channel instanceof EpollSocketChannel socket) {
+      // The kernel buffers small writes, so they succeed although the client's host is dead.
+      socket.config().setTcpUserTimeout(Math.toIntExact(limits.timeout().toMillis()));
+    }
     var identity = new ConnectionIdentity(channel, credentials);
-    channel
-        .pipeline()
-        .addLast(new HttpServerCodec(), new HttpConnection(this, router, channel, identity));
+    new HttpConnection(this, router, channel, identity).addHandlers();
   }
 
   private Router createRouter(EventLoop eventLoop) {

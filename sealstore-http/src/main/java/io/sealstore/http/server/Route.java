@@ -34,6 +34,11 @@ public record Route(
     PROBE
   }
 
+  /** Returns whether a request can change the store. */
+  boolean canWrite() {
+    return access.includes(Access.READ_WRITE);
+  }
+
   public Route withKind(Kind newKind) {
     return new Route(method, path, access, newKind, handler);
   }

@@ -50,8 +50,8 @@ final class Router {
     return route;
   }
 
-  Response createErrorResponse(Throwable error) {
-    HttpFailure failure = HttpFailure.fromThrowable(error);
+  Response createErrorResponse(Throwable error, boolean canWrite) {
+    HttpFailure failure = HttpFailure.fromThrowable(error, canWrite);
     if (failure.getCode() == ErrorCode.INTERNAL_ERROR) {
       LOG.error("An HTTP request failed unexpectedly", error);
     }

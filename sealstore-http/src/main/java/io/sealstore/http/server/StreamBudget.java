@@ -3,8 +3,10 @@ package io.sealstore.http.server;
 import io.netty.channel.Channel;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.transport.Sockets;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the event streams of one listener and their unsent output, apart from all other requests.
@@ -14,8 +16,11 @@ final class StreamBudget {
   private final int maxStreamCount;
   private final long maxBytes;
 
-  /** In the order of the writes. A stream has at most one. */
-  private final SequencedMap<Channel, Integer> unsentBytesByChannel = new LinkedHashMap<>();
+  /** In the order of the streams' last progress. */
+  private final SequencedMap<Channel, byte[]> eventsByChannel = new LinkedHashMap<>();
+
+  /** Streams at the same position share one array, which counts once. */
+  private final IdentityHashMap<byte[], Integer> streamCountsByEvents = new IdentityHashMap<>();
 
   private volatile int streamCount;
   private volatile long usedBytes;
@@ -42,20 +47,35 @@ final class StreamBudget {
     channel.closeFuture().addListener(_ -> removeStream());
   }
 
-  synchronized void reserveBytes(Channel channel, int sizeBytes) {
-    while (usedBytes + sizeBytes > maxBytes && !unsentBytesByChannel.isEmpty()) {
-      Channel slowest = unsentBytesByChannel.firstEntry().getKey();
-      releaseBytes(slowest);
-      droppedCount++;
-      slowest.eventLoop().execute(() -> Sockets.abortChannel(slowest));
+  /** Holds {@code events} for {@code channel}, which must have no others. */
+  synchronized void addEvents(Channel channel, byte[] events) {
+    if (streamCountsByEvents.merge(events, 1, Integer::sum) == 1) {
+      while (usedBytes + events.length > maxBytes && !eventsByChannel.isEmpty()) {
+        Channel slowest = eventsByChannel.firstEntry().getKey();
+        removeEvents(slowest);
+        droppedCount++;
+        slowest.eventLoop().execute(() -> Sockets.abortChannel(slowest));
+      }
+      usedBytes += events.length;
     }
-    unsentBytesByChannel.put(channel, sizeBytes);
-    usedBytes += sizeBytes;
+    eventsByChannel.put(channel, events);
   }
 
-  synchronized void releaseBytes(Channel channel) {
-    Integer sizeBytes = unsentBytesByChannel.remove(channel);
-    usedBytes -= sizeBytes == null ? 0 : sizeBytes;
+  /** Records progress of {@code channel}, and returns its events, or null if it was dropped. */
+  synchronized byte @Nullable [] continueEvents(Channel channel) {
+    byte[] events = eventsByChannel.get(channel);
+    if (events != null) {
+      eventsByChannel.putLast(channel, events);
+    }
+    return events;
+  }
+
+  synchronized void removeEvents(Channel channel) {
+    byte[] events = eventsByChannel.remove(channel);
+    if (events != null && streamCountsByEvents.merge(events, -1, Integer::sum) == 0) {
+      streamCountsByEvents.remove(events);
+      usedBytes -= events.length;
+    }
   }
 
   private synchronized void removeStream() {

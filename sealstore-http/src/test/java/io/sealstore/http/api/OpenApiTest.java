@@ -34,7 +34,7 @@ class OpenApiTest {
       }
     }
 
-    assertThat(ApiRoutes.createRoutes(() -> null, Runnable::run))
+    assertThat(ApiRoutes.createRoutes(() -> null, Runnable::run, new DeletionBudget(0)))
         .map(route -> route.method() + " " + route.path())
         .containsExactlyInAnyOrderElementsOf(documentedRoutes);
   }

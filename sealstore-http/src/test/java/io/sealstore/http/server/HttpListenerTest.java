@@ -12,12 +12,15 @@ import io.sealstore.transport.EventLoops;
 import io.sealstore.transport.security.Access;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -34,6 +37,7 @@ class HttpListenerTest {
   private static final int PART_BYTES = 1 << 20;
   private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration SHORT_TIMEOUT = Duration.ofMillis(300);
+  private static final String LARGE_TEXT = "r".repeat(2 * BufferBudget.SMALL_BODY_BYTES);
   private static final String CLOSE = "Connection: close\r\n";
   private static final String LAST_REQUEST =
       "GET /text?last HTTP/1.1\r\nHost: localhost\r\n" + CLOSE + "\r\n";
@@ -260,6 +264,110 @@ class HttpListenerTest {
     }
   }
 
+  @Test
+  void neverReplacesResponseOfWriteWhileBuffersAreFull() throws Exception {
+    startListener(LONG_TIMEOUT);
+    String largeRequest = formatPost(" ".repeat(MAX_BODY_BYTES - 2) + "{}");
+    try (var _ = sendText(largeRequest.substring(0, largeRequest.length() - 1))) {
+      waitForMetric("http_buffered_bytes", MAX_BODY_BYTES);
+
+      assertThat(exchangeText(formatPost("{}").replace("/echo", "/write") + LAST_REQUEST))
+          .startsWith("HTTP/1.1 200")
+          .contains(LARGE_TEXT);
+    }
+    waitForMetric("http_buffered_bytes", 0);
+  }
+
+  @Test
+  void reportsUnknownOutcomeAfterIoExceptionOfWrite() throws Exception {
+    startListener(LONG_TIMEOUT);
+    delayedResponse.completeExceptionally(new IOException("connection reset"));
+
+    assertThat(exchangeText(formatPost("{}").replace("/echo", "/delayed-write") + LAST_REQUEST))
+        .contains("\"outcome\":\"unknown\"");
+    assertThat(exchangeText(formatGet("/delayed") + LAST_REQUEST)).startsWith("HTTP/1.1 503");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 200", "101, 400"})
+  void limitsHeaderCount(int headerCount, int expectedStatus) throws Exception {
+    startListener(LONG_TIMEOUT);
+    String request = LAST_REQUEST.replace(CLOSE, CLOSE + "a:\r\n".repeat(headerCount - 2));
+
+    assertThat(exchangeText(request)).startsWith("HTTP/1.1 " + expectedStatus);
+  }
+
+  @Test
+  void answersEachOfManyPipelinedRequests() throws Exception {
+    startListener(LONG_TIMEOUT);
+    try (Socket socket =
+        sendText(formatGet("/delayed") + formatGet("/text?next").repeat(500) + LAST_REQUEST)) {
+      waitForMetric("http_requests_total", 1);
+      delayedResponse.complete(Response.ofJson(200, "first"));
+
+      assertThat(readToEnd(socket).split("HTTP/1.1 200", -1)).hasSize(1 + 502);
+    }
+  }
+
+  @Test
+  void countsConnectionsWithRefusedRequestsAsClients() throws Exception {
+    startListener(LONG_TIMEOUT, 32);
+    List<Socket> sockets = new ArrayList<>();
+
+    try {
+      while (sockets.size() < 30) {
+        sockets.add(sendText(formatGet("/absent")));
+      }
+      waitForMetric("http_client_errors_total", 30);
+
+      assertThat(exchangeText(LAST_REQUEST.replace("/text", "/absent")))
+          .startsWith("HTTP/1.1 503")
+          .contains("maxClientCount=30");
+      assertThat(exchangeText(LAST_REQUEST.replace("/text", "/probe"))).startsWith("HTTP/1.1 200");
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  void countsSharedEventsOnceAndSendsThemToEverySubscriber() throws Exception {
+    startListener(LONG_TIMEOUT, 32);
+    var events = new byte[32 * PART_BYTES];
+    new Random(1).nextBytes(events);
+    delayedResponse.complete(Response.ofEvents(events, null));
+
+    try (Socket first = sendText(formatGet("/delayed-stream"));
+        Socket second = sendText(formatGet("/delayed-stream"))) {
+      waitForMetric("http_streams", 2);
+      waitForMetric("http_stream_bytes", events.length);
+
+      for (Socket socket : List.of(first, second)) {
+        byte[] output = socket.getInputStream().readAllBytes();
+        assertThat(ByteBuffer.wrap(output, output.length - events.length, events.length))
+            .isEqualTo(ByteBuffer.wrap(events));
+      }
+    }
+    waitForMetric("http_stream_bytes", 0);
+  }
+
+  /** The events fit into the listener's socket buffer, so no write ever waits. */
+  @Test
+  void closesStreamWhoseBufferedOutputStaysUnacknowledged() throws Exception {
+    startListener(SHORT_TIMEOUT);
+    delayedResponse.complete(Response.ofEvents(new byte[12_000], CompletableFuture::new));
+
+    try (var socket = new Socket()) {
+      socket.setReceiveBufferSize(1);
+      socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+      socket.getOutputStream().write(formatGet("/delayed-stream").getBytes(UTF_8));
+
+      waitForMetric("http_timeouts_total", 1);
+      waitForMetric("http_streams", 0);
+    }
+  }
+
   private void startListener(Duration timeout) throws IOException {
     startListener(timeout, 3);
   }
@@ -274,6 +382,9 @@ class HttpListenerTest {
             Route.ofGet(
                 "/text", request -> completedFuture(Response.ofJson(200, request.uri().uri()))),
             Route.ofGet("/delayed", _ -> delayedResponse),
+            Route.ofGet("/delayed-stream", _ -> delayedResponse).withKind(Route.Kind.STREAM),
+            Route.ofPost("/write", Access.READ_WRITE, Echo.class, _ -> completedFuture(LARGE_TEXT)),
+            Route.ofPost("/delayed-write", Access.READ_WRITE, Echo.class, _ -> delayedResponse),
             Route.ofGet("/stream", _ -> createPart()).withKind(Route.Kind.STREAM),
             Route.ofGet(
                     "/probe",
