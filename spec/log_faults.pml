@@ -31,8 +31,8 @@ inline discard_write_buffer(node) {
 }
 
 /*
- * A crash, a power loss or a failed fsync. Start-up counts only what it reads from the device. The mutant
- * counts what a failed fsync left in the page cache, which is gone after the next restart.
+ * A crash, a power loss or a failed fsync. Start-up counts only what a successful fsync covered. The mutant
+ * counts what a failed fsync left in a cache of the kernel or the device, which is gone after the next restart.
  */
 inline restart_node(node) {
     IS_RUNNING(node) ->

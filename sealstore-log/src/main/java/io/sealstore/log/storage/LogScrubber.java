@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class LogScrubber {
   private static final int MIN_STEPS_PER_SECOND = 8;
 
+  /** A larger log is read faster, so that the age of undetected damage does not grow with it. */
+  private static final int MAX_SCAN_SECONDS = 600;
+
   /**
    * The delay after a read as a multiple of its duration, which leaves a slow device to commits. It
    * is bounded, because the process may have been paused during the read.
@@ -150,7 +153,12 @@ final class LogScrubber {
   }
 
   private long getBytesPerSecond() {
-    return isVerified ? settings.scrubBytesPerSecond() : settings.repairBytesPerSecond();
+    if (!isVerified) {
+      return settings.repairBytesPerSecond();
+    }
+    return Math.max(
+        settings.scrubBytesPerSecond(),
+        Math.min(log.getStoredBytes() / MAX_SCAN_SECONDS, settings.repairBytesPerSecond()));
   }
 
   private List<EntryLocation> findDamage(Directory directory, List<EntryLocation> locations)

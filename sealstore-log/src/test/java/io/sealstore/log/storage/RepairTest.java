@@ -2,6 +2,7 @@ package io.sealstore.log.storage;
 
 import static io.sealstore.log.storage.StorageFixture.SETTINGS;
 import static io.sealstore.log.storage.StorageFixture.createEntry;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.log.MemoryDirectory;
@@ -116,6 +117,20 @@ class RepairTest {
     for (long offset = 1; offset <= 50; offset++) {
       assertThat(restarted.readEntries(1, offset)).containsExactly(createEntry(1, offset));
     }
+  }
+
+  /** At the scrub rate of these settings, a scan would take a week. */
+  @Test
+  void findsDamageInLargeLogWithinTwoScansOfTenMinutes() {
+    fixture.startMember(SETTINGS).writeEntries(1, 1, 601);
+    Node member = fixture.startNode("b");
+    member.deliver(fixture.createLayout(2, List.of(createSegment(601)), member));
+    fixture.runFor(MINUTES.toMillis(20));
+    member.disk.corruptEntry(createEntry(1, 300), 100);
+
+    fixture.runFor(MINUTES.toMillis(20));
+
+    assertThat(member.getMetric("storage_damaged_entries_total")).isEqualTo(1);
   }
 
   @Test

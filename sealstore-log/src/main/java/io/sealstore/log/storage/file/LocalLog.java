@@ -45,9 +45,7 @@ public final class LocalLog {
     this.damageHandler = new DamageHandler(context, disk, index);
     Metrics metrics = context.environment().getMetrics();
     metrics.setGauge(
-        "storage_log_bytes",
-        "Size of the records in untrimmed log files",
-        () -> catalog.getStoredBytes() + writer.getCurrentFileBytes());
+        "storage_log_bytes", "Size of the records in untrimmed log files", this::getStoredBytes);
     metrics.setGauge("storage_backlog_bytes", "Bytes that await an fsync", writer::getBacklogBytes);
     metrics.setGauge("storage_trim_offset", "Lower offsets are trimmed", index::getTrimOffset);
     metrics.setGauge("storage_disk_full", "1 if out of space", () -> space.isDiskFull() ? 1 : 0);
@@ -134,6 +132,11 @@ public final class LocalLog {
   /** Returns whether the entry is neither trimmed, durable nor waiting for an fsync. */
   public boolean needsEntry(long epoch, long offset) {
     return offset >= index.getTrimOffset() && index.lacksEntry(epoch, offset);
+  }
+
+  /** Returns the size of the records in the untrimmed log files. */
+  public long getStoredBytes() {
+    return catalog.getStoredBytes() + writer.getCurrentFileBytes();
   }
 
   public long getBacklogBytes() {
