@@ -276,8 +276,11 @@ public final class Key implements Comparable<Key> {
     checkLimit("sortKeyBytes", sortKeyBytes, Limits.MAX_SORT_KEY_BYTES);
   }
 
-  /** {@link String#getBytes} replaces an unpaired surrogate by '?', which would alias two keys. */
-  private static byte[] encodeText(String name, String text) {
+  /**
+   * Internal. Returns the UTF-8 encoding of {@code text}, and rejects an unpaired surrogate. {@link
+   * String#getBytes} replaces that by '?', which would alias two keys.
+   */
+  public static byte[] encodeText(String name, String text) {
     for (int index = 0; index < text.length(); index++) {
       if (Character.isSurrogate(text.charAt(index))) {
         if (!Character.isSupplementaryCodePoint(text.codePointAt(index))) {

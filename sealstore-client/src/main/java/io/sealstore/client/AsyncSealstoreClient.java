@@ -68,6 +68,26 @@ public interface AsyncSealstoreClient {
       List<Precondition> preconditions,
       Consumer<WriteOperations> writer);
 
+  /**
+   * Commits conditionally under a result of {@link #createTransactionId}, so that a process which
+   * may never get the result of this call can resolve it. Pass an id to one call only. The log
+   * decides an id once, so a conflict there ends the call, whatever the options permit.
+   */
+  CompletableFuture<TransactionResult<@Nullable Void>> commitConditionally(
+      TransactionOptions options,
+      String transactionId,
+      List<Precondition> preconditions,
+      Consumer<WriteOperations> writer);
+
+  /**
+   * Returns a new id that {@link #resolveOutcome} accepts. Its time limit starts now.
+   *
+   * @param previousId an id whose outcome is known, or null. The cluster forgets that outcome for
+   *     the new one, and so remembers those of other clients for longer.
+   */
+  CompletableFuture<String> createTransactionId(
+      TransactionOptions options, @Nullable String previousId);
+
   /** See {@link SealstoreClient#resolveOutcome(TransactionOptions, String)}. */
   CompletableFuture<Optional<Position>> resolveOutcome(
       TransactionOptions options, String transactionId);
@@ -99,10 +119,22 @@ public interface AsyncSealstoreClient {
   CompletableFuture<Long> deleteRange(TransactionOptions options, ScanQuery query);
 
   /** See {@link SealstoreClient#deleteIdempotencyKey}. */
-  CompletableFuture<Boolean> deleteIdempotencyKey(TransactionOptions options, String name);
+  default CompletableFuture<Boolean> deleteIdempotencyKey(TransactionOptions options, String name) {
+    return deleteIdempotencyKey(options, name, ChangeFeed.NO_BOUND);
+  }
+
+  /** Forgets an idempotency key, unless it was committed above {@code through}. */
+  CompletableFuture<Boolean> deleteIdempotencyKey(
+      TransactionOptions options, String name, Position through);
 
   /** See {@link SealstoreClient#deleteIdempotencyKeys}. */
-  CompletableFuture<Long> deleteIdempotencyKeys(TransactionOptions options, String prefix);
+  default CompletableFuture<Long> deleteIdempotencyKeys(TransactionOptions options, String prefix) {
+    return deleteIdempotencyKeys(options, prefix, ChangeFeed.NO_BOUND);
+  }
+
+  /** Forgets the idempotency keys with {@code prefix} that were committed up to {@code through}. */
+  CompletableFuture<Long> deleteIdempotencyKeys(
+      TransactionOptions options, String prefix, Position through);
 
   /**
    * Reads the page of the change feed that follows {@code after}. See {@link

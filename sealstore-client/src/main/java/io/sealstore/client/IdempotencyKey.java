@@ -2,6 +2,7 @@ package io.sealstore.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.client.internal.transaction.Fingerprints;
 import io.sealstore.protocol.transaction.Mutation;
@@ -15,8 +16,10 @@ import java.util.OptionalLong;
  * @param name at most 1,024 bytes of UTF-8
  * @param lifetime how long after its commit the key is remembered at least
  * @param fingerprint a hash of the request, see {@link #withFingerprint(byte[])}
+ * @param allowsDefaultFingerprint see {@link #withoutFingerprint}
  */
-public record IdempotencyKey(String name, Duration lifetime, OptionalLong fingerprint) {
+public record IdempotencyKey(
+    String name, Duration lifetime, OptionalLong fingerprint, boolean allowsDefaultFingerprint) {
   /** Rejects values that are out of range. */
   public IdempotencyKey {
     if (name.isEmpty() || !UTF_8.newEncoder().canEncode(name)) {
@@ -27,6 +30,11 @@ public record IdempotencyKey(String name, Duration lifetime, OptionalLong finger
     Mutation.checkTimeToLive("lifetime", lifetime);
   }
 
+  /** Creates a key that allows the default fingerprint. */
+  public IdempotencyKey(String name, Duration lifetime, OptionalLong fingerprint) {
+    this(name, lifetime, fingerprint, /* allowsDefaultFingerprint= */ true);
+  }
+
   /** Returns a key with a lifetime of {@link TransactionOptions#IDEMPOTENCY_KEY_RETENTION}. */
   public static IdempotencyKey of(String name) {
     return new IdempotencyKey(
@@ -35,7 +43,7 @@ public record IdempotencyKey(String name, Duration lifetime, OptionalLong finger
 
   /** Returns a copy with {@code lifetime}, which should cover every retry of the request. */
   public IdempotencyKey withLifetime(Duration lifetime) {
-    return new IdempotencyKey(name, lifetime, fingerprint);
+    return new IdempotencyKey(name, lifetime, fingerprint, allowsDefaultFingerprint);
   }
 
   /**
@@ -50,6 +58,12 @@ public record IdempotencyKey(String name, Duration lifetime, OptionalLong finger
 
   /** As {@link #withFingerprint(byte[])}, with a request that is encoded as UTF-8. */
   public IdempotencyKey withFingerprint(String request) {
-    return withFingerprint(request.getBytes(UTF_8));
+    return withFingerprint(Key.encodeText("request", request));
+  }
+
+  /** Returns a copy with which a conditional transaction, like a function, is not compared. */
+  public IdempotencyKey withoutFingerprint() {
+    return new IdempotencyKey(
+        name, lifetime, OptionalLong.empty(), /* allowsDefaultFingerprint= */ false);
   }
 }

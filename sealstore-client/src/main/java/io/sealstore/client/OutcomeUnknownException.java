@@ -8,15 +8,30 @@ public final class OutcomeUnknownException extends SealstoreException {
   private static final long serialVersionUID = 1;
 
   private final String transactionId;
+  private final boolean isForgotten;
 
   /** Creates an exception whose message consists of both arguments. */
   public OutcomeUnknownException(String transactionId, String detail) {
+    this(transactionId, detail, /* isForgotten= */ false);
+  }
+
+  /** Creates an exception with the given result of {@link #isForgotten}. */
+  public OutcomeUnknownException(String transactionId, String detail, boolean isForgotten) {
     super("the outcome of transactionId=" + transactionId + " is unknown: " + detail);
     this.transactionId = transactionId;
+    this.isForgotten = isForgotten;
   }
 
   /** Returns the printable id that any client can pass to {@code resolveOutcome}. */
   public String getTransactionId() {
     return transactionId;
+  }
+
+  /**
+   * Returns whether {@code resolveOutcome} found that the cluster has forgotten the transaction. It
+   * may have taken effect, but no longer can, and another lookup is useless.
+   */
+  public boolean isForgotten() {
+    return isForgotten;
   }
 }

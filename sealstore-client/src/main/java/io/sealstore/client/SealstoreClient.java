@@ -213,6 +213,10 @@ public final class SealstoreClient implements AutoCloseable {
    * returns their number. A record that is written meanwhile may remain. The timeout applies to
    * each transaction. {@link Transaction#deleteRange} is atomic.
    *
+   * <p>A query with a limit selects other records after each deletion, so it is deleted in one
+   * transaction, within the {@linkplain io.sealstore.Limits limits} of one. Resolve an unknown
+   * outcome before repeating it. Any other call can be repeated after any failure.
+   *
    * @throws PartialDeletionException if a transaction fails after another has deleted records
    */
   public long deleteRange(TransactionOptions options, ScanQuery query) {

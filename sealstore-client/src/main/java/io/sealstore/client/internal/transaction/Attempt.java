@@ -22,6 +22,7 @@ final class Attempt {
 
   final TransactionContext transaction;
   final WriteBuffer writes = new WriteBuffer();
+  final CallQueue calls = new CallQueue();
   final ReadTracker reads = new ReadTracker();
   private long snapshot = NO_POSITION;
   private long firstReadNanos;

@@ -19,30 +19,51 @@ final class AttemptDeletion {
   /** The scanned values are discarded page by page. */
   private static final int PAGE_BYTES = 1 << 20;
 
-  private AttemptDeletion() {}
+  private final Attempt attempt;
+  private final boolean isRangeTracked;
+  private final long maxVersion;
+  private final List<Key> keys = new ArrayList<>();
 
-  /** Deletes what {@code query} selects as a part of {@code attempt}. */
-  static CompletableFuture<RangeDeletion> deleteRange(
-      Attempt attempt, boolean isTracked, ScanQuery query) {
-    List<Key> keys = new ArrayList<>();
-    return collectKeys(attempt, isTracked, query, keys)
+  /**
+   * The commit conflicts with a write in the scanned range if {@code isRangeTracked}, and otherwise
+   * with one of a deleted key. So however late it arrives, it deletes nothing that it has not read.
+   */
+  AttemptDeletion(Attempt attempt, boolean isRangeTracked, long maxVersion) {
+    this.attempt = attempt;
+    this.isRangeTracked = isRangeTracked;
+    this.maxVersion = maxVersion;
+  }
+
+  /** Deletes those records of {@code query} up to {@link #maxVersion}, as a part of the attempt. */
+  CompletableFuture<RangeDeletion> deleteRange(ScanQuery query) {
+    return collectKeys(query, query.getLimit())
         .thenApply(nextQuery -> {
           attempt.writes.deleteAll(keys);
           return new RangeDeletion(keys.size(), nextQuery);
         });
   }
 
-  private static CompletableFuture<Optional<ScanQuery>> collectKeys(
-      Attempt attempt, boolean isTracked, ScanQuery query, List<Key> keys) {
-    int limit = Math.min(query.getLimit(), Limits.MAX_TRANSACTION_KEYS + 1) - keys.size();
-    return new RangeScan(attempt, isTracked, query.withLimit(limit), PAGE_BYTES)
+  private CompletableFuture<Optional<ScanQuery>> collectKeys(ScanQuery query, int remainingCount) {
+    int limit = Math.min(remainingCount, Limits.MAX_TRANSACTION_KEYS + 1);
+    return new RangeScan(attempt, isRangeTracked, query.withLimit(limit), PAGE_BYTES)
         .startRead()
         .thenCompose(page -> {
-          page.records().forEach(record -> keys.add(record.key()));
+          page.records().stream()
+              .filter(record -> record.version() <= maxVersion)
+              .forEach(record -> addKey(record.key()));
+          int restCount = remainingCount - page.records().size();
           Optional<ScanQuery> rest = page.nextQuery().map(next -> next.withLimit(query.getLimit()));
-          return rest.isEmpty() || page.records().size() == limit
+          return rest.isEmpty() || restCount == 0
               ? completedFuture(rest)
-              : collectKeys(attempt, isTracked, rest.get(), keys);
+              : collectKeys(rest.get(), restCount);
         });
+  }
+
+  private void addKey(Key key) {
+    keys.add(key);
+    Limits.checkLimit("writeCount", keys.size(), Limits.MAX_TRANSACTION_KEYS);
+    if (!isRangeTracked) {
+      attempt.reads.addKey(key);
+    }
   }
 }

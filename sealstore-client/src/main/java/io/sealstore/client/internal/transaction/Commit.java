@@ -53,6 +53,9 @@ final class Commit extends Request {
   private RetryRead retryRead = RetryRead.NONE;
   private @Nullable TransactionRecord record;
 
+  /** The id that the caller has fixed, or null for one in a slot of the session. */
+  private @Nullable TransactionId fixedId;
+
   /** {@code writes} must be sealed. */
   Commit(
       Session session,
@@ -73,6 +76,15 @@ final class Commit extends Request {
     this.isBarrierFirst = isBarrierFirst;
     this.conditions = conditions;
     selectOrigin();
+  }
+
+  /** As {@link #commitWithConditions}, under the id and origin position of {@code cancellation}. */
+  void commitWithFixedId(
+      TransactionRecord cancellation, List<Condition> conditions, boolean isBarrierFirst) {
+    this.isBarrierFirst = isBarrierFirst;
+    this.conditions = conditions;
+    this.fixedId = cancellation.id();
+    sendRecord(cancellation.originPosition());
   }
 
   /**
@@ -152,7 +164,7 @@ final class Commit extends Request {
       // The holder is about to write the key or to release it, and either decides this record.
       session.dispatcher.resendAfterBackoff(this);
     } else if (outcome.verdict() == Verdict.RESTORING) {
-      session.releaseSlot(record.id().slot());
+      releaseSlot(record.id());
       listener.handleFailure(
           new NotAppliedException(Reason.INVALID_REQUEST, null, Refusal.RESTORE_DETAIL));
     } else if (outcome.verdict() == Verdict.UNKNOWN) {
@@ -179,7 +191,7 @@ final class Commit extends Request {
         session.recordRecentPosition(
             Position.getSnapshotAt(Position.getOffset(outcome.position())));
       }
-      session.releaseSlot(record.id().slot());
+      releaseSlot(record.id());
       listener.handleOutcome(reply);
     }
   }
@@ -191,7 +203,7 @@ final class Commit extends Request {
         reportUnknownOutcome(record, detail);
         return;
       }
-      session.releaseSlot(record.id().slot());
+      releaseSlot(record.id());
     }
     listener.handleFailure(new NotAppliedException(reason, null, detail));
   }
@@ -206,7 +218,7 @@ final class Commit extends Request {
   }
 
   private void sendRecord(long originPosition) {
-    TransactionId id = session.acquireTransactionId();
+    TransactionId id = fixedId != null ? fixedId : session.acquireTransactionId();
     try {
       record =
           new TransactionRecord(
@@ -217,13 +229,19 @@ final class Commit extends Request {
               writes.getMutations(),
               writes.getCounterUpdates());
     } catch (IllegalArgumentException limitFailure) {
-      session.releaseSlot(id.slot());
+      releaseSlot(id);
       listener.handleFailure(limitFailure);
       return;
     }
     session.lastCommit.prepareCommit(id.sequence(), writes);
     forgetUnansweredCopies();
     session.dispatcher.submitRequest(this);
+  }
+
+  private void releaseSlot(TransactionId id) {
+    if (fixedId == null) {
+      session.releaseSlot(id.slot());
+    }
   }
 
   /**

@@ -21,6 +21,7 @@ import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Mismatch;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.time.Duration;
@@ -38,6 +39,9 @@ final class ConditionalCommit implements Commit.Listener {
   private final TransactionOptions options;
   private final long deadlineNanos;
 
+  /** Has the id and origin position that the caller has fixed, or is null. */
+  private final @Nullable TransactionRecord fixedCancellation;
+
   /** The absence of the idempotency key, if there is one, and then the preconditions. */
   private final List<Condition> conditions;
 
@@ -50,13 +54,18 @@ final class ConditionalCommit implements Commit.Listener {
   private Retry.Cause lastCause = Retry.Cause.CONFLICT;
   private long lastCauseHash;
 
+  /** Whether the log has decided the fixed id, so that another attempt would get that verdict. */
+  private boolean isFixedIdDecided;
+
   ConditionalCommit(
       Session session,
       TransactionOptions options,
+      @Nullable TransactionRecord fixedCancellation,
       List<Precondition> preconditions,
       Consumer<WriteOperations> writer) {
     this.session = session;
     this.options = options;
+    this.fixedCancellation = fixedCancellation;
     this.deadlineNanos = session.computeDeadlineNanos(options);
     this.contender = new Contender(session, options, deadlineNanos);
     writer.accept(writes);
@@ -74,7 +83,7 @@ final class ConditionalCommit implements Commit.Listener {
     }
     IdempotencyRecords.putRecord(writes, idempotencyKey);
     Condition.checkLimits(conditions, writes.getSizeBytes());
-    writes.trySeal();
+    writes.seal();
   }
 
   CompletableFuture<TransactionResult<@Nullable Void>> startCommit() {
@@ -89,6 +98,7 @@ final class ConditionalCommit implements Commit.Listener {
       contender.declineTurn();
     }
     contender.finishAttempt(reply.isFromLog());
+    isFixedIdDecided = fixedCancellation != null && reply.isFromLog();
     switch (outcome.verdict()) {
       case COMMITTED ->
           result.complete(
@@ -108,11 +118,14 @@ final class ConditionalCommit implements Commit.Listener {
                 : Retry.Cause.SNAPSHOT_TOO_OLD;
         if (!reply.mismatches().isEmpty()) {
           handleMismatches(reply.mismatches());
+        } else if (isFixedIdDecided && outcome.verdict() == Verdict.CANCELLED) {
+          handleFailure(
+              new NotAppliedException(Reason.CANCELLED, null, "the log cancelled the record"));
         } else if (outcome.verdict() != Verdict.CONFLICT || !contender.recordConflict(outcome)) {
           retryOrFail();
         } else if (outcome.isReserved()) {
           awaitTurn(this::sendCommit); // No attempt was lost to a write.
-        } else if (retries.size() + 1 < options.maxAttemptCount()) {
+        } else if (canRetry()) {
           awaitTurn(this::retryOrFail);
         } else {
           retryOrFail();
@@ -135,7 +148,7 @@ final class ConditionalCommit implements Commit.Listener {
    */
   private static @Nullable IdempotencyKey addFingerprint(
       @Nullable IdempotencyKey key, WriteBuffer writes) {
-    return key == null || key.fingerprint().isPresent()
+    return key == null || key.fingerprint().isPresent() || !key.allowsDefaultFingerprint()
         ? key
         : new IdempotencyKey(
             key.name(), key.lifetime(), OptionalLong.of(Fingerprints.hashWrites(writes)));
@@ -153,8 +166,13 @@ final class ConditionalCommit implements Commit.Listener {
 
   private void sendCommit() {
     var contention = new Contention(contender.getReservationId(), /* isLastAttempt= */ false);
-    new Commit(session, options.priority(), deadlineNanos, writes, contention, this)
-        .commitWithConditions(conditions, options.readMode() == ReadMode.BARRIER);
+    var commit = new Commit(session, options.priority(), deadlineNanos, writes, contention, this);
+    boolean isBarrierFirst = options.readMode() == ReadMode.BARRIER;
+    if (fixedCancellation == null) {
+      commit.commitWithConditions(conditions, isBarrierFirst);
+    } else {
+      commit.commitWithFixedId(fixedCancellation, conditions, isBarrierFirst);
+    }
   }
 
   private void handleMismatches(List<Mismatch> mismatches) {
@@ -198,7 +216,7 @@ final class ConditionalCommit implements Commit.Listener {
 
   /** A conflict does not prove that a condition fails, and the other write may be discarded. */
   private void retryOrFail() {
-    if (retries.size() + 1 < options.maxAttemptCount()) {
+    if (canRetry()) {
       session.counters.retries.increment();
       retries.add(new Retry(lastCause, Optional.ofNullable(findConflictKey())));
       sendCommit();
@@ -207,6 +225,10 @@ final class ConditionalCommit implements Commit.Listener {
     } else {
       failWithConflict();
     }
+  }
+
+  private boolean canRetry() {
+    return !isFixedIdDecided && retries.size() + 1 < options.maxAttemptCount();
   }
 
   /** Completes this transaction as a repeat, or runs {@code onAbsence} if the key is unused. */

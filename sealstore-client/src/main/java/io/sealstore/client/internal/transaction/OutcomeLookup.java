@@ -47,7 +47,8 @@ final class OutcomeLookup extends Request {
       session.dispatcher.resendAfterBackoff(this);
     } else if (outcome.verdict() == Verdict.UNKNOWN) {
       result.completeExceptionally(
-          new OutcomeUnknownException(transactionId, "the cluster has forgotten it"));
+          new OutcomeUnknownException(
+              transactionId, "the cluster has forgotten it", /* isForgotten= */ true));
     } else {
       session.advanceKnownPosition(outcome.position());
       boolean isCommitted = outcome.verdict() == Verdict.COMMITTED;

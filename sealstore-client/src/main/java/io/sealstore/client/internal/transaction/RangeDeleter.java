@@ -1,5 +1,8 @@
 package io.sealstore.client.internal.transaction;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.sealstore.Position;
 import io.sealstore.client.PartialDeletionException;
 import io.sealstore.client.RangeDeletion;
 import io.sealstore.client.ReadMode;
@@ -8,11 +11,16 @@ import io.sealstore.client.TransactionOptions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
-/** Deletes ranges with an {@link AttemptDeletion} in each of a series of transactions. */
+/**
+ * Deletes ranges with an {@link AttemptDeletion} in each of a series of transactions. A record that
+ * is written after the first snapshot remains. It aborts at most one attempt, so concurrent writes
+ * cannot starve the deletion.
+ */
 final class RangeDeleter {
   /** Ranges share a transaction, so that many small ones take few round trips. */
   private static final int MAX_RANGES_PER_PAGE = 32;
@@ -22,14 +30,24 @@ final class RangeDeleter {
   private final int pageSize;
   private final Queue<ScanQuery> queries;
   private final CompletableFuture<Long> result = new CompletableFuture<>();
+  private long maxVersion;
   private long deletedCount;
 
-  /** Only a single query may have a limit. */
-  RangeDeleter(Session session, TransactionOptions options, List<ScanQuery> queries, int pageSize) {
+  /** The records that the next attempt scans. It halves with each attempt of a page. */
+  private int attemptSize;
+
+  /** Only a single query may have a limit. A record committed above {@code through} remains. */
+  RangeDeleter(
+      Session session,
+      TransactionOptions options,
+      List<ScanQuery> queries,
+      Position through,
+      int pageSize) {
     this.pageSize = pageSize;
     this.session = session;
-    this.options = options.withReadMode(ReadMode.BARRIER);
+    this.options = options.withReadMode(ReadMode.BARRIER).withMaxAttemptCount(Integer.MAX_VALUE);
     this.queries = new ArrayDeque<>(queries);
+    this.maxVersion = through.value();
   }
 
   /** Deletes the ranges in as many transactions as they need, and returns the number of records. */
@@ -38,9 +56,8 @@ final class RangeDeleter {
     return result;
   }
 
-  /** The scan adds no conflict, so concurrent writes cannot starve the deletion. */
   private void deleteNextPage() {
-    if (queries.isEmpty() || getRemainingCount(queries.element()) == 0) {
+    if (queries.isEmpty()) {
       result.complete(deletedCount);
       return;
     }
@@ -48,13 +65,14 @@ final class RangeDeleter {
         Stream.generate(queries::remove)
             .limit(Math.min(queries.size(), Math.min(MAX_RANGES_PER_PAGE, pageSize)))
             .toList();
+    attemptSize = pageSize;
     var unused =
         new TransactionRunner<List<RangeDeletion>>(
                 session, options, tx -> deletePage(((ReadWriteView) tx).attempt, ranges))
             .startTransaction()
             .handle((commit, failure) -> {
               if (failure == null) {
-                recordPage(ranges, commit.value());
+                commit.value().forEach(this::recordDeletion);
                 deleteNextPage();
               } else {
                 result.completeExceptionally(
@@ -68,25 +86,44 @@ final class RangeDeleter {
 
   private CompletableFuture<List<RangeDeletion>> deletePage(
       Attempt attempt, List<ScanQuery> ranges) {
+    int limit = Math.max(1, attemptSize / ranges.size());
+    attemptSize /= 2;
     List<CompletableFuture<RangeDeletion>> deletions = new ArrayList<>();
     for (ScanQuery range : ranges) {
-      int limit = (int) Math.min(getRemainingCount(range), pageSize / ranges.size());
       deletions.add(
-          AttemptDeletion.deleteRange(attempt, /* isTracked= */ false, range.withLimit(limit)));
+          range.getLimit() == Integer.MAX_VALUE
+              ? deleteRecords(attempt, range.withLimit(limit))
+              : deleteFirstRecords(attempt, range, 0));
     }
     return CompletableFuture.allOf(deletions.toArray(CompletableFuture<?>[]::new))
-        .thenApply(unused -> deletions.stream().map(CompletableFuture::join).toList());
+        .thenApply(unused -> {
+          if (attempt.hasSnapshot()) {
+            maxVersion = Math.min(maxVersion, attempt.getSnapshot());
+          }
+          return deletions.stream().map(CompletableFuture::join).toList();
+        });
   }
 
-  private void recordPage(List<ScanQuery> ranges, List<RangeDeletion> deletions) {
-    for (int index = 0; index < ranges.size(); index++) {
-      int limit = ranges.get(index).getLimit();
-      deletedCount += deletions.get(index).deletedCount();
-      deletions.get(index).nextQuery().ifPresent(rest -> queries.add(rest.withLimit(limit)));
-    }
+  /** Reaches the limit in one attempt, because a repeat of a partial deletion would exceed it. */
+  private CompletableFuture<RangeDeletion> deleteFirstRecords(
+      Attempt attempt, ScanQuery query, int earlierCount) {
+    return deleteRecords(attempt, query)
+        .thenCompose(deletion -> {
+          int count = earlierCount + deletion.deletedCount();
+          int remainingCount = query.getLimit() - deletion.deletedCount();
+          return remainingCount == 0 || deletion.nextQuery().isEmpty()
+              ? completedFuture(new RangeDeletion(count, Optional.empty()))
+              : deleteFirstRecords(
+                  attempt, deletion.nextQuery().get().withLimit(remainingCount), count);
+        });
   }
 
-  private long getRemainingCount(ScanQuery query) {
-    return query.getLimit() == Integer.MAX_VALUE ? Long.MAX_VALUE : query.getLimit() - deletedCount;
+  private CompletableFuture<RangeDeletion> deleteRecords(Attempt attempt, ScanQuery query) {
+    return new AttemptDeletion(attempt, /* isRangeTracked= */ false, maxVersion).deleteRange(query);
+  }
+
+  private void recordDeletion(RangeDeletion deletion) {
+    deletedCount += deletion.deletedCount();
+    deletion.nextQuery().ifPresent(rest -> queries.add(rest.withLimit(Integer.MAX_VALUE)));
   }
 }

@@ -50,8 +50,9 @@ class ReadView implements AsyncReadTransaction {
 
   @Override
   public CompletableFuture<ScanPage> scan(ScanQuery query) {
-    return new RangeScan(attempt, isTracked, query, attempt.transaction.getOptions().maxReadBytes())
-        .startRead();
+    long maxBytes = attempt.transaction.getOptions().maxReadBytes();
+    return attempt.calls.startRead(
+        () -> new RangeScan(attempt, isTracked, query, maxBytes).startRead());
   }
 
   @Override
@@ -60,7 +61,8 @@ class ReadView implements AsyncReadTransaction {
   }
 
   private <T> CompletableFuture<T> readKeys(List<Key> keys, KeyRead.Converter<T> converter) {
-    return new KeyRead<>(attempt, isTracked, keys, converter).startRead();
+    return attempt.calls.startRead(
+        () -> new KeyRead<>(attempt, isTracked, keys, converter).startRead());
   }
 
   private static Optional<byte[]> convertValue(VersionedValue value) {

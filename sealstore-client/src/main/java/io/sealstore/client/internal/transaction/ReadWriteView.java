@@ -6,6 +6,7 @@ import io.sealstore.client.AsyncReadTransaction;
 import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.RangeDeletion;
 import io.sealstore.client.ScanQuery;
+import io.sealstore.protocol.transaction.Mutation;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
@@ -18,22 +19,22 @@ final class ReadWriteView extends ReadView implements AsyncTransaction {
 
   @Override
   public void put(Key key, byte[] value) {
-    attempt.writes.put(key, value);
+    addMutation(Mutation.ofPut(key, value.clone()));
   }
 
   @Override
   public void put(Key key, byte[] value, Duration timeToLive) {
-    attempt.writes.put(key, value, timeToLive);
+    addMutation(Mutation.ofPut(key, value.clone(), timeToLive));
   }
 
   @Override
   public void put(Key key, byte[] value, Instant expiryTime) {
-    attempt.writes.put(key, value, expiryTime);
+    addMutation(Mutation.ofPut(key, value.clone(), expiryTime));
   }
 
   @Override
   public void delete(Key key) {
-    attempt.writes.delete(key);
+    addMutation(Mutation.ofDelete(key));
   }
 
   @Override
@@ -57,7 +58,13 @@ final class ReadWriteView extends ReadView implements AsyncTransaction {
   }
 
   @Override
-  public CompletableFuture<RangeDeletion> deleteRange(ScanQuery query) {
-    return AttemptDeletion.deleteRange(attempt, /* isTracked= */ true, query);
+  public CompletableFuture<RangeDeletion> deleteRange(ScanQuery query, Position through) {
+    return attempt.calls.startDeletion(() ->
+        new AttemptDeletion(attempt, /* isRangeTracked= */ true, through.value())
+            .deleteRange(query));
+  }
+
+  private void addMutation(Mutation mutation) {
+    attempt.calls.applyWrite(() -> attempt.writes.addMutation(mutation));
   }
 }

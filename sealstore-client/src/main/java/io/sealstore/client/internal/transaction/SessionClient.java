@@ -60,7 +60,24 @@ final class SessionClient extends Session implements AsyncSealstoreClient {
       TransactionOptions options,
       List<Precondition> preconditions,
       Consumer<WriteOperations> writer) {
-    return new ConditionalCommit(this, options, preconditions, writer).startCommit();
+    return new ConditionalCommit(this, options, null, preconditions, writer).startCommit();
+  }
+
+  @Override
+  public CompletableFuture<TransactionResult<@Nullable Void>> commitConditionally(
+      TransactionOptions options,
+      String transactionId,
+      List<Precondition> preconditions,
+      Consumer<WriteOperations> writer) {
+    return new ConditionalCommit(
+            this, options, PrintableIds.parseCancellation(transactionId), preconditions, writer)
+        .startCommit();
+  }
+
+  @Override
+  public CompletableFuture<String> createTransactionId(
+      TransactionOptions options, @Nullable String previousId) {
+    return new TransactionIdRequest(this, options, previousId).startRequest();
   }
 
   @Override
@@ -90,25 +107,27 @@ final class SessionClient extends Session implements AsyncSealstoreClient {
 
   @Override
   public CompletableFuture<Long> deleteRange(TransactionOptions options, ScanQuery query) {
-    return deleteRanges(options, List.of(query));
+    return deleteRanges(options, List.of(query), new Position(Long.MAX_VALUE));
   }
 
   @Override
-  public CompletableFuture<Boolean> deleteIdempotencyKey(TransactionOptions options, String name) {
+  public CompletableFuture<Boolean> deleteIdempotencyKey(
+      TransactionOptions options, String name, Position through) {
     Key key = IdempotencyRecord.createKey(IdempotencyKey.of(name).name());
     byte[] successor = Arrays.copyOf(key.getSortKeyBytes(), key.getSortKeySize() + 1);
-    return deleteRange(
-            options, ScanQuery.ofPartition(key).withRange(key.getSortKeyBytes(), successor))
-        .thenApply(count -> count > 0);
+    ScanQuery query = ScanQuery.ofPartition(key).withRange(key.getSortKeyBytes(), successor);
+    return deleteRanges(options, List.of(query), through).thenApply(count -> count > 0);
   }
 
   @Override
-  public CompletableFuture<Long> deleteIdempotencyKeys(TransactionOptions options, String prefix) {
+  public CompletableFuture<Long> deleteIdempotencyKeys(
+      TransactionOptions options, String prefix, Position through) {
     return deleteRanges(
         options,
         IdempotencyRecord.listPartitions().stream()
             .map(partition -> ScanQuery.ofPartition(partition).withPrefix(prefix))
-            .toList());
+            .toList(),
+        through);
   }
 
   @Override
@@ -123,9 +142,9 @@ final class SessionClient extends Session implements AsyncSealstoreClient {
   }
 
   private CompletableFuture<Long> deleteRanges(
-      TransactionOptions options, List<ScanQuery> queries) {
+      TransactionOptions options, List<ScanQuery> queries, Position through) {
     rejectIdempotencyKey("a deletion in several transactions", options);
-    return new RangeDeleter(this, options, queries, deletionPageSize).startDeletion();
+    return new RangeDeleter(this, options, queries, through, deletionPageSize).startDeletion();
   }
 
   private static void rejectIdempotencyKey(String method, TransactionOptions options) {

@@ -106,10 +106,7 @@ final class TransactionRunner<T extends @Nullable Object>
       throw new IllegalStateException("runTransaction commits when its function returns");
     }
     IdempotencyRecords.putRecord(attempt.writes, options.idempotencyKey());
-    if (!attempt.writes.trySeal()) {
-      throw new IllegalStateException(Attempt.ENDED_DETAIL);
-    }
-    session.dispatcher.dispatchTask(this::finishAttempt, result);
+    attempt.calls.close(() -> sealAttempt(null, null));
     return result.thenApply(TransactionResult::position);
   }
 
@@ -209,18 +206,22 @@ final class TransactionRunner<T extends @Nullable Object>
 
   /** Runs on the thread that completed the function's stage. */
   private @Nullable Void handleFunctionResult(@Nullable T value, @Nullable Throwable error) {
+    attempt.calls.close(() -> sealAttempt(value, error));
+    return null;
+  }
+
+  private void sealAttempt(@Nullable T value, @Nullable Throwable error) {
     functionValue = value;
-    functionError = unwrapError(error);
-    if (error == null) {
+    functionError = unwrapError(error != null ? error : attempt.calls.getUnreportedFailure());
+    if (functionError == null) {
       try {
         IdempotencyRecords.putRecord(attempt.writes, options.idempotencyKey());
       } catch (IllegalArgumentException limitFailure) {
         functionError = limitFailure;
       }
     }
-    attempt.writes.trySeal();
+    attempt.writes.seal();
     session.dispatcher.dispatchTask(this::awaitIdempotencyLookup, result);
-    return null;
   }
 
   private static @Nullable Throwable unwrapError(@Nullable Throwable error) {

@@ -95,11 +95,9 @@ final class WriteBuffer implements WriteOperations {
     keys.forEach(this::delete);
   }
 
-  /** Rejects all later writes. Returns whether this call was the first. */
-  synchronized boolean trySeal() {
-    boolean wasSealed = isSealed;
+  /** Rejects all later writes. */
+  synchronized void seal() {
     isSealed = true;
-    return !wasSealed;
   }
 
   boolean isEmpty() {
@@ -110,7 +108,7 @@ final class WriteBuffer implements WriteOperations {
     return sizeBytes;
   }
 
-  /** Returns the internal list, which no longer changes after {@link #trySeal}. */
+  /** Returns the internal list, which no longer changes after {@link #seal}. */
   List<Mutation> getMutations() {
     return mutations;
   }
@@ -172,7 +170,7 @@ final class WriteBuffer implements WriteOperations {
     return result;
   }
 
-  private synchronized void addMutation(Mutation mutation) {
+  synchronized void addMutation(Mutation mutation) {
     checkUnsealed();
     int index = findIndex(mutation.key());
     if (index >= 0) {

@@ -1,0 +1,136 @@
+package io.sealstore.client.internal.transaction;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the calls of one attempt take effect in their order. A range deletion knows its keys only
+ * after a scan, so the calls that follow it wait here. Any thread may call this.
+ */
+final class CallQueue {
+  /** Null unless a deletion is unfinished, or the calls behind it are being started. */
+  private volatile @Nullable Queue<Runnable> waitingCalls;
+
+  private boolean isDeleting;
+  private boolean isStartingCalls;
+  private volatile boolean isClosed;
+  private volatile @Nullable Throwable unreportedFailure;
+
+  /** Returns the failure of a write or deletion that the caller could not see before its end. */
+  @Nullable Throwable getUnreportedFailure() {
+    return unreportedFailure;
+  }
+
+  void applyWrite(Runnable write) {
+    checkOpen();
+    if (waitingCalls == null || !tryEnqueue(() -> applyQueuedWrite(write))) {
+      write.run();
+    }
+  }
+
+  <T> CompletableFuture<T> startRead(Supplier<CompletableFuture<T>> read) {
+    if (waitingCalls == null) {
+      return read.get();
+    }
+    var turn = new CompletableFuture<Boolean>();
+    CompletableFuture<T> result = turn.thenCompose(hasTurn -> read.get());
+    runInOrder(() -> turn.complete(true));
+    return result;
+  }
+
+  /** The result completes after the calls that waited, so the caller's next write does not wait. */
+  <T> CompletableFuture<T> startDeletion(Supplier<CompletableFuture<T>> deletion) {
+    if (isClosed) {
+      return CompletableFuture.failedFuture(new IllegalStateException(Attempt.ENDED_DETAIL));
+    }
+    var turn = new CompletableFuture<Boolean>();
+    CompletableFuture<T> result =
+        turn.thenCompose(hasTurn -> deletion.get())
+            .whenComplete((value, failure) -> finishDeletion(failure));
+    synchronized (this) {
+      if (waitingCalls == null) {
+        waitingCalls = new ArrayDeque<>();
+      }
+      waitingCalls.add(() -> {
+        setDeleting(true);
+        turn.complete(true);
+      });
+    }
+    startWaitingCalls();
+    return result;
+  }
+
+  /**
+   * Rejects further writes, and runs {@code onEnd} after all earlier calls.
+   *
+   * @throws IllegalStateException if the queue is closed
+   */
+  void close(Runnable onEnd) {
+    synchronized (this) {
+      checkOpen();
+      isClosed = true;
+    }
+    runInOrder(onEnd);
+  }
+
+  private void checkOpen() {
+    if (isClosed) {
+      throw new IllegalStateException(Attempt.ENDED_DETAIL);
+    }
+  }
+
+  private void runInOrder(Runnable call) {
+    if (!tryEnqueue(call)) {
+      call.run();
+    }
+  }
+
+  private synchronized boolean tryEnqueue(Runnable call) {
+    return waitingCalls != null && waitingCalls.add(call);
+  }
+
+  private void applyQueuedWrite(Runnable write) {
+    try {
+      write.run();
+    } catch (IllegalArgumentException | IllegalStateException failure) {
+      unreportedFailure = failure;
+    }
+  }
+
+  private void finishDeletion(@Nullable Throwable failure) {
+    if (failure != null && isClosed) {
+      unreportedFailure = failure;
+    }
+    setDeleting(false);
+    startWaitingCalls();
+  }
+
+  private synchronized void setDeleting(boolean isDeleting) {
+    this.isDeleting = isDeleting;
+  }
+
+  /** One loop runs at a time, so deletions that fail at once do not nest on the stack. */
+  private void startWaitingCalls() {
+    synchronized (this) {
+      if (isStartingCalls) {
+        return;
+      }
+      isStartingCalls = true;
+    }
+    for (Runnable call = pollCall(); call != null; call = pollCall()) {
+      call.run();
+    }
+  }
+
+  private synchronized @Nullable Runnable pollCall() {
+    Runnable call = isDeleting || waitingCalls == null ? null : waitingCalls.poll();
+    isStartingCalls = call != null;
+    if (call == null && !isDeleting) {
+      waitingCalls = null;
+    }
+    return call;
+  }
+}

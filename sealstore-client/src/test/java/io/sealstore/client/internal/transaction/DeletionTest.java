@@ -1,0 +1,220 @@
+package io.sealstore.client.internal.transaction;
+
+import static io.sealstore.client.TransactionOptions.DEFAULT;
+import static io.sealstore.client.internal.ScriptedCluster.LATER_SNAPSHOT;
+import static io.sealstore.client.internal.ScriptedCluster.POSITION;
+import static io.sealstore.client.internal.ScriptedCluster.SNAPSHOT;
+import static io.sealstore.client.internal.ScriptedCluster.encodeText;
+import static io.sealstore.client.internal.ScriptedCluster.getFailure;
+import static io.sealstore.client.internal.ScriptedCluster.getValue;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
+
+import io.sealstore.Key;
+import io.sealstore.Limits;
+import io.sealstore.Position;
+import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.AsyncTransaction;
+import io.sealstore.client.RangeDeletion;
+import io.sealstore.client.ReadMode;
+import io.sealstore.client.ScanQuery;
+import io.sealstore.client.internal.ScriptedCluster;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.ScanReply;
+import io.sealstore.protocol.message.ClientMessage.ScanRequest;
+import io.sealstore.protocol.transaction.Row;
+import io.sealstore.protocol.transaction.Verdict;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Range deletions in one transaction and in several. */
+class DeletionTest {
+  private static final ScanQuery PARTITION = ScanQuery.ofPartition("t", "p");
+  private static final byte[] VALUE = {1};
+
+  private final ScriptedCluster cluster = new ScriptedCluster();
+
+  @Test
+  void keepsPutsThatFollowUnfinishedDeletion() {
+    var result =
+        cluster.client.runTransaction(tx -> {
+          tx.put(createKey("0"), VALUE);
+          var deletion = tx.deleteRange(PARTITION);
+          tx.put(createKey("b"), VALUE);
+          tx.put(createKey("c"), VALUE);
+          return deletion;
+        });
+    answerScan(SNAPSHOT, createRow("a"), createRow("b"));
+
+    assertThat(listWrites(cluster.acceptCommit())).containsOnly("-0", "-a", "+b", "+c");
+    assertThat(getValue(result).value().deletedCount()).isEqualTo(3);
+  }
+
+  @Test
+  void keepsPutsThatPrecedeSecondPageOfDeletion() {
+    AsyncTransaction tx = cluster.client.beginTransaction(DEFAULT);
+    var unusedDeletion = tx.deleteRange(PARTITION);
+    tx.put(createKey("c"), VALUE);
+    answerScan(SNAPSHOT, new Row(encodeText("a"), 1, new byte[Limits.MAX_VALUE_BYTES]));
+    answerScan(SNAPSHOT, createRow("b"));
+    var unusedCommit = tx.commit();
+
+    assertThat(listWrites(cluster.acceptCommit())).containsOnly("-a", "-b", "+c");
+  }
+
+  @Test
+  void ordersReadsAfterUnfinishedDeletion() {
+    AsyncTransaction tx = cluster.client.beginTransaction(DEFAULT);
+    var unusedDeletion = tx.deleteRange(PARTITION);
+    var deletedValue = tx.get(createKey("a"));
+    var page = tx.getSnapshotView().scan(PARTITION);
+    tx.put(createKey("a"), VALUE);
+    var writtenValue = tx.get(createKey("a"));
+    answerScan(SNAPSHOT, createRow("a"));
+    answerScan(SNAPSHOT, createRow("a"));
+
+    assertThat(getValue(deletedValue)).isEmpty();
+    assertThat(getValue(page).records()).isEmpty();
+    assertThat(getValue(writtenValue)).contains(VALUE);
+  }
+
+  @Test
+  void commitsDeletionsThatFunctionDoesNotAwait() {
+    var unusedResult =
+        cluster.client.runTransaction(tx -> {
+          var unusedFirst = tx.deleteRange(PARTITION.withPrefix("a"));
+          tx.put(createKey("b"), VALUE);
+          tx.put(createKey("c"), VALUE);
+          var unusedSecond = tx.deleteRange(PARTITION.withPrefix("b"));
+          return completedFuture(true);
+        });
+    answerScan(SNAPSHOT, createRow("a"));
+    answerScan(SNAPSHOT);
+
+    assertThat(listWrites(cluster.acceptCommit())).containsOnly("-a", "-b", "+c");
+  }
+
+  @Test
+  void commitsAfterUnfinishedDeletionAndRejectsLaterCalls() {
+    AsyncTransaction tx = cluster.client.beginTransaction(DEFAULT);
+    var unusedDeletion = tx.deleteRange(PARTITION);
+    var unusedCommit = tx.commit();
+
+    assertThatIllegalStateException().isThrownBy(() -> tx.put(createKey("b"), VALUE));
+    assertThatIllegalStateException().isThrownBy(tx::commit);
+    answerScan(SNAPSHOT, createRow("a"));
+    assertThat(listWrites(cluster.acceptCommit())).containsOnly("-a");
+  }
+
+  @Test
+  void failsTransactionWhoseUnawaitedDeletionExceedsLimit() {
+    var result =
+        cluster.client.runTransaction(
+            DEFAULT.withReadMode(ReadMode.BARRIER),
+            tx -> {
+              tx.put(Key.of("t", "other"), VALUE);
+              var unused = tx.deleteRange(PARTITION);
+              return completedFuture(true);
+            });
+    answerScanWithMaximumRowCount();
+
+    assertThat(getFailure(result, IllegalArgumentException.class))
+        .hasMessageContaining("writeCount=20001");
+  }
+
+  @Test
+  void failsTransactionWhoseQueuedWriteExceedsLimit() {
+    AsyncTransaction tx = cluster.client.beginTransaction(DEFAULT);
+    var unusedDeletion = tx.deleteRange(PARTITION);
+    tx.put(Key.of("t", "other"), VALUE);
+    answerScanWithMaximumRowCount();
+
+    assertThat(getFailure(tx.commit(), IllegalArgumentException.class))
+        .hasMessageContaining("writeCount=20001");
+  }
+
+  /** Replay then aborts a delayed page if another transaction has written one of its keys. */
+  @Test
+  void readsExactlyTheKeysThatPageDeletes() {
+    var result = cluster.client.deleteRange(DEFAULT, PARTITION);
+    answerScan(SNAPSHOT, createRow("a"), createRow("b"));
+    CommitRequest page = cluster.acceptCommit();
+
+    assertThat(page.transaction().reads().keyHashes())
+        .containsExactly(createKey("a").getHash(), createKey("b").getHash());
+    assertThat(page.transaction().reads().ranges()).isEmpty();
+    assertThat(getValue(result)).isEqualTo(2);
+  }
+
+  @Test
+  void retriesPageWithoutRewrittenRecordWhateverTheAttemptLimit() {
+    var result = cluster.client.deleteRange(DEFAULT.withMaxAttemptCount(1), PARTITION);
+    answerScan(SNAPSHOT, createRow("a"), createRow("b"));
+    cluster.answerCommit(Verdict.CONFLICT, createKey("a").getHash(), /* isFromLog= */ true);
+    answerScan(LATER_SNAPSHOT, new Row(encodeText("a"), POSITION, VALUE), createRow("b"));
+
+    assertThat(listWrites(cluster.acceptCommit())).containsOnly("-b");
+    assertThat(getValue(result)).isEqualTo(1);
+  }
+
+  @Test
+  void deletesLimitedQueryInOneTransaction() {
+    AsyncSealstoreClient client = cluster.core.createClient(cluster.channel, 2);
+    var result = client.deleteRange(DEFAULT, PARTITION.withLimit(3));
+    answerScan(SNAPSHOT, createRow("a"), createRow("b"), createRow("c"));
+
+    assertThat(listWrites(cluster.acceptCommit())).containsOnly("-a", "-b", "-c");
+    assertThat(getValue(result)).isEqualTo(3);
+  }
+
+  @Test
+  void keepsRecordsAboveBoundAndCountsThemTowardLimit() {
+    var result =
+        cluster.client.runTransaction(
+            tx -> tx.deleteRange(PARTITION.withLimit(2), new Position(1)));
+    answerScan(SNAPSHOT, createRow("a"), new Row(encodeText("b"), 2, VALUE));
+
+    assertThat(listWrites(cluster.acceptCommit())).containsOnly("-a");
+    RangeDeletion deletion = getValue(result).value();
+    assertThat(deletion.deletedCount()).isEqualTo(1);
+    assertThat(deletion.nextQuery().orElseThrow().getFrom()).isEqualTo(encodeText("b\0"));
+  }
+
+  @Test
+  void keepsIdempotencyKeyAboveBound() {
+    var result = cluster.client.deleteIdempotencyKey(DEFAULT, "a", new Position(1));
+    answerScan(SNAPSHOT, new Row(encodeText("a"), 2, VALUE));
+
+    assertThat(getValue(result)).isFalse();
+  }
+
+  private void answerScanWithMaximumRowCount() {
+    answerScan(
+        SNAPSHOT,
+        IntStream.range(0, Limits.MAX_TRANSACTION_KEYS)
+            .mapToObj(index -> createRow(Integer.toString(100_000 + index)))
+            .toArray(Row[]::new));
+  }
+
+  private void answerScan(long snapshot, Row... rows) {
+    ScanRequest request = cluster.receiveRequest(ScanRequest.class);
+    cluster.sendReply(
+        new ScanReply(request.requestId(), snapshot, List.of(rows), false, new byte[0]));
+  }
+
+  private static List<String> listWrites(CommitRequest request) {
+    return request.transaction().mutations().stream()
+        .map(mutation -> (mutation.isDelete() ? "-" : "+") + mutation.key().getSortKey())
+        .toList();
+  }
+
+  private static Row createRow(String sortKey) {
+    return new Row(encodeText(sortKey), 1, VALUE);
+  }
+
+  private static Key createKey(String sortKey) {
+    return Key.of("t", "p", sortKey);
+  }
+}

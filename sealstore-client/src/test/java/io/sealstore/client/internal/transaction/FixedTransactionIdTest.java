@@ -1,0 +1,128 @@
+package io.sealstore.client.internal.transaction;
+
+import static io.sealstore.client.TransactionOptions.DEFAULT;
+import static io.sealstore.client.internal.ScriptedCluster.LATER_SNAPSHOT;
+import static io.sealstore.client.internal.ScriptedCluster.POSITION;
+import static io.sealstore.client.internal.ScriptedCluster.SNAPSHOT;
+import static io.sealstore.client.internal.ScriptedCluster.getFailure;
+import static io.sealstore.client.internal.ScriptedCluster.getValue;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.Key;
+import io.sealstore.client.IdempotencyKey;
+import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.NotAppliedException.Reason;
+import io.sealstore.client.OutcomeUnknownException;
+import io.sealstore.client.Precondition;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.TransactionResult;
+import io.sealstore.client.internal.ScriptedCluster;
+import io.sealstore.protocol.transaction.IdempotencyRecord;
+import io.sealstore.protocol.transaction.TransactionId;
+import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.protocol.transaction.Verdict;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Conditional commits under an id that the caller knows beforehand. */
+class FixedTransactionIdTest {
+  private static final Key KEY = Key.of("seat", "a");
+
+  private final ScriptedCluster cluster = new ScriptedCluster();
+
+  @Test
+  void sendsIdAndOriginThatLookupCancelsAlsoAfterFilterConflict() {
+    String id = createId();
+    cluster.advanceTime(5000);
+    var result = startCommit(DEFAULT, id);
+    TransactionRecord refused =
+        cluster.answerCommit(Verdict.CONFLICT, KEY.getHash(), false).transaction();
+    TransactionRecord committed = cluster.acceptCommit().transaction();
+    var unusedLookup = cluster.client.resolveOutcome(DEFAULT, id);
+    TransactionRecord cancellation = cluster.acceptCommit().transaction();
+
+    assertThat(List.of(refused, committed, cancellation))
+        .allMatch(record -> record.id().equals(cancellation.id()))
+        .allMatch(record -> record.originPosition() == SNAPSHOT);
+    assertThat(getValue(result).position().value()).isEqualTo(POSITION);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CONFLICT, CONFLICT", "SNAPSHOT_TOO_OLD, CONFLICT", "CANCELLED, CANCELLED"})
+  void endsAtFirstVerdictOfLog(Verdict verdict, Reason expectedReason) {
+    var result = startCommit(DEFAULT, createId());
+    cluster.answerCommit(verdict, KEY.getHash(), /* isFromLog= */ true);
+
+    assertThat(getFailure(result, NotAppliedException.class).getReason()).isEqualTo(expectedReason);
+    assertThat(cluster.hasRequests()).isFalse();
+  }
+
+  @Test
+  void releasesNoSlotOfSession() {
+    var unusedFixed = startCommit(DEFAULT, createId());
+    cluster.acceptCommit();
+    var unusedFirst =
+        cluster.client.commitConditionally(DEFAULT, List.of(), writes -> writes.delete(KEY));
+    var unusedSecond =
+        cluster.client.commitConditionally(DEFAULT, List.of(), writes -> writes.delete(KEY));
+
+    TransactionId first = cluster.acceptCommit().transaction().id();
+    TransactionId second = cluster.acceptCommit().transaction().id();
+    assertThat(second.clientId()).isEqualTo(first.clientId());
+    assertThat(second.slot()).isNotEqualTo(first.slot());
+  }
+
+  @Test
+  void createsSuccessorInSameSlotWithNewOrigin() {
+    String id = createId();
+    cluster.advanceTime(5000);
+    var successor = cluster.client.createTransactionId(DEFAULT, id);
+    cluster.answerRead(LATER_SNAPSHOT);
+
+    TransactionId first = PrintableIds.parseCancellation(id).id();
+    TransactionRecord second = PrintableIds.parseCancellation(getValue(successor));
+    assertThat(second.id().clientId()).isEqualTo(first.clientId());
+    assertThat(second.id().slot()).isEqualTo(first.slot());
+    assertThat(second.id().sequence()).isGreaterThan(first.sequence());
+    assertThat(second.originPosition()).isEqualTo(LATER_SNAPSHOT);
+    assertThat(getValue(cluster.client.createTransactionId(DEFAULT, id)))
+        .isNotEqualTo(getValue(successor));
+  }
+
+  @Test
+  void storesNoFingerprintOfKeyWithoutOne() {
+    var unused =
+        startCommit(
+            DEFAULT.withIdempotencyKey(IdempotencyKey.of("k").withoutFingerprint()), createId());
+
+    byte[] value = cluster.acceptCommit().transaction().mutations().get(1).value();
+    assertThat(IdempotencyRecord.decodeValue(value).fingerprint()).isEmpty();
+  }
+
+  @Test
+  void distinguishesForgottenIdFromFailedLookup() {
+    String id = createId();
+    var forgotten = cluster.client.resolveOutcome(DEFAULT, id);
+    cluster.answerCommit(Verdict.UNKNOWN, 0, /* isFromLog= */ true);
+    var unanswered = cluster.client.resolveOutcome(DEFAULT, id);
+    cluster.advanceTime(11_000);
+
+    assertThat(getFailure(forgotten, OutcomeUnknownException.class).isForgotten()).isTrue();
+    assertThat(getFailure(unanswered, OutcomeUnknownException.class).isForgotten()).isFalse();
+  }
+
+  private String createId() {
+    var id = cluster.client.createTransactionId(DEFAULT, null);
+    cluster.answerRead(SNAPSHOT);
+    return getValue(id);
+  }
+
+  private CompletableFuture<? extends TransactionResult<?>> startCommit(
+      TransactionOptions options, String id) {
+    return cluster.client.commitConditionally(
+        options, id, List.of(Precondition.ofPresence(KEY)), writes -> writes.delete(KEY));
+  }
+}
