@@ -30,7 +30,8 @@ public interface AsyncSealstoreClient {
 
   /**
    * See {@link SealstoreClient#runTransaction(TransactionOptions, Function)}. An attempt ends when
-   * the stage that {@code function} returned completes.
+   * the stage that {@code function} returned completes. If the deadline or the closing of the
+   * client comes first, the transaction fails without an effect.
    */
   <T extends @Nullable Object> CompletableFuture<TransactionResult<T>> runTransaction(
       TransactionOptions options, Function<AsyncTransaction, CompletionStage<T>> function);
@@ -94,7 +95,8 @@ public interface AsyncSealstoreClient {
 
   /**
    * See {@link SealstoreClient#scanTable(TransactionOptions, String, Consumer)}. The next page is
-   * delivered when the stage that {@code pageHandler} returned completes.
+   * delivered when the stage that {@code pageHandler} returned completes, which it must within the
+   * timeout.
    */
   default CompletableFuture<Position> scanTable(
       TransactionOptions options,

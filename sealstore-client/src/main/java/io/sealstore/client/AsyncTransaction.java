@@ -1,9 +1,12 @@
 package io.sealstore.client;
 
+import io.sealstore.Key;
 import io.sealstore.Position;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The asynchronous form of {@link Transaction}. */
+@SuppressWarnings("InvalidBlockTag") // Error Prone does not know the standard tag hidden.
 public interface AsyncTransaction extends AsyncReadTransaction, WriteOperations {
   /** See {@link Transaction#getSnapshotView}. */
   AsyncReadTransaction getSnapshotView();
@@ -21,6 +24,13 @@ public interface AsyncTransaction extends AsyncReadTransaction, WriteOperations 
    * remains. It counts toward the limit of {@code query}.
    */
   CompletableFuture<RangeDeletion> deleteRange(ScanQuery query, Position through);
+
+  /**
+   * Makes the commit conflict like a read of {@code keys}, without a transfer of their values.
+   *
+   * @hidden
+   */
+  CompletableFuture<?> addConflictKeys(List<Key> keys);
 
   /** See {@link Transaction#commit}. */
   CompletableFuture<Position> commit();

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 public final class ClientConfig {
   private sealed interface Source {}
 
-  private record FileSource(ClusterConfig cluster, Path clusterFile) implements Source {}
+  private record FileSource(ClusterConfig cluster, Path clusterFile, long modifiedMillis)
+      implements Source {}
 
   private record AddressSource(List<Address> addresses, @Nullable Path credentialsDirectory)
       implements Source {}
@@ -42,7 +43,11 @@ public final class ClientConfig {
       String identityName,
       boolean isInsecureAllowed,
       @Nullable String preferredGatewayId) {
-    this(new FileSource(cluster, clusterFile), identityName, isInsecureAllowed, preferredGatewayId);
+    this(
+        new FileSource(cluster, clusterFile, clusterFile.toFile().lastModified()),
+        identityName,
+        isInsecureAllowed,
+        preferredGatewayId);
   }
 
   private ClientConfig(
@@ -65,7 +70,7 @@ public final class ClientConfig {
    * @throws java.io.UncheckedIOException if the file cannot be read
    */
   public static ClientConfig load(Path clusterFile) {
-    return createDefault(new FileSource(ClusterConfig.load(clusterFile), clusterFile));
+    return createDefault(loadFile(clusterFile));
   }
 
   /**
@@ -135,8 +140,8 @@ public final class ClientConfig {
    * @hidden
    */
   public ClientConfig reloadCluster() {
-    var newSource = new FileSource(ClusterConfig.load(clusterFile()), clusterFile());
-    return new ClientConfig(newSource, identityName, isInsecureAllowed, preferredGatewayId);
+    return new ClientConfig(
+        loadFile(clusterFile()), identityName, isInsecureAllowed, preferredGatewayId);
   }
 
   /**
@@ -181,6 +186,11 @@ public final class ClientConfig {
     return source instanceof FileSource;
   }
 
+  /** Returns the modification time of the contents that {@link #cluster} returns. */
+  long getModifiedMillis() {
+    return getFileSource().modifiedMillis();
+  }
+
   @Nullable String getPreferredGatewayId() {
     return preferredGatewayId;
   }
@@ -189,6 +199,12 @@ public final class ClientConfig {
     return source instanceof AddressSource gateways
         ? List.copyOf(indexAddresses(gateways).keySet())
         : cluster().toTopology().getNodeIds(Role.GATEWAY);
+  }
+
+  /** The time is read first, so that a change during the load counts as a later one. */
+  private static FileSource loadFile(Path clusterFile) {
+    long modifiedMillis = clusterFile.toFile().lastModified();
+    return new FileSource(ClusterConfig.load(clusterFile), clusterFile, modifiedMillis);
   }
 
   private static ClientConfig createDefault(Source source) {

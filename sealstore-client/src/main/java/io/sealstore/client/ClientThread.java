@@ -11,6 +11,8 @@ import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.transport.ClusterAddresses;
 import io.sealstore.transport.NetworkHost;
 import java.util.List;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,8 +65,18 @@ final class ClientThread implements ClientHost {
   public void dispatchTask(Runnable task) {
     if (eventLoop.inEventLoop()) {
       task.run();
-    } else {
-      eventLoop.execute(task);
+      return;
+    }
+    // Netty can accept a task after its last pass over the queue, and then never runs it. That pass
+    // follows the change to isShutdown, so a task that was queued before the change does run.
+    var isClaimed = new AtomicBoolean();
+    eventLoop.execute(() -> {
+      if (!isClaimed.getAndSet(true)) {
+        task.run();
+      }
+    });
+    if (eventLoop.isShutdown() && !isClaimed.getAndSet(true)) {
+      throw new RejectedExecutionException("the event loop has ended");
     }
   }
 

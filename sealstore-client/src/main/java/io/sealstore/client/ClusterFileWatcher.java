@@ -21,18 +21,19 @@ final class ClusterFileWatcher implements AutoCloseable {
           new DefaultThreadFactory("sealstore-config", /* daemon= */ true));
   private final ClientConfig config;
   private final Consumer<ClusterConfig> listener;
+
+  /** The modification time of the contents that the client uses. */
   private long modifiedMillis;
+
+  private long lastWarnedMillis = -1;
 
   ClusterFileWatcher(ClientConfig config, Consumer<ClusterConfig> listener) {
     this.config = config;
     this.listener = listener;
-    this.modifiedMillis = config.clusterFile().toFile().lastModified();
+    this.modifiedMillis = config.getModifiedMillis();
     var unused =
         executor.scheduleWithFixedDelay(
-            this::checkFile,
-            Timing.REFRESH_INTERVAL_NANOS,
-            Timing.REFRESH_INTERVAL_NANOS,
-            NANOSECONDS);
+            this::checkFile, /* initialDelay= */ 0, Timing.REFRESH_INTERVAL_NANOS, NANOSECONDS);
   }
 
   @Override
@@ -45,7 +46,6 @@ final class ClusterFileWatcher implements AutoCloseable {
     if (newMillis == modifiedMillis) {
       return;
     }
-    modifiedMillis = newMillis;
     try {
       ClientConfig newConfig = config.reloadCluster();
       ClusterConfig cluster = newConfig.cluster();
@@ -55,8 +55,13 @@ final class ClusterFileWatcher implements AutoCloseable {
       }
       var unused = newConfig.toClusterAddresses(); // Refuses new addresses that would need TLS.
       listener.accept(cluster);
+      modifiedMillis = newMillis;
     } catch (IllegalArgumentException | UncheckedIOException e) {
-      LOG.warn("Ignoring the change of file={}: {}", config.clusterFile(), e.getMessage());
+      // The next check tries again, because the cause can end without a change of the time.
+      if (newMillis != lastWarnedMillis) {
+        LOG.warn("Ignoring the change of file={}: {}", config.clusterFile(), e.getMessage());
+      }
+      lastWarnedMillis = newMillis;
     }
   }
 }

@@ -2,15 +2,16 @@ package io.sealstore.client;
 
 import static io.sealstore.client.BlockingCalls.awaitCall;
 import static io.sealstore.client.BlockingCalls.awaitCallRunningTasks;
-import static java.util.concurrent.CompletableFuture.runAsync;
-import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import io.sealstore.Key;
 import io.sealstore.Position;
+import io.sealstore.client.internal.transaction.BlockingStage;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +70,10 @@ public final class SealstoreClient implements AutoCloseable {
       TransactionOptions options, Function<Transaction, T> function) {
     return awaitCallRunningTasks(caller ->
         client.<T>runTransaction(
-            options, tx -> supplyAsync(() -> function.apply(new Transaction(tx)), caller)));
+            options,
+            tx ->
+                new BlockingStage<T>()
+                    .completeAsync(() -> function.apply(new Transaction(tx)), caller)));
   }
 
   /** Calls {@link #runReadOnly(TransactionOptions, Function)} with the default options. */
@@ -89,7 +93,10 @@ public final class SealstoreClient implements AutoCloseable {
       TransactionOptions options, Function<ReadTransaction, T> function) {
     return awaitCallRunningTasks(caller ->
         client.<T>runReadOnly(
-            options, tx -> supplyAsync(() -> function.apply(new ReadTransaction(tx)), caller)));
+            options,
+            tx ->
+                new BlockingStage<T>()
+                    .completeAsync(() -> function.apply(new ReadTransaction(tx)), caller)));
   }
 
   /** Calls {@link #beginTransaction(TransactionOptions)} with the default options. */
@@ -196,16 +203,14 @@ public final class SealstoreClient implements AutoCloseable {
       List<String> tables,
       Consumer<List<VersionedRecord>> pageHandler) {
     return awaitCallRunningTasks(caller ->
-        client.scanTables(
-            options, tables, page -> runAsync(() -> pageHandler.accept(page), caller)));
+        client.scanTables(options, tables, page -> handlePage(pageHandler, page, caller)));
   }
 
   /** As {@link #scanTable}, for the counters in {@code table} whose value is not 0. */
   public Position scanCounterTable(
       TransactionOptions options, String table, Consumer<List<CounterValue>> pageHandler) {
     return awaitCallRunningTasks(caller ->
-        client.scanCounterTable(
-            options, table, page -> runAsync(() -> pageHandler.accept(page), caller)));
+        client.scanCounterTable(options, table, page -> handlePage(pageHandler, page, caller)));
   }
 
   /**
@@ -258,5 +263,16 @@ public final class SealstoreClient implements AutoCloseable {
   @Override
   public void close() {
     pool.close();
+  }
+
+  private static <P> CompletableFuture<Boolean> handlePage(
+      Consumer<P> pageHandler, P page, Executor caller) {
+    return new BlockingStage<Boolean>()
+        .completeAsync(
+            () -> {
+              pageHandler.accept(page);
+              return true;
+            },
+            caller);
   }
 }

@@ -1,5 +1,7 @@
 package io.sealstore.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.sealstore.Position;
 import io.sealstore.protocol.transaction.Priority;
 import java.time.Duration;
@@ -40,8 +42,10 @@ public record TransactionOptions(
           null,
           Long.MAX_VALUE);
 
-  /** Rejects values that are out of range. */
+  /** Rejects values that are null or out of range. */
   public TransactionOptions {
+    requireNonNull(priority, "priority is null");
+    requireNonNull(readMode, "readMode is null");
     if (timeout.isNegative() || timeout.isZero() || timeout.compareTo(MAX_TIMEOUT) > 0) {
       throw new IllegalArgumentException(
           "timeout=" + timeout + " is not in (0, " + MAX_TIMEOUT + "]");

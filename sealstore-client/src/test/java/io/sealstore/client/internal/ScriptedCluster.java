@@ -146,6 +146,10 @@ public final class ScriptedCluster implements Scheduler, ClientHost {
     return type.cast(delivery.message());
   }
 
+  public void discardRequests() {
+    deliveries.clear();
+  }
+
   public boolean hasRequests() {
     return !deliveries.isEmpty();
   }

@@ -21,6 +21,7 @@ import io.sealstore.simulator.workload.OperationRunner.OperationKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -53,6 +54,7 @@ public final class Workload {
   private final List<SimulatedClient> clients = new ArrayList<>();
   private final List<OperationKind> weightedKinds = new ArrayList<>();
   private final Set<Operation> openOperations = new LinkedHashSet<>();
+  private final Set<String> unknownIds = new HashSet<>();
   private final double deletionRate;
   private final long meanGapNanos;
   private final long maxTimeoutMillis;
@@ -269,6 +271,11 @@ public final class Workload {
         history.reportNotApplied(operation);
         endOperation(operation, "not_applied_" + notApplied.getReason());
       }
+      case OutcomeUnknownException unknown when unknownIds.contains(unknown.getTransactionId()) -> {
+        // The operation is a repeat, and could not decide the earlier commit.
+        history.reportNotApplied(operation);
+        endOperation(operation, "earlier_outcome_unknown");
+      }
       case OutcomeUnknownException unknown -> resolveOutcome(operation, unknown.getTransactionId());
       default -> throw Property.NO_EXCEPTION.createViolation(operation.toString(), cause);
     }
@@ -289,6 +296,7 @@ public final class Workload {
   }
 
   private void resolveOutcome(Operation operation, String transactionId) {
+    unknownIds.add(transactionId);
     var _ =
         lookUpOutcome(transactionId)
             .thenAccept(lookup ->

@@ -48,6 +48,10 @@ public final class RequestDispatcher {
   private final ClientHost host;
   private final PauseAwareClock clock;
   private final RequestTable table;
+
+  /** These fail after the requests, which explain a failure better. */
+  private final RequestTable stageWaits;
+
   private final Map<String, OverloadNotice> noticesByGatewayId = new HashMap<>();
   private final Counter resentRequests;
   private final Counter refusals;
@@ -63,6 +67,7 @@ public final class RequestDispatcher {
     this.host = host;
     this.clock = clock;
     this.table = new RequestTable(environment);
+    this.stageWaits = new RequestTable(environment);
     Metrics metrics = environment.getMetrics();
     resentRequests = metrics.getCounter("client_resent_requests", "Unanswered requests sent again");
     refusals = metrics.getCounter("client_refusals", "Refusals received");
@@ -133,6 +138,25 @@ public final class RequestDispatcher {
     addRequest(request, environment.getNanoTime() + delayNanos);
   }
 
+  /** Fails {@code wait} at its deadline or on closing, unless {@link #endWait} comes first. */
+  public void startWait(StageWait wait) {
+    if (isClosed || wait.requester.connection.isClosed()) {
+      wait.handleFailure(Reason.CLOSED, CLOSED_DETAIL);
+    } else {
+      stageWaits.addRequest(wait, wait.getDeadlineNanos());
+      scheduleTick();
+    }
+  }
+
+  /** Returns whether {@code wait} had neither failed nor ended. */
+  public boolean endWait(Request wait) {
+    boolean isWaiting = wait.equals(stageWaits.findRequest(wait.getRequestId()));
+    if (isWaiting) {
+      stageWaits.removeRequest(wait);
+    }
+    return isWaiting;
+  }
+
   /** Counts a deadline that has passed between two requests. */
   public void recordTimeout() {
     timeouts.increment();
@@ -142,6 +166,7 @@ public final class RequestDispatcher {
   public void close() {
     isClosed = true;
     table.collectAllRequests().forEach(this::failAsClosed);
+    stageWaits.collectAllRequests().forEach(wait -> failWait(wait, Reason.CLOSED, CLOSED_DETAIL));
   }
 
   /** Any thread may call this. */
@@ -152,6 +177,11 @@ public final class RequestDispatcher {
           for (Request request : table.collectAllRequests()) {
             if (request.requester.connection.equals(connection)) {
               failAsClosed(request);
+            }
+          }
+          for (Request wait : stageWaits.collectAllRequests()) {
+            if (wait.requester.connection.equals(connection)) {
+              failWait(wait, Reason.CLOSED, CLOSED_DETAIL);
             }
           }
           connection.closePeers();
@@ -242,6 +272,14 @@ public final class RequestDispatcher {
     request.handleFailure(Reason.CLOSED, CLOSED_DETAIL);
   }
 
+  /** The failure of an earlier wait can have ended this one. */
+  private void failWait(Request wait, Reason reason, String detail) {
+    if (endWait(wait)) {
+      timeouts.add(reason == Reason.TIMEOUT ? 1 : 0);
+      wait.handleFailure(reason, detail);
+    }
+  }
+
   private void handleReply(Peer sender, ClientMessage reply) {
     Request request = table.findRequest(reply.requestId());
     if (request == null || !request.isInFlightTo(sender)) {
@@ -288,14 +326,19 @@ public final class RequestDispatcher {
   private void handleTick() {
     isTickScheduled = false;
     clock.advanceTime();
-    List<Request> dueRequests = table.collectDueRequests(readClock(), hasNewConnectionLoss);
+    long nowNanos = readClock();
+    List<Request> dueRequests = table.collectDueRequests(nowNanos, hasNewConnectionLoss);
     hasNewConnectionLoss = false;
     dueRequests.forEach(this::checkRequest);
     // Only now, because sending can complete a request that the first loop has yet to visit.
     for (Request request : dueRequests) {
       sendWaitingRequests(request.requester.throttle);
     }
-    if (!table.isEmpty()) {
+    for (Request wait : stageWaits.collectDueRequests(nowNanos, /* includesPostponed= */ false)) {
+      failWait(
+          wait, Reason.TIMEOUT, "the deadline has passed, and the caller's stage is incomplete");
+    }
+    if (!table.isEmpty() || !stageWaits.isEmpty()) {
       scheduleTick();
     }
   }

@@ -68,6 +68,12 @@ final class Attempt {
     return hasUntrackedReads;
   }
 
+  /** Makes the read of {@code key} the only one on which the result depends. */
+  void retainRead(Key key) {
+    reads.retainKey(key);
+    hasUntrackedReads = false;
+  }
+
   /** Returns the failure of a read, which decides the attempt whatever the function did with it. */
   @Nullable NotAppliedException getFailure() {
     return failure;

@@ -24,7 +24,6 @@ import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.protocol.transaction.VersionedValue;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -87,7 +86,8 @@ final class ConditionalCommit implements Commit.Listener {
   }
 
   CompletableFuture<TransactionResult<@Nullable Void>> startCommit() {
-    session.dispatcher.dispatchTask(this::sendCommit, result);
+    session.unresolvedCommits.startAfterResolution(
+        session, options, idempotencyKey, this::sendCommit, result);
     return result;
   }
 
@@ -137,6 +137,7 @@ final class ConditionalCommit implements Commit.Listener {
   @Override
   public void handleFailure(RuntimeException failure) {
     contender.finishAttempt(/* isInLog= */ false);
+    session.unresolvedCommits.recordFailure(idempotencyKey, failure);
     result.completeExceptionally(
         failure instanceof NotAppliedException notApplied && !retries.isEmpty()
             ? notApplied.withRetries(retries)
@@ -233,26 +234,8 @@ final class ConditionalCommit implements Commit.Listener {
 
   /** Completes this transaction as a repeat, or runs {@code onAbsence} if the key is unused. */
   private void lookUpDuplicate(IdempotencyKey idempotencyKey, Runnable onAbsence) {
-    Key key = IdempotencyRecord.createKey(idempotencyKey.name());
-    long remainingNanos = Math.max(1, deadlineNanos - session.environment.getNanoTime());
-    TransactionOptions lookupOptions =
-        TransactionOptions.DEFAULT
-            .withPriority(options.priority())
-            .withTimeout(Duration.ofNanos(remainingNanos));
-    var unused =
-        new TransactionRunner<>(session, lookupOptions, tx -> tx.getSnapshotView().getRecord(key))
-            .startTransaction()
-            .handle((lookup, error) -> {
-              if (error != null) {
-                result.completeExceptionally(error);
-              } else if (lookup.value().isPresent()) {
-                IdempotencyRecords.completeRepeat(
-                    idempotencyKey, lookup.value().get(), retries, result);
-              } else {
-                onAbsence.run();
-              }
-              return null;
-            });
+    IdempotencyRecords.lookUpDuplicate(
+        session, options, deadlineNanos, idempotencyKey, retries, result, onAbsence);
   }
 
   private void failWithConflict() {

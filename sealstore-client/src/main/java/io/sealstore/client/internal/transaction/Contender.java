@@ -209,7 +209,8 @@ final class Contender {
     @Override
     protected void handleFailure(Reason reason, String detail) {
       releaseReservation(/* hasDeclined= */ false);
-      onFailure.accept(new NotAppliedException(reason, conflictKey, detail));
+      onFailure.accept(
+          new NotAppliedException(reason, ReadTracker.toCallerKey(conflictKey), detail));
     }
   }
 }

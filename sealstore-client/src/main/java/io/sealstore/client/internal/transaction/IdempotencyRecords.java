@@ -1,12 +1,15 @@
 package io.sealstore.client.internal.transaction;
 
+import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.IdempotencyKey;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.Retry;
+import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.VersionedRecord;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +31,37 @@ final class IdempotencyRecords {
     } else if (key == null && result != null) {
       throw new IllegalArgumentException("setStoredResult needs options with an idempotency key");
     }
+  }
+
+  /** Completes a transaction as a repeat, or runs {@code onAbsence} if {@code key} is unused. */
+  static <T extends @Nullable Object> void lookUpDuplicate(
+      Session session,
+      TransactionOptions options,
+      long deadlineNanos,
+      IdempotencyKey key,
+      List<Retry> retries,
+      CompletableFuture<TransactionResult<T>> result,
+      Runnable onAbsence) {
+    Key recordKey = IdempotencyRecord.createKey(key.name());
+    long remainingNanos = Math.max(1, deadlineNanos - session.environment.getNanoTime());
+    TransactionOptions lookupOptions =
+        TransactionOptions.DEFAULT
+            .withPriority(options.priority())
+            .withTimeout(Duration.ofNanos(remainingNanos));
+    var unused =
+        new TransactionRunner<>(
+                session, lookupOptions, tx -> tx.getSnapshotView().getRecord(recordKey))
+            .startTransaction()
+            .handle((lookup, error) -> {
+              if (error != null) {
+                result.completeExceptionally(error);
+              } else if (lookup.value().isPresent()) {
+                completeRepeat(key, lookup.value().get(), retries, result);
+              } else {
+                onAbsence.run();
+              }
+              return null;
+            });
   }
 
   /** Completes a transaction that found {@code record}, the record of its {@code key}. */

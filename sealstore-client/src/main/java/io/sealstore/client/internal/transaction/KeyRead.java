@@ -25,6 +25,7 @@ final class KeyRead<T> extends AttemptRead<T> {
 
   private final List<Key> keys;
   private final Converter<T> converter;
+  private final long maxBytes;
 
   /** An element is null until the value of its key is known. */
   private final VersionedValue[] values;
@@ -34,9 +35,11 @@ final class KeyRead<T> extends AttemptRead<T> {
   private long receivedBytes;
 
   /** {@code keys} must be immutable. */
-  KeyRead(Attempt attempt, boolean isTracked, List<Key> keys, Converter<T> converter) {
+  KeyRead(
+      Attempt attempt, boolean isTracked, List<Key> keys, long maxBytes, Converter<T> converter) {
     super(attempt, isTracked);
     this.keys = keys;
+    this.maxBytes = maxBytes;
     this.converter = converter;
     this.values = new VersionedValue[keys.size()];
     this.missingCount = values.length;
@@ -97,7 +100,6 @@ final class KeyRead<T> extends AttemptRead<T> {
         }
       }
     }
-    long maxBytes = attempt.transaction.getOptions().maxReadBytes();
     if (receivedBytes > maxBytes) {
       result.completeExceptionally(
           new IllegalArgumentException(

@@ -28,6 +28,20 @@ final class ReadTracker {
     ranges.add(new ScannedRange(partition, range));
   }
 
+  /** Forgets every read but that of {@code key}. */
+  void retainKey(Key key) {
+    keys.retainAll(List.of(key));
+    ranges = null;
+  }
+
+  /** Returns a result of {@link #findKey} as the caller names it, or null for an internal key. */
+  static @Nullable Key toCallerKey(@Nullable Key key) {
+    if (key == null || Key.isInSystemTable(key.getEncoded(), 0)) {
+      return null;
+    }
+    return key.isCounter() ? key.toCounterName() : key;
+  }
+
   /** Returns whether every read is of a key that the sealed {@code writes} has written. */
   boolean isCoveredBy(WriteBuffer writes) {
     return ranges == null && !writes.getMutations().isEmpty() && writes.containsAll(keys);

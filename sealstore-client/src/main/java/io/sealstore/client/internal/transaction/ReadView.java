@@ -50,9 +50,8 @@ class ReadView implements AsyncReadTransaction {
 
   @Override
   public CompletableFuture<ScanPage> scan(ScanQuery query) {
-    long maxBytes = attempt.transaction.getOptions().maxReadBytes();
     return attempt.calls.startRead(
-        () -> new RangeScan(attempt, isTracked, query, maxBytes).startRead());
+        () -> new RangeScan(attempt, isTracked, query, getMaxReadBytes()).startRead());
   }
 
   @Override
@@ -62,7 +61,11 @@ class ReadView implements AsyncReadTransaction {
 
   private <T> CompletableFuture<T> readKeys(List<Key> keys, KeyRead.Converter<T> converter) {
     return attempt.calls.startRead(
-        () -> new KeyRead<>(attempt, isTracked, keys, converter).startRead());
+        () -> new KeyRead<>(attempt, isTracked, keys, getMaxReadBytes(), converter).startRead());
+  }
+
+  private long getMaxReadBytes() {
+    return attempt.transaction.getOptions().maxReadBytes();
   }
 
   private static Optional<byte[]> convertValue(VersionedValue value) {

@@ -9,6 +9,7 @@ import io.sealstore.client.ScanQuery;
 import io.sealstore.protocol.transaction.Mutation;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The caller's full access to an {@link Attempt}. */
@@ -62,6 +63,11 @@ final class ReadWriteView extends ReadView implements AsyncTransaction {
     return attempt.calls.startDeletion(() ->
         new AttemptDeletion(attempt, /* isRangeTracked= */ true, through.value())
             .deleteRange(query));
+  }
+
+  @Override
+  public CompletableFuture<?> addConflictKeys(List<Key> keys) {
+    return new ConflictRead(attempt, List.copyOf(keys)).startRead();
   }
 
   private void addMutation(Mutation mutation) {

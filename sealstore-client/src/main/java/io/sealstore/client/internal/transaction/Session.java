@@ -22,6 +22,7 @@ abstract class Session extends Requester {
       Environment environment,
       RequestDispatcher dispatcher,
       RecentPosition recentPosition,
+      UnresolvedCommits unresolvedCommits,
       TransactionCounters counters) {}
 
   private static final int[] NO_SLOTS = {};
@@ -29,6 +30,7 @@ abstract class Session extends Requester {
   final Environment environment;
   final RequestDispatcher dispatcher;
   final RecentPosition recentPosition;
+  final UnresolvedCommits unresolvedCommits;
   final TransactionCounters counters;
   final LastCommit lastCommit = new LastCommit();
 
@@ -47,6 +49,7 @@ abstract class Session extends Requester {
     this.environment = shared.environment();
     this.dispatcher = shared.dispatcher();
     this.recentPosition = shared.recentPosition();
+    this.unresolvedCommits = shared.unresolvedCommits();
     this.counters = shared.counters();
   }
 

@@ -15,6 +15,7 @@ public final class SessionFactory {
             environment,
             dispatcher,
             new RecentPosition(),
+            new UnresolvedCommits(),
             new TransactionCounters(environment.getMetrics()));
   }
 

@@ -9,6 +9,7 @@ import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.VersionedRecord;
 import io.sealstore.client.internal.request.Request;
+import io.sealstore.client.internal.request.StageWait;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.TableScanReply;
 import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
@@ -105,9 +106,21 @@ final class TableScan {
                     Mutation.toExpiryTime(row.expiryMillis())))
             .toList();
     enqueueDelivery(() ->
-        pageHandler
-            .apply(page)
+        deliverPage(page)
             .thenRun(() -> session.dispatcher.dispatchTask(() -> finishPage(cursor), result)));
+  }
+
+  private CompletionStage<?> deliverPage(List<VersionedRecord> page) {
+    CompletionStage<?> stage = pageHandler.apply(page);
+    if (stage instanceof BlockingStage) {
+      return stage;
+    }
+    var wait =
+        new StageWait(
+            session, session.computeDeadlineNanos(options), result::completeExceptionally);
+    session.dispatcher.startWait(wait);
+    return stage.whenComplete((value, error) ->
+        session.dispatcher.dispatchTask(() -> session.dispatcher.endWait(wait), result));
   }
 
   /** Runs {@code delivery} on the event loop, unless an earlier one has failed. */

@@ -14,6 +14,7 @@ import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.TransactionResult.Kind;
 import io.sealstore.client.VersionedRecord;
+import io.sealstore.client.internal.request.StageWait;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
@@ -52,6 +53,7 @@ final class TransactionRunner<T extends @Nullable Object>
   private @Nullable CompletableFuture<Optional<VersionedRecord>> idempotencyLookup;
   private @Nullable VersionedRecord idempotencyRecord;
   private @Nullable CommitReply conflictReply;
+  private @Nullable StageWait stageWait;
   private @Nullable T functionValue;
   private @Nullable Throwable functionError;
 
@@ -65,6 +67,7 @@ final class TransactionRunner<T extends @Nullable Object>
     this.snapshotPolicy = new SnapshotPolicy(session, options);
     this.contender = new Contender(session, options, deadlineNanos);
     this.function = function;
+    prepareLastAttempt();
   }
 
   /** The caller sees each value as it is read, so no later validation could make it current. */
@@ -76,7 +79,8 @@ final class TransactionRunner<T extends @Nullable Object>
   }
 
   CompletableFuture<TransactionResult<T>> startTransaction() {
-    session.dispatcher.dispatchTask(this::startAttempt, result);
+    session.unresolvedCommits.startAfterResolution(
+        session, options, options.idempotencyKey(), this::startAttempt, result);
     return result;
   }
 
@@ -136,12 +140,25 @@ final class TransactionRunner<T extends @Nullable Object>
   public void handleFailure(RuntimeException failure) {
     contender.finishAttempt(/* isInLog= */ false);
     if (!(failure instanceof NotAppliedException notApplied)) {
+      session.unresolvedCommits.recordFailure(options.idempotencyKey(), failure);
       result.completeExceptionally(failure);
     } else if (notApplied.getReason() == Reason.SNAPSHOT_TOO_OLD && canRetry()) {
       snapshotPolicy.requireBarrier();
       retryTransaction(new Retry(Retry.Cause.SNAPSHOT_TOO_OLD, Optional.empty()));
+    } else if (options.idempotencyKey() != null
+        && (notApplied.getReason() == Reason.CONFLICT
+            || notApplied.getReason() == Reason.SNAPSHOT_TOO_OLD)) {
+      // The last attempt may have lost to a concurrent repeat.
+      IdempotencyRecords.lookUpDuplicate(
+          session,
+          options,
+          deadlineNanos,
+          options.idempotencyKey(),
+          retries,
+          result,
+          () -> failTransaction(notApplied));
     } else {
-      result.completeExceptionally(retries.isEmpty() ? failure : notApplied.withRetries(retries));
+      failTransaction(notApplied);
     }
   }
 
@@ -168,21 +185,34 @@ final class TransactionRunner<T extends @Nullable Object>
   private void startAttempt() {
     Attempt started = attempt;
     idempotencyRecord = null;
+    stageWait = null;
     if (options.idempotencyKey() != null) {
       idempotencyLookup = deferIdempotencyRead(started, options.idempotencyKey());
     }
     started.holdReads();
     try {
+      CompletionStage<T> stage = requireNonNull(function).apply(new ReadWriteView(started));
+      if (!(stage instanceof BlockingStage)) {
+        stageWait = new StageWait(session, deadlineNanos, this::abandonAttempt);
+        session.dispatcher.startWait(stageWait);
+      }
       // Unlike whenComplete, handle creates no exception with a stack trace for a failed stage.
-      var unused =
-          requireNonNull(function)
-              .apply(new ReadWriteView(started))
-              .handle(this::handleFunctionResult);
+      var unused = stage.handle(this::handleFunctionResult);
     } catch (Throwable error) {
       handleFunctionResult(null, error);
     } finally {
       started.releaseReads();
     }
+  }
+
+  /** The function's stage is still incomplete, and its result will be ignored. */
+  private void abandonAttempt(NotAppliedException failure) {
+    NotAppliedException readFailure = attempt.getFailure();
+    attempt.endAttempt();
+    handleFailure(
+        readFailure != null && readFailure.getReason() == failure.getReason()
+            ? readFailure
+            : failure);
   }
 
   /**
@@ -195,6 +225,7 @@ final class TransactionRunner<T extends @Nullable Object>
             attempt,
             /* isTracked= */ true,
             List.of(IdempotencyRecord.createKey(key.name())),
+            /* maxBytes= */ Long.MAX_VALUE,
             (keys, values) -> ReadView.convertRecords(keys, values).get(0));
     attempt.deferRead(read);
     return read.result.whenComplete((record, error) -> {
@@ -231,6 +262,9 @@ final class TransactionRunner<T extends @Nullable Object>
   }
 
   private void awaitIdempotencyLookup() {
+    if (stageWait != null && !session.dispatcher.endWait(stageWait)) {
+      return; // The transaction has failed.
+    }
     CompletableFuture<Optional<VersionedRecord>> lookup = idempotencyLookup;
     if (lookup == null) {
       finishAttempt();
@@ -243,6 +277,9 @@ final class TransactionRunner<T extends @Nullable Object>
             // The key may have been deleted since the snapshot, so its read is validated too.
             idempotencyRecord = error == null ? record.get() : null;
             functionError = unwrapError(error);
+            if (idempotencyRecord != null) {
+              attempt.retainRead(idempotencyRecord.key());
+            }
           }
           finishAttempt();
           return null;
@@ -270,14 +307,8 @@ final class TransactionRunner<T extends @Nullable Object>
     } else if (!attempt.hasUntrackedReads() && attempt.reads.isWithinLimit()) {
       session.counters.validations.increment();
       session.dispatcher.submitRequest(new Validation(attempt, this));
-    } else if (canRetry()) {
-      retryTransaction(new Retry(Retry.Cause.UNVALIDATED_READS, Optional.empty()));
     } else {
-      handleFailure(
-          new NotAppliedException(
-              Reason.SNAPSHOT_TOO_OLD,
-              null,
-              "the reads cannot be validated; use ReadMode.BARRIER"));
+      retryTransaction(new Retry(Retry.Cause.UNVALIDATED_READS, Optional.empty()));
     }
   }
 
@@ -323,7 +354,7 @@ final class TransactionRunner<T extends @Nullable Object>
     var retry =
         new Retry(
             outcome.isReserved() ? Retry.Cause.RESERVED : Retry.Cause.CONFLICT,
-            Optional.ofNullable(conflictKey));
+            Optional.ofNullable(ReadTracker.toCallerKey(conflictKey)));
     boolean needsTurn = contender.recordConflict(outcome);
     if (outcome.isReserved() && (!attempt.hasSnapshot() || !canRetry())) {
       // No write has invalidated this attempt, so its record is sent again.
@@ -348,7 +379,7 @@ final class TransactionRunner<T extends @Nullable Object>
     } else {
       String detail =
           "a concurrent transaction wrote the key; attemptCount=" + (retries.size() + 1);
-      handleFailure(new NotAppliedException(Reason.CONFLICT, conflictKey, detail));
+      handleFailure(new NotAppliedException(Reason.CONFLICT, retry.key().orElse(null), detail));
     }
   }
 
@@ -359,6 +390,13 @@ final class TransactionRunner<T extends @Nullable Object>
 
   private boolean canRetry() {
     return retries.size() + 1 < options.maxAttemptCount();
+  }
+
+  /** No retry can follow a failed or impossible validation, so the last attempt needs none. */
+  private void prepareLastAttempt() {
+    if (!canRetry()) {
+      snapshotPolicy.avoidValidation();
+    }
   }
 
   /**
@@ -377,6 +415,7 @@ final class TransactionRunner<T extends @Nullable Object>
       snapshotPolicy.avoidValidation();
     }
     retries.add(retry);
+    prepareLastAttempt();
     Attempt failedAttempt = attempt;
     failedAttempt.recordResult(/* isSuccessful= */ false);
     attempt = new Attempt(this);
@@ -397,6 +436,10 @@ final class TransactionRunner<T extends @Nullable Object>
     } else {
       completeTransaction(Kind.READ_ONLY, snapshot);
     }
+  }
+
+  private void failTransaction(NotAppliedException failure) {
+    result.completeExceptionally(retries.isEmpty() ? failure : failure.withRetries(retries));
   }
 
   private void completeTransaction(Kind kind, long position) {

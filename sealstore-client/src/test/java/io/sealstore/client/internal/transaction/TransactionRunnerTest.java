@@ -8,6 +8,7 @@ import static io.sealstore.client.internal.ScriptedCluster.createValue;
 import static io.sealstore.client.internal.ScriptedCluster.getFailure;
 import static io.sealstore.client.internal.ScriptedCluster.getValue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNullPointerException;
 
 import io.sealstore.Key;
 import io.sealstore.Limits;
@@ -172,6 +173,52 @@ class TransactionRunnerTest {
   }
 
   @Test
+  void namesCounterOfConflictAsItsCallerDoes() {
+    var result =
+        cluster.client.runTransaction(
+            DEFAULT.withMaxAttemptCount(2),
+            tx -> tx.getCounter(SEAT).thenRun(() -> tx.delete(SEAT)));
+    cluster.answerRead(SNAPSHOT, VersionedValue.ABSENT);
+    cluster.answerCommit(Verdict.CONFLICT, SEAT.toCounterKey().getHash(), true);
+    grantTurn();
+    cluster.answerRead(LATER_SNAPSHOT, VersionedValue.ABSENT);
+    cluster.answerCommit(Verdict.CONFLICT, SEAT.toCounterKey().getHash(), true);
+
+    var failure = getFailure(result, NotAppliedException.class);
+    assertThat(failure.getKey()).contains(SEAT);
+    assertThat(failure.getRetries().get(0).key()).contains(SEAT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void returnsResultOfLastAttemptThatUsesSnapshotViewAndWritesNothing(int attemptCount) {
+    var result =
+        cluster.client.runTransaction(
+            DEFAULT.withMaxAttemptCount(attemptCount),
+            tx -> holdSeat(tx).thenCompose(isHeld -> tx.getSnapshotView().get(Key.of("t", "p"))));
+    if (attemptCount == 2) {
+      cluster.answerRead(SNAPSHOT, FREE);
+      cluster.answerRead(SNAPSHOT, FREE);
+      cluster.answerCommit(Verdict.CONFLICT, SEAT.getHash(), true);
+      grantTurn();
+    }
+    assertThat(cluster.answerRead(LATER_SNAPSHOT, HELD).selector().mode()).isEqualTo(Mode.FRESH);
+    cluster.answerRead(LATER_SNAPSHOT, FREE);
+
+    assertThat(getValue(result).value()).contains(FREE.value());
+  }
+
+  @Test
+  void rejectsNullOption() {
+    assertThatNullPointerException()
+        .isThrownBy(() -> DEFAULT.withPriority(null))
+        .withMessage("priority is null");
+    assertThatNullPointerException()
+        .isThrownBy(() -> DEFAULT.withReadMode(null))
+        .withMessage("readMode is null");
+  }
+
+  @Test
   void validatesAttemptWithoutWrites() {
     var result = cluster.client.runTransaction(TransactionRunnerTest::holdSeat);
     cluster.answerRead(SNAPSHOT, HELD);
@@ -303,6 +350,11 @@ class TransactionRunnerTest {
           }
           return isFree;
         });
+  }
+
+  private void grantTurn() {
+    long requestId = cluster.receiveRequest(ReserveRequest.class).requestId();
+    cluster.sendReply(new ReserveReply(requestId, ReserveReply.Status.GRANTED, POSITION));
   }
 
   private void answerValidation(Verdict verdict) {

@@ -1,0 +1,170 @@
+package io.sealstore.client.internal.transaction;
+
+import static io.sealstore.client.TransactionOptions.DEFAULT;
+import static io.sealstore.client.internal.ScriptedCluster.LATER_SNAPSHOT;
+import static io.sealstore.client.internal.ScriptedCluster.POSITION;
+import static io.sealstore.client.internal.ScriptedCluster.SNAPSHOT;
+import static io.sealstore.client.internal.ScriptedCluster.createValue;
+import static io.sealstore.client.internal.ScriptedCluster.getFailure;
+import static io.sealstore.client.internal.ScriptedCluster.getValue;
+import static io.sealstore.protocol.transaction.VersionedValue.ABSENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.Key;
+import io.sealstore.client.AsyncTransaction;
+import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.OutcomeUnknownException;
+import io.sealstore.client.Precondition;
+import io.sealstore.client.ReadMode;
+import io.sealstore.client.ScanQuery;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.internal.ScriptedCluster;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.ValidateReply;
+import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
+import io.sealstore.protocol.transaction.IdempotencyRecord;
+import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.protocol.transaction.Verdict;
+import io.sealstore.protocol.transaction.VersionedValue;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Calls that repeat an idempotency key. */
+class RepeatTest {
+  private static final Key SEAT = Key.of("seat", "a");
+  private static final Key RECORD_KEY = IdempotencyRecord.createKey("order");
+  private static final TransactionOptions OPTIONS = DEFAULT.withIdempotencyKey("order");
+  private static final TransactionOptions SHORT_OPTIONS =
+      OPTIONS.withTimeout(Duration.ofMillis(100));
+  private static final VersionedValue RECORD =
+      new VersionedValue(
+          POSITION, new IdempotencyRecord(OptionalLong.empty(), new byte[5000]).encodeValue());
+
+  private final ScriptedCluster cluster = new ScriptedCluster();
+
+  @Test
+  void findsDuplicateInOnlyAttemptThatUsesSnapshotView() {
+    var result =
+        cluster.client.runTransaction(
+            OPTIONS.withMaxAttemptCount(1),
+            tx -> tx.getSnapshotView().scan(ScanQuery.ofPartition(SEAT)));
+    cluster.answerRead(LATER_SNAPSHOT, RECORD);
+
+    assertThat(getValue(result).isDuplicate()).isTrue();
+  }
+
+  @Test
+  void validatesOnlyIdempotencyKeyOfDuplicate() {
+    var result =
+        cluster.client.runTransaction(
+            OPTIONS, tx -> tx.getSnapshotView().scan(ScanQuery.ofPartition(SEAT)));
+    cluster.answerRead(LATER_SNAPSHOT, RECORD);
+    ValidateRequest request = cluster.receiveRequest(ValidateRequest.class);
+    cluster.sendReply(
+        new ValidateReply(
+            request.requestId(), LATER_SNAPSHOT, new Outcome(Verdict.COMMITTED, 0, 0)));
+
+    assertThat(request.reads().keyHashes()).containsExactly(RECORD_KEY.getHash());
+    assertThat(getValue(result).isDuplicate()).isTrue();
+    assertThat(getValue(result).attemptCount()).isEqualTo(1);
+  }
+
+  @Test
+  void returnsStoredResultAboveMaxReadBytes() {
+    var result =
+        cluster.client.runTransaction(
+            OPTIONS.withReadMode(ReadMode.BARRIER).withMaxReadBytes(4096),
+            RepeatTest::sellFreeSeat);
+    cluster.answerRead(LATER_SNAPSHOT, RECORD, ABSENT);
+
+    assertThat(getValue(result).storedResult().orElseThrow()).hasSize(5000);
+  }
+
+  @Test
+  void returnsDuplicateWhenLastAttemptLosesToItsOwnKey() {
+    var result =
+        cluster.client.runTransaction(OPTIONS.withMaxAttemptCount(1), RepeatTest::sellFreeSeat);
+    cluster.answerRead(SNAPSHOT, ABSENT, ABSENT);
+    cluster.answerCommit(Verdict.CONFLICT, RECORD_KEY.getHash(), /* isFromLog= */ true);
+    cluster.answerRead(LATER_SNAPSHOT, RECORD);
+
+    assertThat(getValue(result).isDuplicate()).isTrue();
+  }
+
+  @Test
+  void omitsIdempotencyRecordFromConflict() {
+    var result =
+        cluster.client.runTransaction(OPTIONS.withMaxAttemptCount(1), RepeatTest::sellFreeSeat);
+    cluster.answerRead(SNAPSHOT, ABSENT, ABSENT);
+    cluster.answerCommit(Verdict.CONFLICT, RECORD_KEY.getHash(), /* isFromLog= */ false);
+    cluster.answerRead(SNAPSHOT, ABSENT);
+
+    assertThat(getFailure(result, NotAppliedException.class).getKey()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CANCELLED", "UNKNOWN"})
+  void cancelsUnknownCommitBeforeRepeatThatWritesNothing(Verdict verdict) {
+    TransactionRecord first = loseCommit();
+
+    var repeat =
+        cluster.client.runTransaction(
+            OPTIONS.withReadMode(ReadMode.BARRIER), RepeatTest::sellFreeSeat);
+    TransactionRecord cancellation =
+        cluster.answerCommit(verdict, 0, /* isFromLog= */ true).transaction();
+    cluster.answerRead(LATER_SNAPSHOT, ABSENT, createValue("held"));
+
+    assertThat(cancellation)
+        .isEqualTo(TransactionRecord.ofCancellation(first.id(), first.originPosition()));
+    assertThat(getValue(repeat).value()).isFalse();
+    var unused = cluster.client.runTransaction(OPTIONS, RepeatTest::sellFreeSeat);
+    cluster.answerRead(LATER_SNAPSHOT, ABSENT, ABSENT);
+  }
+
+  @Test
+  void keepsOutcomeUnknownWhileRepeatCannotCancelFirstCommit() {
+    TransactionRecord first = loseCommit();
+
+    for (int count = 0; count < 2; count++) {
+      var repeat =
+          cluster.client.commitConditionally(
+              SHORT_OPTIONS, List.of(Precondition.ofAbsence(SEAT)), writes -> writes.delete(SEAT));
+      assertThat(awaitTimeout().isCancellation()).isTrue();
+
+      assertThat(getFailure(repeat, OutcomeUnknownException.class).getTransactionId())
+          .isEqualTo(PrintableIds.formatId(first));
+    }
+  }
+
+  private TransactionRecord loseCommit() {
+    var result = cluster.client.runTransaction(SHORT_OPTIONS, RepeatTest::sellFreeSeat);
+    cluster.answerRead(SNAPSHOT, ABSENT, ABSENT);
+    TransactionRecord record = awaitTimeout();
+    getFailure(result, OutcomeUnknownException.class);
+    return record;
+  }
+
+  /** Leaves the next commit without a reply, and returns its record. */
+  private TransactionRecord awaitTimeout() {
+    TransactionRecord record = cluster.receiveRequest(CommitRequest.class).transaction();
+    cluster.advanceTime(110);
+    cluster.discardRequests();
+    return record;
+  }
+
+  private static CompletableFuture<Boolean> sellFreeSeat(AsyncTransaction tx) {
+    return tx.get(SEAT)
+        .thenApply(seat -> {
+          if (seat.isEmpty()) {
+            tx.put(SEAT, new byte[1]);
+          }
+          return seat.isEmpty();
+        });
+  }
+}
