@@ -11,6 +11,9 @@ a sum that never existed.
 **Fix.** The reads are validated after every exception but `KeyboardInterrupt`. The failure of a read needs no special case: if
 the deadline has passed, the validation fails with the same reason.
 
+A commit that is refused as invalid is validated too, because the gateway refuses it before it compares the conditions
+(`test_validates_reads_before_it_reports_invalid_write`).
+
 **Cost.** One more request before such an exception, if the function read several snapshots or has an idempotency key.
 
 **Tests.** `test_validates_reads_before_any_type_of_exception` in `python/tests/test_client.py`.

@@ -1,14 +1,13 @@
 """The client and its retry loop."""
 
 import os
-import uuid
 from collections.abc import Callable, Sequence
-from datetime import timedelta
 from pathlib import Path
 from typing import cast
 
+from ._commits import Committer
 from ._errors import NotAppliedError, OutcomeUnknownError
-from ._gateways import Deadline, Gateways, RefusedAfterLostReply, create_tls_context
+from ._gateways import Deadline, Gateways, create_tls_context
 from ._reads import MAX_PAGE_SIZE, encode_range, read_records, scan_records
 from ._transaction import Transaction
 from ._values import IdempotencyKey, Json, Key, Record, Result, T
@@ -16,14 +15,18 @@ from ._values import convert_to_millis, decode_bytes, decode_key, encode_bytes, 
 
 CONFLICT_REASONS = ("condition_failed", "conflict")
 
-# Added to the timeout. A request that a paused gateway holds for longer could take effect twice.
-GENERATED_KEY_LIFETIME = timedelta(minutes=10)
+# The gateway gives these only after it has looked for the idempotency key.
+KEY_CHECKED_REASONS = ("out_of_bounds", "idempotency_key_reused")
+
+# The gateway gives these before it compares the conditions.
+INVALID_WRITE_REASONS = ("invalid_request", "body_too_large")
 
 # The largest keys of one page stay below the size limit of a transaction.
 DELETION_PAGE_SIZE = 2048
 
-# A commit needs a write, and this key never has a record.
+# A commit needs a write. This key's is never applied, because no commit has the position in FAILING_CONDITION.
 ABSENT_KEY = encode_key(Key("sealstore-python", ""))
+FAILING_CONDITION = {"key": ABSENT_KEY, "version": "1"}
 
 
 class Client:
@@ -48,6 +51,7 @@ class Client:
         if credentials_directory is not None:
             tls_context = create_tls_context(Path(credentials_directory), identity)
         self._gateways = Gateways(urls.split(",") if isinstance(urls, str) else urls, tls_context, allow_insecure)
+        self._committer = Committer(self._gateways)
         self._timeout_seconds = timeout_seconds
 
     def __enter__(self) -> "Client":
@@ -89,19 +93,23 @@ class Client:
     def delete_range(self, table: str, partition_key: str | bytes, prefix: str | bytes = b"") -> int:
         """Deletes the records that scan would return, and returns their number.
 
-        Each page is a transaction with its own timeout. A failure after the first raises
-        OutcomeUnknownError, and repeating the call is safe.
+        A record that is written after the call has started may remain. Each page is a transaction
+        with its own timeout. A failure after the first raises OutcomeUnknownError, and repeating the
+        call is safe.
         """
         deleted_count = 0
-        request: Json | None = encode_range(Key(table, partition_key, prefix)) | {"limit": DELETION_PAGE_SIZE}
+        deadline = Deadline(self._timeout_seconds)
+        key_range = encode_range(Key(table, partition_key, prefix))
+        request: Json | None = key_range | {"limit": DELETION_PAGE_SIZE} | self._fetch_deletion_bound(deadline)
         while request is not None:
             try:
-                page = self._gateways.send_deletion("delete-range", request, Deadline(self._timeout_seconds))
+                page = self._gateways.send_deletion("delete-range", request, deadline)
             except NotAppliedError as error:
                 if deleted_count == 0:
                     raise
                 raise OutcomeUnknownError(f"the deletion stopped after deleted_count={deleted_count}: {error}") from error
             deleted_count += page["deletedCount"]
+            deadline = Deadline(self._timeout_seconds)
             request = page.get("next")
         return deleted_count
 
@@ -125,50 +133,90 @@ class Client:
         After a conflict the function runs again, so it should have no other side effects. Its reads
         can come from different snapshots, but its result or exception is passed on only if all of
         them were current at one moment. Raises NotAppliedError or OutcomeUnknownError.
+
+        A call first ends each commit of this client with the same idempotency_key whose outcome was
+        unknown, so its answer holds for those too.
         """
         deadline = Deadline(self._timeout_seconds if timeout_seconds is None else timeout_seconds)
+        earlier_ids = self._committer.resolve_earlier_commits(idempotency_key, deadline) if idempotency_key else []
+        try:
+            outcome = self._run_attempts(function, idempotency_key, deadline)
+        except NotAppliedError as error:
+            if earlier_ids and error.reason not in KEY_CHECKED_REASONS:
+                message = f"an earlier call with this idempotency_key may have committed, and then: {error}"
+                raise OutcomeUnknownError(message, earlier_ids[0]) from error
+            raise
+        self._committer.discard_commits(earlier_ids)
+        if isinstance(outcome, BaseException):
+            raise outcome
+        return outcome
+
+    def resolve_outcome(self, transaction_id: str) -> int | None:
+        """Returns the position of the commit that an OutcomeUnknownError names, or None if it has had no effect.
+
+        Both answers are final: a commit that is still undecided is cancelled. Any client can call
+        this. Raises OutcomeUnknownError if there is no answer.
+        """
+        return self._committer.resolve_outcome(transaction_id, Deadline(self._timeout_seconds))
+
+    def _run_attempts(
+        self, function: Callable[[Transaction], T], key: IdempotencyKey | None, deadline: Deadline
+    ) -> Result[T] | BaseException:
+        """Returns the result, or the exception that follows from current reads."""
         while True:
-            transaction = Transaction(self._gateways, deadline)
-            value, function_error = cast(T, None), None
             try:
-                value = function(transaction)
-            except KeyboardInterrupt:
-                raise
-            except BaseException as error:
-                # Even the failure of a read can result from outdated ones, which selected its keys.
-                function_error = error
-            writes = transaction._encode_writes() if function_error is None else {}
-            if "storedResult" in writes and idempotency_key is None:
-                raise ValueError("set_stored_result needs an idempotency_key")
-            try:
-                if writes:
-                    reply: Json | None = self._commit_writes(transaction, writes, idempotency_key, deadline)
-                else:
-                    reply = self._validate_reads(transaction, idempotency_key, deadline)
+                return self._run_attempt(function, key, deadline)
             except NotAppliedError as error:
                 if error.reason not in CONFLICT_REASONS:
                     raise
                 deadline.wait_for_retry(error)
-                continue
-            if reply is None:
-                if function_error is not None:
-                    raise function_error
-                return Result(None, False, None, value)
-            stored_result = decode_bytes(reply["storedResult"]) if "storedResult" in reply else None
-            is_duplicate = idempotency_key is not None and reply["duplicate"]
-            return Result(int(reply["position"]), is_duplicate, stored_result, value)
+
+    def _run_attempt(
+        self, function: Callable[[Transaction], T], key: IdempotencyKey | None, deadline: Deadline
+    ) -> Result[T] | BaseException:
+        transaction = Transaction(self._gateways, deadline)
+        value, failure, reply = cast(T, None), None, None
+        try:
+            value = function(transaction)
+        except KeyboardInterrupt:
+            raise
+        except BaseException as error:
+            # Even the failure of a read can result from outdated ones, which selected its keys.
+            failure = error
+        writes = transaction._encode_writes() if failure is None else {}
+        if "storedResult" in writes and key is None:
+            raise ValueError("set_stored_result needs an idempotency_key")
+        if writes:
+            request = {"conditions": transaction._encode_conditions(), **writes, **encode_idempotency_key(key)}
+            try:
+                reply = self._committer.commit_writes(request, key, deadline)
+            except NotAppliedError as error:
+                if error.reason not in INVALID_WRITE_REASONS:
+                    raise
+                failure = error
+        if reply is None:
+            reply = self._validate_reads(transaction, key, deadline)
+        if reply is None:
+            return Result(None, False, None, value) if failure is None else failure
+        stored_result = decode_bytes(reply["storedResult"]) if "storedResult" in reply else None
+        return Result(int(reply["position"]), reply["duplicate"], stored_result, value)
+
+    def _fetch_deletion_bound(self, deadline: Deadline) -> Json:
+        """Returns the field that keeps a delayed deletion from deleting what is written after this call."""
+        return {"throughPosition": self._gateways.send_request("position", {}, deadline)["position"]}
 
     def _delete_idempotency_keys(self, request: Json) -> int:
-        reply = self._gateways.send_deletion("delete-idempotency-keys", request, Deadline(self._timeout_seconds))
-        return int(reply["deletedCount"])
+        deadline = Deadline(self._timeout_seconds)
+        request = request | self._fetch_deletion_bound(deadline)
+        return int(self._gateways.send_deletion("delete-idempotency-keys", request, deadline)["deletedCount"])
 
     def _validate_reads(self, transaction: Transaction, key: IdempotencyKey | None, deadline: Deadline) -> Json | None:
         """Raises NotAppliedError if a read is outdated. Returns the reply of the commit that used key, if any."""
         if key is None and transaction._snapshot_count <= 1:
             return None
         # The last condition always fails, so nothing is written, and the error lists any other that fails.
-        conditions = transaction._encode_conditions() + [{"key": ABSENT_KEY, "exists": True}]
-        request = {"conditions": conditions, "deletes": [ABSENT_KEY], **(encode_idempotency_key(key) if key else {})}
+        conditions = transaction._encode_conditions() + [FAILING_CONDITION]
+        request = {"conditions": conditions, "deletes": [ABSENT_KEY], **encode_idempotency_key(key)}
         try:
             return self._gateways.send_request("commit", request, deadline)
         except NotAppliedError as error:
@@ -176,40 +224,12 @@ class Client:
                 raise
             return None
 
-    def _commit_writes(
-        self, transaction: Transaction, writes: Json, key: IdempotencyKey | None, deadline: Deadline
-    ) -> Json:
-        request = {"conditions": transaction._encode_conditions(), **writes}
-        if key is not None:
-            request |= encode_idempotency_key(key)
-            try:
-                return self._gateways.send_request("commit", request, deadline, has_writes=True)
-            except RefusedAfterLostReply as error:
-                raise OutcomeUnknownError(f"{error}; repeat the call with idempotency_key={key.name}") from error
-        name = f"python/{uuid.uuid4().hex}"
-        lifetime = GENERATED_KEY_LIFETIME + timedelta(seconds=deadline.get_remaining_seconds())
-        key_fields = encode_idempotency_key(IdempotencyKey(name, lifetime=lifetime))
-        try:
-            return self._gateways.send_request("commit", request | key_fields, deadline, has_writes=True)
-        except RefusedAfterLostReply as error:
-            return self._cancel_commit(key_fields, error.refusal, deadline)
 
-    def _cancel_commit(self, key_fields: Json, refusal: NotAppliedError, deadline: Deadline) -> Json:
-        """Uses up the commit's key and raises refusal, or returns the reply of the commit if that was first."""
-        request = key_fields | {"deletes": [ABSENT_KEY], "storedResult": "cancelled"}
-        try:
-            reply = self._gateways.send_request("commit", request, deadline)
-        except NotAppliedError as error:
-            raise OutcomeUnknownError(f"the reply to a commit was lost, and then: {error}") from error
-        if "storedResult" in reply:
-            raise refusal
-        return reply
-
-
-def encode_idempotency_key(key: IdempotencyKey) -> Json:
-    # The default fingerprint is the writes, which can differ between the runs of a function.
-    return {
-        "idempotencyKey": key.name,
-        "idempotencyFingerprint": encode_bytes(key.name if key.fingerprint is None else key.fingerprint),
-        "idempotencyLifetimeMillis": str(convert_to_millis(key.lifetime)),
-    }
+def encode_idempotency_key(key: IdempotencyKey | None) -> Json:
+    if key is None:
+        return {}
+    fields: Json = {"idempotencyKey": key.name, "idempotencyLifetimeMillis": str(convert_to_millis(key.lifetime))}
+    if key.fingerprint is None:
+        # The default fingerprint is the writes, which can differ between the runs of a function.
+        return fields | {"omitFingerprint": True}
+    return fields | {"idempotencyFingerprint": encode_bytes(key.fingerprint)}

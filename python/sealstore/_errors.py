@@ -26,4 +26,13 @@ class NotAppliedError(SealstoreError):
 
 
 class OutcomeUnknownError(SealstoreError):
-    """A commit was sent, and may have taken effect or may still do so."""
+    """A commit was sent, and may have taken effect or may still do so.
+
+    transaction_id is the argument of Client.resolve_outcome, or None for a deletion. If is_forgotten
+    is true, the cluster no longer knows the outcome, and the commit can no longer take effect.
+    """
+
+    def __init__(self, message: str = "", transaction_id: str | None = None, is_forgotten: bool = False) -> None:
+        super().__init__(message)
+        self.transaction_id = transaction_id
+        self.is_forgotten = is_forgotten

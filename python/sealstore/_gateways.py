@@ -120,7 +120,8 @@ class Gateway:
         if isinstance(reply, dict) and reply.get("outcome") == "not_applied":
             key = decode_key(reply["key"]) if "key" in reply else None
             raise NotAppliedError(reply["error"], reply["message"], key, len(reply.get("failedConditions", ())))
-        raise OutcomeUnknownError(f"url={self._url}: status={response.status}, body={reply}")
+        is_forgotten = isinstance(reply, dict) and reply.get("forgotten") is True
+        raise OutcomeUnknownError(f"url={self._url}: status={response.status}, body={reply}", None, is_forgotten)
 
     def close_connections(self) -> None:
         with suppress(IndexError):
@@ -150,14 +151,6 @@ class Gateway:
         return connection
 
 
-class RefusedAfterLostReply(OutcomeUnknownError):
-    """A repetition of a commit was refused, but an earlier one can still take effect."""
-
-    def __init__(self, refusal: NotAppliedError) -> None:
-        super().__init__(f"the reply to a commit was lost, and then: {refusal}")
-        self.refusal = refusal
-
-
 class Gateways:
     """Starts at a random gateway, so that many processes spread over all of them."""
 
@@ -168,42 +161,49 @@ class Gateways:
         random.shuffle(self._gateways)
         self._index = 0
 
-    def send_request(
-        self, operation: str, body: Json, deadline: Deadline, has_writes: bool = False, is_repeatable: bool = True
-    ) -> Json:
-        """Repeats the request until it is answered, so one with writes needs an idempotency key."""
-        can_take_effect = False
-        try:
-            while True:
-                index, start_time = self._index, time.monotonic()
-                timeout_seconds = deadline.silence_timeouts_by_index.get(index, REQUEST_TIMEOUT_SECONDS)
-                timeout_seconds = timeout_seconds if is_repeatable else MAX_TIMEOUT_SECONDS
-                timeout_seconds = min(timeout_seconds, MAX_TIMEOUT_SECONDS, deadline.get_remaining_seconds())
-                try:
-                    return self._gateways[index].post_request(operation, body, timeout_seconds, deadline)
-                except (NotAppliedError, OutcomeUnknownError) as error:
-                    if time.monotonic() - start_time >= timeout_seconds:
-                        deadline.silence_timeouts_by_index[index] = 2 * timeout_seconds
-                    if isinstance(error, OutcomeUnknownError):
-                        can_take_effect = has_writes
-                    elif error.reason not in TRANSIENT_REASONS:
-                        raise
-                    self._index = (index + 1) % len(self._gateways)
-                    if isinstance(error, OutcomeUnknownError) and not is_repeatable:
-                        raise
-                    deadline.wait_for_retry(error)
-        except NotAppliedError as error:
-            if can_take_effect:
-                raise RefusedAfterLostReply(error) from error
-            raise
+    def send_request(self, operation: str, body: Json, deadline: Deadline) -> Json:
+        """Repeats the request until it is answered, so a copy that arrives late must be harmless."""
+        while True:
+            try:
+                return self.send_once(operation, body, deadline)
+            except (NotAppliedError, OutcomeUnknownError) as error:
+                if not is_gateway_failure(error):
+                    raise
+                deadline.wait_for_retry(error)
 
     def send_deletion(self, operation: str, body: Json, deadline: Deadline) -> Json:
-        """Does not repeat a request without a reply, whose first copy could delete a later write."""
-        return self.send_request(operation, body, deadline, is_repeatable=False)
+        """Does not repeat a request without a reply, because the count of its deleted records would be lost."""
+        while True:
+            try:
+                return self.send_once(operation, body, deadline, MAX_TIMEOUT_SECONDS)
+            except NotAppliedError as error:
+                if not is_gateway_failure(error):
+                    raise
+                deadline.wait_for_retry(error)
+
+    def send_once(self, operation: str, body: Json, deadline: Deadline, timeout_seconds: float | None = None) -> Json:
+        """Sends the request to the current gateway, and leaves that if it fails or is silent for timeout_seconds."""
+        index, start_time = self._index, time.monotonic()
+        if timeout_seconds is None:
+            timeout_seconds = deadline.silence_timeouts_by_index.get(index, REQUEST_TIMEOUT_SECONDS)
+        timeout_seconds = min(timeout_seconds, MAX_TIMEOUT_SECONDS, deadline.get_remaining_seconds())
+        try:
+            return self._gateways[index].post_request(operation, body, timeout_seconds, deadline)
+        except (NotAppliedError, OutcomeUnknownError) as error:
+            if time.monotonic() - start_time >= timeout_seconds:
+                deadline.silence_timeouts_by_index[index] = 2 * timeout_seconds
+            if is_gateway_failure(error):
+                self._index = (index + 1) % len(self._gateways)
+            raise
 
     def close_connections(self) -> None:
         for gateway in self._gateways:
             gateway.close_connections()
+
+
+def is_gateway_failure(error: NotAppliedError | OutcomeUnknownError) -> bool:
+    """Returns whether another gateway, or the same one later, could give another answer."""
+    return error.reason in TRANSIENT_REASONS if isinstance(error, NotAppliedError) else not error.is_forgotten
 
 
 def is_loopback(host: str) -> bool:

@@ -40,7 +40,7 @@ class Record:
 class IdempotencyKey:
     """Of all transactions with this name, at most one commits writes within the lifetime.
 
-    A repeat with another fingerprint fails with the reason idempotency_key_reused.
+    A repeat fails with the reason idempotency_key_reused if both calls have a fingerprint and they differ.
     """
 
     name: str

@@ -12,11 +12,13 @@ import urllib.request
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta, timezone
+from unittest import mock
 
 from sealstore import Client, IdempotencyKey, Key, NotAppliedError, OutcomeUnknownError
 
 URL = os.environ["SEALSTORE_URL"]
 TIMEOUT_SECONDS = 120
+WRITE_PATHS = ("/v1/commit", "/v1/outcome", "/v1/delete-range", "/v1/delete-idempotency-keys")
 
 
 def forward_request(path, body):
@@ -34,7 +36,8 @@ class FaultHandler(http.server.BaseHTTPRequestHandler):
 
     def do_POST(self):
         body = self.rfile.read(int(self.headers["Content-Length"]))
-        fault = next(self.server.faults, None) if self.path in ("/v1/commit", "/v1/delete-range") else None
+        self.server.requests.append((self.path, json.loads(body)))
+        fault = next(self.server.faults, None) if self.path in WRITE_PATHS else None
         reply = (fault or (lambda forward: forward()))(lambda: forward_request(self.path, body))
         if reply is not None:
             self.send_response(reply[0])
@@ -47,6 +50,10 @@ class FaultHandler(http.server.BaseHTTPRequestHandler):
 
 def drop_reply(forward):
     forward()
+
+
+def create_refusal(status, error_code):
+    return status, json.dumps({"error": error_code, "outcome": "not_applied", "message": ""}).encode()
 
 
 class ClientTest(unittest.TestCase):
@@ -67,7 +74,8 @@ class ClientTest(unittest.TestCase):
 
     def connect_with_faults(self, faults):
         server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), FaultHandler)
-        server.faults = iter(faults)
+        server.faults, server.requests = iter(faults), []
+        self.server = server
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
         self.addCleanup(server.server_close)
         self.addCleanup(server.shutdown)
@@ -153,6 +161,30 @@ class ClientTest(unittest.TestCase):
 
             self.assertEqual(self.client.run_transaction(raise_after_outdated_read).value, b"current")
 
+    def test_validates_reads_before_it_reports_invalid_write(self):
+        def put_value_of_read_size(tx):
+            is_outdated = tx.get(self.seat) is None
+            if is_outdated:
+                self.put_value(self.seat, "current")
+            tx.get(self.counter)
+            tx.put(self.counter, bytes(1_100_000 if is_outdated else 1))
+
+        self.client.run_transaction(put_value_of_read_size)
+        with self.assertRaisesRegex(NotAppliedError, "invalid_request"):
+            self.put_value(self.counter, bytes(1_100_000))
+
+    def test_reads_and_writes_maximum_key_count(self):
+        keys = [self.create_key(str(index)) for index in range(20_000)]
+
+        def rewrite_records(tx):
+            for start in range(0, len(keys), 1000):
+                tx.get_all(keys[start : start + 1000])
+            for key in keys:
+                tx.put(key, "free", timedelta(hours=1))
+
+        position = self.client.run_transaction(rewrite_records).position
+        self.assertEqual(self.client.get_records(keys[-1:])[0].version, position)
+
     def test_reads_expiry_time_after_year_9999(self):
         last_time = datetime.max.replace(tzinfo=timezone.utc)
         self.client.run_transaction(lambda tx: tx.put(self.seat, "held", last_time))
@@ -180,6 +212,17 @@ class ClientTest(unittest.TestCase):
         self.assertRaises(ValueError, lambda: repeat.value)
         with self.assertRaisesRegex(NotAppliedError, "idempotency_key_reused"):
             self.client.run_transaction(buy_ticket, idempotency_key=IdempotencyKey(self.partition, "90 EUR"))
+
+    def test_compares_fingerprints_only_if_both_calls_have_one(self):
+        for name, fingerprints in (("/a", ("80 EUR", None)), ("/b", (None, "80 EUR")), ("/c", (None, None))):
+            first, repeat = (
+                self.client.run_transaction(
+                    lambda tx: tx.put(self.seat, uuid.uuid4().hex),
+                    idempotency_key=IdempotencyKey(self.partition + name, fingerprint),
+                )
+                for fingerprint in fingerprints
+            )
+            self.assertEqual((repeat.is_duplicate, repeat.position), (True, first.position))
 
     def test_keeps_key_of_transaction_without_writes(self):
         key = IdempotencyKey(self.partition)
@@ -210,20 +253,104 @@ class ClientTest(unittest.TestCase):
     def test_reports_delayed_commit_that_precedes_cancellation(self):
         delayed_commits = []
 
-        def deliver_after_refusal(forward):
-            refusal = forward()
+        def deliver_before_cancellation(forward):
             self.delete_record(self.seat)
-            delayed_commits[0]()
-            return refusal
+            self.assertEqual(delayed_commits[0]()[0], 200)
+            return forward()
 
-        client = self.connect_with_faults([self.delay_commit_behind_conflict(delayed_commits), deliver_after_refusal])
+        client = self.connect_with_faults([self.delay_commit_behind_conflict(delayed_commits), deliver_before_cancellation])
         self.assertTrue(client.run_transaction(self.sell_seat).value)
         self.assertEqual(self.client.get_counter(self.counter), 1)
 
-    def test_reports_unknown_outcome_of_delayed_commit_with_key(self):
+    def test_cancels_delayed_commit_with_key_before_it_reports_no_effect(self):
+        delayed_commits = []
+        client = self.connect_with_faults([self.delay_commit_behind_conflict(delayed_commits)])
+        self.assertFalse(client.run_transaction(self.sell_seat, idempotency_key=IdempotencyKey(self.partition)).value)
+        self.delete_record(self.seat)
+        delayed_commits[0]()
+        self.assertEqual(self.client.get_counter(self.counter), 0)
+
+    def sell_seat_with_unknown_outcome(self, fault, key):
+        """Applies fault to the commit and refuses the lookup. Returns the client and its error."""
+        client = self.connect_with_faults([fault, lambda _: create_refusal(403, "permission_denied")])
+        with self.assertRaises(OutcomeUnknownError) as failure:
+            client.run_transaction(self.sell_seat, idempotency_key=key)
+        return client, failure.exception
+
+    def test_cancels_commit_with_unknown_outcome_before_its_repeat(self):
+        delayed_commits, key = [], IdempotencyKey(self.partition)
+        client, _ = self.sell_seat_with_unknown_outcome(self.delay_commit_behind_conflict(delayed_commits), key)
+        self.assertFalse(client.run_transaction(self.sell_seat, idempotency_key=key).value)
+        self.delete_record(self.seat)
+        delayed_commits[0]()
+        self.assertEqual(self.client.get_counter(self.counter), 0)
+
+    @unittest.expectedFailure
+    def test_cancels_commit_with_unknown_outcome_before_repeat_of_client_without_its_id(self):
+        delayed_commits, key = [], IdempotencyKey(self.partition)
+        self.sell_seat_with_unknown_outcome(self.delay_commit_behind_conflict(delayed_commits), key)
+        self.assertFalse(self.client.run_transaction(self.sell_seat, idempotency_key=key).value)
+        self.delete_record(self.seat)
+        delayed_commits[0]()
+        self.assertEqual(self.client.get_counter(self.counter), 0)
+
+    def test_resolves_unknown_outcome_in_another_client(self):
+        delayed_commits = []
+        _, error = self.sell_seat_with_unknown_outcome(delayed_commits.append, None)
+        self.assertIsNone(self.client.resolve_outcome(error.transaction_id))
+        delayed_commits[0]()
+        _, error = self.sell_seat_with_unknown_outcome(drop_reply, None)
+        position = self.client.resolve_outcome(error.transaction_id)
+        self.assertEqual(position, self.client.get_records([self.seat])[0].version)
+        self.assertEqual(self.client.get_counter(self.counter), 1)
+
+    def test_reports_no_refusal_to_repeat_of_commit_that_may_have_applied(self):
+        forgotten = (504, b'{"error": "outcome_unknown", "outcome": "unknown", "forgotten": true}')
+        for name, look_up in (("/a", lambda forward: forward()), ("/b", lambda _: forgotten)):
+            self.delete_record(self.seat)
+            key = IdempotencyKey(self.partition + name)
+            client, _ = self.sell_seat_with_unknown_outcome(drop_reply, key)
+            self.server.faults = iter([look_up, lambda _: create_refusal(507, "disk_full"), look_up])
+            with self.assertRaisesRegex(OutcomeUnknownError, "disk_full"):
+                client.run_transaction(self.sell_seat, idempotency_key=key)
+            self.assertTrue(client.run_transaction(self.sell_seat, idempotency_key=key).is_duplicate)
+
+    def test_commits_once_if_idempotency_keys_are_deleted_before_delayed_commit(self):
+        delayed_commits = []
+        for key, prefix in ((IdempotencyKey(self.partition), self.partition), (None, "python/")):
+            client = self.connect_with_faults([delayed_commits.append])
+            client.run_transaction(lambda tx: tx.add_to_counter(self.counter, 1), idempotency_key=key)
+            self.client.delete_idempotency_keys(prefix)
+            delayed_commits.pop()()
+        self.assertEqual(self.client.get_counter(self.counter), 2)
+
+    def test_returns_value_and_stored_result_after_lost_reply(self):
+        def buy_ticket(tx):
+            tx.set_stored_result("ticket 1")
+            return self.sell_seat(tx)
+
+        client = self.connect_with_faults([drop_reply])
+        result = client.run_transaction(buy_ticket, idempotency_key=IdempotencyKey(self.partition))
+        self.assertEqual((result.value, result.stored_result), (True, b"ticket 1"))
+        self.assertEqual(result.position, self.client.get_records([self.seat])[0].version)
+
+    def test_commits_only_writes_of_function(self):
+        """Another write would take memory and disk space, which may be full, or appear in the change feed."""
         client = self.connect_with_faults([self.delay_commit_behind_conflict([])])
-        with self.assertRaisesRegex(OutcomeUnknownError, self.partition):
-            client.run_transaction(self.sell_seat, idempotency_key=IdempotencyKey(self.partition))
+        client.run_transaction(lambda tx: (tx.get(self.seat), tx.delete(self.counter)))
+        commits = [body for path, body in self.server.requests if path == "/v1/commit"]
+        self.assertEqual(len(commits), 3)  # The delayed one, its refused repetition, and the second attempt.
+        for commit in commits:
+            self.assertNotIn("idempotencyKey", commit)
+            self.assertEqual((commit["puts"], [key["table"] for key in commit["deletes"]]), ([], ["python-test"]))
+
+    def test_continues_transaction_id_only_in_its_process(self):
+        client = self.connect_with_faults([])
+        for process_id in (1, 1, 2):
+            with mock.patch("os.getpid", return_value=process_id):
+                client.run_transaction(lambda tx: tx.delete(self.seat))
+        previous_ids = [body.get("previousTransactionId") for _, body in self.server.requests[::2]]
+        self.assertEqual(previous_ids, [None, self.server.requests[1][1]["transactionId"], None])
 
     def test_reports_unknown_outcome_at_deadline(self):
         client = self.connect_with_faults(iter(lambda: drop_reply, None))
@@ -244,7 +371,7 @@ class ClientTest(unittest.TestCase):
         self.assertEqual([record.key for record in self.client.scan("python-test", self.partition)], [self.seat])
 
     def test_reports_unknown_outcome_of_interrupted_deletion(self):
-        refusal = (507, b'{"error": "disk_full", "outcome": "not_applied", "message": ""}')
+        refusal = create_refusal(507, "disk_full")
         for faults in ([drop_reply], [lambda forward: forward(), lambda _: refusal]):
             self.fill_partition(2100)
             with self.assertRaises(OutcomeUnknownError):
@@ -263,6 +390,26 @@ class ClientTest(unittest.TestCase):
         self.assertFalse(self.client.delete_idempotency_key(self.partition + "/b"))
         list(map(add_once, names))
         self.assertEqual(self.client.get_counter(self.counter), 7)
+
+    def test_keeps_later_writes_from_delayed_deletions(self):
+        def sell_seat_once():
+            return self.client.run_transaction(self.sell_seat, idempotency_key=IdempotencyKey(self.partition))
+
+        deletions = (
+            lambda client: client.delete_range("python-test", self.partition),
+            lambda client: client.delete_idempotency_keys(self.partition),
+            lambda client: client.delete_idempotency_key(self.partition),
+        )
+        delayed_deletions = []
+        sell_seat_once()
+        for delete_data in deletions:
+            client = self.connect_with_faults([delayed_deletions.append])
+            self.assertRaises(OutcomeUnknownError, delete_data, client)
+            delete_data(client)
+        self.assertTrue(sell_seat_once().value)
+        self.assertEqual([forward()[0] for forward in delayed_deletions], [200] * 3)
+        self.assertEqual(len(self.client.scan("python-test", self.partition)), 1)
+        self.assertTrue(sell_seat_once().is_duplicate)
 
     def test_skips_gateway_that_refuses_connections(self):
         with socket.socket() as unused_socket:

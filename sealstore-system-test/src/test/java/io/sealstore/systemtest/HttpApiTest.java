@@ -165,6 +165,13 @@ class HttpApiTest {
           commit  | {"deletes": [KEY], "conditions": [{"key": KEY, "version": 0, "value": "a"}]} | a condition needs
           commit  | {"deletes": [KEY], "conditions": [{"range": KEY, "exists": true}]} | a condition needs
           commit  | {"deletes": [KEY], "conditions": [{"key": KEY, "unchangedSince": 1}]} | a condition needs
+          commit  | {"deletes": [KEY], "transactionId": "1"}    | transactionId="1"
+          commit  | {"deletes": [KEY], "omitFingerprint": true} | need an idempotencyKey
+          commit  | {"deletes": [KEY], "idempotencyKey": "k", "omitFingerprint": true, "idempotencyFingerprint": ""} | cannot be combined
+          scan    | {"table": "t", "partitionKey": "", "throughPosition": 1} | only for a deletion
+          delete-range | {"table": "t", "partitionKey": "", "prefix": "a", "from": "b"} | cannot be combined
+          delete-range | {"table": "t", "partitionKey": "", "prefix": "\\ud83d"} | surrogate
+          delete-idempotency-keys | {"prefix": "\\ud83d"}       | surrogate
           read    | {"keys": []}                                | keyCount=0
           read    | {"keys": [KEY], "options": {"priority": "x"}} | priority=x
           scan    | {"table": "$idempotency", "partitionKey": ""} | reserved
@@ -179,6 +186,26 @@ class HttpApiTest {
         gateway.postJson("/v1/" + path, json).assertError(400, "invalid_request", "not_applied");
 
     assertThat(error.get("message").asString()).contains(expectedText);
+  }
+
+  @Test
+  void keepsRecordsAboveThroughPositionOnEveryPageOfDeletion() throws Exception {
+    for (String sortKey : List.of("a", "b", "c")) {
+      commitPut(createKey(sortKey), "old");
+    }
+    JsonNode through = gateway.postJson("/v1/position", Map.of()).parseJson(200).get("position");
+    commitPut(createKey("a"), "new");
+    commitPut(createKey("c"), "new");
+
+    Object request =
+        Map.of("table", table, "partitionKey", "p", "limit", 1, "throughPosition", through);
+    while (request != null) {
+      request = gateway.postJson("/v1/delete-range", request).parseJson(200).get("next");
+    }
+
+    JsonNode page =
+        gateway.postJson("/v1/scan", Map.of("table", table, "partitionKey", "p")).parseJson(200);
+    assertThat(page.findValuesAsString("sortKey")).containsExactly("a", "c");
   }
 
   @Test

@@ -4,8 +4,10 @@ import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.http.api.Bodies.CommitRequest;
 import io.sealstore.http.api.Bodies.DeleteIdempotencyKeysRequest;
 import io.sealstore.http.api.Bodies.OutcomeRequest;
+import io.sealstore.http.api.Bodies.PositionRequest;
 import io.sealstore.http.api.Bodies.ReadRequest;
 import io.sealstore.http.api.Bodies.ScanRequest;
+import io.sealstore.http.api.Bodies.TransactionIdRequest;
 import io.sealstore.http.server.Response;
 import io.sealstore.http.server.Route;
 import io.sealstore.transport.security.Access;
@@ -28,6 +30,12 @@ public final class ApiRoutes {
         Route.ofPost("/v1/read", Access.READ_ONLY, ReadRequest.class, reads::readKeys),
         Route.ofPost("/v1/scan", Access.READ_ONLY, ScanRequest.class, reads::scanPartition),
         Route.ofPost("/v1/scan-counters", Access.READ_ONLY, ScanRequest.class, reads::scanCounters),
+        Route.ofPost("/v1/position", Access.READ_ONLY, PositionRequest.class, reads::fetchPosition),
+        Route.ofPost(
+            "/v1/transaction-id",
+            Access.READ_ONLY,
+            TransactionIdRequest.class,
+            commits::createTransactionId),
         Route.ofPost("/v1/commit", Access.READ_WRITE, CommitRequest.class, commits::commitWrites),
         Route.ofPost(
             "/v1/delete-range", Access.READ_WRITE, ScanRequest.class, commits::deleteRange),

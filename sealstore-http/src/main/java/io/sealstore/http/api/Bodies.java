@@ -36,6 +36,7 @@ interface Bodies {
       byte @Nullable [] to,
       @Nullable Integer limit,
       @Nullable Boolean reverse,
+      @Nullable Long throughPosition,
       @Nullable Options options) {}
 
   record ScanResponse(long position, List<StoredRecord> records, @Nullable ScanRequest next) {}
@@ -77,7 +78,9 @@ interface Bodies {
       @Nullable String idempotencyKey,
       @Nullable Long idempotencyLifetimeMillis,
       byte @Nullable [] idempotencyFingerprint,
+      @Nullable Boolean omitFingerprint,
       byte @Nullable [] storedResult,
+      @Nullable String transactionId,
       @Nullable Options options) {}
 
   record CommitResponse(long position, boolean duplicate, byte @Nullable [] storedResult) {}
@@ -85,9 +88,20 @@ interface Bodies {
   record DeleteRangeResponse(long position, int deletedCount, @Nullable ScanRequest next) {}
 
   record DeleteIdempotencyKeysRequest(
-      @Nullable String key, @Nullable String prefix, @Nullable Options options) {}
+      @Nullable String key,
+      @Nullable String prefix,
+      @Nullable Long throughPosition,
+      @Nullable Options options) {}
 
   record DeleteIdempotencyKeysResponse(long deletedCount) {}
+
+  record PositionRequest(@Nullable Options options) {}
+
+  record PositionResponse(long position) {}
+
+  record TransactionIdRequest(@Nullable String previousTransactionId, @Nullable Options options) {}
+
+  record TransactionIdResponse(String transactionId) {}
 
   record OutcomeRequest(@Required String transactionId, @Nullable Options options) {}
 

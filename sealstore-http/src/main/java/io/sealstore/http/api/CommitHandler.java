@@ -24,6 +24,8 @@ import io.sealstore.http.api.Bodies.OutcomeRequest;
 import io.sealstore.http.api.Bodies.OutcomeResponse;
 import io.sealstore.http.api.Bodies.Put;
 import io.sealstore.http.api.Bodies.ScanRequest;
+import io.sealstore.http.api.Bodies.TransactionIdRequest;
+import io.sealstore.http.api.Bodies.TransactionIdResponse;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -63,12 +65,17 @@ final class CommitHandler {
       options = options.withIdempotencyKey(createIdempotencyKey(request.idempotencyKey(), request));
     } else if (request.idempotencyLifetimeMillis() != null
         || request.idempotencyFingerprint() != null
+        || request.omitFingerprint() != null
         || request.storedResult() != null) {
       throw new IllegalArgumentException(
-          "idempotencyLifetimeMillis, idempotencyFingerprint and storedResult need an idempotencyKey");
+          "idempotencyLifetimeMillis, idempotencyFingerprint, omitFingerprint and storedResult"
+              + " need an idempotencyKey");
     }
+    String transactionId = request.transactionId();
     return createResponse(
-        client.commitConditionally(options, preconditions, writer),
+        transactionId == null
+            ? client.commitConditionally(options, preconditions, writer)
+            : client.commitConditionally(options, transactionId, preconditions, writer),
         result ->
             new CommitResponse(
                 result.position().value(),
@@ -80,11 +87,12 @@ final class CommitHandler {
     ScanQuery query =
         ScanRequests.createQuery(request, Limits.MAX_TRANSACTION_KEYS, DEFAULT_DELETE_LIMIT);
     TransactionOptions options = createOptions(request.options());
+    Position through = createBound(request.throughPosition());
     return createResponse(
         deletions.runDeletion(
             query.getLimit(),
             request.partitionKey().length,
-            () -> client.runTransaction(options, tx -> tx.deleteRange(query))),
+            () -> client.runTransaction(options, tx -> tx.deleteRange(query, through))),
         result ->
             new DeleteRangeResponse(
                 result.position().value(),
@@ -95,10 +103,11 @@ final class CommitHandler {
   CompletionStage<DeleteIdempotencyKeysResponse> deleteIdempotencyKeys(
       DeleteIdempotencyKeysRequest request) {
     TransactionOptions options = createOptions(request.options());
+    Position through = createBound(request.throughPosition());
     String prefix = request.prefix();
     if (request.key() != null && prefix == null) {
       return createResponse(
-          client.deleteIdempotencyKey(options, request.key()),
+          client.deleteIdempotencyKey(options, request.key(), through),
           existed -> new DeleteIdempotencyKeysResponse(existed ? 1 : 0));
     }
     if (request.key() == null && prefix != null) {
@@ -106,10 +115,16 @@ final class CommitHandler {
           deletions.runDeletion(
               IDEMPOTENCY_KEYS_PER_PAGE,
               /* partitionKeyBytes= */ 3,
-              () -> client.deleteIdempotencyKeys(options, prefix)),
+              () -> client.deleteIdempotencyKeys(options, prefix, through)),
           DeleteIdempotencyKeysResponse::new);
     }
     throw new IllegalArgumentException("exactly one of key and prefix is required");
+  }
+
+  CompletionStage<TransactionIdResponse> createTransactionId(TransactionIdRequest request) {
+    return client
+        .createTransactionId(createOptions(request.options()), request.previousTransactionId())
+        .thenApply(TransactionIdResponse::new);
   }
 
   CompletionStage<OutcomeResponse> resolveOutcome(OutcomeRequest request) {
@@ -139,14 +154,24 @@ final class CommitHandler {
     return options;
   }
 
+  private static Position createBound(@Nullable Long throughPosition) {
+    return new Position(requireNonNullElse(throughPosition, Long.MAX_VALUE));
+  }
+
   private static IdempotencyKey createIdempotencyKey(String name, CommitRequest request) {
     IdempotencyKey key = IdempotencyKey.of(name);
     if (request.idempotencyLifetimeMillis() != null) {
       key = key.withLifetime(Duration.ofMillis(request.idempotencyLifetimeMillis()));
     }
-    return request.idempotencyFingerprint() == null
-        ? key
-        : key.withFingerprint(request.idempotencyFingerprint());
+    boolean omitsFingerprint = requireNonNullElse(request.omitFingerprint(), false);
+    if (request.idempotencyFingerprint() == null) {
+      return omitsFingerprint ? key.withoutFingerprint() : key;
+    }
+    if (omitsFingerprint) {
+      throw new IllegalArgumentException(
+          "omitFingerprint=true cannot be combined with idempotencyFingerprint");
+    }
+    return key.withFingerprint(request.idempotencyFingerprint());
   }
 
   private static Precondition createPrecondition(Condition condition) {

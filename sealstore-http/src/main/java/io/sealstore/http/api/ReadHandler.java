@@ -11,6 +11,8 @@ import io.sealstore.client.VersionedRecord;
 import io.sealstore.http.api.Bodies.CounterScanResponse;
 import io.sealstore.http.api.Bodies.CounterValue;
 import io.sealstore.http.api.Bodies.Options;
+import io.sealstore.http.api.Bodies.PositionRequest;
+import io.sealstore.http.api.Bodies.PositionResponse;
 import io.sealstore.http.api.Bodies.ReadRequest;
 import io.sealstore.http.api.Bodies.ReadResponse;
 import io.sealstore.http.api.Bodies.ScanRequest;
@@ -59,7 +61,7 @@ final class ReadHandler {
   }
 
   CompletionStage<ScanResponse> scanPartition(ScanRequest request) {
-    ScanQuery query = ScanRequests.createQuery(request, MAX_RECORD_COUNT, DEFAULT_SCAN_LIMIT);
+    ScanQuery query = createQuery(request);
     return client
         .runReadOnly(createOptions(request.options()), tx -> tx.scan(query))
         .thenApply(result ->
@@ -70,7 +72,7 @@ final class ReadHandler {
   }
 
   CompletionStage<CounterScanResponse> scanCounters(ScanRequest request) {
-    ScanQuery query = ScanRequests.createQuery(request, MAX_RECORD_COUNT, DEFAULT_SCAN_LIMIT);
+    ScanQuery query = createQuery(request);
     return client
         .runReadOnly(createOptions(request.options()), tx -> tx.scanCounters(query))
         .thenApply(result ->
@@ -80,6 +82,19 @@ final class ReadHandler {
                     .map(counter -> new CounterValue(counter.key(), counter.value()))
                     .toList(),
                 ScanRequests.createNextRequest(request, result.value().nextQuery())));
+  }
+
+  CompletionStage<PositionResponse> fetchPosition(PositionRequest request) {
+    return client
+        .fetchLatestPosition(Options.toTransactionOptions(request.options()))
+        .thenApply(position -> new PositionResponse(position.value()));
+  }
+
+  private static ScanQuery createQuery(ScanRequest request) {
+    if (request.throughPosition() != null) {
+      throw new IllegalArgumentException("throughPosition is valid only for a deletion");
+    }
+    return ScanRequests.createQuery(request, MAX_RECORD_COUNT, DEFAULT_SCAN_LIMIT);
   }
 
   private static TransactionOptions createOptions(@Nullable Options options) {

@@ -53,6 +53,7 @@ final class ScanRequests {
                 query.getTo(),
                 previous.limit(),
                 previous.reverse(),
+                previous.throughPosition(),
                 previous.options()))
         .orElse(null);
   }

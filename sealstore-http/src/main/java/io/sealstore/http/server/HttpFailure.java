@@ -23,6 +23,7 @@ public final class HttpFailure extends RuntimeException {
    * The JSON form of a failure.
    *
    * @param outcome {@code not_applied} or {@code unknown}
+   * @param forgotten true if the transaction can no longer take effect or be resolved, else null
    */
   public record ErrorBody(
       ErrorCode error,
@@ -30,7 +31,8 @@ public final class HttpFailure extends RuntimeException {
       String message,
       @Nullable Key key,
       @Nullable List<FailedCondition> failedConditions,
-      @Nullable String transactionId) {}
+      @Nullable String transactionId,
+      @Nullable Boolean forgotten) {}
 
   /** The JSON form of a {@link FailedPrecondition}. */
   public record FailedCondition(
@@ -59,7 +61,7 @@ public final class HttpFailure extends RuntimeException {
       String message,
       @Nullable Key key,
       List<FailedPrecondition> failures,
-      @Nullable String transactionId) {
+      @Nullable OutcomeUnknownException unknown) {
     super(message, null, /* enableSuppression= */ false, /* writableStackTrace= */ false);
     this.body =
         new ErrorBody(
@@ -68,7 +70,8 @@ public final class HttpFailure extends RuntimeException {
             truncateMessage(message),
             key,
             failures.isEmpty() ? null : failures.stream().map(FailedCondition::of).toList(),
-            transactionId);
+            unknown == null ? null : unknown.getTransactionId(),
+            (unknown != null && unknown.isForgotten()) ? true : null);
   }
 
   /**
@@ -89,8 +92,7 @@ public final class HttpFailure extends RuntimeException {
               failure.getFailedPreconditions(),
               null);
       case OutcomeUnknownException failure ->
-          new HttpFailure(
-              ErrorCode.OUTCOME_UNKNOWN, message, null, List.of(), failure.getTransactionId());
+          new HttpFailure(ErrorCode.OUTCOME_UNKNOWN, message, null, List.of(), failure);
       case PartialDeletionException _ -> new HttpFailure(ErrorCode.OUTCOME_UNKNOWN, message);
       case IllegalArgumentException _ -> new HttpFailure(ErrorCode.INVALID_REQUEST, message);
       case IOException _ when !canWrite -> new HttpFailure(ErrorCode.UNAVAILABLE, message);

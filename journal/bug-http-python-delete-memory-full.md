@@ -1,0 +1,19 @@
+# Python's generated idempotency keys were refused, counted and published
+
+**Reports.** http-python-delete-memory-full, client-python-delete-disk-full, client-python-cancellation-in-feed,
+http-python-transaction-size-limit. Found by independent testers (models) of the HTTP API and of the clients.
+
+**Symptom.** With one full reader, half of all Python deletes and writes to other shards failed with `memory_full`. With full
+disks, every delete failed with `disk_full`. After a gateway's failure, the change feed showed a delete in the table
+`sealstore-python`. Transactions of 20,000 writes were refused, and so were 19,600 reads and writes.
+
+**Cause.** The client added a random idempotency key to every commit, whose record is one more put, and cancelled a commit by
+using up that key with a dummy delete. Separately, the limit on JSON tokens assumed 35 per key, and a condition with a write has
+up to 48 in Base64.
+
+**Fix.** The client resolves lost replies [by transaction id](bug-http-python-repeat-not-final.md), so a commit has only the
+function's writes, and a cancellation has none. A request can have 1,000,000 tokens.
+
+**Cost.** A request can hold a quarter more objects.
+
+**Tests.** `test_commits_only_writes_of_function` and `test_reads_and_writes_maximum_key_count` in `python/tests/test_client.py`.

@@ -1,0 +1,43 @@
+# A Python commit could apply after its caller was told otherwise, or twice
+
+**Reports.** http-python-repeat-not-final, client-python-commit-twice-after-key-deletion, python-commit-applies-twice. Independent
+testers (models) of the HTTP API and of the clients found the first two. The project's own records describe the third.
+
+**Symptom.** A commit waited in a paused gateway, and the client sent it again elsewhere. In the first report, the documented
+repeat with the same key said that nothing was written, and the purchase committed when the gateway resumed. In the second,
+idempotency keys were deleted during the pause, and an acknowledged addition applied twice. In the third, the pause outlasts the
+generated key's lifetime, with the same result.
+
+**Cause.** Each copy of a request was a transaction of its own, and the first stayed valid. Only an idempotency record stood in
+its way, which a repeat without writes does not create, and which can be deleted or expire.
+
+**Fix.** `/v1/transaction-id` returns an id before the commit is sent, and `/v1/commit` uses exactly that id and its origin
+position. After a lost reply, the client asks `/v1/outcome`, which cancels an undecided commit in the log, and only then sends
+again under a new id. Replay never applies a cancelled id: it has a row in the client table, or an origin below the evicted
+position. So no delay is too long, and the client generates no keys.
+
+If the lookup fails too, `OutcomeUnknownError` carries the id for `resolve_outcome`. The client also remembers it, and resolves it
+before a repeat with the same key. If that commit may have applied, the repeat reports no refusal, only a result or another
+unknown outcome.
+
+Each id continues the slot of a finished one. With a new slot for every commit, Python clients would evict everybody's outcomes
+after 2.5 million commits.
+
+**Cost.** One more HTTP request for each commit, and a read barrier if the gateway's thread has seen no position for a second. The
+client needs a gateway of this version. A proxy that repeats a `POST` by itself, which HTTP forbids, can now make a committed
+attempt look refused; the generated key used to cover that.
+
+**Still open.** A repeat that writes nothing, in a client that has neither the first call's id nor has resolved it, is not final.
+Only the log can end the first commit, by its id or by a change of a record that it read. A record for every refused call would
+change what a key means: today a call without writes leaves its key unused. Deriving the slot from the key would let concurrent
+calls with one key make each other's outcomes unknown. Neither was built.
+`test_cancels_commit_with_unknown_outcome_before_repeat_of_client_without_its_id` is expected to fail.
+
+**Tests.** `test_cancels_delayed_commit_with_key_before_it_reports_no_effect`,
+`test_cancels_commit_with_unknown_outcome_before_its_repeat`,
+`test_commits_once_if_idempotency_keys_are_deleted_before_delayed_commit`, `test_resolves_unknown_outcome_in_another_client` and
+`test_reports_no_refusal_to_repeat_of_commit_that_may_have_applied` in `python/tests/test_client.py`. They delay the commit itself
+in a proxy. A gateway that is paused before the call now holds only the request for an id.
+
+**Alternatives.** An absolute deadline in the request would make the answer depend on clocks. Sending one id twice needs every
+refusal of the second copy to come from the log.
