@@ -1,7 +1,7 @@
 /*
  * Rule 13: a client writes one record, with or without a time to live, while a reader sweeps it.
- * Three time sources are read with any delay, and source 0 may say anything. The gateway and the
- * reader have wrong clocks of their own.
+ * A round reads three time sources with any delay, and one of them may say anything. Which one
+ * can differ from round to round. The gateway's monotonic clock can stop between rounds.
  */
 #include "promises.pml"
 #include "transaction_replay.pml"
@@ -31,7 +31,7 @@ active proctype clock() {
   od
 }
 
-/* A correct source's reading, continued from the sending of its request, has not passed. */
+/* In a round that starts after the commit arrived, no correct reading is below the arrival. */
 active proctype gateway() {
   byte wrongTime, firstTime, secondTime;
   do
@@ -41,7 +41,11 @@ active proctype gateway() {
       :: expiryTime = NO_EXPIRY;
         trueExpiryTime = NO_EXPIRY
       :: select (wrongTime : 0 .. MAX_TIME);
+#ifdef MUTANT_RULE_13_GATEWAY_USES_EARLIER_ROUND
+        select (firstTime : 0 .. trueTime);
+#else
         select (firstTime : trueTime .. MAX_TIME);
+#endif
         select (secondTime : trueTime .. MAX_TIME);
 #ifdef MUTANT_RULE_13_GATEWAY_USES_ONE_CLOCK
         expiryTime = wrongTime + TIME_TO_LIVE;
@@ -60,15 +64,23 @@ active proctype gateway() {
   od
 }
 
-/* A correct source's reading, continued from the arrival of its reply, has passed. */
+/* A correct source's reading has passed. */
 active proctype reader() {
   byte wrongTime, firstTime, secondTime;
+  byte staleTime; /* the wrong reading of the previous round, whose source may since have stopped */
   do
   :: atomic {
       sweep.writeKeys == 0 ->
       select (wrongTime : 0 .. MAX_TIME);
       select (firstTime : 0 .. trueTime);
       select (secondTime : 0 .. trueTime);
+#ifdef MUTANT_RULE_13_READER_KEEPS_STALE_READING
+      if
+      :: secondTime = staleTime
+      :: skip
+      fi;
+      staleTime = wrongTime;
+#endif
       if
 #ifdef MUTANT_RULE_13_READER_USES_ONE_CLOCK
       :: expiryTime <= wrongTime ->

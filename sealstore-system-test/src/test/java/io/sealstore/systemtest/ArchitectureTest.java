@@ -195,16 +195,12 @@ class ArchitectureTest {
     forbidMembers("java\\.lang\\.System\\.nanoTime\\(\\)", WALL_CLOCK_PATTERN);
   }
 
-  /**
-   * A backup's times and its retention follow the cluster's clocks. A restore only picks offsets.
-   */
+  /** A backup's times and retention, and a restore's offsets, follow the cluster's clocks. */
   @Test
   void forbidsWallClockOfHostInBackups() {
     noClasses()
         .that()
         .resideInAPackage("io.sealstore.tools.backup")
-        .and()
-        .doNotHaveSimpleName("Restore")
         .should()
         .accessTargetWhere(
             describe(

@@ -138,7 +138,7 @@ public sealed interface AdminMessage extends Message {
     /**
      * Replay stores a position in 60 bits, and half of those positions stay available for entries.
      */
-    private static final long MAX_START_OFFSET = 1L << 47;
+    public static final long MAX_START_OFFSET = 1L << 47;
 
     public AdvanceRequest {
       Limits.checkLimit("minStartOffset", minStartOffset, MAX_START_OFFSET);

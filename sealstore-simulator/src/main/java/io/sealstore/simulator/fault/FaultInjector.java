@@ -10,6 +10,7 @@ import io.sealstore.protocol.message.AdminMessage.DrainRequest;
 import io.sealstore.protocol.message.LayoutMessage;
 import io.sealstore.protocol.message.LogMessage;
 import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.simulator.SimulatedCluster;
 import io.sealstore.simulator.SimulatedNode;
 import io.sealstore.simulator.disk.SimulatedDirectory;
@@ -81,6 +82,7 @@ public final class FaultInjector {
   private boolean isRunning = true;
 
   private @Nullable Host wrongClockHost;
+  private long wrongClockEndNanos;
 
   private FaultInjector(SimulatedCluster cluster, boolean exceedsTolerance) {
     this.cluster = cluster;
@@ -214,6 +216,10 @@ public final class FaultInjector {
         applyToProcess(host, SimulatedProcess::pause);
         yield () -> applyToProcess(host, SimulatedProcess::resume);
       }
+      case SUSPENSION -> {
+        applyToProcess(host, SimulatedProcess::suspend);
+        yield () -> applyToProcess(host, SimulatedProcess::resume);
+      }
       case CLOCK_JUMP ->
           applyToProcess(
               host,
@@ -235,12 +241,17 @@ public final class FaultInjector {
     };
   }
 
-  /**
-   * Other nodes keep their last reading of an unreachable clock, so only one host is ever wrong.
-   */
+  /** Only one host is wrong within the duration of a round of clock readings. */
   private Runnable startWallClockError(Host candidate) {
-    Host host = requireNonNullElse(wrongClockHost, candidate);
+    Host host =
+        simulation.getNanoTime() < wrongClockEndNanos
+            ? requireNonNullElse(wrongClockHost, candidate)
+            : candidate;
     wrongClockHost = host;
+    wrongClockEndNanos =
+        simulation.getNanoTime()
+            + MILLISECONDS.toNanos(maxDurationMillis)
+            + 2 * Timing.LOSS_TIMEOUT_NANOS;
     long errorHours = simulation.drawLogUniform(2, 100);
     host.setWallClockError(
         Duration.ofHours(simulation.drawBoolean(0.7) ? errorHours : -errorHours));

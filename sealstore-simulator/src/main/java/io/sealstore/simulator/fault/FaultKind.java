@@ -6,8 +6,10 @@ public enum FaultKind {
   POWER_LOSS,
   POWER_LOSS_OF_ALL,
   PAUSE,
+  /** A pause during which the monotonic clock stops. */
+  SUSPENSION,
   CLOCK_JUMP,
-  /** Sets the wall clock of one host, the same throughout a run, hours or days forward or back. */
+  /** Sets the wall clock of one host at a time hours or days forward or back. */
   WALL_CLOCK_JUMP,
   ISOLATION,
   SPLIT,

@@ -56,7 +56,10 @@ public final class ExpiryOracle {
   }
 
   void checkLogTime(long timeMillis) {
-    EXPIRY.check(hasPassed(timeMillis), "timeMillis=%s of a batch has not passed", timeMillis);
+    EXPIRY.check(
+        timeMillis <= simulation.getWallClockMillis() + MAX_DRIFT_MILLIS,
+        "timeMillis=%s of a batch has not passed",
+        timeMillis);
   }
 
   /** A {@link MutationSink} for the committed writes of the log. */
@@ -98,7 +101,7 @@ public final class ExpiryOracle {
         simulation.countPath("oracle_expiries", 1);
         Long replaced = replacedExpiryTimes.get(new Write(position, mutation.key()));
         EXPIRY.check(
-            replaced != null && hasPassed(replaced),
+            replaced != null && replaced <= simulation.getWallClockMillis(),
             "key=%s with expiryMillis=%s expires at position=%s",
             mutation.key(),
             String.valueOf(replaced),
@@ -107,17 +110,12 @@ public final class ExpiryOracle {
       Long actual = expiryTimesByWrite.get(new Write(position, mutation.key()));
       EXPIRY.check(
           mutation.hasExpiry()
-              ? actual != null
-                  && actual >= mutation.computeExpiryMillis(sendMillis - MAX_DRIFT_MILLIS)
+              ? actual != null && actual >= mutation.computeExpiryMillis(sendMillis)
               : actual == null,
           "%s, sent at timeMillis=%s, got expiryMillis=%s",
           mutation,
           sendMillis,
           String.valueOf(actual));
     }
-  }
-
-  private boolean hasPassed(long timeMillis) {
-    return timeMillis <= simulation.getWallClockMillis() + MAX_DRIFT_MILLIS;
   }
 }

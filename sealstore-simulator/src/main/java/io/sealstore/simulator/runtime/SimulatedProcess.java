@@ -32,6 +32,8 @@ public final class SimulatedProcess implements Scheduler, Network {
   private final List<Runnable> pausedEvents = new ArrayList<>();
   private final Runnable flushEvent = this::finishBatch;
   private long clockJumpNanos;
+  private boolean isSuspended;
+  private long suspensionStartNanos;
   private boolean isRunning = true;
   private boolean isPaused;
   private boolean isFlushScheduled;
@@ -73,7 +75,18 @@ public final class SimulatedProcess implements Scheduler, Network {
   @Override
   public void schedule(long delayNanos, Runnable task) {
     long latenessNanos = simulation.getRandom().nextInt(2, MAX_TIMER_DELAY_NANOS);
-    scheduleEvent((long) (delayNanos / clockRate) + latenessNanos, task);
+    long dueNanos = getNanoTime() + delayNanos;
+    scheduleEvent(
+        (long) (delayNanos / clockRate) + latenessNanos,
+        () -> {
+          // A suspension extends the timer.
+          long remainingNanos = dueNanos - getNanoTime();
+          if (remainingNanos > 0) {
+            schedule(remainingNanos, task);
+          } else {
+            task.run();
+          }
+        });
   }
 
   /** Runs {@code task} as an event after {@code delayNanos} of simulated time. */
@@ -111,7 +124,20 @@ public final class SimulatedProcess implements Scheduler, Network {
     isPaused = isRunning;
   }
 
+  /** Like {@link #pause}, but the monotonic clock stops, as on a suspended machine. */
+  public void suspend() {
+    if (!isPaused) {
+      pause();
+      isSuspended = true;
+      suspensionStartNanos = getNanoTime();
+    }
+  }
+
   public void resume() {
+    if (isSuspended) {
+      isSuspended = false;
+      clockJumpNanos -= getNanoTime() - suspensionStartNanos;
+    }
     isPaused = false;
     List<Runnable> events = List.copyOf(pausedEvents);
     pausedEvents.clear();

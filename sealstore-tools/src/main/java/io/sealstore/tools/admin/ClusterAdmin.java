@@ -24,6 +24,7 @@ import io.sealstore.protocol.message.AdminMessage.TimeReply;
 import io.sealstore.protocol.message.AdminMessage.TimeRequest;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.tools.warmup.WarmUp;
+import io.sealstore.transaction.time.ClockSources;
 import io.sealstore.transport.AdminClient;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -159,14 +160,24 @@ public final class ClusterAdmin implements AutoCloseable {
 
   /** Returns a time that the clocks of a majority of the layout servers have passed (rule 13). */
   public long fetchTimeMillis() throws IOException {
-    int majorityCount = config.toTopology().getNodeIds(Role.LAYOUT).size() / 2 + 1;
-    return collectLayoutReplies(TimeRequest::new, TimeReply.class).stream()
+    ClusterStatus status =
+        fetchNewestStatus().orElseThrow(() -> new IOException("no layout server answers"));
+    var sources = ClockSources.of(status.layout(), config.toTopology());
+    return fetchPassedMillis(sources.sourceIds())
+        .or(() -> fetchPassedMillis(sources.memberIds()))
+        .orElseThrow(() ->
+            new IOException("no majority of layout servers=" + sources.memberIds() + " answers"));
+  }
+
+  private Optional<Long> fetchPassedMillis(List<String> nodeIds) {
+    return client
+        .collectReplies(nodeIds, TimeRequest::new, TimeReply.class, REQUEST_TIMEOUT)
+        .join()
+        .stream()
         .map(TimeReply::wallClockMillis)
         .sorted(Comparator.reverseOrder())
-        .skip(majorityCount - 1L)
-        .findFirst()
-        .orElseThrow(
-            () -> new IOException("fewer than " + majorityCount + " layout servers answer"));
+        .skip(ClockSources.computeMajoritySize(nodeIds.size()) - 1L)
+        .findFirst();
   }
 
   /** Returns the replies of the nodes with the layout role that answer. */

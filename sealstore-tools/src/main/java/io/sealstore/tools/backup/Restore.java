@@ -68,7 +68,7 @@ public final class Restore {
               (store, buckets) -> {
                 // After the first pass, so that most damaged backups leave the cluster unchanged.
                 if (basePosition == 0) {
-                  advanceOffsets(admin, Position.getOffset(point.highestPosition()));
+                  advanceOffsets(admin, point);
                   setFence(fence);
                 }
                 writeRecords(store.openCursor(buckets), writer);
@@ -101,9 +101,13 @@ public final class Restore {
     return transaction;
   }
 
-  private void advanceOffsets(ClusterAdmin admin, long backupOffset)
+  private void advanceOffsets(ClusterAdmin admin, RestorePoint point)
       throws IOException, InterruptedException {
-    long startOffset = StartOffsets.chooseStartOffset(Instant.now(), backupOffset);
+    long startOffset =
+        StartOffsets.chooseStartOffset(
+            Instant.ofEpochMilli(admin.fetchTimeMillis()),
+            point.lastTime(),
+            Position.getOffset(point.highestPosition()));
     admin.advanceOffsets(startOffset, ADMIN_TIMEOUT);
     // Trims the gap, which takes no time while the cluster is empty.
     var _ = admin.runCheckpoint(ADMIN_TIMEOUT);

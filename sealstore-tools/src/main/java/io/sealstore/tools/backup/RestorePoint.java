@@ -4,18 +4,20 @@ import io.sealstore.Position;
 import io.sealstore.tools.backup.BackupManifest.LogSegment;
 import io.sealstore.tools.backup.BackupSeries.Generation;
 import io.sealstore.tools.backup.EntryFileReader.Frame;
-import io.sealstore.transaction.format.BatchEntry;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A position, and the newest generation that can restore it.
  *
  * @param highestPosition the last position of all generations
+ * @param lastTime the time of that position, or null if the backup has no times
  */
-public record RestorePoint(Generation generation, long position, long highestPosition) {
+public record RestorePoint(
+    Generation generation, long position, long highestPosition, @Nullable Instant lastTime) {
   public static RestorePoint findLatest(List<Generation> generations) {
     return findPosition(generations, generations.getLast().manifest().getLastPosition());
   }
@@ -24,8 +26,12 @@ public record RestorePoint(Generation generation, long position, long highestPos
     Generation generation =
         findGeneration(
             generations, range -> range.containsPosition(position), "position=" + position);
+    BackupManifest last = generations.getLast().manifest();
     return new RestorePoint(
-        generation, position, generations.getLast().manifest().getLastPosition());
+        generation,
+        position,
+        last.getLastPosition(),
+        last.lastTimeMillis() == 0 ? null : Instant.ofEpochMilli(last.lastTimeMillis()));
   }
 
   /** Returns the point before the first commit whose time is after {@code time}. */
@@ -50,18 +56,21 @@ public record RestorePoint(Generation generation, long position, long highestPos
 
   private static long findLastPosition(Generation generation, long timeMillis) throws IOException {
     BackupManifest manifest = generation.manifest();
+    var search = new TimeSearch(timeMillis);
     for (int index = 0; index < manifest.segments().size(); index++) {
       LogSegment segment = manifest.segments().get(index);
       try (var file =
           new EntryFileReader(
               generation.directory().getLogFile(index), manifest.backupId(), segment.sizeBytes())) {
         for (Frame frame = file.readNextFrame(); frame != null; frame = file.readNextFrame()) {
-          if (BatchEntry.readTimeMillis(file.readEntry(frame)) > timeMillis) {
-            return Position.getSnapshotAt(frame.offset() - 1);
+          if (search.checkBatch(frame.offset(), file.readEntry(frame))) {
+            return search.finishSearch(Position.getSnapshotAt(frame.offset() - 1));
           }
         }
       }
     }
-    return manifest.getLastPosition();
+    return timeMillis >= manifest.lastTimeMillis()
+        ? manifest.getLastPosition()
+        : search.finishSearch(manifest.getLastPosition());
   }
 }

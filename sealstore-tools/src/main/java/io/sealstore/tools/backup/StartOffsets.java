@@ -1,7 +1,11 @@
 package io.sealstore.tools.backup;
 
+import static io.sealstore.protocol.message.AdminMessage.AdvanceRequest.MAX_START_OFFSET;
+
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the offset at which a restored log starts. A backup does not say how far its log went on,
@@ -19,10 +23,32 @@ final class StartOffsets {
 
   private StartOffsets() {}
 
-  /** {@code backupOffset} is the last offset of the backup. */
-  static long chooseStartOffset(Instant now, long backupOffset) {
-    long offset = Duration.between(ORIGIN, now).toMillis() * OFFSETS_PER_MILLISECOND;
-    // Otherwise this clock is behind, or that of an earlier restore was ahead.
-    return offset > backupOffset ? offset : backupOffset + WRONG_CLOCK_MARGIN;
+  /**
+   * If the backup's log was ahead of the calendar, so is the new one, by whole margins. It thereby
+   * stays ahead of that log, and of each earlier restore from it.
+   *
+   * @param backupTime at which the backup ends, or null if it has no times
+   * @param backupOffset the last offset of the backup
+   * @throws IOException if {@code now} leaves no room for a log
+   */
+  static long chooseStartOffset(Instant now, @Nullable Instant backupTime, long backupOffset)
+      throws IOException {
+    boolean isAfterBackup = backupTime != null && !now.isBefore(backupTime);
+    long leadOffsetCount =
+        backupOffset - convertToOffset(backupTime != null && isAfterBackup ? backupTime : now);
+    // A clock that is behind does not show for how long the backup's log went on.
+    long marginCount =
+        leadOffsetCount < 0 ? 0 : leadOffsetCount / WRONG_CLOCK_MARGIN + (isAfterBackup ? 1 : 2);
+    long offset = convertToOffset(now) + marginCount * WRONG_CLOCK_MARGIN;
+    if (offset > MAX_START_OFFSET) {
+      throw new IOException(
+          "startOffset=%d for time=%s exceeds maxStartOffset=%d; correct the clocks of the layout servers"
+              .formatted(offset, now, MAX_START_OFFSET));
+    }
+    return offset;
+  }
+
+  private static long convertToOffset(Instant time) {
+    return Duration.between(ORIGIN, time).toMillis() * OFFSETS_PER_MILLISECOND;
   }
 }

@@ -2,10 +2,14 @@ package io.sealstore.tools.backup;
 
 import static io.sealstore.tools.backup.StartOffsets.chooseStartOffset;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StartOffsetsTest {
   private static final Instant NOW = Instant.parse("2027-03-01T12:00:00Z");
@@ -13,17 +17,35 @@ class StartOffsetsTest {
   private static final long PEAK_OFFSETS_PER_DAY = 20_000 * DAY.toSeconds();
 
   @Test
-  void startsAboveAnEarlierRestoreOfTheSameBackup() {
-    long earlierEndOffset = chooseStartOffset(NOW, 100) + PEAK_OFFSETS_PER_DAY;
+  void startsAboveAnEarlierRestoreOfTheSameBackup() throws IOException {
+    long earlierEndOffset = chooseStartOffset(NOW, NOW, 100) + PEAK_OFFSETS_PER_DAY;
 
-    assertThat(chooseStartOffset(NOW.plus(DAY), 100)).isGreaterThan(earlierEndOffset);
+    assertThat(chooseStartOffset(NOW.plus(DAY), NOW, 100)).isGreaterThan(earlierEndOffset);
   }
 
   @Test
-  void startsAboveTheOldLogIfTheClockIsBehind() {
-    long backupOffset = chooseStartOffset(NOW, 100) + 100;
+  void startsAboveTheOldLogIfTheClockIsBehind() throws IOException {
+    long backupOffset = chooseStartOffset(NOW, NOW, 100) + 100;
 
-    assertThat(chooseStartOffset(Instant.EPOCH, backupOffset))
+    assertThat(chooseStartOffset(Instant.EPOCH, NOW, backupOffset))
         .isGreaterThan(backupOffset + 365 * PEAK_OFFSETS_PER_DAY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 24, 10_000})
+  void startsAboveEarlierRestoresAfterOneWithFastClock(int errorHours) throws IOException {
+    long backupOffset = chooseStartOffset(NOW.plus(Duration.ofHours(errorHours)), NOW, 100) + 100;
+    long endOffset = backupOffset;
+    for (int dayCount = 0; dayCount < 1000; dayCount++) {
+      long startOffset = chooseStartOffset(NOW.plus(DAY.multipliedBy(dayCount)), NOW, backupOffset);
+      assertThat(startOffset).isGreaterThan(endOffset);
+      endOffset = startOffset + PEAK_OFFSETS_PER_DAY;
+    }
+  }
+
+  @Test
+  void refusesTimeBeyondTheRangeOfOffsets() {
+    assertThatThrownBy(() -> chooseStartOffset(NOW.plus(DAY.multipliedBy(41 * 365)), NOW, 100))
+        .hasMessageContaining("clocks");
   }
 }

@@ -3,7 +3,7 @@ package io.sealstore.transaction.format;
 /**
  * What a gateway adds to a batch from outside the log, so that replay needs only the log.
  *
- * @param timeMillis the log time of the batch, which has passed, or 0 if the gateway knows none
+ * @param timeMillis the log time of the batch, which has passed
  * @param expiryBaseMillis the time from which a time to live counts, which has not passed
  * @param isMemoryFull whether the records must not create counters
  */

@@ -76,6 +76,7 @@ final class CommitBatcher {
   private final PayloadUploader uploader;
   private final Pacer pacer;
   private final ClusterClock clock;
+  private final TimeToLiveQueue timeToLiveQueue;
   private final Deque<Commit> queue = new ArrayDeque<>();
 
   /** Each of these is a batch of its own. */
@@ -106,7 +107,10 @@ final class CommitBatcher {
     this.diskPressure = diskPressure;
     this.appender = new LogAppender(context);
     this.uploader = new PayloadUploader(context, settings.partBytes(), diskPressure, appends);
-    this.clock = new ClusterClock(context);
+    this.clock = new ClusterClock(context, () -> {});
+    this.timeToLiveQueue =
+        new TimeToLiveQueue(
+            environment, clock, new Pacer(environment, settings.barrierIntervalNanos(), null));
     this.pacer = new Pacer(environment, settings.batchIntervalNanos(), slots);
     this.batchCount = environment.getMetrics().getCounter("gateway_batches", "Batches appended");
     this.filteredCount =
@@ -146,13 +150,23 @@ final class CommitBatcher {
   }
 
   void addCommit(ClientCall call, Submission submission, OutcomeHandler handler) {
-    if (!clock.isSynchronized()
-        && submission.transaction().mutations().stream().anyMatch(Mutation::hasExpiry)) {
-      call.sendReply(
-          new Refusal(
-              0, Refusal.Reason.UNAVAILABLE, "the gateway has not yet read the cluster's time"));
-      return;
+    if (hasTimeToLive(submission.transaction().mutations())) {
+      timeToLiveQueue.addCommit(call, () -> startCommit(call, submission, handler));
+    } else {
+      startCommit(call, submission, handler);
     }
+  }
+
+  private static boolean hasTimeToLive(List<Mutation> mutations) {
+    for (int index = 0; index < mutations.size(); index++) {
+      if (mutations.get(index).kind() == Mutation.Kind.PUT_WITH_TIME_TO_LIVE) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void startCommit(ClientCall call, Submission submission, OutcomeHandler handler) {
     if (uploadBytes >= settings.maxInFlightBytes() / 4
         && uploader.shouldSplit(submission.transaction().mutations())) {
       uploadRefusalCount.increment();
@@ -201,12 +215,21 @@ final class CommitBatcher {
     }
   }
 
+  /** Returns whether commits with a time to live are refused for lack of the cluster's time. */
+  boolean isRefusingTimeToLive() {
+    return timeToLiveQueue.isRefusing();
+  }
+
   /** Returns how long commits have been waiting without any answer. */
   long getStallNanos() {
     return unansweredCount == 0 ? 0 : environment.getNanoTime() - lastProgressNanos;
   }
 
   private void startBatches() {
+    timeToLiveQueue.advanceQueue();
+    if ((queue.isEmpty() && splitQueue.isEmpty()) || !clock.hasLogTime()) {
+      return;
+    }
     int maxRequestCount = settings.staging().isEnabled() ? MAX_BIND_REQUESTS : MAX_GRANT_REQUESTS;
     while (!queue.isEmpty()
         && diskPressure.acceptsDeletes()
@@ -343,7 +366,7 @@ final class CommitBatcher {
       }
       var stamp =
           new BatchStamp(
-              clock.getEarliestMillis(), clock.getLatestMillis(), readers.hasFullReader());
+              clock.getLogTimeMillis(), clock.getLatestMillis(), readers.hasFullReader());
       long incarnation = environment.getSelf().incarnation();
       return split == null
           ? BatchEntry.encodeEntry(incarnation, batchId, stamp, transactions)

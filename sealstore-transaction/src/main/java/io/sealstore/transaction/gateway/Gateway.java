@@ -67,8 +67,7 @@ public final class Gateway {
         new AdmissionControl(
             environment, settings.maxInFlightBytes(), this::getLogStallNanos, diskPressure);
 
-    this.gatewayHealth =
-        new GatewayHealth(context, router, admission, batcher.appends, diskPressure);
+    this.gatewayHealth = new GatewayHealth(context, router, admission, batcher, diskPressure);
     this.conditionChecker = new ConditionChecker(environment, router, barrier, batcher);
     new ReservationRelay(context, admission).addHandlers();
     environment.addMessageHandler(ReadRequest.class, this::handleReadRequest);

@@ -37,7 +37,7 @@ final class GatewayHealth {
   private final Environment environment;
   private final PauseAwareClock clock;
   private final AdmissionControl admission;
-  private final CompletionTracker appends;
+  private final CommitBatcher batcher;
   private final DiskPressureTracker diskPressure;
   private final ReadProber prober;
   private final LatencyWeight latencyWeight = new LatencyWeight();
@@ -59,13 +59,13 @@ final class GatewayHealth {
       NodeContext context,
       ReadRouter router,
       AdmissionControl admission,
-      CompletionTracker appends,
+      CommitBatcher batcher,
       DiskPressureTracker diskPressure) {
     this.context = context;
     this.environment = context.environment();
     this.clock = new PauseAwareClock(environment, Timing.HEARTBEAT_INTERVAL_NANOS);
     this.admission = admission;
-    this.appends = appends;
+    this.batcher = batcher;
     this.diskPressure = diskPressure;
     this.prober = new ReadProber(context, router, this::recordProbeLatency);
     Metrics metrics = environment.getMetrics();
@@ -122,7 +122,7 @@ final class GatewayHealth {
     summariesByServerId
         .values()
         .removeIf(received -> tickNanos - received.receiveNanos() > Timing.STALL_TIMEOUT_NANOS);
-    appends.advanceTime(tickNanos);
+    batcher.appends.advanceTime(tickNanos);
     admission.requests.advanceTime(tickNanos);
     // At a fixed time within the tick, a probe could always miss a periodic pause of this process.
     prober.advanceTime(
@@ -131,7 +131,11 @@ final class GatewayHealth {
         /* probesAllShards= */ admission.requests.getWaitNanos() > 0);
     // Commits that wait for disk space would wait at any gateway.
     stallNanos =
-        Math.max(prober.getStallNanos(), diskPressure.isFull() ? 0 : appends.getStallNanos());
+        Math.max(
+            prober.getStallNanos(), diskPressure.isFull() ? 0 : batcher.appends.getStallNanos());
+    if (batcher.isRefusingTimeToLive()) {
+      stallNanos = Math.max(stallNanos, Timing.STALL_TIMEOUT_NANOS);
+    }
     List<GatewaySummary> summaries = listSummaries();
     // Any working gateway that a quorum hears is known to some member of another quorum.
     boolean hasQuorum = summaries.size() > context.getTopology().tolerance();

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sealstore.Key;
 import io.sealstore.log.NodeContext;
+import io.sealstore.log.OnDemandTimer;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
@@ -68,6 +69,7 @@ final class ExpirySweeper {
   private final Environment environment;
   private final Shard shard;
   private final ClusterClock clock;
+  private final OnDemandTimer backlogTimer;
   private final Version1IdempotencyScan version1Scan;
   private final Metrics.Counter expiredCounter;
   private final long clientId;
@@ -82,7 +84,8 @@ final class ExpirySweeper {
     this.context = context;
     this.environment = context.environment();
     this.shard = shard;
-    this.clock = new ClusterClock(context);
+    this.clock = new ClusterClock(context, () -> isRoundDue = true);
+    this.backlogTimer = new OnDemandTimer(environment, () -> isRoundDue = true);
     this.version1Scan = new Version1IdempotencyScan(shard.buckets());
     this.expiredCounter =
         environment
@@ -108,10 +111,9 @@ final class ExpirySweeper {
     }
     if (isRoundDue && rounds.size() < MAX_OPEN_ROUND_COUNT) {
       isRoundDue = false;
-      boolean hasBacklog = environment.getNanoTime() >= resumeNanos && startRound(state);
-      environment.schedule(
-          hasBacklog ? BACKLOG_INTERVAL_NANOS : Timing.RETRY_INTERVAL_NANOS,
-          () -> isRoundDue = true);
+      if (environment.getNanoTime() >= resumeNanos && startRound(state)) {
+        backlogTimer.arm(BACKLOG_INTERVAL_NANOS);
+      }
     }
   }
 
@@ -125,7 +127,7 @@ final class ExpirySweeper {
   /** Returns whether more records may be due. */
   private boolean startRound(ShardState state) {
     RecordStore store = state.getStore();
-    long nowMillis = clock.getEarliestMillis() - NANOSECONDS.toMillis(getReplicaDelayNanos());
+    long nowMillis = clock.getPassedMillis() - NANOSECONDS.toMillis(getReplicaDelayNanos());
     Map<Key, Long> records =
         store.takeExpiredRecords(nowMillis, TRANSACTIONS_PER_ROUND * KEYS_PER_TRANSACTION);
     List<Key> keys = new ArrayList<>(records.keySet());

@@ -1,53 +1,76 @@
 package io.sealstore.transaction.time;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sealstore.log.NodeContext;
-import io.sealstore.protocol.Role;
-import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.message.ReaderMessage.ClockReply;
 import io.sealstore.protocol.message.ReaderMessage.ClockRequest;
 import io.sealstore.protocol.runtime.Environment;
-import io.sealstore.protocol.runtime.PauseAwareClock;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
+import io.sealstore.protocol.runtime.Timing;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the time by the wall clocks of a majority of the layout servers (rule 13). A minority of
- * wrong clocks, this node's included, neither advances nor stops it. Between readings, and while a
- * source is unreachable, this node's monotonic clock continues them.
+ * Bounds the time by the wall clocks of a majority of the layout servers, which it reads in
+ * numbered rounds (rule 13). A minority of wrong clocks, this node's included, neither advances nor
+ * stops it.
+ *
+ * <p>While the sources do not decide a round, rounds go to all nodes. The last decided bounds then
+ * remain in use for as long as most nodes confirm their continuation by the monotonic clock.
  */
 public final class ClusterClock {
-  private static final long POLL_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
+  private static final long ROUND_INTERVAL_NANOS = Timing.RETRY_INTERVAL_NANOS;
 
-  /** Other nodes stand in for missing layout servers, so that one wrong clock is a minority. */
-  private static final int MIN_SOURCE_COUNT = 3;
+  /** The periodic rounds are not limited, because they replace lost ones. */
+  private static final int MAX_REQUESTED_ROUND_COUNT = 2;
 
-  /** A reading, as the differences to the two local clocks that bound it. */
-  private record Reading(long sendNanos, long lowerOffsetMillis, long upperOffsetMillis) {}
+  private static final int MAX_ROUND_COUNT = 64;
+
+  /** If the first majority of the sources differs by more, a round waits for the others. */
+  private static final long MAX_SPREAD_MILLIS = 100;
+
+  /** A larger difference between two clocks is a jump or a suspension, and not drift. */
+  private static final long MAX_DIVERGENCE_MILLIS = 1000;
 
   private final NodeContext context;
   private final Environment environment;
+  private final Runnable onBounds;
 
-  /** Omits most of a pause, which this node cannot tell from a jump of its monotonic clock. */
-  private final PauseAwareClock steadyClock;
+  /** Oldest first, from the round after the last decided one on. */
+  private final Deque<ClockRound> rounds = new ArrayDeque<>();
 
-  private final Map<String, Reading> readings = new HashMap<>();
-  private List<String> sourceIds = List.of();
-  private boolean isSynchronized;
+  private ClockSources sources;
+  private long startedRoundNumber;
+  private long lastStartNanos = Long.MIN_VALUE;
+  private long evaluatedRoundNumber;
+  private long boundedRoundNumber;
+  private boolean isDegraded;
+  private @Nullable TimeBounds bounds;
+  private @Nullable TimeBounds decidedBounds;
 
-  public ClusterClock(NodeContext context) {
+  /** The log time minus the monotonic clock. */
+  private long logOffsetMillis;
+
+  private boolean hasLogTime;
+
+  /** The local clocks at the last {@link #checkContinuity}. */
+  private long checkNanos;
+
+  private long checkWallClockMillis;
+
+  /** Calls {@code onBounds} after each round that bounds the time. */
+  public ClusterClock(NodeContext context, Runnable onBounds) {
     this.context = context;
     this.environment = context.environment();
-    this.steadyClock = new PauseAwareClock(environment, POLL_INTERVAL_NANOS * 5 / 4);
+    this.onBounds = onBounds;
+    this.sources = ClockSources.of(context.layouts().getLayout(), context.getTopology());
+    this.checkNanos = environment.getNanoTime();
+    this.checkWallClockMillis = environment.getWallClockMillis();
     environment.addMessageHandler(ClockReply.class, (_, reply) -> handleReply(reply));
-    environment.scheduleRepeatedly(POLL_INTERVAL_NANOS, this::pollSources);
-    pollSources();
+    environment.scheduleRepeatedly(ROUND_INTERVAL_NANOS, this::handleTick);
+    context.layouts().addListener(_ -> updateSources());
+    context.topologies().addListener(this::updateSources);
   }
 
   /** Makes a node answer the requests of the others. */
@@ -60,76 +83,173 @@ public final class ClusterClock {
                     request, environment.getSelf().nodeId(), environment.getWallClockMillis())));
   }
 
-  /** Returns whether another node has answered, or this node is the only layout server. */
-  public boolean isSynchronized() {
-    return isSynchronized;
+  /** Returns the number of the next round that starts. */
+  public long getNextRoundNumber() {
+    return startedRoundNumber + 1;
   }
 
-  /** Returns a time that has passed, or 0 until a majority has answered. */
-  public long getEarliestMillis() {
-    long[] offsets = sortOffsets(Reading::lowerOffsetMillis);
-    int index = offsets.length - getMajorityCount();
-    return index < 0
-        ? 0
-        : Math.max(0, offsets[index] + NANOSECONDS.toMillis(steadyClock.getNanoTime()));
+  /** Returns the number of the last round that has bounded the time, or 0. */
+  public long getBoundedRoundNumber() {
+    return boundedRoundNumber;
   }
 
-  /** Returns a time that has not passed, if this clock {@link #isSynchronized}. */
+  /** Returns whether a caller may start a round, instead of waiting for a periodic one. */
+  public boolean canStartRound() {
+    return startedRoundNumber - boundedRoundNumber < MAX_REQUESTED_ROUND_COUNT;
+  }
+
+  public void startRound() {
+    if (sources.memberIds().isEmpty()) {
+      return;
+    }
+    // The start time identifies the round in the replies.
+    lastStartNanos = Math.max(environment.getNanoTime(), lastStartNanos + 1);
+    if (rounds.size() == MAX_ROUND_COUNT) {
+      rounds.removeFirst();
+    }
+    rounds.addLast(new ClockRound(++startedRoundNumber, lastStartNanos, sources, isDegraded));
+    var request = new ClockRequest(environment.getSelf().incarnation(), lastStartNanos);
+    for (String nodeId : isDegraded ? sources.nodeIds() : sources.sourceIds()) {
+      environment.getPeer(nodeId).send(request);
+    }
+  }
+
+  /** Returns a time that had passed in the last bounded round, or 0. No local clock affects it. */
+  public long getPassedMillis() {
+    return bounds == null ? 0 : bounds.passedMillis();
+  }
+
+  /**
+   * Returns a time that had not passed at the start of the last bounded round, continued to now, or
+   * 0.
+   */
   public long getLatestMillis() {
-    long[] offsets = sortOffsets(Reading::upperOffsetMillis);
-    long localMillis = NANOSECONDS.toMillis(environment.getNanoTime());
-    if (offsets.length >= getMajorityCount()) {
-      return Math.max(0, offsets[getMajorityCount() - 1] + localMillis);
+    return bounds == null ? 0 : bounds.computeLatestMillis(environment.getNanoTime());
+  }
+
+  /**
+   * Returns false from the start, and from each long pause or jump of a local clock, until a round
+   * has ended.
+   */
+  public boolean hasLogTime() {
+    checkContinuity();
+    return hasLogTime;
+  }
+
+  /** Returns the current time, or without {@link #hasLogTime} the last one that was known. */
+  public long getLogTimeMillis() {
+    checkContinuity();
+    return logOffsetMillis + NANOSECONDS.toMillis(checkNanos);
+  }
+
+  private void updateSources() {
+    sources = ClockSources.of(context.layouts().getLayout(), context.getTopology());
+    startRound();
+  }
+
+  /**
+   * A pause and a jump of the monotonic clock look the same, so only a new round gives the time.
+   */
+  private void checkContinuity() {
+    long nowNanos = environment.getNanoTime();
+    long wallClockMillis = environment.getWallClockMillis();
+    long elapsedMillis = NANOSECONDS.toMillis(nowNanos) - NANOSECONDS.toMillis(checkNanos);
+    long divergenceMillis = Math.abs(wallClockMillis - checkWallClockMillis - elapsedMillis);
+    checkNanos = nowNanos;
+    checkWallClockMillis = wallClockMillis;
+    if (Math.max(elapsedMillis, divergenceMillis) > MAX_DIVERGENCE_MILLIS) {
+      logOffsetMillis -= elapsedMillis;
+      hasLogTime = false;
+      rounds.clear();
+      startRound();
     }
-    long ownMillis = Math.max(0, environment.getWallClockMillis());
-    return offsets.length == 0
-        ? ownMillis
-        : Math.max(ownMillis, offsets[offsets.length - 1] + localMillis);
   }
 
-  private void pollSources() {
-    steadyClock.advanceTime();
-    Topology topology = context.getTopology();
-    List<String> layoutIds = topology.getNodeIds(Role.LAYOUT);
-    sourceIds =
-        Stream.concat(layoutIds.stream(), topology.nodes().stream().map(Topology.Node::id))
-            .distinct()
-            .limit(Math.max(MIN_SOURCE_COUNT, layoutIds.size()))
-            .toList();
-    readings.keySet().retainAll(sourceIds);
-    isSynchronized |= layoutIds.equals(List.of(environment.getSelf().nodeId()));
-    var request = new ClockRequest(environment.getSelf().incarnation(), environment.getNanoTime());
-    sourceIds.forEach(sourceId -> environment.getPeer(sourceId).send(request));
+  private void handleTick() {
+    checkContinuity();
+    rounds.removeIf(round -> checkNanos - round.startNanos > Timing.LOSS_TIMEOUT_NANOS);
+    for (ClockRound round : rounds.reversed()) {
+      if (checkNanos - round.startNanos >= ROUND_INTERVAL_NANOS / 2) {
+        isDegraded = true;
+        if (round.isBroadcast
+            && round.number > evaluatedRoundNumber
+            && round.hasMajority(round.sources.memberIds())) {
+          evaluateUndecidedRound(round);
+        }
+      }
+    }
+    startRound();
   }
 
-  /** The source read its clock between the request and the reply, and each rounding loses 1 ms. */
   private void handleReply(ClockReply reply) {
-    long sendNanos = reply.request().sendNanos();
-    Reading previous = readings.get(reply.nodeId());
-    if (reply.request().incarnation() == environment.getSelf().incarnation()
-        && sourceIds.contains(reply.nodeId())
-        && (previous == null || previous.sendNanos() < sendNanos)) {
-      readings.put(
-          reply.nodeId(),
-          new Reading(
-              sendNanos,
-              reply.wallClockMillis() - NANOSECONDS.toMillis(steadyClock.getNanoTime()) - 1,
-              reply.wallClockMillis() - NANOSECONDS.toMillis(sendNanos) + 2));
-      isSynchronized |= !reply.nodeId().equals(environment.getSelf().nodeId());
+    checkContinuity();
+    ClockRound round = findRound(reply.request());
+    if (round == null) {
+      return;
+    }
+    round.addReading(reply.nodeId(), reply.wallClockMillis(), checkNanos);
+    TimeBounds sourceBounds = round.findSourceBounds();
+    if (sourceBounds != null
+        && (sourceBounds.computeSpreadMillis() <= MAX_SPREAD_MILLIS || round.hasAllSources())) {
+      rounds.removeIf(earlier -> earlier.number <= round.number);
+      isDegraded = false;
+      decidedBounds = sourceBounds;
+      updateLogTime(round, sourceBounds, sourceBounds);
+      updateBounds(round, sourceBounds);
+    } else if (round.isBroadcast
+        && round.number >= evaluatedRoundNumber
+        && round.hasMajority(round.sources.nodeIds())) {
+      evaluateUndecidedRound(round);
     }
   }
 
-  private int getMajorityCount() {
-    return sourceIds.size() / 2 + 1;
+  private @Nullable ClockRound findRound(ClockRequest request) {
+    for (ClockRound round : rounds) {
+      if (round.startNanos == request.sendNanos()
+          && request.incarnation() == environment.getSelf().incarnation()) {
+        return round;
+      }
+    }
+    return null;
   }
 
-  private long[] sortOffsets(ToLongFunction<Reading> selector) {
-    long[] offsets = new long[readings.size()];
-    int index = 0;
-    for (Reading reading : readings.values()) {
-      offsets[index++] = selector.applyAsLong(reading);
+  /** Most nodes or most members have answered, but too few sources, or they disagree. */
+  private void evaluateUndecidedRound(ClockRound round) {
+    TimeBounds median = round.computeMedianBounds();
+    TimeBounds sourceBounds = round.findSourceBounds();
+    updateLogTime(round, sourceBounds == null ? median : sourceBounds, median);
+    if (decidedBounds != null
+        && median.computeDistanceMillis(decidedBounds) <= MAX_DIVERGENCE_MILLIS) {
+      updateBounds(round, median.widenBy(decidedBounds));
+    } else if (sourceBounds != null) {
+      updateBounds(round, sourceBounds);
+    } else if (round.hasMajority(round.sources.memberIds())) {
+      updateBounds(round, round.computeWidestBounds());
     }
-    Arrays.sort(offsets);
-    return offsets;
+  }
+
+  /** Within a wide {@code range}, the log time continues, or else starts at {@code median}. */
+  private void updateLogTime(ClockRound round, TimeBounds range, TimeBounds median) {
+    long localMillis = NANOSECONDS.toMillis(checkNanos);
+    // Rounding the monotonic clock can add 1 ms to the log time.
+    long earliestMillis = range.computeEarliestMillis(checkNanos) - 1;
+    long latestMillis = Math.max(earliestMillis, range.computeLatestMillis(checkNanos));
+    long guessMillis =
+        hasLogTime ? logOffsetMillis + localMillis : median.computeEarliestMillis(checkNanos);
+    long timeMillis =
+        latestMillis - earliestMillis <= MAX_SPREAD_MILLIS
+            ? earliestMillis
+            : Math.clamp(guessMillis, earliestMillis, latestMillis);
+    logOffsetMillis = timeMillis - localMillis;
+    hasLogTime = true;
+    evaluatedRoundNumber = Math.max(evaluatedRoundNumber, round.number);
+  }
+
+  private void updateBounds(ClockRound round, TimeBounds newBounds) {
+    if (round.number >= boundedRoundNumber) {
+      bounds = newBounds;
+      boundedRoundNumber = round.number;
+      onBounds.run();
+    }
   }
 }

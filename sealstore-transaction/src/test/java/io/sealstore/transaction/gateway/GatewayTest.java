@@ -47,6 +47,7 @@ import io.sealstore.transaction.TestNetwork;
 import io.sealstore.transaction.format.FilterFormat;
 import io.sealstore.transaction.replay.ReplayFormat;
 import io.sealstore.transaction.replay.Replayer;
+import io.sealstore.transaction.time.ClusterClock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -80,6 +81,7 @@ class GatewayTest {
       nodes.add(new Topology.Node(id, List.of(Role.READER), "", id.charAt(0) - '0'));
       startReader(network.startNode(id));
     }
+    ClusterClock.startSource(log);
     log.addMessageHandler(GrantRequest.class, (_, request) -> grantRequests.add(request));
     log.addMessageHandler(Write.class, (_, write) -> writes.add(write));
     var context = NodeContext.create(gateway, new Topology("test", 0, 1, 2, nodes));
@@ -237,6 +239,7 @@ class GatewayTest {
 
   /** The value of each key is the key itself. */
   private void startReader(Environment reader) {
+    ClusterClock.startSource(reader);
     var buckets = BucketRange.ofShard(reader.getSelf().nodeId().charAt(0) - '0', 2);
     reader.addMessageHandler(
         PollReader.class,

@@ -1,0 +1,17 @@
+# Restored logs reused positions after one wrong clock
+
+Report: operator-restore-clock-reuses-positions, by an independent tester (a model) of the operator's tools.
+
+**How it showed.** After one restore from a host whose clock was an hour ahead, two later restores started at the same offset, and an old version
+matched another value. With a slow clock a restored log started below the lost one, and with a clock 41 years ahead the command hung.
+
+**Cause.** The start offset came from the clock of the one host that ran `restore`. If that offset was not above the backup's, the result was a constant.
+
+**Fix.** The time is that of a majority of the new cluster's clocks. If the backup's log was ahead of the calendar at the backup's last time, the
+start is the calendar's offset plus whole margins of 2^40, so it grows with time in every case. A time beyond the range of offsets is refused with a message.
+
+Refusing every time before the backup's was rejected: after a cluster with fast clocks, it would block the recovery for as long as the error.
+
+**Cost.** None. What remains needs most clocks of a cluster to be wrong: a restore then cannot know of an earlier restore at a later time, because nothing records it.
+
+**Tests.** `StartOffsetsTest`; `ArchitectureTest.forbidsWallClockOfHostInBackups` no longer exempts `Restore`.

@@ -1,0 +1,216 @@
+package io.sealstore.simulator;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sealstore.Key;
+import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.TransactionResult;
+import io.sealstore.client.WriteOperations;
+import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.message.LogMessage.GrantRequest;
+import io.sealstore.protocol.message.LogMessage.Stage;
+import io.sealstore.protocol.message.LogMessage.Write;
+import io.sealstore.protocol.message.ReaderMessage.ClockReply;
+import io.sealstore.server.NodeSettings;
+import io.sealstore.simulator.runtime.MessageRule;
+import io.sealstore.simulator.runtime.SimulatedProcess;
+import io.sealstore.simulator.runtime.Transmission;
+import io.sealstore.transaction.format.BatchEntry;
+import io.sealstore.transaction.format.EntryKind;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rule 13: no old, minority or missing clock reading decides an expiry time or a log time. */
+class ClusterTimeScenarioTest {
+  private static final Key HOLD = Key.of("hold", "1");
+  private static final Duration TIME_TO_LIVE = Duration.ofSeconds(4);
+  private static final Duration MAX_LATENESS = Duration.ofMillis(500);
+  private static final Duration CLOCK_ERROR = Duration.ofHours(1);
+  private static final Duration OUTAGE = Duration.ofSeconds(5);
+
+  private final List<Long> logTimeErrors = new ArrayList<>();
+  private SimulatedCluster cluster;
+  private AsyncSealstoreClient client;
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void countsTimeToLiveOfSplitCommitFromItsRecord() {
+    startCluster(/* spareCount= */ 0);
+    commitWithoutExpiry();
+    MessageRule grants = cluster.holdMessages(GrantRequest.class);
+    var commit = startCommit(writes -> writes.put(HOLD, new byte[600_000], TIME_TO_LIVE));
+    cluster.runFor(Duration.ofMillis(1500));
+    grants.releaseMessages();
+    cluster.waitForResult(commit);
+
+    assertExpiresOnTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTimeToLiveAfterSuspensionOfGateway(boolean hasWallClockStopped) {
+    startCluster(/* spareCount= */ 0);
+    commitWithoutExpiry();
+    SimulatedProcess gateway = getProcess("gateway-0");
+    gateway.suspend();
+    cluster.runFor(OUTAGE);
+    setClockError("gateway-0", hasWallClockStopped ? OUTAGE.negated() : Duration.ZERO);
+    gateway.resume();
+    commitHold();
+
+    assertExpiresOnTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesCurrentLogTimeAfterPauseOfGateway(boolean isSuspension) {
+    startCluster(/* spareCount= */ 0);
+    commitWithoutExpiry();
+    SimulatedProcess gateway = getProcess("gateway-0");
+    if (isSuspension) {
+      gateway.suspend();
+    } else {
+      gateway.pause();
+    }
+    cluster.runFor(OUTAGE);
+    MessageRule replies = cluster.holdMessages(ClockReply.class);
+    gateway.resume();
+    var commit = startCommit(writes -> writes.put(HOLD, new byte[1]));
+    cluster.runFor(Duration.ofMillis(50));
+    replies.releaseMessages();
+    cluster.waitForResult(commit);
+
+    assertCurrentLogTimes();
+  }
+
+  @Test
+  void refusesTimeToLiveAndWritesLogTimeWithMinorityOfLayoutServers() {
+    startCluster(/* spareCount= */ 0);
+    setClockError("layout-0", CLOCK_ERROR.negated());
+    setClockError("gateway-0", CLOCK_ERROR.negated());
+    Runnable repair =
+        cluster.getNetwork().blockLinks(List.of("gateway-0"), List.of("layout-1", "layout-2"));
+    restartNode("gateway-0");
+
+    assertThatThrownBy(this::commitHold).hasMessageContaining("clocks");
+    commitWithoutExpiry();
+    assertCurrentLogTimes();
+
+    repair.run();
+    commitHold();
+    assertExpiresOnTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, -1})
+  void ignoresLastReadingOfStoppedLayoutServer(int sign) {
+    startCluster(/* spareCount= */ 0);
+    setClockError("layout-2", CLOCK_ERROR.multipliedBy(sign));
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.getNode("layout-2").kill();
+    cluster.runFor(OUTAGE);
+    setClockError("layout-1", CLOCK_ERROR.multipliedBy(sign));
+    cluster.runFor(Duration.ofSeconds(1));
+    commitHold();
+
+    assertExpiresOnTime();
+    assertCurrentLogTimes();
+  }
+
+  @Test
+  void countsNoSpareAmongTheClocks() {
+    startCluster(/* spareCount= */ 1);
+    cluster.getNode("layout-3").kill();
+    cluster.getNode("layout-2").kill();
+    List.of("gateway-0", "reader-0", "reader-1").forEach(this::restartNode);
+    cluster.runFor(OUTAGE);
+    commitHold();
+
+    assertExpiresOnTime();
+    assertCurrentLogTimes();
+  }
+
+  /** With one gateway, the client cannot avoid the fault. */
+  private void startCluster(int spareCount) {
+    ClusterSpec spec = ClusterSpec.of(1, 1, 1, spareCount).withSettings(NodeSettings.DEFAULT);
+    Topology topology = spec.topology();
+    List<Topology.Node> nodes =
+        topology.nodes().stream().filter(node -> !node.id().equals("gateway-1")).toList();
+    cluster =
+        SimulatedCluster.startCluster(
+            1, spec.withTopology(new Topology(topology.clusterId(), 1, 1, 1, nodes)));
+    cluster.getNetwork().observeSends(this::recordLogTime);
+    client = cluster.connectClient().getApi();
+    cluster.runFor(Duration.ofSeconds(1));
+  }
+
+  private void recordLogTime(Transmission sent) {
+    byte[] entry =
+        switch (sent.message()) {
+          case Write write -> write.entry();
+          case Stage stage -> stage.entry();
+          default -> null;
+        };
+    if (entry != null && EntryKind.of(entry) == EntryKind.BATCH) {
+      logTimeErrors.add(
+          BatchEntry.readTimeMillis(entry) - cluster.getSimulation().getWallClockMillis());
+    }
+  }
+
+  private void assertCurrentLogTimes() {
+    assertThat(logTimeErrors)
+        .isNotEmpty()
+        .allSatisfy(errorMillis -> assertThat(errorMillis).isBetween(-MAX_LATENESS.toMillis(), 0L));
+  }
+
+  private void assertExpiresOnTime() {
+    cluster.runFor(TIME_TO_LIVE.minusMillis(100));
+    assertThat(hasHold()).isTrue();
+    cluster.runFor(MAX_LATENESS);
+    assertThat(hasHold()).isFalse();
+  }
+
+  private SimulatedProcess getProcess(String hostId) {
+    return requireNonNull(cluster.getNetwork().getHost(hostId).findProcess());
+  }
+
+  private void setClockError(String hostId, Duration error) {
+    cluster.getNetwork().getHost(hostId).setWallClockError(error);
+  }
+
+  private void restartNode(String nodeId) {
+    cluster.getNode(nodeId).kill();
+    cluster.getNode(nodeId).start();
+  }
+
+  private void commitHold() {
+    cluster.waitForResult(startCommit(writes -> writes.put(HOLD, new byte[1], TIME_TO_LIVE)));
+  }
+
+  private void commitWithoutExpiry() {
+    cluster.waitForResult(startCommit(writes -> writes.put(Key.of("order", "1"), new byte[1])));
+  }
+
+  private CompletableFuture<TransactionResult<Void>> startCommit(Consumer<WriteOperations> writer) {
+    return client.commitConditionally(TransactionOptions.DEFAULT, Map.of(), writer);
+  }
+
+  private boolean hasHold() {
+    return cluster.waitForResult(client.runReadOnly(tx -> tx.get(HOLD))).value().isPresent();
+  }
+}
