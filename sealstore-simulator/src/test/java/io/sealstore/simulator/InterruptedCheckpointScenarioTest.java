@@ -47,6 +47,7 @@ class InterruptedCheckpointScenarioTest {
   private final Map<Integer, Integer> sizeBytesByIndex = new HashMap<>();
   private int putCount;
   private int interruptionCount;
+  private long maxFaultBytes = DATA_BYTES / 2;
 
   static LongStream listSeeds() {
     return LongStream.rangeClosed(1, Long.getLong("seedCount", 4));
@@ -136,11 +137,13 @@ class InterruptedCheckpointScenarioTest {
 
   private void injectFaults(SimulatedCluster cluster, Random random) {
     for (int count = 0; count < FAULT_COUNT; count++) {
-      long faultBytes = sumWrittenBytes(cluster) + random.nextLong(1, DATA_BYTES / 2);
+      long faultBytes = sumWrittenBytes(cluster) + random.nextLong(1, maxFaultBytes);
       if (!cluster
           .getSimulation()
           .runUntil(
               () -> sumWrittenBytes(cluster) >= faultBytes, Duration.ofSeconds(5).toNanos())) {
+        // The checkpoint has ended before that point.
+        maxFaultBytes = Math.max(2, maxFaultBytes / 4);
         return;
       }
       interruptionCount++;

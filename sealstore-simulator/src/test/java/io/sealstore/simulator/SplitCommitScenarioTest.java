@@ -143,7 +143,8 @@ class SplitCommitScenarioTest {
   @Test
   void uploadsAgainAfterCheckpointHasDiscardedParts() {
     var commit = startCommit();
-    waitForParts(1);
+    // The fifth part follows a verdict, so the gateway will not send that earlier part again.
+    waitForParts(5);
     SimulatedNode gateway = cluster.getNodes(Role.GATEWAY).getFirst();
     var verdicts =
         cluster
