@@ -25,6 +25,22 @@ tests:
         eval_time: 30m
         exp_samples:
           - {labels: '{alertname="SealstoreNoLayoutServer"}', value: 1}
+  - name: a node cannot be scraped, and neither can a target of another job
+    interval: 30s
+    input_series:
+      - series: 'sealstore_cluster_available{job="tickets", instance="a"}'
+        values: 1x10
+      - series: 'sealstore_epoch{job="tickets", instance="a"}'
+        values: 1x10
+      - series: 'up{job="tickets", instance="b"}'
+        values: 0x10
+      - series: 'up{job="other", instance="c"}'
+        values: 0x10
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="SealstoreNodeUnreachable", instance="b"}', value: 1}
   - name: everything fails
     interval: 30s
     input_series:

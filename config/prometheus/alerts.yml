@@ -15,6 +15,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No layout server is scraped, so the cluster cannot recover from a failure."
+      # The second operand selects the jobs of Sealstore.
+      - alert: SealstoreNodeUnreachable
+        expr: up == 0 and on (job) sealstore_epoch
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer over HTTP. Run 'sealstore status'."
       - alert: SealstoreNotFullyReplicated
         expr: max by (job) (sealstore_cluster_fully_replicated) == 0
         for: 10m

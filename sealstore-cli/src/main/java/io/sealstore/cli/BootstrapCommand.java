@@ -4,6 +4,7 @@ import io.sealstore.tools.admin.ClusterAdmin;
 import io.sealstore.transport.security.Access;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -16,6 +17,9 @@ import picocli.CommandLine.Option;
     name = "bootstrap",
     description = "Create the first epoch of a new cluster. An existing cluster stays unchanged.")
 final class BootstrapCommand implements Callable<Integer> {
+  /** The readers of a new cluster serve well within this time. */
+  private static final Duration SERVING_TIMEOUT = Duration.ofSeconds(5);
+
   @Mixin ConfigOption config;
   @Mixin OutputOption output;
 
@@ -29,8 +33,13 @@ final class BootstrapCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     try (var admin = new ClusterAdmin(config.loadClientConfig(Access.ADMIN))) {
       admin.bootstrapCluster(Duration.ofSeconds(timeoutSeconds));
+      List<String> problems = admin.waitForOutageProblems(SERVING_TIMEOUT);
+      output.printResult(
+          Map.of("bootstrapped", true, "available", problems.isEmpty()),
+          problems.isEmpty()
+              ? "The cluster is bootstrapped."
+              : "The cluster has a layout, but does not serve:\n" + String.join("\n", problems));
     }
-    output.printResult(Map.of("bootstrapped", true), "The cluster is bootstrapped.");
     return ExitCode.OK;
   }
 }

@@ -91,6 +91,9 @@ final class LogCommand {
 
   @Command(name = "verify", description = "Compare all replicas and readers; fail on a difference.")
   static final class Verify implements Callable<Integer> {
+    /** Differs from the code of a difference. */
+    private static final int INCOMPLETE_EXIT_CODE = 3;
+
     @Mixin ConfigOption config;
     @Mixin OutputOption output;
 
@@ -99,7 +102,10 @@ final class LogCommand {
       try (var inspector = new LogInspector(config.loadClientConfig(Access.ADMIN))) {
         LogVerification result = inspector.verifyLog();
         output.printResult(result, result.formatSummary());
-        return result.consistent() ? ExitCode.OK : ExitCode.SOFTWARE;
+        if (!result.consistent()) {
+          return ExitCode.SOFTWARE;
+        }
+        return result.complete() ? ExitCode.OK : INCOMPLETE_EXIT_CODE;
       }
     }
   }

@@ -31,6 +31,9 @@ public final class NodeHealth {
   /** Storage: the first offset of its stripe that the node lacks, or 0 if it lacks none. */
   public long missingOffset;
 
+  /** Storage: the node holds every untrimmed entry of its stripe below this offset. */
+  public long durableEndOffset;
+
   /** Storage: whether the node refuses writes for lack of disk space. */
   public boolean isDiskFull;
 
@@ -67,6 +70,24 @@ public final class NodeHealth {
   /** Stopping gateway: whether an admitted request is unanswered. Heartbeats omit it. */
   public boolean hasRequestsInFlight;
 
+  /** Reader or storage: whether the node's polls for releases get no answer. */
+  public boolean isSequencerSilent;
+
+  /** The hash of the node's cluster file without the addresses. */
+  public int topologyHash;
+
+  /** The hash of the addresses in the node's cluster file. */
+  public int addressHash;
+
+  /** Whether the process has adopted its cluster file in a reload. Heartbeats omit it. */
+  public boolean hasReloaded;
+
+  /**
+   * Reader or storage: the watermark of a layout server that finds the node lagging, or 0 if none
+   * does. Heartbeats omit it.
+   */
+  public long missedWatermark;
+
   public Health createSnapshot() {
     return new Health(
         storedEpoch,
@@ -77,6 +98,7 @@ public final class NodeHealth {
         sealedEpoch,
         repairedEpoch,
         missingOffset,
+        durableEndOffset,
         isDiskFull,
         disk,
         trimOffset,
@@ -87,6 +109,9 @@ public final class NodeHealth {
         hasIncompleteRestore,
         readerBuckets,
         gateway,
-        isStopping);
+        isStopping,
+        isSequencerSilent,
+        topologyHash,
+        addressHash);
   }
 }

@@ -28,6 +28,9 @@ final class ConfigReloader {
   /** Belongs to the event loop. */
   private boolean isReading;
 
+  /** Belongs to the event loop. */
+  private boolean hasReloaded;
+
   ConfigReloader(ClientConfig config, String nodeId) {
     this.config = config;
     this.nodeId = nodeId;
@@ -44,7 +47,7 @@ final class ConfigReloader {
   /** Serves the requests to one incarnation. Must run on its event loop. */
   void attachTo(NetworkHost host, NodeContext context) {
     isReading = false;
-    host.updateAddresses(getCluster().toSocketAddresses());
+    publishAddresses(host, context);
     context
         .environment()
         .addMessageHandler(
@@ -80,10 +83,18 @@ final class ConfigReloader {
 
   private void applyConfig(NetworkHost host, NodeContext context, ClientConfig newConfig) {
     config = newConfig;
-    host.updateAddresses(getCluster().toSocketAddresses());
+    hasReloaded = true;
+    publishAddresses(host, context);
     context.topologies().setTopology(getCluster().toTopology());
     LOG.info(
         "Reloaded file={} with nodeCount={}", config.clusterFile(), getCluster().nodes().size());
+  }
+
+  private void publishAddresses(NetworkHost host, NodeContext context) {
+    host.updateAddresses(getCluster().toSocketAddresses());
+    context.health().addressHash =
+        getCluster().nodes().stream().map(node -> node.address().toString()).toList().hashCode();
+    context.health().hasReloaded = hasReloaded;
   }
 
   private ClientConfig readConfig(String expectedDigest) {

@@ -34,7 +34,7 @@ final class RoleReadiness {
       metrics.setReadinessGauge(
           "reader",
           "The reader has restored its shard and answers reads",
-          () -> health.isReaderServing);
+          () -> health.isReaderServing && health.missedWatermark <= health.appliedOffset + 1);
     }
   }
 
@@ -49,8 +49,10 @@ final class RoleReadiness {
    */
   private static boolean isStorageReady(Layout layout, Member self, NodeHealth health) {
     boolean isSpare = layout.stripes().stream().noneMatch(group -> group.hasNode(self.nodeId()));
+    boolean isComplete =
+        health.missingOffset == 0 && health.missedWatermark <= health.durableEndOffset;
     return health.isStorageReady
         && !health.isDiskFull
-        && (isSpare || (layout.findStripeIndex(self) >= 0 && health.missingOffset == 0));
+        && (isSpare || (layout.findStripeIndex(self) >= 0 && isComplete));
   }
 }

@@ -97,6 +97,81 @@ class LostHostScenarioTest {
     checkHealing();
   }
 
+  /** The one layout server that remains must suspect the replica and the sequencer alone. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recoversIfHostOfShrunkenLayoutGroupAlsoRanOtherMembers(boolean losesSequencer) {
+    startCluster(1, ClusterSpec.of(1, 1, 1, 1));
+    Stream.of("layout-0", "layout-3").map(cluster::getNode).forEach(SimulatedNode::kill);
+    cluster.runFor(Duration.ofSeconds(3));
+    Stream.of("layout-1", "storage-1").map(cluster::getNode).forEach(SimulatedNode::losePower);
+    if (losesSequencer) {
+      cluster.getSequencer().losePower();
+    }
+    cluster.getNode("layout-3").start();
+    assertNoEpochChange(Duration.ofSeconds(3));
+
+    runPrintedCommand();
+
+    workload.waitUntilCommitsResume();
+    assertThat(cluster.getLayout().stripes().getFirst().getNodeIds()).doesNotContain("storage-1");
+    checkHealing();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"layout", "storage"})
+  void asksForReplacementIfTooFewMembersRemain(String role) {
+    startCluster(1, ClusterSpec.of(1, 1, 1, 0));
+    cluster.getNode(role + "-0").kill();
+    cluster.runFor(Duration.ofSeconds(2));
+    cluster.getNode(role + "-1").kill();
+    cluster.getSequencer().kill();
+    cluster.runFor(Duration.ofSeconds(2));
+    String remedy = "Start one of nodes=[%s-0, %s-1], or add a node".formatted(role, role);
+    assertThat(fetchProblems())
+        .anyMatch(
+            found -> found.remedy().contains("declare-lost") && found.remedy().contains(remedy));
+
+    assertThat(declareLost(List.of(role + "-1"))).containsOnly("");
+
+    assertNoEpochChange(Duration.ofSeconds(2));
+    assertThat(fetchProblems().getFirst().remedy()).contains(remedy);
+    assertThat(fetchProblems()).noneMatch(found -> found.cause().contains("full"));
+    cluster.getNode(role + "-0").start();
+    workload.waitUntilCommitsResume();
+    checkHealing();
+  }
+
+  @Test
+  void acceptsDeclarationAfterEarlierDeclaredNodeHasReturned() {
+    startCluster(1, ClusterSpec.of(1, 1, 1, 0));
+    Stream.of("storage-0", "storage-1").map(cluster::getNode).forEach(SimulatedNode::kill);
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(declareLost(List.of("storage-0"))).containsOnly("");
+    cluster.getNode("storage-0").start();
+    assertNoEpochChange(Duration.ofSeconds(2));
+
+    runPrintedCommand();
+
+    workload.waitUntilCommitsResume();
+    checkHealing();
+  }
+
+  @Test
+  void advisesNoStartOfRunningNodesAfterLossOfTwoDisks() {
+    startCluster(1, ClusterSpec.of(1, 1, 1, 0));
+    for (String nodeId : List.of("storage-0", "storage-1")) {
+      cluster.getNode(nodeId).replaceDirectory(new SimulatedDirectory(cluster.getSimulation()));
+    }
+    startNodesExcept(List.of());
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(fetchProblems().getFirst().cause()).contains("lack the start record");
+    assertThat(fetchProblems())
+        .extracting(Problem::remedy)
+        .noneMatch(remedy -> remedy.startsWith("Start") || remedy.startsWith("Wait"));
+  }
+
   /** If the members 0 and 1 ran without 2, then 0 and 2 would decide the same epoch again. */
   @Test
   void losesNoCommitIfOneDiskReturnsToVolumeSnapshotOfCleanStop() {
@@ -207,7 +282,7 @@ class LostHostScenarioTest {
   }
 
   private void runPrintedCommand() {
-    Matcher command = COMMAND_PATTERN.matcher(fetchProblems().getFirst().remedy());
+    Matcher command = COMMAND_PATTERN.matcher(fetchProblems().toString());
     assertThat(command.find()).isTrue();
     List<String> nodeIds = List.of(command.group(1).split(" "));
     cluster.pollUntil(

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Runs {@code log}, {@code outcome}, {@code hot-keys} and {@code check} on real processes. */
 class LogInspectionTest {
@@ -50,7 +51,9 @@ class LogInspectionTest {
           });
 
       cluster.killNode("storage-3");
-      verification = runLogCommand(cluster, "verify").parseJson();
+      CommandResult incomplete = runLogCommand(cluster, "verify");
+      assertThat(incomplete.exitCode()).isEqualTo(3);
+      verification = JsonMapper.shared().readTree(incomplete.output());
       assertThat(verification.get("consistent").asBoolean()).isTrue();
       assertThat(verification.get("complete").asBoolean()).isFalse();
       runLogCommand(cluster, "read", "--node=gateway-1")

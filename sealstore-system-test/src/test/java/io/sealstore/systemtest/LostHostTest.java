@@ -59,6 +59,29 @@ class LostHostTest {
     assertServesBooking();
   }
 
+  @Test
+  void declaresMembersLostThatClusterFileHasReplaced() throws Exception {
+    cluster.killNodes();
+    Files.writeString(
+        cluster.getClusterFile(),
+        Files.readString(cluster.getClusterFile())
+            .replace("layout-3", "layout-4")
+            .replace("storage-3", "storage-4"));
+    for (NodeConfig node : ClusterConfig.load(cluster.getClusterFile()).nodes()) {
+      if (!node.id().equals("storage-4")) {
+        new LocalCluster(directory).launchNode(node.id());
+      }
+    }
+    waitUntilCommandIsPrinted();
+    assertThat(cluster.runSubcommand("bootstrap").assertSuccess())
+        .contains("does not serve", "no recovery quorum");
+    cluster.runSubcommand("declare-lost", "storage-4").assertFailure("no members", "storage-3");
+
+    cluster.runSubcommand("declare-lost", LOST_IDS.toArray()).assertSuccess();
+
+    assertServesBooking();
+  }
+
   private void waitUntilCommandIsPrinted() throws Exception {
     cluster.waitUntilStatus(status ->
         status

@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -179,7 +180,16 @@ public record ClusterConfig(
 
   private static Topology createTopology(
       String clusterId, int tolerance, int stripes, int shards, List<NodeConfig> nodes) {
-    List<Topology.Node> topologyNodes = nodes.stream().map(NodeConfig::toTopologyNode).toList();
+    // If all disks are on one host, the cluster tolerates only failures of processes.
+    boolean hasDisksOnSeveralHosts =
+        nodes.stream()
+                .filter(node -> node.hasRole(Role.LAYOUT) || node.hasRole(Role.STORAGE))
+                .map(node -> node.address().host())
+                .distinct()
+                .count()
+            > 1;
+    List<Topology.Node> topologyNodes =
+        nodes.stream().map(node -> node.toTopologyNode(hasDisksOnSeveralHosts)).toList();
     return new Topology(clusterId, tolerance, stripes, shards, topologyNodes);
   }
 }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +50,29 @@ class ClusterConfigTest {
     assertThat(ClusterConfig.load(file).resolveBindInterval()).isZero();
     Files.writeString(file, "bind_interval_micros = 0\n" + TEXT);
     assertThat(ClusterConfig.load(file).resolveBindInterval()).isZero();
+  }
+
+  @Test
+  void usesHostAsDefaultFailureDomainUnlessAllDisksAreOnOne() {
+    assertThat(createConfig("a", "a", "b", "c").toTopology().nodes())
+        .extracting(Topology.Node::failureDomain)
+        .containsExactly("a", "a", "b", "c");
+    assertThat(createConfig("a", "a", "a").toTopology().nodes())
+        .extracting(Topology.Node::failureDomain)
+        .containsExactly("n0", "n1", "n2");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> createConfig("a", "a", "b"))
+        .withMessageContaining("{a=2, b=1}");
+  }
+
+  private static ClusterConfig createConfig(String... hosts) {
+    List<NodeConfig> nodes = new ArrayList<>();
+    for (String host : hosts) {
+      String id = "n" + nodes.size();
+      var address = new Address(host, 7000 + nodes.size());
+      nodes.add(new NodeConfig(id, address, List.of(Role.values()), id, null, null, null));
+    }
+    return new ClusterConfig("test", 1, 1, 1, null, nodes);
   }
 
   @Test

@@ -114,6 +114,8 @@ final class AdminHandler {
     if (!layout.isBootstrapped() || request.epoch() != layout.epoch()) {
       return new DeclareLostReply(request.requestId(), "");
     }
+    // A declared node that has returned must not use up the tolerance of its group.
+    cluster.getRecoveryQuorum().withdrawDeclarations(monitor::isUp);
     Optional<String> refusal = findLossRefusal(layout, request.nodeIds());
     if (refusal.isEmpty() && !request.nodeIds().stream().allMatch(cluster::isDeclaredLost)) {
       LOG.warn("An operator declares nodes={} lost in epoch={}", request.nodeIds(), layout.epoch());
@@ -124,7 +126,7 @@ final class AdminHandler {
 
   private Optional<String> findLossRefusal(Layout layout, List<String> nodeIds) {
     for (String nodeId : nodeIds) {
-      if (cluster.findNode(nodeId) == null) {
+      if (cluster.findNode(nodeId) == null && !layout.hasNode(nodeId)) {
         return Optional.of("node=" + nodeId + " is not configured");
       }
       if (monitor.isUp(nodeId)) {

@@ -5,6 +5,7 @@ import io.sealstore.log.disk.Disk;
 import io.sealstore.log.layout.cluster.ClusterView;
 import io.sealstore.log.layout.cluster.LayoutSettings;
 import io.sealstore.log.layout.detection.FailureDetector;
+import io.sealstore.log.layout.detection.LagDetector;
 import io.sealstore.log.layout.detection.LinkMonitor;
 import io.sealstore.log.layout.detection.NodeMonitor;
 import io.sealstore.log.layout.detection.ProgressMonitor;
@@ -43,6 +44,7 @@ public final class LayoutServer {
     var monitor = new NodeMonitor(environment, cluster, clock, settings);
     var links = new LinkMonitor(environment, cluster, monitor, clock, settings);
     var progress = new ProgressMonitor(context, cluster, monitor, links, clock, settings);
+    var lags = new LagDetector(environment, cluster, monitor, progress, settings);
     var latencies = new SequencerLatencyMonitor(context, cluster, monitor, settings);
     var detector =
         new FailureDetector(environment, cluster, monitor, progress, links, latencies, settings);
@@ -74,16 +76,19 @@ public final class LayoutServer {
           clock.advanceTime();
           monitor.checkIsolation();
           progress.checkProgress();
+          lags.sampleWatermark();
           controller.checkCluster();
         });
 
     var admin = new AdminHandler(cluster, monitor, selector, planner, controller);
     var reporter =
         new StatusReporter(
+            context,
             cluster,
             monitor,
             progress,
             links,
+            lags,
             planner,
             epochLog,
             () -> controller.findRefusal().or(detector::findPeerRefusal));

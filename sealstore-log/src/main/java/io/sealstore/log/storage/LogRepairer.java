@@ -72,12 +72,17 @@ final class LogRepairer {
         .setGauge(
             "storage_repair_lag_offsets",
             "Released offsets from the first one that this member lacks",
-            () -> stripeIndex < 0 ? 0 : Math.max(0, releases.getEndOffset() - durableEndOffset));
+            this::getLag);
     log.addDamageListener(this::handleDamage);
     log.addGroupListener(_ -> continueRepair());
     context.layouts().addListener(this::handleLayout);
     handleLayout(context.layouts().getLayout());
     environment.scheduleRepeatedly(Timing.TICK_NANOS, this::handleTick);
+  }
+
+  private long getLag() {
+    long endOffset = Math.max(releases.getEndOffset(), context.health().missedWatermark);
+    return stripeIndex < 0 ? 0 : Math.max(0, endOffset - durableEndOffset);
   }
 
   private void handleLayout(Layout layout) {
@@ -139,6 +144,7 @@ final class LogRepairer {
             && durableEndOffset >= recentEndOffsets.getFirst();
     boolean isRepaired = isComplete && scrubber.isVerified();
     context.health().repairedEpoch = isRepaired ? releases.getLayout().epoch() : 0;
+    context.health().durableEndOffset = durableEndOffset;
     context.health().missingOffset = isComplete ? 0 : durableEndOffset;
     if (isUnfinished && !isStepScheduled) {
       isStepScheduled = true;

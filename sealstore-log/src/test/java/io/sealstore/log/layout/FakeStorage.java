@@ -9,8 +9,10 @@ import io.sealstore.protocol.message.LayoutMessage.CopyEntry;
 import io.sealstore.protocol.message.LayoutMessage.Seal;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import io.sealstore.protocol.message.LogMessage.ReadEntries;
+import io.sealstore.protocol.message.LogMessage.Release;
 import io.sealstore.protocol.message.LogMessage.StoredEntries;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -31,6 +33,11 @@ final class FakeStorage {
     Environment environment = context.environment();
     Member self = environment.getSelf();
     context.health().isStorageReady = true;
+    context.health().durableEndOffset = Long.MAX_VALUE;
+    // Stands for the sequencer's answers to polls.
+    environment.scheduleRepeatedly(
+        Timing.POLL_INTERVAL_NANOS,
+        () -> environment.getPeer(self.nodeId()).send(new Release(0, 0, 0, new long[0], 0)));
     context.health().sealedEpoch = sealedEpoch;
     context.layouts().addListener(layout -> context.health().repairedEpoch = layout.epoch());
     environment.addMessageHandler(

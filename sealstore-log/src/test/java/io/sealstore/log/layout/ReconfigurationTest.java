@@ -183,6 +183,29 @@ class ReconfigurationTest {
     assertThat(Membership.of(cluster.getLayout()).getReplicas())
         .extracting(Member::nodeId)
         .containsExactlyInAnyOrder("s2", "s3", "s4", "s5", "s6", "s7");
+    assertThat(cluster.getStatus("l1").isFullyReplicated()).isFalse();
+    assertThat(cluster.getStatus("l1").problems())
+        .singleElement()
+        .matches(
+            problem -> problem.cause().contains("[q1, q2, s2, s3] run with another cluster file"))
+        .matches(problem -> problem.remedy().contains("sealstore reload"));
+
+    for (String nodeId : List.of("q1", "q2", "s2", "s3")) {
+      cluster.getContext(nodeId).topologies().setTopology(cluster.getContext("l1").getTopology());
+    }
+    network.advanceTime(200);
+
     assertThat(cluster.getStatus("l1").isFullyReplicated()).isTrue();
+  }
+
+  @Test
+  void reportsOtherAddressesOnlyAfterReload() {
+    cluster.getContext("s1").health().addressHash++;
+    network.advanceTime(200);
+    assertThat(cluster.getStatus("l1").problems()).isEmpty();
+
+    cluster.getContext("l1").health().hasReloaded = true;
+
+    assertThat(cluster.getStatus("l1").isFullyReplicated()).isFalse();
   }
 }

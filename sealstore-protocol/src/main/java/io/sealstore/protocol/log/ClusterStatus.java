@@ -4,6 +4,7 @@ import io.sealstore.protocol.BucketRange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
@@ -15,6 +16,7 @@ import java.util.function.Predicate;
  * @param trimOffset lower offsets are trimmed
  * @param nodes every configured node, in the order of the configuration
  * @param epochChanges the most recent ones that this layout server knows, oldest first
+ * @param awaitedNodeIds the members that are down in groups without a recovery quorum
  * @param problems why the cluster is not available or not fully replicated, most severe first
  */
 public record ClusterStatus(
@@ -25,6 +27,7 @@ public record ClusterStatus(
     long trimOffset,
     List<NodeStatus> nodes,
     List<EpochChange> epochChanges,
+    List<String> awaitedNodeIds,
     List<Problem> problems) {
   /** Orders the reports of several layout servers, with the most recent and complete one last. */
   public static final Comparator<ClusterStatus> BY_RECENCY =
@@ -55,7 +58,7 @@ public record ClusterStatus(
       allProblems.add(
           new Problem(
               "The reader nodes=" + readerIds + " are not serving.",
-              "Wait until they have restored their state and caught up."));
+              "Unless another problem names them, wait until they have restored their state and caught up."));
     }
     return allProblems;
   }
@@ -68,17 +71,40 @@ public record ClusterStatus(
    * The last heartbeat of one node.
    *
    * @param member the incarnation is 0 if the node has sent no heartbeat
+   * @param isReachable false if the node is up, but does not answer at its address
    * @param silenceMillis the age of the heartbeat, or -1 if there is none
    * @param epoch the newest epoch that the node knows
+   * @param health without the node's claims to be current that the layout server has refuted
    */
   public record NodeStatus(
-      Member member, boolean isUp, long silenceMillis, long epoch, Health health) {}
+      Member member,
+      boolean isUp,
+      boolean isReachable,
+      long silenceMillis,
+      long epoch,
+      Health health) {
+    public NodeStatus withHealth(Health newHealth) {
+      return new NodeStatus(member, isUp, isReachable, silenceMillis, epoch, newHealth);
+    }
+  }
 
   /** The start of {@code epoch}, {@code ageMillis} ago. */
   public record EpochChange(long epoch, long ageMillis, String reason) {}
 
   /** A fault and what an operator can do about it, as sentences. */
   public record Problem(String cause, String remedy) {
+    /** Returns the problem of a cluster file whose {@code tolerance} is not that of the log. */
+    public static Optional<Problem> findToleranceMismatch(int tolerance, Layout layout) {
+      return !layout.isBootstrapped() || tolerance == layout.tolerance()
+          ? Optional.empty()
+          : Optional.of(
+              new Problem(
+                  "The cluster file has tolerance=%s, but the log has tolerance=%s, which cannot change."
+                      .formatted(tolerance, layout.tolerance()),
+                  "Set tolerance = %s, and stop and start each node that runs with another value. For another tolerance, restore a backup into a new cluster."
+                      .formatted(layout.tolerance())));
+    }
+
     /** Returns the only problem that is known without a status. */
     public static Problem ofSilentLayoutServers(List<String> nodeIds, String detail) {
       return new Problem(

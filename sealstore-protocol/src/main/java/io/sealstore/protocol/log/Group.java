@@ -1,6 +1,7 @@
 package io.sealstore.protocol.log;
 
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The replicas of one stripe, or the layout servers: between f+1 and 2f+1 members. */
 public record Group(List<Member> members) {
@@ -21,5 +22,9 @@ public record Group(List<Member> members) {
 
   public List<String> getNodeIds() {
     return members.stream().map(Member::nodeId).toList();
+  }
+
+  public List<String> selectNodeIds(Predicate<Member> isSelected) {
+    return members.stream().filter(isSelected).map(Member::nodeId).toList();
   }
 }

@@ -14,6 +14,7 @@ import io.sealstore.protocol.BucketRange;
  * @param repairedEpoch storage: the epoch in which it holds everything released of its stripe
  * @param missingOffset storage: the first offset of its stripe that it lacks, or 0 if it is
  *     repaired
+ * @param durableEndOffset storage: it holds every untrimmed entry of its stripe below this offset
  * @param isDiskFull storage: whether it refuses writes for lack of disk space
  * @param disk storage: how much log it holds and can hold
  * @param trimOffset storage: lower offsets are trimmed
@@ -25,6 +26,9 @@ import io.sealstore.protocol.BucketRange;
  * @param readerBuckets reader: the buckets that it holds
  * @param gateway gateway: whether its requests complete, and how fast
  * @param isStopping whether the process is about to exit
+ * @param isSequencerSilent reader or storage: whether its polls for releases get no answer
+ * @param topologyHash of the node's cluster file without the addresses
+ * @param addressHash of the addresses in that file
  */
 public record Health(
     long storedEpoch,
@@ -35,6 +39,7 @@ public record Health(
     long sealedEpoch,
     long repairedEpoch,
     long missingOffset,
+    long durableEndOffset,
     boolean isDiskFull,
     DiskSpace disk,
     long trimOffset,
@@ -45,7 +50,10 @@ public record Health(
     boolean hasIncompleteRestore,
     BucketRange readerBuckets,
     GatewayState gateway,
-    boolean isStopping) {
+    boolean isStopping,
+    boolean isSequencerSilent,
+    int topologyHash,
+    int addressHash) {
   /** The health of a node that has sent no heartbeat. */
   public static final Health UNKNOWN =
       new Health(
@@ -55,6 +63,7 @@ public record Health(
           0,
           false,
           -1,
+          0,
           0,
           0,
           false,
@@ -67,5 +76,36 @@ public record Health(
           false,
           BucketRange.NONE,
           GatewayState.INITIAL,
-          false);
+          false,
+          false,
+          0,
+          0);
+
+  /** Returns this health with another judgment of the replica and of the reader. */
+  public Health withProgress(long newRepairedEpoch, boolean isNowServing) {
+    return new Health(
+        storedEpoch,
+        isLayoutDiskFull,
+        nextOffset,
+        watermark,
+        isStorageReady,
+        sealedEpoch,
+        newRepairedEpoch,
+        missingOffset,
+        durableEndOffset,
+        isDiskFull,
+        disk,
+        trimOffset,
+        appliedOffset,
+        checkpointBytes,
+        isNowServing,
+        isMemoryFull,
+        hasIncompleteRestore,
+        readerBuckets,
+        gateway,
+        isStopping,
+        isSequencerSilent,
+        topologyHash,
+        addressHash);
+  }
 }

@@ -61,6 +61,13 @@ public record Layout(
     return tolerance + 1;
   }
 
+  /** Returns whether an incarnation of {@code nodeId} is named in any role. */
+  public boolean hasNode(String nodeId) {
+    return sequencer.nodeId().equals(nodeId)
+        || layoutServers.hasNode(nodeId)
+        || stripes.stream().anyMatch(stripe -> stripe.hasNode(nodeId));
+  }
+
   /** Returns the replicas of an offset of this epoch. */
   public Group getStripe(long offset) {
     return stripes.get(getStripeIndex(offset, stripes.size()));

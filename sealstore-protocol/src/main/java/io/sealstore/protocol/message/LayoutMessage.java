@@ -155,6 +155,10 @@ public sealed interface LayoutMessage extends Message {
     public static final DiskPressure NONE = new DiskPressure(List.of(), true, false);
   }
 
+  /** Answers the heartbeats of a reader or replica that does not know how far behind it is. */
+  @WireId(145)
+  record LagNotice(long watermark) implements LayoutMessage {}
+
   /** The recent epoch changes that one layout server knows, sent to the others. */
   @WireId(144)
   record EpochHistory(List<EpochChange> changes) implements LayoutMessage {}

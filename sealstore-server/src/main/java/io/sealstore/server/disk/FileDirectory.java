@@ -15,6 +15,7 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -51,7 +52,7 @@ public final class FileDirectory implements Directory {
 
   @Override
   public DiskFile openFile(String name) throws IOException {
-    return register(new ChannelFile(FileChannel.open(path.resolve(name), CREATE, READ, WRITE)));
+    return register(new ChannelFile(openPrivateFile(path.resolve(name), CREATE, READ, WRITE)));
   }
 
   @Override
@@ -114,6 +115,14 @@ public final class FileDirectory implements Directory {
     }
   }
 
+  /** A file that this creates is accessible only to its owner, whatever the umask is. */
+  static FileChannel openPrivateFile(Path file, OpenOption... options) throws IOException {
+    return FileChannel.open(
+        file,
+        Set.of(options),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+  }
+
   /** A direct reference causes a compiler warning that cannot be suppressed. */
   private static OpenOption findDirectOption() {
     try {
@@ -125,7 +134,7 @@ public final class FileDirectory implements Directory {
   }
 
   private FileChannel openDirectChannel(String name) throws IOException {
-    return FileChannel.open(path.resolve(name), CREATE, READ, WRITE, DIRECT);
+    return openPrivateFile(path.resolve(name), CREATE, READ, WRITE, DIRECT);
   }
 
   /** A tmpfs has no device below its page cache, and refuses O_DIRECT before Linux 6.6. */

@@ -11,6 +11,8 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -31,14 +33,16 @@ public final class FileDisk implements Disk, Closeable {
   private final AtomicBoolean isStopped = new AtomicBoolean();
 
   /**
-   * Creates {@code path} if necessary and locks it.
+   * Creates {@code path} if necessary, accessible only to its owner, and locks it.
    *
    * @param onFailure receives, on {@code eventLoop}, the first exception that escapes a task. No
    *     task starts or completes afterwards, and the host must end the incarnation.
    * @throws IOException if the directory is unusable or another node has locked it
    */
   public FileDisk(Path path, Executor eventLoop, Consumer<Throwable> onFailure) throws IOException {
-    createDirectory(path.toAbsolutePath());
+    createDirectory(
+        path.toAbsolutePath(),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
     FileChannel lockChannel = lockDirectory(path);
     var files = new FileDirectory(path);
     Closeable resources =
@@ -108,17 +112,19 @@ public final class FileDisk implements Disk, Closeable {
   }
 
   /** A new directory survives a power loss only after a sync of its parent. */
-  private static void createDirectory(Path path) throws IOException {
+  private static void createDirectory(Path path, FileAttribute<?>... attributes)
+      throws IOException {
     Path parent = path.getParent();
     if (parent != null && !Files.isDirectory(path)) {
       createDirectory(parent);
-      Files.createDirectories(path);
+      Files.createDirectories(path, attributes);
       new FileDirectory(parent).sync();
     }
   }
 
   private static FileChannel lockDirectory(Path path) throws IOException {
-    FileChannel channel = FileChannel.open(path.resolve(LOCK_FILE_NAME), CREATE, WRITE);
+    FileChannel channel =
+        FileDirectory.openPrivateFile(path.resolve(LOCK_FILE_NAME), CREATE, WRITE);
     try {
       if (channel.tryLock() == null) {
         throw new OverlappingFileLockException();

@@ -21,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -54,6 +55,23 @@ class FileDiskTest {
       assertThat(readResidentKibibytes() - initialKibibytes).isLessThan(128 << 10);
     }
     assertThat(dataDirectory.resolve("file")).hasBinaryContent(bytes);
+  }
+
+  @Test
+  void createsDirectoryAndFilesThatOnlyOwnerCanAccess(@TempDir Path parent) throws IOException {
+    Path dataDirectory = parent.resolve("data/node");
+    new FileDisk(dataDirectory, Runnable::run, _ -> {}).close();
+    var directory = new FileDirectory(dataDirectory);
+    directory.openFile("cached").close();
+    directory.openUncachedFile("uncached").close();
+    directory.openFileForBlockWrites("blocks").close();
+
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(dataDirectory)))
+        .isEqualTo("rwx------");
+    for (String name : List.of("lock", "cached", "uncached", "blocks")) {
+      assertThat(Files.getPosixFilePermissions(dataDirectory.resolve(name)))
+          .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    }
   }
 
   @Test

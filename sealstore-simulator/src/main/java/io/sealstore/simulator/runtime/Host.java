@@ -15,6 +15,7 @@ public final class Host {
 
   @Nullable SimulatedProcess process;
   boolean isPoweredOn = true;
+  boolean isPortBlocked;
   long congestionNanos;
   long wallClockErrorMillis;
 
@@ -47,6 +48,19 @@ public final class Host {
   /** Delays each packet from or to this host by up to {@code delayNanos} more. */
   public void setCongestion(long delayNanos) {
     congestionNanos = delayNanos;
+  }
+
+  /**
+   * Stalls the packets to this host's port, as a firewall does. Its own connections still work.
+   *
+   * @return the action that opens the port again
+   */
+  public Runnable blockPort() {
+    isPortBlocked = true;
+    return () -> {
+      isPortBlocked = false;
+      network.resumeDelivery();
+    };
   }
 
   /** Starts an incarnation, which passes an exception from an event to {@code onFailure}. */

@@ -96,7 +96,7 @@ final class Socket {
         simulation.schedule(packet.arrivalNanos() - simulation.getNanoTime(), deliveryEvent);
         return;
       }
-      if (!network.canDeliver(host, remote.host)) {
+      if (!network.canDeliver(host, remote.host) || (isInitiator && remote.host.isPortBlocked)) {
         network.addStalledSocket(this);
         return;
       }

@@ -69,7 +69,7 @@ public final class ClusterAdmin implements AutoCloseable {
     Optional<ClusterStatus> newestStatus = fetchNewestStatus();
     List<StatusReport.Node> nodes = nodeReplies.stream().map(CompletableFuture::join).toList();
     return newestStatus
-        .map(status -> StatusReport.fromClusterStatus(status, nodes))
+        .map(status -> StatusReport.fromClusterStatus(status, nodes, config.tolerance()))
         .orElseGet(() -> StatusReport.createWithoutLayout(nodes));
   }
 
@@ -93,6 +93,20 @@ public final class ClusterAdmin implements AutoCloseable {
     return result.isAvailable() ? List.of() : describeProblems(result);
   }
 
+  /** Returns nothing once the cluster is available, or its problems after {@code timeout}. */
+  public List<String> waitForOutageProblems(Duration timeout)
+      throws IOException, InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    ClusterStatus result =
+        waitForStatus(
+            timeout.plus(COMMAND_TIMEOUT),
+            status ->
+                status.isAvailable() || System.nanoTime() - deadlineNanos > 0
+                    ? Optional.empty()
+                    : Redundancy.findProblem(status));
+    return result.isAvailable() ? List.of() : describeProblems(result);
+  }
+
   private static boolean isServingWithFullDisks(ClusterStatus status) {
     List<Health> healths =
         status.nodes().stream().filter(NodeStatus::isUp).map(NodeStatus::health).toList();
@@ -102,9 +116,7 @@ public final class ClusterAdmin implements AutoCloseable {
   }
 
   private static List<String> describeProblems(ClusterStatus status) {
-    return status.problems().stream()
-        .map(problem -> problem.cause() + " " + problem.remedy())
-        .toList();
+    return status.problems().stream().map(Redundancy::formatProblem).toList();
   }
 
   /** Describes a node whose warm-up has not ended, or that does not answer. */

@@ -71,7 +71,7 @@ public final class Drain {
     }
     List<String> failures = replies.stream().flatMap(reply -> reply.join().stream()).toList();
     return nodeIds.stream()
-        .filter(nodeId -> Redundancy.isMember(status.layout(), nodeId))
+        .filter(status.layout()::hasNode)
         .findFirst()
         .map(nodeId -> "node=" + nodeId + " is still a member; failures=" + failures);
   }

@@ -1,12 +1,14 @@
 package io.sealstore.tools.admin;
 
 import io.sealstore.protocol.log.ClusterStatus;
+import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.AdminMessage.DeclareLostReply;
 import io.sealstore.protocol.message.AdminMessage.DeclareLostRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 
 /** Lets a cluster recover without members that do not return (rule 4). */
 public final class LossDeclaration {
@@ -19,18 +21,46 @@ public final class LossDeclaration {
   /**
    * Returns the epoch of the first layout that names none of {@code nodeIds}.
    *
-   * @throws IllegalArgumentException if a node is unknown or runs, or a group would lose more
-   *     members than the tolerance
+   * @throws IllegalArgumentException if a node is unknown or runs, a group would lose more members
+   *     than the tolerance, or the cluster waits only for other nodes
    */
   public long declareLost(List<String> nodeIds, Duration timeout)
       throws IOException, InterruptedException {
-    for (String nodeId : nodeIds) {
-      var _ = admin.getConfig().getNode(nodeId);
-      if (admin.fetchMetrics(nodeId).handle((_, failure) -> failure == null).join()) {
-        throw new IllegalArgumentException("node=" + nodeId + " is running, so it is not lost");
+    ClusterStatus initial =
+        admin.waitForStatus(
+            timeout,
+            status ->
+                status.layout().isBootstrapped()
+                    ? Optional.empty()
+                    : Optional.of("no layout server that answers knows a layout"));
+    nodeIds.forEach(nodeId -> checkNode(nodeId, initial.layout()));
+    Function<ClusterStatus, Optional<String>> findPendingReason =
+        nodeIds.stream().anyMatch(initial.layout()::hasNode)
+            ? status -> sendRequests(nodeIds, status)
+            : status -> checkFormerMembers(nodeIds, status);
+    return admin.waitForStatus(timeout, findPendingReason).layout().epoch();
+  }
+
+  /** The cluster file may have replaced a member already. */
+  private void checkNode(String nodeId, Layout layout) {
+    if (!admin.getConfig().toSocketAddresses().containsKey(nodeId)) {
+      if (!layout.hasNode(nodeId)) {
+        throw new IllegalArgumentException(
+            "node=" + nodeId + " is not configured, and no member of epoch=" + layout.epoch());
       }
+    } else if (admin.fetchMetrics(nodeId).handle((_, failure) -> failure == null).join()) {
+      throw new IllegalArgumentException("node=" + nodeId + " is running, so it is not lost");
     }
-    return admin.waitForStatus(timeout, status -> sendRequests(nodeIds, status)).layout().epoch();
+  }
+
+  /** The repetition of a finished command succeeds, but only if the epoch does run. */
+  private static Optional<String> checkFormerMembers(List<String> nodeIds, ClusterStatus status) {
+    if (!status.awaitedNodeIds().isEmpty()) {
+      throw new IllegalArgumentException(
+          "nodes=%s are no members of epoch=%s, which waits for nodes=%s; run 'sealstore status'"
+              .formatted(nodeIds, status.layout().epoch(), status.awaitedNodeIds()));
+    }
+    return status.isAvailable() ? Optional.empty() : Redundancy.findProblem(status);
   }
 
   /** A declaration holds for one epoch and one incarnation of a server, so each poll repeats it. */
@@ -38,7 +68,7 @@ public final class LossDeclaration {
     if (!status.layout().isBootstrapped()) {
       return Optional.of("no layout server that answers knows a layout");
     }
-    if (nodeIds.stream().noneMatch(nodeId -> Redundancy.isMember(status.layout(), nodeId))) {
+    if (nodeIds.stream().noneMatch(status.layout()::hasNode)) {
       return Optional.empty();
     }
     for (DeclareLostReply reply :

@@ -1,15 +1,19 @@
 package io.sealstore.tools.admin;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.ClusterStatus.NodeStatus;
+import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Health;
-import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Member;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** The conditions under which an operation may take a node away. */
@@ -28,9 +32,21 @@ final class Redundancy {
       if (!nodeStatus.get().isUp() || health.isStopping()) {
         return Optional.of("node=" + node.id() + " is down");
       }
-      if (node.hasRole(Role.READER) && !health.isReaderServing()) {
-        return Optional.of("reader=" + node.id() + " is catching up");
+      if (!nodeStatus.get().isReachable()) {
+        return Optional.of("node=" + node.id() + " accepts no connections at its address");
       }
+      if (node.hasRole(Role.READER) && !health.isReaderServing()) {
+        return Optional.of(
+            "reader="
+                + node.id()
+                + (health.isSequencerSilent()
+                    ? " gets no answer from the sequencer"
+                    : " is catching up"));
+      }
+    }
+    Optional<Problem> mismatch = Problem.findToleranceMismatch(config.tolerance(), status.layout());
+    if (mismatch.isPresent()) {
+      return mismatch.map(Redundancy::formatProblem);
     }
     // Other problems must not block a restart, which is a part of their remedy for full readers.
     boolean isRedundant =
@@ -43,9 +59,11 @@ final class Redundancy {
   }
 
   static Optional<String> findProblem(ClusterStatus status) {
-    return status.problems().stream()
-        .findFirst()
-        .map(problem -> problem.cause() + " " + problem.remedy());
+    return status.problems().stream().findFirst().map(Redundancy::formatProblem);
+  }
+
+  static String formatProblem(Problem problem) {
+    return problem.cause() + " " + problem.remedy();
   }
 
   /** Returns what a fully redundant cluster would still lose while {@code nodeId} is stopped. */
@@ -75,10 +93,16 @@ final class Redundancy {
             .toList());
   }
 
-  static boolean isMember(Layout layout, String nodeId) {
-    return layout.sequencer().nodeId().equals(nodeId)
-        || layout.layoutServers().hasNode(nodeId)
-        || layout.stripes().stream().anyMatch(stripe -> stripe.hasNode(nodeId));
+  /** Returns whether each stripe has {@code count} running members that lack nothing. */
+  static boolean hasCompleteReplicas(ClusterStatus status, int count) {
+    Set<Member> completeMembers =
+        status.nodes().stream()
+            .filter(node -> node.isUp() && node.health().repairedEpoch() >= status.layout().epoch())
+            .map(NodeStatus::member)
+            .collect(toSet());
+    return status.layout().stripes().stream()
+        .allMatch(
+            stripe -> stripe.members().stream().filter(completeMembers::contains).count() >= count);
   }
 
   static Optional<NodeStatus> findNode(ClusterStatus status, String nodeId) {

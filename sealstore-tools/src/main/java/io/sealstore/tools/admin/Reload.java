@@ -1,12 +1,14 @@
 package io.sealstore.tools.admin;
 
 import io.sealstore.client.config.ClusterConfig;
+import io.sealstore.log.layout.cluster.Membership;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.ClusterStatus.NodeStatus;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.AdminMessage.ReloadRequest;
 import java.io.IOException;
 import java.util.List;
@@ -37,7 +39,7 @@ public final class Reload {
   public Result reloadNodes() throws IOException {
     ClusterStatus status =
         admin.fetchNewestStatus().orElseThrow(() -> new IOException("no layout server answers"));
-    checkChange(status);
+    checkChange(config, status);
     Map<Boolean, List<String>> nodeIdsByUp =
         admin.fetchStatus().nodes().stream()
             .collect(
@@ -53,7 +55,7 @@ public final class Reload {
     return new Result(nodeIdsByUp.getOrDefault(false, List.of()), listOutdatedReaders(status));
   }
 
-  private void checkChange(ClusterStatus status) {
+  static void checkChange(ClusterConfig config, ClusterStatus status) {
     Layout layout = status.layout();
     if (config.stripes() < layout.stripes().size()) {
       throw new IllegalArgumentException(
@@ -64,23 +66,39 @@ public final class Reload {
               + ", which cannot decrease");
     }
     Predicate<String> isConfigured = config.toSocketAddresses()::containsKey;
+    // The layout server may have restarted with the new file, and then has no status of a member.
+    for (Member member : Membership.of(layout).getMembers()) {
+      if (layout.isBootstrapped() && !isConfigured.test(member.nodeId())) {
+        throw createOmissionFailure(
+            member.nodeId(), "run 'sealstore drain' first, or 'sealstore status' if it is lost");
+      }
+    }
     for (NodeStatus node : status.nodes()) {
       String nodeId = node.member().nodeId();
       if (isConfigured.test(nodeId)) {
         continue;
       }
       // A former member can hold the last copies of entries that its successor has yet to repair.
-      if (Redundancy.isMember(layout, nodeId)
-          || (node.isUp() && node.health().isStorageReady() && !status.isFullyReplicated())
-          || (node.isUp()
-              && node.health().isReaderServing()
-              && !Redundancy.areBucketsServed(status, isConfigured))) {
-        throw new IllegalArgumentException(
-            "the cluster still needs node="
-                + nodeId
-                + "; put it back into the file and run 'sealstore drain' first");
+      boolean mayHoldEntries = node.health().isStorageReady() || node.silenceMillis() < 0;
+      int requiredCount = node.isUp() ? 2 * layout.tolerance() + 1 : layout.getQuorumSize();
+      if (mayHoldEntries && !Redundancy.hasCompleteReplicas(status, requiredCount)) {
+        throw createOmissionFailure(
+            nodeId,
+            "keep its disk until each stripe has "
+                + requiredCount
+                + " repaired members; start it if they cannot repair without it");
+      }
+      if (node.isUp()
+          && node.health().isReaderServing()
+          && !Redundancy.areBucketsServed(status, isConfigured)) {
+        throw createOmissionFailure(nodeId, "run 'sealstore drain' first");
       }
     }
+  }
+
+  private static IllegalArgumentException createOmissionFailure(String nodeId, String remedy) {
+    return new IllegalArgumentException(
+        "the cluster still needs node=" + nodeId + "; put it back into the file and " + remedy);
   }
 
   private void sendRequests(Stream<String> nodeIds, boolean isDryRun) throws IOException {

@@ -7,6 +7,8 @@ import io.sealstore.protocol.log.ClusterStatus.EpochChange;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Layout;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,17 +61,18 @@ public record StatusReport(
       @Nullable String httpUrl,
       @Nullable String error) {}
 
-  static StatusReport fromClusterStatus(ClusterStatus status, List<Node> nodes) {
+  static StatusReport fromClusterStatus(ClusterStatus status, List<Node> nodes, int tolerance) {
     Layout layout = status.layout();
+    Optional<Problem> mismatch = Problem.findToleranceMismatch(tolerance, layout);
     return new StatusReport(
         layout.epoch(),
         status.isAvailable(),
-        status.isFullyReplicated(),
+        status.isFullyReplicated() && mismatch.isEmpty(),
         layout.isBootstrapped() ? layout.sequencer().nodeId() : null,
         Position.getSnapshotAt(Math.max(0, status.watermark() - 1)),
         Position.pack(status.trimOffset(), 0),
         nodes,
-        status.listAllProblems(),
+        Stream.concat(status.listAllProblems().stream(), mismatch.stream()).distinct().toList(),
         status.epochChanges());
   }
 

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -167,6 +168,9 @@ public final class LocalCluster {
     try (var lockFile = FileChannel.open(directory.resolve("start.lock"), CREATE, WRITE);
         var _ = lockFile.lock()) {
       ClusterConfig config = prepareConfig(topology, isTlsRequired);
+      if (config.usesTls()) {
+        restrictDataDirectories(config);
+      }
       int nodeCount = config.nodes().size();
       int downCount = nodeCount - findProcesses().size();
       progress.accept(
@@ -190,6 +194,16 @@ public final class LocalCluster {
         DurableFiles.deleteFile(resizeMarker);
       }
       commitProbeTransaction();
+    }
+  }
+
+  /** The nodes of earlier versions created directories that all users could read. */
+  private void restrictDataDirectories(ClusterConfig config) throws IOException {
+    for (NodeConfig node : config.nodes()) {
+      Path dataDirectory = node.resolveDataDirectory(clusterFile);
+      if (Files.isDirectory(dataDirectory)) {
+        Files.setPosixFilePermissions(dataDirectory, PosixFilePermissions.fromString("rwx------"));
+      }
     }
   }
 

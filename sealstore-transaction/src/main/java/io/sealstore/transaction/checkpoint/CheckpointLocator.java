@@ -32,7 +32,6 @@ final class CheckpointLocator implements LogTailer.Listener {
   private final ReleaseTracker releases;
   private final Runnable onLocated;
   private final Supplier<List<String>> storageNodeIds;
-  private final int quorumSize;
   private final LogTailer scanner;
   private final Metrics.Counter scanCounter;
   private long trimOffset = Layout.FIRST_OFFSET;
@@ -52,7 +51,6 @@ final class CheckpointLocator implements LogTailer.Listener {
     this.releases = releases;
     this.onLocated = onLocated;
     this.storageNodeIds = () -> context.getTopology().getNodeIds(Role.STORAGE);
-    this.quorumSize = context.getTopology().tolerance() + 1;
     this.scanner = new LogTailer(context, releases, fetcher, TagRange.NONE, this);
     this.scanCounter =
         environment.getMetrics().getCounter("restore_log_scans", "Searches without an anchor");
@@ -111,7 +109,8 @@ final class CheckpointLocator implements LogTailer.Listener {
       catalog.addAnchor(anchor.anchor());
     }
     replyCount++;
-    if (replyCount == storageNodeIds.get().size() || (replyCount >= quorumSize && canRestore())) {
+    if (replyCount == storageNodeIds.get().size()
+        || (replyCount >= releases.getLayout().getQuorumSize() && canRestore())) {
       finishRequests();
     }
   }

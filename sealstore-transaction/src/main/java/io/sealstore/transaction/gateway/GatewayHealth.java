@@ -138,7 +138,7 @@ final class GatewayHealth {
     }
     List<GatewaySummary> summaries = listSummaries();
     // Any working gateway that a quorum hears is known to some member of another quorum.
-    boolean hasQuorum = summaries.size() > context.getTopology().tolerance();
+    boolean hasQuorum = summaries.size() > context.layouts().getLayout().tolerance();
     updateExclusion(hasQuorum && summaries.stream().allMatch(next -> next.workingCount() == 0));
     if (hasQuorum) {
       mergeWeights(summaries);

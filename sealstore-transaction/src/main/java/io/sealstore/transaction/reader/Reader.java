@@ -145,7 +145,12 @@ public final class Reader {
   private void registerGauges(Metrics metrics) {
     metrics.setGauge(
         "reader_applied_offset", "Last applied offset", () -> state.getAppliedOffset());
-    metrics.setGauge("reader_lag_offsets", "Released offsets not yet applied", tailer::getLag);
+    metrics.setGauge(
+        "reader_lag_offsets",
+        "Released offsets not yet applied",
+        () ->
+            Math.max(
+                tailer.getLag(), context.health().missedWatermark - state.getAppliedOffset() - 1));
     metrics.setGauge("reader_serving", "1 if the reader answers reads", () -> isServing ? 1 : 0);
     metrics.setGauge(
         "reader_read_steps",

@@ -1,5 +1,8 @@
 package io.sealstore.log.layout.cluster;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import io.sealstore.log.LayoutTracker;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.TopologyTracker;
@@ -15,6 +18,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The configured nodes and the current layout, which in epoch 0 has the initial layout servers. */
@@ -79,6 +84,16 @@ public final class ClusterView {
     return recoveryQuorum.isDeclaredLost(getLayout(), nodeId);
   }
 
+  /** Returns how many layout servers must agree on an observation: f+1, or all that remain. */
+  public int getObserverQuorumSize() {
+    Layout layout = getLayout();
+    int remainingCount = 0;
+    for (Member server : layout.layoutServers().members()) {
+      remainingCount += isDeclaredLost(server.nodeId()) ? 0 : 1;
+    }
+    return Math.min(layout.getQuorumSize(), remainingCount);
+  }
+
   public Topology getTopology() {
     return topologies.getTopology();
   }
@@ -90,6 +105,22 @@ public final class ClusterView {
   /** Returns null for a node that a layout names but that is not configured. */
   public Topology.@Nullable Node findNode(String nodeId) {
     return nodesById.get(nodeId);
+  }
+
+  /** Returns the members that have the failure domain of another member of their group. */
+  public List<String> listMembersInSharedDomains() {
+    Layout layout = getLayout();
+    return Stream.concat(Stream.of(layout.layoutServers()), layout.stripes().stream())
+        .flatMap(group ->
+            group.getNodeIds().stream()
+                .flatMap(nodeId -> Stream.ofNullable(findNode(nodeId)))
+                .collect(groupingBy(Topology.Node::failureDomain, TreeMap::new, toList()))
+                .values()
+                .stream())
+        .filter(nodes -> nodes.size() > 1)
+        .flatMap(nodes -> nodes.stream().map(Topology.Node::id))
+        .distinct()
+        .toList();
   }
 
   /** Returns the nodes that a layout may name in {@code role}, in the order of preference. */

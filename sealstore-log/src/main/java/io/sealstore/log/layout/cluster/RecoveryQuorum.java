@@ -28,6 +28,10 @@ public final class RecoveryQuorum {
     nodeIds.forEach(nodeId -> lostEpochsByNode.put(nodeId, layout.epoch()));
   }
 
+  public void withdrawDeclarations(Predicate<String> isWithdrawn) {
+    lostEpochsByNode.keySet().removeIf(isWithdrawn);
+  }
+
   public boolean isDeclaredLost(Layout layout, String nodeId) {
     Long lostEpoch = lostEpochsByNode.get(nodeId);
     return lostEpoch != null && lostEpoch == layout.epoch();

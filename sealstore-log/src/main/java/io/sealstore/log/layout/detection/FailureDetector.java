@@ -113,10 +113,9 @@ public final class FailureDetector {
     }
   }
 
-  /** Fewer than f+1 servers may be left to suspect a node that is declared lost. */
   public boolean hasFailed(String nodeId) {
     return countReports(report -> report.nodeIds().contains(nodeId))
-            >= cluster.getLayout().getQuorumSize()
+            >= cluster.getObserverQuorumSize()
         || (cluster.isDeclaredLost(nodeId) && !monitor.isUp(nodeId));
   }
 
@@ -128,13 +127,13 @@ public final class FailureDetector {
   public boolean isEpochStalled() {
     Layout layout = cluster.getLayout();
     return countReports(report -> report.isEpochStalled() && report.epoch() == layout.epoch())
-        >= layout.getQuorumSize();
+        >= cluster.getObserverQuorumSize();
   }
 
   public boolean isSequencerSlow() {
     Layout layout = cluster.getLayout();
     return countReports(report -> report.isSequencerSlow() && report.epoch() == layout.epoch())
-        >= layout.getQuorumSize();
+        >= cluster.getObserverQuorumSize();
   }
 
   /** Returns how many nodes that have not failed the server {@code observerId} misses. */

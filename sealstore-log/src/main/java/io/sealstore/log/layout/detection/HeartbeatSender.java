@@ -40,9 +40,22 @@ public final class HeartbeatSender {
         EchoReply.class, (_, reply) -> unansweredNodeIds.remove(reply.requestId()));
     environment.addMessageHandler(Probe.class, this::handleProbe);
     environment.schedule(0, this::sendHeartbeats);
-    environment.scheduleRepeatedly(intervalNanos, this::sendHeartbeats);
+    var lagObserver = new LagObserver(context);
+    environment.scheduleRepeatedly(
+        intervalNanos,
+        () -> {
+          lagObserver.updateHealth();
+          sendHeartbeats();
+        });
+    context.topologies().addListener(this::hashTopology);
+    hashTopology();
     // A heartbeat of an old epoch does not count. The timer runs after every role has the layout.
     context.layouts().addListener(_ -> environment.schedule(0, this::sendHeartbeats));
+  }
+
+  /** Unlike its text, the hash code of an enum differs between processes. */
+  private void hashTopology() {
+    context.health().topologyHash = context.getTopology().toString().hashCode();
   }
 
   private void sendHeartbeats() {

@@ -39,6 +39,9 @@ public final class NodeMonitor {
   /** After this many, and so after several probes, it can send but not receive. */
   private static final int MAX_HEARTBEATS_WITHOUT_ANSWER = HEARTBEATS_PER_PROBE + 5;
 
+  /** After this many without an answer at its address, it accepts no connection. */
+  private static final int MAX_HEARTBEATS_WITHOUT_OUTBOUND_ANSWER = 4 * HEARTBEATS_PER_PROBE;
+
   private static final class Observation {
     final String nodeId;
     final Peer outboundPeer;
@@ -47,6 +50,7 @@ public final class NodeMonitor {
     long heartbeatNanos;
     int disconnectCount;
     int heartbeatsWithoutAnswer;
+    int heartbeatsWithoutOutboundAnswer;
     long disconnectNanos;
 
     Observation(String nodeId, Peer outboundPeer) {
@@ -108,7 +112,7 @@ public final class NodeMonitor {
   public void checkIsolation() {
     Layout layout = cluster.getLayout();
     if (layout.layoutServers().getNodeIds().stream().filter(this::isUp).count()
-        < layout.getQuorumSize()) {
+        < cluster.getObserverQuorumSize()) {
       isolatedNanos = clock.getNanoTime();
     }
   }
@@ -124,6 +128,14 @@ public final class NodeMonitor {
   /** Returns whether exactly this incarnation is up. */
   public boolean isUp(Member member) {
     return member.equals(findRunningMember(member.nodeId()));
+  }
+
+  /** Returns false for a node that is up on its own connection, but not at its address. */
+  public boolean isReachable(String nodeId) {
+    Observation observation = observations.get(nodeId);
+    return observation == null
+        || observation.heartbeatsWithoutOutboundAnswer <= MAX_HEARTBEATS_WITHOUT_OUTBOUND_ANSWER
+        || !isUp(nodeId);
   }
 
   /** Returns whether the node has stopped answering, unlike a dead process on a running host. */
@@ -173,12 +185,17 @@ public final class NodeMonitor {
   public NodeStatus getNodeStatus(String nodeId) {
     Observation observation = observations.get(nodeId);
     if (observation == null || observation.heartbeat == null) {
-      return new NodeStatus(new Member(nodeId, 0), false, -1, 0, Health.UNKNOWN);
+      return new NodeStatus(new Member(nodeId, 0), false, true, -1, 0, Health.UNKNOWN);
     }
     Heartbeat heartbeat = observation.heartbeat;
     long silenceMillis = NANOSECONDS.toMillis(clock.getNanoTime() - observation.heartbeatNanos);
     return new NodeStatus(
-        heartbeat.node(), isUp(nodeId), silenceMillis, heartbeat.epoch(), heartbeat.health());
+        heartbeat.node(),
+        isUp(nodeId),
+        isReachable(nodeId),
+        silenceMillis,
+        heartbeat.epoch(),
+        heartbeat.health());
   }
 
   /** Sends on the connection of the node's heartbeats, so that a failover opens no connection. */
@@ -219,6 +236,7 @@ public final class NodeMonitor {
       // detection.
       observation.outboundPeer.send(createProbe());
     }
+    checkReachability(sender, observation, heartbeat);
     observation.heartbeat = heartbeat;
     observation.heartbeatNanos = clock.getNanoTime();
     observation.disconnectCount = 0;
@@ -237,11 +255,28 @@ public final class NodeMonitor {
     Heartbeat previous = observation.heartbeat;
     if (heartbeat.probeId() != 0 || previous == null || !previous.node().equals(heartbeat.node())) {
       observation.heartbeatsWithoutAnswer = 0;
-    } else if (++observation.heartbeatsWithoutAnswer >= HEARTBEATS_PER_PROBE
-        && sender.getQueuedBytes() < MAX_QUEUED_BYTES) {
-      sender.send(createProbe());
+    } else if (++observation.heartbeatsWithoutAnswer >= HEARTBEATS_PER_PROBE) {
+      // The first probe goes to the node's address, which it tests too.
+      Peer peer =
+          observation.heartbeatsWithoutAnswer == HEARTBEATS_PER_PROBE
+              ? observation.outboundPeer
+              : sender;
+      if (peer.getQueuedBytes() < MAX_QUEUED_BYTES) {
+        peer.send(createProbe());
+      }
     }
     return observation.heartbeatsWithoutAnswer <= MAX_HEARTBEATS_WITHOUT_ANSWER;
+  }
+
+  private static void checkReachability(Peer sender, Observation observation, Heartbeat heartbeat) {
+    Heartbeat previous = observation.heartbeat;
+    if (sender.equals(observation.outboundPeer)
+        || previous == null
+        || !previous.node().equals(heartbeat.node())) {
+      observation.heartbeatsWithoutOutboundAnswer = 0;
+    } else {
+      observation.heartbeatsWithoutOutboundAnswer++;
+    }
   }
 
   private void handleDisconnect(Peer peer) {

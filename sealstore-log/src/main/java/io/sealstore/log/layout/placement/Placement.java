@@ -37,7 +37,7 @@ final class Placement {
     if (!placement.refillGroups(currentGroups)) {
       return Optional.empty();
     }
-    placement.replaceFullMembers();
+    placement.replaceUnsuitableMembers();
     placement.addGroups(groupCount);
     return Optional.of(
         placement.groups.stream()
@@ -95,21 +95,29 @@ final class Placement {
     groups.add(group);
   }
 
-  /** Without a spare, a full member stays: it can still seal, trim and store checkpoints. */
-  private void replaceFullMembers() {
+  /**
+   * Without a spare, such a member stays. A full one can still seal, trim and store checkpoints,
+   * and one in another member's failure domain still protects against the loss of one node.
+   */
+  private void replaceUnsuitableMembers() {
     for (int index = 0; index < groups.size(); index++) {
       List<Candidate> group = groups.get(index);
       for (int memberIndex = 0; memberIndex < group.size(); memberIndex++) {
-        if (group.get(memberIndex).isDiskFull()) {
-          Candidate fullMember = group.remove(memberIndex);
-          Candidate successor =
+        Candidate member = group.remove(memberIndex);
+        Candidate successor = member;
+        if (member.isDiskFull() || listDomains(index).contains(member.failureDomain())) {
+          successor =
               selectSpare(index, spare -> spare.isPreferred() && !spare.isDiskFull())
-                  .orElse(fullMember);
-          group.add(memberIndex, successor);
-          spares.remove(successor.member().nodeId());
+                  .orElse(member);
         }
+        group.add(memberIndex, successor);
+        spares.remove(successor.member().nodeId());
       }
     }
+  }
+
+  private List<String> listDomains(int index) {
+    return groups.get(index).stream().map(Candidate::failureDomain).toList();
   }
 
   private void addGroups(int groupCount) {
@@ -137,7 +145,7 @@ final class Placement {
 
   /** Takes from the domain with the most spares, which leaves distinct domains for later groups. */
   private Optional<Candidate> selectSpare(int index, Predicate<Candidate> isAllowed) {
-    List<String> usedDomains = groups.get(index).stream().map(Candidate::failureDomain).toList();
+    List<String> usedDomains = listDomains(index);
     List<Candidate> allowedSpares =
         spares.values().stream()
             .filter(spare -> isAllowed.test(spare) && !usedDomains.contains(spare.failureDomain()))

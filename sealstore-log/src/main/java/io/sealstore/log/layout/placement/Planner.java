@@ -144,23 +144,35 @@ public final class Planner {
     Optional<Member> sequencer =
         Placement.placeSequencer(layout.sequencer(), getCandidates.apply(Role.SEQUENCER));
     Optional<List<Group>> layoutServers =
-        Placement.placeGroups(
-            List.of(layout.layoutServers()),
-            1,
-            layout.tolerance(),
-            getCandidates.apply(Role.LAYOUT));
-    Optional<List<Group>> stripes =
-        Placement.placeGroups(
-                layout.stripes(),
-                cluster.getTopology().stripeCount(),
-                layout.tolerance(),
-                getCandidates.apply(Role.STORAGE))
-            .filter(groups -> !groups.isEmpty());
+        placeGroups(Role.LAYOUT, getCandidates.apply(Role.LAYOUT));
+    Optional<List<Group>> stripes = placeGroups(Role.STORAGE, getCandidates.apply(Role.STORAGE));
     if (sequencer.isEmpty() || layoutServers.isEmpty() || stripes.isEmpty()) {
       return Optional.empty();
     }
     return Optional.of(
         new Membership(sequencer.get(), layoutServers.get().getFirst(), stripes.get()));
+  }
+
+  /** Returns whether the nodes that are up give each group of {@code role} f+1 members. */
+  public boolean canFillGroups(Role role) {
+    return placeGroups(
+            role,
+            selector.selectCandidates(role, /* isOutage= */ true).stream()
+                .filter(candidate -> monitor.isUp(candidate.member()))
+                .toList())
+        .isPresent();
+  }
+
+  private Optional<List<Group>> placeGroups(Role role, List<Candidate> candidates) {
+    Layout layout = cluster.getLayout();
+    return role == Role.LAYOUT
+        ? Placement.placeGroups(List.of(layout.layoutServers()), 1, layout.tolerance(), candidates)
+        : Placement.placeGroups(
+                layout.stripes(),
+                cluster.getTopology().stripeCount(),
+                layout.tolerance(),
+                candidates)
+            .filter(groups -> !groups.isEmpty());
   }
 
   /** Returns why no commit can succeed in this epoch, if a new epoch can end that. */
@@ -259,6 +271,13 @@ public final class Planner {
     if (health.isStopping()) {
       return member.nodeId() + " is stopping";
     }
-    return member.nodeId() + (health.isDiskFull() ? " has a full disk" : " is drained");
+    if (health.isDiskFull()) {
+      return member.nodeId() + " has a full disk";
+    }
+    return member.nodeId()
+        + (cluster.listMembersInSharedDomains().contains(member.nodeId())
+                && !selector.isDrained(member)
+            ? " shares its failure domain"
+            : " is drained");
   }
 }

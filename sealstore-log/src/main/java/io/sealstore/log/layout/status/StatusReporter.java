@@ -1,9 +1,8 @@
 package io.sealstore.log.layout.status;
 
-import static java.util.stream.Collectors.joining;
-
+import io.sealstore.log.NodeContext;
 import io.sealstore.log.layout.cluster.ClusterView;
-import io.sealstore.log.layout.cluster.RecoveryQuorum;
+import io.sealstore.log.layout.detection.LagDetector;
 import io.sealstore.log.layout.detection.LinkMonitor;
 import io.sealstore.log.layout.detection.NodeMonitor;
 import io.sealstore.log.layout.detection.ProgressMonitor;
@@ -18,8 +17,6 @@ import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Health;
 import io.sealstore.protocol.log.Layout;
-import io.sealstore.protocol.log.Member;
-import io.sealstore.protocol.message.AdminMessage.DeclareLostRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,24 +25,30 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
-import java.util.stream.Stream;
 
 /** Builds the {@link ClusterStatus}, with the cause and the remedy of each problem. */
 public final class StatusReporter {
+  private static final String ADDRESS_REMEDY =
+      "Check their address in the cluster file, their firewall and their limit of open files.";
+
   private final ClusterView cluster;
   private final NodeMonitor monitor;
   private final ProgressMonitor progress;
   private final LinkMonitor links;
+  private final LagDetector lags;
   private final Planner planner;
+  private final QuorumReporter quorums;
+  private final RedundancyReporter redundancy;
   private final EpochLog epochLog;
   private final Supplier<Optional<Problem>> refusalSupplier;
 
   public StatusReporter(
+      NodeContext context,
       ClusterView cluster,
       NodeMonitor monitor,
       ProgressMonitor progress,
       LinkMonitor links,
+      LagDetector lags,
       Planner planner,
       EpochLog epochLog,
       Supplier<Optional<Problem>> refusalSupplier) {
@@ -54,6 +57,9 @@ public final class StatusReporter {
     this.progress = progress;
     this.links = links;
     this.planner = planner;
+    this.lags = lags;
+    quorums = new QuorumReporter(cluster, monitor, planner);
+    redundancy = new RedundancyReporter(context, cluster, monitor, lags, planner, quorums);
     this.epochLog = epochLog;
     this.refusalSupplier = refusalSupplier;
   }
@@ -62,6 +68,7 @@ public final class StatusReporter {
     Layout layout = cluster.getLayout();
     List<Problem> problems = new ArrayList<>();
     refusalSupplier.get().ifPresent(problems::add);
+    boolean isRefused = !problems.isEmpty();
     boolean isFullyReplicated = false;
     boolean isAvailable = false;
     if (layout.isBootstrapped()) {
@@ -72,9 +79,10 @@ public final class StatusReporter {
         problems.add(describeInterruption(layout, "no gateway completes requests"));
       }
       isAvailable = problems.isEmpty();
-      int outageCount = problems.size();
-      addReplicationProblems(layout, problems);
-      isFullyReplicated = problems.size() == outageCount;
+      List<Problem> redundancyProblems = redundancy.listProblems(isRefused);
+      isFullyReplicated = redundancyProblems.isEmpty();
+      addIsolatedNodes(problems);
+      problems.addAll(redundancyProblems);
       addUnavailableGateways(problems);
       addCutLinks(isAvailable, problems);
       addMissingStripes(layout, problems);
@@ -88,7 +96,8 @@ public final class StatusReporter {
     addFullLayoutServers(problems);
     List<NodeStatus> nodes =
         cluster.getTopology().nodes().stream()
-            .map(node -> monitor.getNodeStatus(node.id()))
+            .map(node ->
+                monitor.getNodeStatus(node.id()).withHealth(lags.getVerifiedHealth(node.id())))
             .toList();
     long trimOffset =
         nodes.stream()
@@ -102,24 +111,22 @@ public final class StatusReporter {
         trimOffset,
         nodes,
         epochLog.getChanges(),
+        quorums.listAwaitedNodeIds(),
         problems);
   }
 
   private void addLogOutages(Layout layout, List<Problem> problems) {
-    int previousCount = problems.size();
     for (int index = 0; index < layout.stripes().size(); index++) {
       Group stripe = layout.stripes().get(index);
+      List<String> fullIds =
+          stripe.selectNodeIds(member ->
+              monitor.isUp(member.nodeId()) && monitor.getHealth(member.nodeId()).isDiskFull());
       if (!planner.hasStripeQuorum(stripe)) {
-        problems.add(describeMissingQuorum("Stripe " + index, stripe));
-      } else if (!planner.hasDiskSpace(stripe)) {
+        problems.add(quorums.describeMissingQuorum("Stripe " + index, stripe));
+      } else if (!fullIds.isEmpty() && !planner.hasDiskSpace(stripe)) {
         problems.add(
             new Problem(
-                "In stripe "
-                    + index
-                    + ", the disks of nodes="
-                    + selectNodeIds(
-                        stripe, member -> monitor.getHealth(member.nodeId()).isDiskFull())
-                    + " are full.",
+                "In stripe " + index + ", the disks of nodes=" + fullIds + " are full.",
                 "Commits other than deletes are refused until the automatic checkpoint has trimmed the log. If the disks stay full, the data no longer fits or another program uses the space. Then delete records, or add disk space or spare storage nodes with larger disks."));
       }
     }
@@ -127,7 +134,7 @@ public final class StatusReporter {
     if (sequencerIds.stream().noneMatch(monitor::isUp)) {
       problems.add(new Problem("No sequencer is up.", "Start one of nodes=" + sequencerIds + "."));
     }
-    if (problems.size() == previousCount) {
+    if (problems.isEmpty()) {
       findInterruption(layout)
           .ifPresent(reason -> problems.add(describeInterruption(layout, reason)));
     }
@@ -138,8 +145,8 @@ public final class StatusReporter {
     boolean isEveryRoleUp =
         monitor.isUp(layout.sequencer())
             && layout.stripes().stream()
-                .allMatch(stripe ->
-                    selectNodeIds(stripe, monitor::isUp).size() >= layout.getQuorumSize());
+                .allMatch(
+                    stripe -> stripe.selectNodeIds(monitor::isUp).size() >= layout.getQuorumSize());
     return planner
         .findOutage()
         .or(() ->
@@ -149,9 +156,10 @@ public final class StatusReporter {
   private Problem describeInterruption(Layout layout, String reason) {
     return new Problem(
         "No commit succeeds in epoch=" + layout.epoch() + ": " + reason + ".",
-        planner.hasLayoutQuorum()
-            ? "Wait for the automatic epoch change. If none follows, check the network and the disks of the members."
-            : "Start the layout servers that are down, so that the epoch can change.");
+        quorums
+            .findEpochChangeRemedy()
+            .orElse(
+                "Wait for the automatic epoch change. If none follows, check the network and the disks of the members."));
   }
 
   private void addServingOutages(List<Problem> problems) {
@@ -160,7 +168,7 @@ public final class StatusReporter {
     List<BucketRange> servedRanges =
         topology.getNodeIds(Role.READER).stream()
             .filter(monitor::isUp)
-            .map(monitor::getHealth)
+            .map(lags::getVerifiedHealth)
             .filter(Health::isReaderServing)
             .map(Health::readerBuckets)
             .toList();
@@ -173,7 +181,7 @@ public final class StatusReporter {
             new Problem(
                 "No reader of shard=" + shard + " is serving.",
                 readerIds.stream().anyMatch(monitor::isUp)
-                    ? "Wait until one of nodes="
+                    ? "Unless another problem names them, wait until one of nodes="
                         + readerIds
                         + " has restored its state and caught up."
                     : "Start one of nodes=" + readerIds + "."));
@@ -182,6 +190,28 @@ public final class StatusReporter {
     List<String> gatewayIds = topology.getNodeIds(Role.GATEWAY);
     if (!gatewayIds.isEmpty() && gatewayIds.stream().noneMatch(monitor::isUp)) {
       problems.add(new Problem("No gateway is up.", "Start one of nodes=" + gatewayIds + "."));
+    } else if (!gatewayIds.isEmpty()
+        && gatewayIds.stream().filter(monitor::isUp).noneMatch(monitor::isReachable)) {
+      problems.add(new Problem("No gateway accepts connections.", ADDRESS_REMEDY));
+    }
+  }
+
+  private void addIsolatedNodes(List<Problem> problems) {
+    List<String> nodeIds = cluster.getTopology().nodes().stream().map(Topology.Node::id).toList();
+    List<String> unreachableIds = nodeIds.stream().filter(id -> !monitor.isReachable(id)).toList();
+    if (!unreachableIds.isEmpty()) {
+      problems.add(
+          new Problem(
+              "The nodes=" + unreachableIds + " send heartbeats, but accept no connections.",
+              ADDRESS_REMEDY));
+    }
+    List<String> laggingIds = nodeIds.stream().filter(lags::isLagging).toList();
+    if (!laggingIds.isEmpty()) {
+      problems.add(
+          new Problem(
+              "The nodes=" + laggingIds + " run, but do not follow the log.",
+              "Repair the network between them and the sequencer, node=%s. If it works, restart them."
+                  .formatted(cluster.getLayout().sequencer().nodeId())));
     }
   }
 
@@ -242,36 +272,6 @@ public final class StatusReporter {
     }
   }
 
-  private void addReplicationProblems(Layout layout, List<Problem> problems) {
-    if (planner.hasLayoutQuorum()) {
-      addGroupProblem("The layout group", layout.layoutServers(), Health::storedEpoch, problems);
-    } else {
-      problems.add(describeMissingQuorum("The layout group", layout.layoutServers()));
-    }
-    for (int index = 0; index < layout.stripes().size(); index++) {
-      addMissingEntry(index, layout.stripes().get(index), problems);
-      addGroupProblem(
-          "Stripe " + index, layout.stripes().get(index), Health::repairedEpoch, problems);
-    }
-  }
-
-  /** Members repair each other up to the first offset that all of them lack. */
-  private void addMissingEntry(int stripeIndex, Group stripe, List<Problem> problems) {
-    List<Long> offsets =
-        stripe.getNodeIds().stream()
-            .map(nodeId -> monitor.getHealth(nodeId).missingOffset())
-            .distinct()
-            .toList();
-    if (offsets.size() == 1 && offsets.getFirst() > 0) {
-      problems.add(
-          new Problem(
-              "No member of stripe %s holds the released offset=%s."
-                  .formatted(stripeIndex, offsets.getFirst()),
-              "It is copied from a former member that is up and holds it. If there is none: "
-                  + RecoveryQuorum.LOST_DISKS_REMEDY));
-    }
-  }
-
   private void addMissingStripes(Layout layout, List<Problem> problems) {
     int stripeCount = cluster.getTopology().stripeCount();
     if (layout.stripes().size() < stripeCount) {
@@ -282,72 +282,5 @@ public final class StatusReporter {
               "Start %s spare storage nodes in distinct failure domains for each missing stripe."
                   .formatted(2 * layout.tolerance() + 1)));
     }
-  }
-
-  private void addGroupProblem(
-      String groupName,
-      Group group,
-      ToLongFunction<Health> getRepairedEpoch,
-      List<Problem> problems) {
-    Layout layout = cluster.getLayout();
-    int fullSize = 2 * layout.tolerance() + 1;
-    List<String> liveIds = selectNodeIds(group, monitor::isUp);
-    List<String> unrepairedIds =
-        selectNodeIds(
-            group,
-            member ->
-                getRepairedEpoch.applyAsLong(monitor.getHealth(member.nodeId())) < layout.epoch());
-    if (liveIds.size() < fullSize) {
-      problems.add(
-          new Problem(
-              "%s has %s of %s live members: nodes=%s."
-                  .formatted(groupName, liveIds.size(), fullSize, liveIds),
-              canChangeEpoch()
-                  ? "Start the nodes that are down, or add a node in another failure domain to the cluster file, run 'sealstore reload' and start it."
-                  : "Start the nodes that are down. A new node cannot join while a group has no quorum."));
-    } else if (!unrepairedIds.isEmpty()) {
-      problems.add(
-          new Problem(
-              groupName + " is being repaired or verified on nodes=" + unrepairedIds + ".",
-              "Wait until they have read their disks and copied what they lack."));
-    }
-  }
-
-  private boolean canChangeEpoch() {
-    return planner.hasLayoutQuorum()
-        && cluster.getLayout().stripes().stream().allMatch(planner::hasStripeQuorum);
-  }
-
-  private Problem describeMissingQuorum(String groupName, Group group) {
-    List<String> downIds = selectNodeIds(group, member -> !monitor.isUp(member.nodeId()));
-    List<String> restartedIds = selectNodeIds(group, monitor::hasRestarted);
-    return new Problem(
-        "%s has no recovery quorum: downNodes=%s, restartedNodes=%s. It needs %s members that have not restarted, or all members."
-            .formatted(groupName, downIds, restartedIds, cluster.getLayout().getQuorumSize()),
-        downIds.isEmpty()
-            ? "Wait until the restarted nodes have read their disks."
-            : "Start nodes=" + downIds + "." + describeLossDeclaration());
-  }
-
-  /** Names the members that all groups wait for, unless their loss would exceed the tolerance. */
-  private String describeLossDeclaration() {
-    Layout layout = cluster.getLayout();
-    List<List<String>> downIdsByGroup =
-        Stream.concat(
-                Stream.of(layout.layoutServers()).filter(_ -> !planner.hasLayoutQuorum()),
-                layout.stripes().stream().filter(stripe -> !planner.hasStripeQuorum(stripe)))
-            .map(group -> selectNodeIds(group, member -> !monitor.isUp(member.nodeId())))
-            .toList();
-    if (downIdsByGroup.stream().anyMatch(nodeIds -> nodeIds.size() > layout.tolerance())) {
-      return "";
-    }
-    return " If they will not return, run 'sealstore declare-lost --config FILE %s'. %s"
-        .formatted(
-            downIdsByGroup.stream().flatMap(List::stream).distinct().collect(joining(" ")),
-            DeclareLostRequest.ASSUMPTION);
-  }
-
-  private static List<String> selectNodeIds(Group group, Predicate<Member> isSelected) {
-    return group.members().stream().filter(isSelected).map(Member::nodeId).toList();
   }
 }

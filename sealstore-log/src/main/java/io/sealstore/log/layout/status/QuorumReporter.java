@@ -1,0 +1,112 @@
+package io.sealstore.log.layout.status;
+
+import io.sealstore.log.layout.cluster.ClusterView;
+import io.sealstore.log.layout.detection.NodeMonitor;
+import io.sealstore.log.layout.placement.Planner;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.ClusterStatus.Problem;
+import io.sealstore.protocol.log.Group;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.message.AdminMessage.DeclareLostRequest;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Describes the groups that keep the epoch from changing, and what ends the wait. */
+final class QuorumReporter {
+  private final ClusterView cluster;
+  private final NodeMonitor monitor;
+  private final Planner planner;
+
+  QuorumReporter(ClusterView cluster, NodeMonitor monitor, Planner planner) {
+    this.cluster = cluster;
+    this.monitor = monitor;
+    this.planner = planner;
+  }
+
+  /** Returns the members that are down in groups without a recovery quorum. */
+  List<String> listAwaitedNodeIds() {
+    return streamGroupsWithoutQuorum()
+        .flatMap(group -> listDownIds(group).stream())
+        .distinct()
+        .toList();
+  }
+
+  Problem describeMissingQuorum(String groupName, Group group) {
+    List<String> downIds = listDownIds(group);
+    return new Problem(
+        "%s has no recovery quorum: downNodes=%s, restartedNodes=%s. It needs %s members that have not restarted, or all members."
+            .formatted(
+                groupName,
+                downIds,
+                group.selectNodeIds(monitor::hasRestarted),
+                cluster.getLayout().getQuorumSize()),
+        downIds.stream().allMatch(cluster::isDeclaredLost)
+            ? "Wait until the restarted nodes have read their disks. If a disk hangs, stop its node and run 'sealstore status' again."
+            : describeStart(downIds) + describeLossDeclaration());
+  }
+
+  /** Returns what the operator must do before the next epoch can start, if anything. */
+  Optional<String> findEpochChangeRemedy() {
+    if (!planner.canSeal()) {
+      return Optional.of("The epoch changes once every group has a recovery quorum.");
+    }
+    return findVacancyRemedy().map(remedy -> "Too few nodes run for the next epoch. " + remedy);
+  }
+
+  /** Returns how a group of {@code role} gets another member. */
+  String describeVacancyRemedy(Role role) {
+    List<String> downIds =
+        cluster.getTopology().getNodeIds(role).stream()
+            .filter(nodeId -> !monitor.isUp(nodeId))
+            .toList();
+    return (downIds.isEmpty() ? "Add " : "Start one of nodes=" + downIds + ", or add ")
+        + "a node with role="
+        + role.name().toLowerCase(Locale.ROOT)
+        + " in another failure domain to the cluster file, run 'sealstore reload' and start it.";
+  }
+
+  private Optional<String> findVacancyRemedy() {
+    return Stream.of(Role.LAYOUT, Role.STORAGE)
+        .filter(role -> !planner.canFillGroups(role))
+        .map(this::describeVacancyRemedy)
+        .reduce((first, second) -> first + " " + second);
+  }
+
+  private String describeStart(List<String> nodeIds) {
+    List<String> unknownIds = nodeIds.stream().filter(id -> cluster.findNode(id) == null).toList();
+    return unknownIds.isEmpty()
+        ? "Start nodes=" + nodeIds + "."
+        : "Put nodes=%s back into the cluster file, run 'sealstore reload', and start nodes=%s."
+            .formatted(unknownIds, nodeIds);
+  }
+
+  /** Names the members that all groups wait for, unless their loss would exceed the tolerance. */
+  private String describeLossDeclaration() {
+    int tolerance = cluster.getLayout().tolerance();
+    if (streamGroupsWithoutQuorum().anyMatch(group -> listDownIds(group).size() > tolerance)) {
+      return "";
+    }
+    return " If they will not return, run 'sealstore declare-lost --config FILE %s'. %s%s"
+        .formatted(
+            String.join(" ", listAwaitedNodeIds()),
+            DeclareLostRequest.ASSUMPTION,
+            findVacancyRemedy()
+                .map(remedy ->
+                    " That command also needs a replacement, since a group has at least F+1 members. "
+                        + remedy)
+                .orElse(""));
+  }
+
+  private Stream<Group> streamGroupsWithoutQuorum() {
+    Layout layout = cluster.getLayout();
+    return Stream.concat(
+        Stream.of(layout.layoutServers()).filter(_ -> !planner.hasLayoutQuorum()),
+        layout.stripes().stream().filter(stripe -> !planner.hasStripeQuorum(stripe)));
+  }
+
+  private List<String> listDownIds(Group group) {
+    return group.selectNodeIds(member -> !monitor.isUp(member.nodeId()));
+  }
+}
