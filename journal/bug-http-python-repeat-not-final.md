@@ -3,6 +3,9 @@
 **Reports.** http-python-repeat-not-final, client-python-commit-twice-after-key-deletion, python-commit-applies-twice. Independent
 testers (models) of the HTTP API and of the clients found the first two. The project's own records describe the third.
 
+A later tester (a model) of the Python client found python-resend-after-key-lifetime: the reply is lost, and the caller's own key expires before the
+client sends again. It has the same cause, and `test_commits_once_if_idempotency_key_is_forgotten_after_lost_reply` shows it.
+
 **Symptom.** A commit waited in a paused gateway, and the client sent it again elsewhere. In the first report, the documented
 repeat with the same key said that nothing was written, and the purchase committed when the gateway resumed. In the second,
 idempotency keys were deleted during the pause, and an acknowledged addition applied twice. In the third, the pause outlasts the

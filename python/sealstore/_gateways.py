@@ -34,6 +34,9 @@ MAX_BACKOFF_SECONDS = 0.5
 
 TRANSIENT_REASONS = ("overloaded", "unavailable")
 
+# A node gives these before it handles the request, for its own roles, host name or credentials.
+NODE_REASONS = ("not_found", "foreign_origin", "permission_denied")
+
 
 class Deadline:
     """The time limit of one call, and the backoff between its retries."""
@@ -112,6 +115,8 @@ class Gateway:
             reply: Json = json.loads(reply_bytes)
         except (OSError, http.client.HTTPException, ValueError) as error:
             connection.close()
+            # After a restart of the gateway's host, the idle connections would each fail in turn.
+            self.close_connections()
             raise OutcomeUnknownError(f"url={self._url}: {error!r}") from error
         if not response.will_close:
             self._idle_connections.append((connection, time.monotonic(), os.getpid()))
@@ -133,7 +138,8 @@ class Gateway:
             while True:
                 connection, last_use_time, process_id = self._idle_connections.pop()
                 # After a fork, the connection belongs to the parent.
-                if time.monotonic() - last_use_time < MAX_IDLE_SECONDS and process_id == os.getpid():
+                is_recent = time.monotonic() - last_use_time < MAX_IDLE_SECONDS
+                if is_recent and process_id == os.getpid() and is_open(connection):
                     connection.sock.settimeout(timeout_seconds)
                     return connection
                 connection.close()
@@ -182,8 +188,25 @@ class Gateways:
                 deadline.wait_for_retry(error)
 
     def send_once(self, operation: str, body: Json, deadline: Deadline, timeout_seconds: float | None = None) -> Json:
-        """Sends the request to the current gateway, and leaves that if it fails or is silent for timeout_seconds."""
-        index, start_time = self._index, time.monotonic()
+        """Sends the request to the first gateway that handles it, and leaves that after a failure or a timeout."""
+        index = self._index
+        for _ in range(len(self._gateways) - 1):
+            try:
+                return self._post_request(index, operation, body, deadline, timeout_seconds)
+            except NotAppliedError as error:
+                if error.reason not in NODE_REASONS:
+                    raise
+            index = self._index = (index + 1) % len(self._gateways)
+        return self._post_request(index, operation, body, deadline, timeout_seconds)
+
+    def close_connections(self) -> None:
+        for gateway in self._gateways:
+            gateway.close_connections()
+
+    def _post_request(
+        self, index: int, operation: str, body: Json, deadline: Deadline, timeout_seconds: float | None
+    ) -> Json:
+        start_time = time.monotonic()
         if timeout_seconds is None:
             timeout_seconds = deadline.silence_timeouts_by_index.get(index, REQUEST_TIMEOUT_SECONDS)
         timeout_seconds = min(timeout_seconds, MAX_TIMEOUT_SECONDS, deadline.get_remaining_seconds())
@@ -196,14 +219,20 @@ class Gateways:
                 self._index = (index + 1) % len(self._gateways)
             raise
 
-    def close_connections(self) -> None:
-        for gateway in self._gateways:
-            gateway.close_connections()
-
 
 def is_gateway_failure(error: NotAppliedError | OutcomeUnknownError) -> bool:
     """Returns whether another gateway, or the same one later, could give another answer."""
     return error.reason in TRANSIENT_REASONS if isinstance(error, NotAppliedError) else not error.is_forgotten
+
+
+def is_open(idle_connection: http.client.HTTPConnection) -> bool:
+    """An idle connection has input only if its gateway has closed it."""
+    idle_connection.sock.setblocking(False)
+    try:
+        idle_connection.sock.recv(1)
+    except OSError as error:
+        return isinstance(error, (BlockingIOError, ssl.SSLWantReadError))
+    return False
 
 
 def is_loopback(host: str) -> bool:

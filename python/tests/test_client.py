@@ -324,6 +324,16 @@ class ClientTest(unittest.TestCase):
             delayed_commits.pop()()
         self.assertEqual(self.client.get_counter(self.counter), 2)
 
+    def test_commits_once_if_idempotency_key_is_forgotten_after_lost_reply(self):
+        def drop_reply_and_key(forward):
+            forward()
+            self.assertTrue(self.client.delete_idempotency_key(self.partition))
+
+        self.connect_with_faults([drop_reply_and_key]).run_transaction(
+            lambda tx: tx.add_to_counter(self.counter, 1), idempotency_key=IdempotencyKey(self.partition)
+        )
+        self.assertEqual(self.client.get_counter(self.counter), 1)
+
     def test_returns_value_and_stored_result_after_lost_reply(self):
         def buy_ticket(tx):
             tx.set_stored_result("ticket 1")

@@ -1,7 +1,9 @@
 """Tests of the connections, against servers in this process."""
 
 import http.server
+import json
 import os
+import select
 import signal
 import socket
 import threading
@@ -10,6 +12,7 @@ import unittest
 from unittest import mock
 
 from sealstore import Client, Key, NotAppliedError
+from sealstore._gateways import Deadline
 
 KEY = Key("python-test", "")
 REPLY = b'{"counters": [{"value": "7"}]}'
@@ -17,14 +20,15 @@ TIMEOUT_SECONDS = 120
 
 
 class CounterHandler(http.server.BaseHTTPRequestHandler):
-    """Answers each request with REPLY, which the server's send_body sends."""
+    """Answers each request with the server's status and reply, which its send_body sends."""
 
     protocol_version = "HTTP/1.1"
 
     def do_POST(self):
         self.rfile.read(int(self.headers["Content-Length"]))
-        self.send_response(200)
-        self.send_header("Content-Length", str(len(REPLY)))
+        self.server.connections.add(self.connection)
+        self.send_response(self.server.status)
+        self.send_header("Content-Length", str(len(self.server.reply)))
         self.end_headers()
         try:
             self.server.send_body(self.wfile)
@@ -36,14 +40,20 @@ class CounterHandler(http.server.BaseHTTPRequestHandler):
 
 
 class GatewaysTest(unittest.TestCase):
-    def create_client(self, send_body=lambda output: output.write(REPLY), timeout_seconds=TIMEOUT_SECONDS):
+    def start_server(self, send_body=None, status=200, reply=REPLY):
         server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), CounterHandler)
-        server.send_body = send_body
+        server.send_body = send_body or (lambda output: output.write(reply))
+        server.status, server.reply, server.connections = status, reply, set()
         server.handle_error = lambda *arguments: None
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
         self.addCleanup(server.server_close)
         self.addCleanup(server.shutdown)
-        client = Client(f"http://127.0.0.1:{server.server_port}", timeout_seconds=timeout_seconds)
+        return server
+
+    def create_client(self, *servers, timeout_seconds=TIMEOUT_SECONDS):
+        urls = [f"http://127.0.0.1:{server.server_port}" for server in servers]
+        with mock.patch("random.shuffle"):
+            client = Client(urls, timeout_seconds=timeout_seconds)
         self.addCleanup(client.close)
         return client
 
@@ -56,7 +66,7 @@ class GatewaysTest(unittest.TestCase):
         Client("http://127.0.0.2:7417,http://localhost:7417,http://[::1]:7417")
 
     def test_works_in_process_that_was_forked_while_a_thread_took_a_connection(self):
-        client = self.create_client()
+        client = self.create_client(self.start_server())
         client.get_counter(KEY)
         is_taking_connection, is_forked = threading.Event(), threading.Event()
         thread = threading.Thread(target=client.get_counter, args=(KEY,))
@@ -83,13 +93,32 @@ class GatewaysTest(unittest.TestCase):
             thread.join()
         self.assertEqual(os.waitstatus_to_exitcode(os.waitpid(process_id, 0)[1]), 7)
 
+    def test_leaves_node_that_refuses_the_api_unless_all_do(self):
+        for status, reason in ((404, "not_found"), (403, "foreign_origin"), (403, "permission_denied")):
+            reply = json.dumps({"error": reason, "outcome": "not_applied", "message": ""}).encode()
+            node = self.start_server(status=status, reply=reply)
+            self.assertEqual(self.create_client(node, node, self.start_server()).get_counter(KEY), 7)
+            with self.assertRaisesRegex(NotAppliedError, f"^reason={reason}"):
+                self.create_client(node, node).get_counter(KEY)
+
+    def test_sends_no_deletion_on_connection_that_gateway_has_closed(self):
+        server = self.start_server(reply=b'{"deletedCount": 7}')
+        client = self.create_client(server)
+        deletion = ("delete-range", {}, Deadline(TIMEOUT_SECONDS))
+        for _ in range(2):
+            client._gateways.send_deletion(*deletion)
+        (connection,) = server.connections
+        connection.shutdown(socket.SHUT_RDWR)
+        select.select([client._gateways._gateways[0]._idle_connections[0][0].sock], [], [])
+        self.assertEqual(client._gateways.send_deletion(*deletion), {"deletedCount": 7})
+
     def test_waits_longer_for_gateway_that_was_silent(self):
         def send_late(output):
             time.sleep(0.3)
             output.write(REPLY)
 
         with mock.patch("sealstore._gateways.REQUEST_TIMEOUT_SECONDS", 0.1):
-            self.assertEqual(self.create_client(send_late, timeout_seconds=30).get_counter(KEY), 7)
+            self.assertEqual(self.create_client(self.start_server(send_late), timeout_seconds=30).get_counter(KEY), 7)
 
     def test_ends_call_at_deadline_while_reply_keeps_arriving(self):
         def send_slowly(output):
@@ -98,4 +127,4 @@ class GatewaysTest(unittest.TestCase):
                 time.sleep(0.1)
 
         with self.assertRaisesRegex(NotAppliedError, "reason=timeout"):
-            self.create_client(send_slowly, timeout_seconds=1).get_counter(KEY)
+            self.create_client(self.start_server(send_slowly), timeout_seconds=1).get_counter(KEY)

@@ -1,5 +1,6 @@
 package io.sealstore.http.server;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -159,7 +160,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     isKeepAlive = isKeepAliveRequested && !isContinueExpected;
     RequestReader newReader;
     try {
-      var uri = new QueryStringDecoder(head.uri());
+      var uri = new QueryStringDecoder(head.uri(), ISO_8859_1);
       route = router.findRoute(head, uri.rawPath());
       identity.checkAccess(route.access());
       newReader = new RequestReader(listener, head, uri);

@@ -1,17 +1,23 @@
 package io.sealstore.http.server;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** A complete request. */
+/** A complete request. {@code uri} decodes each byte, escaped or not, as one character. */
 public record Request(QueryStringDecoder uri, HttpHeaders headers, ByteBuffer body) {
-  /** Returns all values of the query parameter {@code name}. */
+  /** Returns all values of the query parameter {@code name}, which must be UTF-8. */
   public List<String> getParameter(String name) {
-    return uri.parameters().getOrDefault(name, List.of());
+    return uri.parameters().getOrDefault(name, List.of()).stream()
+        .map(value -> decodeText(name, value))
+        .toList();
   }
 
   /** Rejects a query parameter that is not in {@code knownNames}. */
@@ -21,6 +27,14 @@ public record Request(QueryStringDecoder uri, HttpHeaders headers, ByteBuffer bo
         throw new IllegalArgumentException(
             "query parameter=" + name + " is not one of " + new TreeSet<>(knownNames));
       }
+    }
+  }
+
+  private static String decodeText(String name, String bytes) {
+    try {
+      return UTF_8.newDecoder().decode(ISO_8859_1.encode(bytes)).toString();
+    } catch (CharacterCodingException e) {
+      throw new IllegalArgumentException("query parameter=" + name + " is not valid UTF-8", e);
     }
   }
 }

@@ -297,6 +297,15 @@ class HttpListenerTest {
     assertThat(exchangeText(request)).startsWith("HTTP/1.1 " + expectedStatus);
   }
 
+  @ParameterizedTest
+  @CsvSource({"plätze, plätze", "pl%C3%A4tze, plätze", "àÅ席, àÅ席", "pl%E4tze, not valid UTF-8"})
+  void decodesQueryParameterAsUtf8(String value, String expectedText) throws Exception {
+    startListener(LONG_TIMEOUT);
+
+    assertThat(exchangeText(LAST_REQUEST.replace("/text?last", "/table?table=" + value)))
+        .contains(expectedText);
+  }
+
   @Test
   void answersEachOfManyPipelinedRequests() throws Exception {
     startListener(LONG_TIMEOUT);
@@ -381,6 +390,9 @@ class HttpListenerTest {
             Route.ofGet("/", _ -> completedFuture(Response.ofJson(200, "page"))),
             Route.ofGet(
                 "/text", request -> completedFuture(Response.ofJson(200, request.uri().uri()))),
+            Route.ofGet(
+                "/table",
+                request -> completedFuture(Response.ofJson(200, request.getParameter("table")))),
             Route.ofGet("/delayed", _ -> delayedResponse),
             Route.ofGet("/delayed-stream", _ -> delayedResponse).withKind(Route.Kind.STREAM),
             Route.ofPost("/write", Access.READ_WRITE, Echo.class, _ -> completedFuture(LARGE_TEXT)),
