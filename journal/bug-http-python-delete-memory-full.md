@@ -14,6 +14,10 @@ up to 48 in Base64.
 **Fix.** The client resolves lost replies [by transaction id](bug-http-python-repeat-not-final.md), so a commit has only the
 function's writes, and a cancellation has none. A request can have 1,000,000 tokens.
 
-**Cost.** A request can hold a quarter more objects.
+The first report also noted that the repeat of a committed payment got `memory_full`, because the gateway checks the capacity before it compares the
+key. A conditional commit now looks its key up before it reports `MEMORY_FULL` or `DISK_FULL`
+(`FullMemoryScenarioTest.answersRepeatOfConditionalCommitAsDuplicateWhileShardIsFull`).
+
+**Cost.** A request can hold a quarter more objects. A commit with a key that a full store refuses costs one read.
 
 **Tests.** `test_commits_only_writes_of_function` and `test_reads_and_writes_maximum_key_count` in `python/tests/test_client.py`.

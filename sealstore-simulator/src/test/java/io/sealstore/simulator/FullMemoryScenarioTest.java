@@ -7,12 +7,14 @@ import io.sealstore.Key;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.TransactionResult;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.server.NodeSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +50,35 @@ class FullMemoryScenarioTest {
 
       assertThat(cluster.fetchStatus().orElseThrow().problems()).isEmpty();
       client.commitRecord(FULL_SHARD_RECORDS.getLast(), 10);
+    }
+  }
+
+  @Test
+  void answersRepeatOfConditionalCommitAsDuplicateWhileShardIsFull() {
+    ClusterSpec spec = ClusterSpec.of(1, 1, 2, 0);
+    try (var cluster =
+        SimulatedCluster.startCluster(
+            1, spec.withSettings(spec.settings().withReaderMemoryLimit(LIMIT_BYTES)))) {
+      AsyncSealstoreClient client = cluster.connectClient().getApi();
+      Function<String, TransactionResult<?>> commitPayment =
+          name ->
+              cluster.waitForResult(
+                  client.commitConditionally(
+                      TransactionOptions.DEFAULT.withIdempotencyKey(name),
+                      Map.of(),
+                      writes ->
+                          writes.put(
+                              createKey(FULL_SHARD_RECORDS.getFirst()),
+                              new byte[4 * VALUE_BYTES])));
+      TransactionResult<?> first = commitPayment.apply("payment-1");
+      cluster.runFor(POLL_DELAY);
+
+      assertThatThrownBy(() -> commitPayment.apply("payment-2"))
+          .hasMessageContaining("MEMORY_FULL");
+      TransactionResult<?> repeat = commitPayment.apply("payment-1");
+
+      assertThat(repeat.isDuplicate()).isTrue();
+      assertThat(repeat.position()).isEqualTo(first.position());
     }
   }
 

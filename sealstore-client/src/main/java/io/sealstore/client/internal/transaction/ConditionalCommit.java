@@ -138,6 +138,17 @@ final class ConditionalCommit implements Commit.Listener {
   public void handleFailure(RuntimeException failure) {
     contender.finishAttempt(/* isInLog= */ false);
     session.unresolvedCommits.recordFailure(idempotencyKey, failure);
+    if (idempotencyKey != null
+        && failure instanceof NotAppliedException refusal
+        && (refusal.getReason() == Reason.DISK_FULL || refusal.getReason() == Reason.MEMORY_FULL)) {
+      // The gateway checks the capacity before the key, and a repeat needs none.
+      lookUpDuplicate(idempotencyKey, () -> reportFailure(failure));
+    } else {
+      reportFailure(failure);
+    }
+  }
+
+  private void reportFailure(RuntimeException failure) {
     result.completeExceptionally(
         failure instanceof NotAppliedException notApplied && !retries.isEmpty()
             ? notApplied.withRetries(retries)
