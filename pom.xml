@@ -41,7 +41,9 @@
     <lint.phase>process-test-classes</lint.phase>
     <!-- Wire messages are records with array components, and heap buffers wrap whole arrays. -->
     <errorprone.options>-Xplugin:ErrorProne -Xep:ArrayRecordComponent:OFF -Xep:ByteBufferBackingArray:OFF -XepOpt:NullAway:OnlyNullMarked=true</errorprone.options>
-    <errorprone.main>${errorprone.options} -Xep:NullAway:ERROR -XepOpt:NullAway:JSpecifyMode=true -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.ArgGroup</errorprone.main>
+    <!-- The command sets its own locale. A module that runs in an application's JVM turns this on. -->
+    <errorprone.locale>OFF</errorprone.locale>
+    <errorprone.main>${errorprone.options} -Xep:DefaultLocale:${errorprone.locale} -Xep:NullAway:ERROR -XepOpt:NullAway:JSpecifyMode=true -XepOpt:NullAway:ExcludedFieldAnnotations=picocli.CommandLine.Option,picocli.CommandLine.Parameters,picocli.CommandLine.Mixin,picocli.CommandLine.ArgGroup</errorprone.main>
     <errorprone.test>${errorprone.options} -Xep:NullAway:OFF</errorprone.test>
   </properties>
 

@@ -11,6 +11,10 @@
   <artifactId>sealstore-ycsb</artifactId>
   <description>A binding for the YCSB client. Not part of the distribution.</description>
 
+  <properties>
+    <errorprone.locale>ERROR</errorprone.locale>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.sealstore</groupId>

@@ -1,12 +1,15 @@
 package io.sealstore.cli;
 
+import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.server.Build;
+import io.sealstore.tools.bulk.IncompleteImportException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
@@ -28,6 +31,13 @@ import picocli.CommandLine.ScopeType;
     versionProvider = SealstoreCommand.class)
 public final class SealstoreCommand implements IVersionProvider {
   private static final char REPLACEMENT_CHARACTER = 0xFFFD;
+
+  /** The command may have had its effect, or may still. */
+  private static final int UNKNOWN_OUTCOME_EXIT_CODE = 3;
+
+  /** The command has had its effect. */
+  private static final int LOST_OUTPUT_EXIT_CODE = 4;
+
   private static final List<Class<?>> SUBCOMMANDS =
       List.of(
           LocalCommand.class,
@@ -64,6 +74,8 @@ public final class SealstoreCommand implements IVersionProvider {
           HelpCommand.class);
 
   public static void main(String[] arguments) {
+    // Numbers are also formatted into file names, keys and output that programs parse.
+    Locale.setDefault(Locale.ROOT);
     boolean isJson = Arrays.asList(arguments).contains("--json");
     for (String argument : arguments) {
       // The JVM has replaced the invalid bytes, so different keys would name one record.
@@ -80,6 +92,13 @@ public final class SealstoreCommand implements IVersionProvider {
         createCommandLine(arguments)
             // Otherwise a key or a value that starts with @ would name a file of arguments.
             .setExpandAtFiles(false)
+            // A key or a value can start with -h, or be the name of an option.
+            .setPosixClusteredShortOptionsAllowed(false)
+            .setAllowOptionsAsOptionParameters(true)
+            .setExecutionStrategy(result -> {
+              AmbiguousArguments.rejectAmbiguity(result);
+              return new CommandLine.RunLast().execute(result);
+            })
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setParameterExceptionHandler((error, _) -> reportUsageError(error, isJson))
             .setExecutionExceptionHandler((error, _, _) -> reportFailure(error, isJson))
@@ -88,7 +107,7 @@ public final class SealstoreCommand implements IVersionProvider {
     if (System.out.checkError() && exitCode == ExitCode.OK) {
       printError(
           "the command succeeded, but standard output could not be written", /* isJson= */ false);
-      exitCode = ExitCode.SOFTWARE;
+      exitCode = LOST_OUTPUT_EXIT_CODE;
     }
     System.exit(exitCode);
   }
@@ -124,7 +143,9 @@ public final class SealstoreCommand implements IVersionProvider {
     }
     LoggerFactory.getLogger(SealstoreCommand.class).debug("The command failed", error);
     printError(describeFailure(error), isJson);
-    return ExitCode.SOFTWARE;
+    return error instanceof OutcomeUnknownException || error instanceof IncompleteImportException
+        ? UNKNOWN_OUTCOME_EXIT_CODE
+        : ExitCode.SOFTWARE;
   }
 
   /** The message of these file system exceptions is only a path. */

@@ -65,6 +65,24 @@ class DataModellingTest {
               String orderId = orderIds.get(index);
               System.out.println(purchaseSeats(client, EVENT, SECTION, seatsByOrder.get(orderId), orderId, "ada"));
             }
+
+            // A delayed commit of the refused order has read the same records as this transaction.
+            String refusedId = orderIds.get(4);
+            Transaction delayed = client.beginTransaction();
+            delayed.get(Key.of("order", refusedId));
+            delayed.getAll(listKeys("hold", SECTION, seatsByOrder.get(refusedId)));
+            delayed.put(Key.of("order", refusedId), encodeText("late"));
+            System.out.println(purchaseSeats(client, EVENT, SECTION, seatsByOrder.get(refusedId), refusedId, "ada"));
+            client.commitConditionally(Map.of(), refund -> refund.addToCounter(Key.of("purchased", EVENT, "ada"), -2, 0));
+            try {
+              delayed.commit();
+            } catch (NotAppliedException e) {
+              System.out.println(e.getReason());
+            }
+            System.out.println(purchaseSeats(client, EVENT, SECTION, seatsByOrder.get(refusedId), refusedId, "ada"));
+
+            Locale.setDefault(Locale.forLanguageTag("ar-EG"));
+            System.out.println("isAscii=" + createIndexKey("ada", "").getSortKey().matches("[0-9]+/"));
             List<String> orders = listRecentOrders(client, "ada", 10);
             String lastSeats = String.join(",", seatsByOrder.get(orderIds.get(2)));
             System.out.println("orders=" + orders.size() + " isNewestFirst=" + orders.get(0).endsWith(lastSeats));
@@ -96,6 +114,10 @@ class DataModellingTest {
             "SOLD",
             "SOLD",
             "LIMIT_EXCEEDED",
+            "LIMIT_EXCEEDED",
+            "CONFLICT",
+            "LIMIT_EXCEEDED",
+            "isAscii=true",
             "orders=3 isNewestFirst=true");
   }
 }

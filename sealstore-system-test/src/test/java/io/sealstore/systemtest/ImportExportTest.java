@@ -13,6 +13,8 @@ import io.sealstore.tools.backup.BackupReplay;
 import io.sealstore.tools.backup.LogTableSource;
 import io.sealstore.tools.bulk.Progress;
 import io.sealstore.tools.bulk.TableExport;
+import io.sealstore.tools.bulk.TableImport;
+import java.io.ByteArrayInputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -46,6 +48,21 @@ class ImportExportTest {
   static void stopCluster() throws Exception {
     client.close();
     cluster.close();
+  }
+
+  @Test
+  void setsCounterWhoseChangeOverflows() {
+    for (long value : new long[] {-1, Long.MAX_VALUE, Long.MIN_VALUE, Long.MAX_VALUE}) {
+      String line = "{\"table\":\"extreme\",\"partitionKey\":\"p\",\"counter\":\"" + value + "\"}";
+
+      TableImport.importRecords(
+          ClientConfig.load(cluster.getClusterFile()),
+          new ByteArrayInputStream(line.getBytes(UTF_8)),
+          new Progress());
+
+      assertThat(client.runReadOnly(tx -> tx.getCounter(Key.of("extreme", "p"))).value())
+          .isEqualTo(value);
+    }
   }
 
   @Test

@@ -102,6 +102,64 @@ class RecordCommandsTest {
   }
 
   @Test
+  void exitsWithOwnCodeIfOutputOfCommittedPutIsLost() throws Exception {
+    assertThat(runShell("put output lost --value=sold 1</dev/null").exitCode()).isEqualTo(4);
+
+    assertThat(cluster.runSubcommand("get", "output", "lost").assertSuccess()).isEqualTo("sold\n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-hQ7x9Zk", "-VQ7x9Zk", "-h", "--version", "--json"})
+  void acceptsTextWithDashOnlyWhereItIsUnambiguous(String text) throws Exception {
+    assertThat(cluster.runSubcommand("put", "dash", text, "--value=paid").exitCode()).isEqualTo(2);
+    assertThat(cluster.runSubcommand("delete", "dash", text).exitCode()).isEqualTo(2);
+
+    cluster
+        .runSubcommand("put", "--sort-key=" + text, "--value=" + text, "--", "dash", text)
+        .assertSuccess();
+
+    try (var client = cluster.connectClient()) {
+      assertThat(client.runReadOnly(tx -> tx.get(Key.of("dash", text, text))).value())
+          .contains(text.getBytes(UTF_8));
+    }
+  }
+
+  /** A shell omits an empty variable without quotes. */
+  @Test
+  void rejectsOptionInPlaceOfOmittedValue() throws Exception {
+    assertThat(cluster.runSubcommand("put", "dash", "key", "--value", "--json").exitCode())
+        .isEqualTo(2);
+  }
+
+  /**
+   * The limit of the file size has the effect of a full disk on the installation's class archive.
+   */
+  @Test
+  void reportsCommitAlthoughClassArchiveCannotBeWritten(@TempDir Path installation)
+      throws Exception {
+    String script =
+        """
+        set -e
+        root=${0%/bin/sealstore}
+        cp -r "$root/bin" "$root/sealstore-cli/target/lib" "$2"
+        trap '' XFSZ
+        ulimit -f 2048
+        "$2/bin/sealstore" put --config "$1" --json archive key --value=sold
+        """;
+    CommandResult result =
+        CommandResult.runProcess(
+            new ProcessBuilder(
+                "bash",
+                "-c",
+                script,
+                System.getProperty("sealstore.launcher"),
+                cluster.getClusterFile().toString(),
+                installation.toString()));
+
+    assertThat(result.assertSuccess()).matches("\\{\"position\":\\d+}\n");
+  }
+
+  @Test
   void printsHelp() throws Exception {
     assertThat(CommandResult.runCommand().assertSuccess()).contains("Commands:");
     assertThat(CommandResult.runCommand("help", "put").assertSuccess()).contains("--value-file");

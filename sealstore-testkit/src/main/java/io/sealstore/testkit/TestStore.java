@@ -40,6 +40,7 @@ public final class TestStore implements AutoCloseable {
   private final SealstoreClient client;
   private final List<Process> processes = new ArrayList<>();
   private final Thread shutdownHook = new Thread(this::deleteStore, "sealstore-testkit");
+  private boolean isDeleted;
 
   private TestStore() throws IOException {
     try (var socket = new ServerSocket(0, 0, InetAddress.getAllByName(HOST)[0]);
@@ -95,9 +96,12 @@ public final class TestStore implements AutoCloseable {
   /** Ends the server and deletes its data. */
   @Override
   public void close() {
-    if (Runtime.getRuntime().removeShutdownHook(shutdownHook)) {
-      deleteStore();
+    try {
+      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    } catch (IllegalStateException e) {
+      // The JVM is shutting down, and the first of this call and the hook deletes the store.
     }
+    deleteStore();
   }
 
   private void startServer() throws IOException {
@@ -152,6 +156,10 @@ public final class TestStore implements AutoCloseable {
   }
 
   private synchronized void deleteStore() {
+    if (isDeleted) {
+      return;
+    }
+    isDeleted = true;
     client.close();
     processes.forEach(process -> process.destroyForcibly().onExit().join());
     try (Stream<Path> paths = Files.walk(directory)) {

@@ -9,6 +9,7 @@ import io.sealstore.protocol.codec.MessageCodec;
 import java.io.EOFException;
 import java.net.SocketTimeoutException;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -103,7 +104,8 @@ final class Handshake extends ByteToMessageDecoder {
     input.markReaderIndex();
     int magic = input.readInt();
     if (magic != MAGIC) {
-      throw new HandshakeException(String.format("magic=0x%08x is not Sealstore's", magic));
+      throw new HandshakeException(
+          String.format(Locale.ROOT, "magic=0x%08x is not Sealstore's", magic));
     }
     checkField("wireVersion", input.readIntLE(), MessageCodec.WIRE_VERSION);
     int clusterIdBytes = input.readUnsignedShortLE();

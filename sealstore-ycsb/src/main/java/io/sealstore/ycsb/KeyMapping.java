@@ -1,6 +1,7 @@
 package io.sealstore.ycsb;
 
 import io.sealstore.Key;
+import java.util.Locale;
 import java.util.Optional;
 
 /**
@@ -42,6 +43,6 @@ final class KeyMapping {
     int partition = Integer.parseInt(key.getPartitionKey());
     return partition == LAST_PARTITION
         ? Optional.empty()
-        : Optional.of(Key.of(key.getTable(), "%02d".formatted(partition + 1)));
+        : Optional.of(Key.of(key.getTable(), String.format(Locale.ROOT, "%02d", partition + 1)));
   }
 }

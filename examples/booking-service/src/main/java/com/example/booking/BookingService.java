@@ -23,10 +23,13 @@ import java.util.TreeMap;
 
 /**
  * Sells seats. Any number of threads and processes can use one cluster, and every call can be
- * repeated with the same arguments after an exception.
+ * repeated with the same arguments after an exception. The commit of a failed call can still arrive
+ * after its repeat. So a refusal is a write of a record that such a commit has read, and aborts it.
  */
 public final class BookingService {
   public static final Duration HOLD_DURATION = Duration.ofMinutes(10);
+
+  private static final byte[] NO_VALUE = {};
 
   /** A customer's claim to seats of one section. The caller chooses a unique {@code id}. */
   public record Hold(String id, String section, List<String> seats) {
@@ -42,7 +45,10 @@ public final class BookingService {
   public enum PaymentResult {
     /** The seats are sold under this payment id, by this call or an earlier one. */
     PAID,
-    /** The hold has expired, or another payment has used it. Nothing was recorded. */
+    /**
+     * The hold has expired, or another payment has used it. This payment id never pays for the
+     * hold.
+     */
     NOT_HELD
   }
 
@@ -83,10 +89,13 @@ public final class BookingService {
   /** Holds all seats for {@link #HOLD_DURATION} from now, or returns false and holds none. */
   public boolean holdSeats(Hold hold) {
     List<Key> keys = createKeys(hold.section(), hold.seats());
+    Key refusalKey = Key.of("refused-hold", hold.id());
     return client
         .runTransaction(tx -> {
+          var unusedRefusal = tx.get(refusalKey);
           for (Seat seat : readSeats(tx, hold)) {
             if (seat.state() != State.FREE && !seat.isHeldBy(hold.id())) {
+              tx.put(refusalKey, NO_VALUE, HOLD_DURATION);
               return false;
             }
           }
@@ -100,6 +109,7 @@ public final class BookingService {
   /** Sells the seats of {@code hold} and records the payment, at most once per payment id. */
   public PaymentResult recordPayment(Hold hold, String paymentId) {
     Key paymentKey = Key.of("payment", paymentId);
+    Key refusalKey = Key.of("refused-payment", paymentId, hold.id());
     byte[] payment = hold.id().getBytes(UTF_8);
     List<Key> keys = createKeys(hold.section(), hold.seats());
     // When demand exceeds capacity, the cluster refuses browsing and new holds first.
@@ -116,7 +126,11 @@ public final class BookingService {
                 }
                 return PaymentResult.PAID;
               }
+              if (tx.get(refusalKey).isPresent()) {
+                return PaymentResult.NOT_HELD;
+              }
               if (!readSeats(tx, hold).stream().allMatch(seat -> seat.isHeldBy(hold.id()))) {
+                tx.put(refusalKey, NO_VALUE);
                 return PaymentResult.NOT_HELD;
               }
               var sold = new Seat(State.SOLD, hold.id(), Instant.EPOCH);

@@ -88,7 +88,7 @@ final class ClusterFile {
 
   private static String describeError(JacksonException error) {
     if (error instanceof StreamReadException && error.getLocation() != null) {
-      return "TOML syntax error at line=%d, column=%d: %s"
+      return "TOML syntax error at line=%s, column=%s: %s"
           .formatted(
               error.getLocation().getLineNr(),
               error.getLocation().getColumnNr(),

@@ -41,7 +41,7 @@ final class ConfigChecks {
         countsByDomain.values().stream().mapToInt(count -> Math.min(count, groupCount)).sum();
     if (usableCount < groupCount * groupSize) {
       throw new IllegalArgumentException(
-          "role=%s needs %d group(s) of %d node(s) in distinct failure domains, but its node counts by domain are %s; failure_domain defaults to the host"
+          "role=%s needs %s group(s) of %s node(s) in distinct failure domains, but its node counts by domain are %s; failure_domain defaults to the host"
               .formatted(role, groupCount, groupSize, countsByDomain));
     }
   }

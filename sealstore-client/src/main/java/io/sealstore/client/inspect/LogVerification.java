@@ -41,7 +41,7 @@ public record LogVerification(
   public String formatSummary() {
     var text =
         new StringBuilder(
-            "Log offsets [%d, %d): %s, noOpCount=%d, entryCopyCount=%d, digestCount=%d"
+            "Log offsets [%s, %s): %s, noOpCount=%s, entryCopyCount=%s, digestCount=%s"
                 .formatted(
                     fromOffset,
                     toOffset,

@@ -8,10 +8,13 @@ import io.sealstore.client.ClientConfig;
 import io.sealstore.client.ClientPool;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
+import io.sealstore.client.ReadMode;
 import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.TransactionResult;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.transaction.replay.RestoreFence;
+import java.math.BigInteger;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -22,11 +25,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 
 /**
  * Writes records in large transactions, several at a time. A key always uses the same queue, and a
- * queue has one transaction in flight, so the last write of a key wins.
+ * queue has one transaction in flight, so the last write of a key wins. Each transaction conflicts
+ * with later writes of its keys, so one that arrives after its writer has failed overwrites nothing
+ * that followed.
  */
 public final class BulkWriter implements AutoCloseable {
   private static final int QUEUE_COUNT = 16;
@@ -36,7 +40,7 @@ public final class BulkWriter implements AutoCloseable {
   private static final int MAX_ATTEMPT_COUNT = 20;
   private static final Duration BACKOFF = Duration.ofMillis(100);
   private static final TransactionOptions OPTIONS =
-      TransactionOptions.DEFAULT.withTimeout(Duration.ofMinutes(1));
+      TransactionOptions.DEFAULT.withTimeout(Duration.ofMinutes(1)).withReadMode(ReadMode.BARRIER);
 
   private static final class WriteQueue {
     final AsyncSealstoreClient client;
@@ -123,32 +127,36 @@ public final class BulkWriter implements AutoCloseable {
   }
 
   private Position commitRecords(AsyncSealstoreClient client, List<BulkRecord> records) {
+    TransactionResult<Boolean> result;
+    do {
+      result =
+          client.runTransaction(OPTIONS, transaction -> writeRecords(transaction, records)).join();
+    } while (!result.value());
+    return result.position();
+  }
+
+  /** The result is false if a counter needs another transaction to reach its value. */
+  private CompletableFuture<Boolean> writeRecords(
+      AsyncTransaction transaction, List<BulkRecord> records) {
+    putRecords(transaction, records);
     Map<Key, Long> counters = new LinkedHashMap<>();
+    List<Key> conflictKeys = new ArrayList<>();
     for (BulkRecord record : records) {
       if (record.key().isCounter()) {
         counters.put(record.key().toCounterName(), record.getCounterValue());
       }
+      // Every transaction of a restore writes the fence.
+      if (!record.key().equals(RestoreFence.COUNTER_KEY)) {
+        conflictKeys.add(record.key());
+      }
     }
-    if (counters.isEmpty() || isRestore) {
-      Consumer<WriteOperations> writer =
-          writes -> {
-            putRecords(writes, records);
-            counters.forEach((name, value) -> writes.addToCounter(name, value, Long.MIN_VALUE));
-            if (isRestore) {
-              writes.addToCounter(RestoreFence.COUNTER_NAME, 0, Long.MIN_VALUE);
-            }
-          };
-      return client.commitConditionally(OPTIONS, Map.of(), writer).join().position();
+    CompletableFuture<?> reads = transaction.addConflictKeys(conflictKeys);
+    if (!isRestore) {
+      return setCounters(transaction, counters).thenCombine(reads, (isSet, _) -> isSet);
     }
-    return client
-        .runTransaction(
-            OPTIONS,
-            transaction -> {
-              putRecords(transaction, records);
-              return setCounters(transaction, counters);
-            })
-        .join()
-        .position();
+    counters.forEach((name, value) -> transaction.addToCounter(name, value, Long.MIN_VALUE));
+    transaction.addToCounter(RestoreFence.COUNTER_NAME, 0, Long.MIN_VALUE);
+    return reads.thenApply(_ -> true);
   }
 
   private static void putRecords(WriteOperations writes, List<BulkRecord> records) {
@@ -163,15 +171,25 @@ public final class BulkWriter implements AutoCloseable {
 
   private static CompletableFuture<Boolean> setCounters(
       AsyncTransaction transaction, Map<Key, Long> counters) {
-    List<CompletableFuture<?>> updates = new ArrayList<>();
+    List<CompletableFuture<Boolean>> updates = new ArrayList<>();
     counters.forEach((name, value) ->
         updates.add(
             transaction
                 .getCounter(name)
-                .thenAccept(current ->
-                    transaction.addToCounter(
-                        name, Math.subtractExact(value, current), Long.MIN_VALUE))));
+                .thenApply(current -> {
+                  long delta = subtractSaturated(value, current);
+                  transaction.addToCounter(name, delta, Long.MIN_VALUE);
+                  return current + delta == value;
+                })));
     return CompletableFuture.allOf(updates.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> true);
+        .thenApply(_ -> updates.stream().allMatch(CompletableFuture::join));
+  }
+
+  private static long subtractSaturated(long minuend, long subtrahend) {
+    BigInteger difference = BigInteger.valueOf(minuend).subtract(BigInteger.valueOf(subtrahend));
+    if (difference.bitLength() < Long.SIZE) {
+      return difference.longValue();
+    }
+    return difference.signum() > 0 ? Long.MAX_VALUE : Long.MIN_VALUE;
   }
 }

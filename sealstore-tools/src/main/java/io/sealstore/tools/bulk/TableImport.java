@@ -1,7 +1,11 @@
 package io.sealstore.tools.bulk;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.sealstore.client.ClientConfig;
+import io.sealstore.client.OutcomeUnknownException;
 import java.io.InputStream;
+import java.util.concurrent.CompletionException;
 
 /** Writes the records of a JSON Lines stream. An import is not atomic, but can be repeated. */
 public final class TableImport {
@@ -29,6 +33,14 @@ public final class TableImport {
             e.getMessage() + "; imported only the recordCount=" + recordCount + " before it", e);
       }
       writer.finishWrites();
+    } catch (CompletionException e) {
+      Throwable cause = requireNonNullElse(e.getCause(), e);
+      // The id of one batch would suggest that its outcome is that of the import.
+      throw new IncompleteImportException(
+          cause instanceof OutcomeUnknownException
+              ? "a commit got no verdict"
+              : String.valueOf(cause.getMessage()),
+          cause);
     }
     return recordCount;
   }

@@ -118,7 +118,7 @@ final class Commit extends Request {
           "a reader has no memory for a new counter; see the cluster's status");
     }
     String detail =
-        "adding delta=%d would pass minimum=%d or maximum=%d"
+        "adding delta=%s would pass minimum=%s or maximum=%s"
             .formatted(update.delta(), update.minimum(), update.maximum());
     return new NotAppliedException(Reason.OUT_OF_BOUNDS, name, detail);
   }

@@ -80,7 +80,7 @@ final class IdempotencyRecords {
     var position = new Position(record.version());
     if (first.isOfOtherRequest(key.fingerprint())) {
       String detail =
-          "a different request with idempotencyKey=%s was committed at position=%d"
+          "a different request with idempotencyKey=%s was committed at position=%s"
               .formatted(key.name(), position.value());
       result.completeExceptionally(
           new NotAppliedException(NotAppliedException.Reason.IDEMPOTENCY_KEY_REUSED, null, detail));

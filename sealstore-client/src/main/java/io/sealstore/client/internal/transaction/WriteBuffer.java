@@ -233,7 +233,7 @@ final class WriteBuffer implements WriteOperations {
     }
     if (Stream.of(delta, minimum, maximum).anyMatch(number -> number.bitLength() >= Long.SIZE)) {
       throw new IllegalArgumentException(
-          "the combined delta=%d, minimum=%d or maximum=%d of key=%s overflows"
+          "the combined delta=%s, minimum=%s or maximum=%s of key=%s overflows"
               .formatted(delta, minimum, maximum, first.key()));
     }
     return new CounterUpdate(

@@ -1,0 +1,14 @@
+# client-cli-dash-arguments
+
+**Found by** an independent tester (a model) of the clients.
+
+**Symptom.** `put order -hQ7x9Zk` printed the help and exited with 0. No syntax could pass such a text as an option's value.
+
+**Cause.** picocli reads it as clustered short options, a request for help suppresses all errors, and a value that resembles an option is refused.
+
+**Fix.** Short options no longer cluster, and any text can follow `=`. Those two settings alone would have left the key `-h` without an effect, and would have made
+`--value --json` store `--json` when a shell variable is empty. `AmbiguousArguments` refuses both.
+
+**Cost.** `--help` after a parameter is a usage error.
+
+**Tests.** In `RecordCommandsTest`, `acceptsTextWithDashOnlyWhereItIsUnambiguous` and `rejectsOptionInPlaceOfOmittedValue`.
