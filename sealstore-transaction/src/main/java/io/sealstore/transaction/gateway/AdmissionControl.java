@@ -148,7 +148,7 @@ final class AdmissionControl {
   ClientSession getSession(Peer client) {
     ClientSession session = sessions.get(client);
     if (session == null) {
-      session = new ClientSession(++lastSessionId, client);
+      session = new ClientSession(++lastSessionId, client, environment);
       sessions.put(client, session);
     }
     return session;

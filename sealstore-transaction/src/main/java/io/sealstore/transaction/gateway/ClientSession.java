@@ -3,7 +3,9 @@ package io.sealstore.transaction.gateway;
 import io.sealstore.protocol.log.GatewayWeight;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -11,7 +13,8 @@ import java.util.Queue;
 /**
  * One client connection. A small read can have a large reply, so the session starts only as many
  * reads as the sizes of its recent replies allow. The others wait here and not at a reader, whose
- * connection all clients share.
+ * connection all clients share. One that has waited for a loss timeout is refused, because its
+ * client has left or has sent it again.
  */
 final class ClientSession {
   /** A client with more unread replies gets no further ones. */
@@ -21,7 +24,7 @@ final class ClientSession {
   private static final long INITIAL_REPLY_BYTES = READ_WINDOW_BYTES / 8;
   private static final int REPLY_SIZE_SAMPLES = 8;
 
-  private record WaitingRead(ClientCall call, Runnable read) {}
+  private record WaitingRead(ClientCall call, Runnable read, long deadlineNanos) {}
 
   final long id;
   final Peer client;
@@ -39,6 +42,7 @@ final class ClientSession {
   /** The weights that the client has been sent. */
   List<GatewayWeight> weights = List.of();
 
+  private final Environment environment;
   private final Queue<WaitingRead> waitingReads = new ArrayDeque<>(0);
   private long lastCommitRequestId = Long.MIN_VALUE;
   private long meanReplyBytes = INITIAL_REPLY_BYTES;
@@ -46,7 +50,8 @@ final class ClientSession {
   private boolean isStartingReads;
   private boolean isClosed;
 
-  ClientSession(long id, Peer client) {
+  ClientSession(long id, Peer client, Environment environment) {
+    this.environment = environment;
     this.id = id;
     this.client = client;
   }
@@ -72,7 +77,8 @@ final class ClientSession {
       activeReadCount++;
       read.run();
     } else {
-      waitingReads.add(new WaitingRead(call, read));
+      long deadlineNanos = environment.getNanoTime() + Timing.LOSS_TIMEOUT_NANOS;
+      waitingReads.add(new WaitingRead(call, read, deadlineNanos));
     }
   }
 
@@ -97,7 +103,7 @@ final class ClientSession {
     while (!waitingReads.isEmpty() && isWindowOpen()) {
       WaitingRead waiting = waitingReads.remove();
       activeReadCount++;
-      if (acceptsReplies()) {
+      if (acceptsReplies() && environment.getNanoTime() - waiting.deadlineNanos() < 0) {
         waiting.read().run();
       } else {
         waiting.call().sendReply(AdmissionControl.createRefusal(0));
