@@ -101,7 +101,9 @@ final class BackupCommands {
         description = "Include the commits until this time, such as 2027-03-01T12:00:00+01:00.")
     @Nullable OffsetDateTime time;
 
-    RestorePoint findPoint(List<Generation> generations) throws IOException {
+    RestorePoint findPoint(BackupSeries series) throws IOException {
+      List<Generation> generations =
+          series.readIntactGenerations(/* needsNewest= */ position == null && time == null);
       if (position != null) {
         return RestorePoint.findPosition(generations, position.value());
       }
@@ -156,13 +158,16 @@ final class BackupCommands {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      List<Generation> generations = new BackupSeries(directory).readGenerations();
-      for (Generation generation : generations) {
-        new BackupReplay(
-                generation.directory(), generation.manifest(), passes.getSettings(), progress)
-            .verifyBackup();
+      var series = new BackupSeries(directory);
+      try (var _ = series.preventDeletion()) {
+        List<Generation> generations = series.readGenerations();
+        for (Generation generation : generations) {
+          new BackupReplay(
+                  generation.directory(), generation.manifest(), passes.getSettings(), progress)
+              .verifyBackup();
+        }
+        printBackup(generations, true);
       }
-      printBackup(generations, true);
       return ExitCode.OK;
     }
   }
@@ -182,10 +187,13 @@ final class BackupCommands {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      RestorePoint point = pointOptions.findPoint(new BackupSeries(directory).readGenerations());
-      Restore.Result result =
-          new Restore(config.loadClientConfig(Access.ADMIN), progress)
-              .runRestore(point, passes.getSettings());
+      var series = new BackupSeries(directory);
+      Restore.Result result;
+      try (var _ = series.preventDeletion()) {
+        result =
+            new Restore(config.loadClientConfig(Access.ADMIN), progress)
+                .runRestore(pointOptions.findPoint(series), passes.getSettings());
+      }
       output.printResult(
           result,
           "Restored and verified %,d records as of position %d."

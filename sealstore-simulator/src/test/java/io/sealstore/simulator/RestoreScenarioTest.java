@@ -77,6 +77,26 @@ class RestoreScenarioTest {
   }
 
   @Test
+  void raisesOnlyItsOwnFenceAcrossTheGap() {
+    AsyncTransaction fence = restorer.beginTransaction(OPTIONS);
+    cluster.waitForResult(fence.getCounter(COUNTER_NAME));
+    fence.addToCounter(COUNTER_NAME, -7, -7, -7);
+    cluster.waitForResult(fence.commit());
+    advanceOffsets();
+
+    assertFailure(raiseFence(/* fromValue= */ -8), Reason.OUT_OF_BOUNDS);
+    cluster.waitForResult(raiseFence(/* fromValue= */ -7));
+    restoreSeat(SEAT);
+    finishRestore();
+
+    String oldId =
+        PrintableIds.formatId(
+            TransactionRecord.ofCancellation(new TransactionId(7, 0, 1), OLD_POSITION.value()));
+    assertThatThrownBy(() -> cluster.waitForResult(client.resolveOutcome(OPTIONS, oldId)))
+        .hasCauseInstanceOf(OutcomeUnknownException.class);
+  }
+
+  @Test
   void doesNotBeginAfterAnAcknowledgedWrite() {
     AsyncTransaction fence = beginRestore();
     cluster.waitForResult(commitWrites(client, writes -> writes.delete(SEAT)));
@@ -107,11 +127,22 @@ class RestoreScenarioTest {
   private AsyncTransaction beginRestore() {
     AsyncTransaction fence = restorer.beginTransaction(OPTIONS);
     cluster.waitForResult(fence.getCounter(COUNTER_NAME));
+    advanceOffsets();
+    return fence;
+  }
+
+  private CompletableFuture<?> raiseFence(long fromValue) {
+    return commitWrites(
+        restorer,
+        writes ->
+            writes.addToCounter(COUNTER_NAME, -BASE_POSITION - fromValue, -BASE_POSITION, -BASE_POSITION));
+  }
+
+  private void advanceOffsets() {
     for (SimulatedNode server : cluster.getNodes(Role.LAYOUT)) {
       cluster.getOperator().sendRequest(server.getId(), id -> new AdvanceRequest(id, START_OFFSET));
     }
     cluster.waitUntil(() -> cluster.getLayout().startOffset() == START_OFFSET, RECOVERY_TIMEOUT);
-    return fence;
   }
 
   private static CompletableFuture<Position> setFence(AsyncTransaction fence) {

@@ -8,6 +8,8 @@ import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.AdminMessage.TrimLease;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A backup's lease delays trims, but never fills a disk. */
 class TrimLeaseScenarioTest {
@@ -22,6 +24,55 @@ class TrimLeaseScenarioTest {
       long leasedOffset = cluster.getLogOracle().getEndOffset() - 1;
       sendLease(cluster, leasedOffset);
       client.commitRecord(2, 1);
+
+      cluster
+          .getOperator()
+          .sendRequest(cluster.getNodes(Role.READER).getFirst().getId(), CheckpointRequest::new);
+      cluster.runFor(LEASE.minusSeconds(1));
+
+      assertThat(getTrimOffset(cluster)).isEqualTo(leasedOffset);
+      cluster.waitUntil(() -> getTrimOffset(cluster) > leasedOffset, RECOVERY_TIMEOUT);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"READER, 1", "READER, 2", "LAYOUT, 1", "LAYOUT, 3"})
+  void keepsTheLeasedLogAcrossRestarts(Role role, int nodeCount) {
+    try (var cluster = SimulatedCluster.startCluster(/* seed= */ 1, ClusterSpec.of(1, 1, 2, 0))) {
+      var client = new ScenarioClient(cluster);
+      client.commitRecord(0, 1);
+      client.commitRecord(1, 1);
+      long leasedOffset = cluster.getLogOracle().getEndOffset() - 1;
+      sendLease(cluster, leasedOffset);
+      client.commitRecord(2, 1);
+
+      cluster.getNodes(role).subList(0, nodeCount).forEach(SimulatedNode::kill);
+      cluster.startNodes();
+      cluster.runFor(Duration.ofSeconds(2));
+      cluster
+          .getOperator()
+          .sendRequest(cluster.getNodes(Role.READER).getLast().getId(), CheckpointRequest::new);
+      cluster.runFor(LEASE.minusSeconds(3));
+
+      assertThat(getTrimOffset(cluster)).isLessThanOrEqualTo(leasedOffset);
+      cluster.waitUntil(() -> getTrimOffset(cluster) > leasedOffset, RECOVERY_TIMEOUT);
+    }
+  }
+
+  /** Such disks shorten the cycle of checkpoints, although most of their space is free. */
+  @Test
+  void keepsTheLeasedLogOnSmallDisksWithHeadroom() {
+    ClusterSpec spec = SmallDiskClusters.withCheckpointInterval(ClusterSpec.of(1, 1, 1, 0), 1 << 30);
+    try (var cluster =
+        SmallDiskClusters.startOnSharedFileSystem(
+            spec, /* checkpointsPerCopy= */ 6, /* hasBudget= */ true)) {
+      var client = new ScenarioClient(cluster);
+      for (int index = 0; index < SmallDiskClusters.RECORD_COUNT / 5; index++) {
+        client.commitRecord(index, SmallDiskClusters.RECORD_BYTES);
+      }
+      long leasedOffset = cluster.getLogOracle().getEndOffset() - 1;
+      sendLease(cluster, leasedOffset);
+      client.commitRecord(0, 1);
 
       cluster
           .getOperator()
@@ -54,11 +105,11 @@ class TrimLeaseScenarioTest {
   }
 
   private static void sendLease(SimulatedCluster cluster, long offset) {
-    for (SimulatedNode reader : cluster.getNodes(Role.READER)) {
+    for (SimulatedNode node : cluster.getNodes(Role.LAYOUT)) {
       cluster
           .getOperator()
           .sendRequest(
-              reader.getId(), _ -> new TrimLease(/* requestId= */ 1, offset, LEASE.toMillis()));
+              node.getId(), _ -> new TrimLease(/* requestId= */ 1, offset, LEASE.toMillis()));
     }
   }
 

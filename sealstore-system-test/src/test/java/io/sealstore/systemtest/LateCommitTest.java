@@ -58,7 +58,7 @@ class LateCommitTest {
   void keepsSaleAfterLateImportBatch() throws Exception {
     proxy = new DelayingProxy(cluster, triggerText);
     Key seat = Key.of("seat", section, "A1");
-    var writer = new BulkWriter(ClientConfig.ofGateways(proxy.getAddress()), false, (_, _) -> {});
+    var writer = new BulkWriter(ClientConfig.ofGateways(proxy.getAddress()), (_, _) -> {});
     writer.addRecord(new BulkRecord(seat, triggerText.getBytes(UTF_8)));
     String transactionId = abandonCommit(writer::finishWrites, writer);
 

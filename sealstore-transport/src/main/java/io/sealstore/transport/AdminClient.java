@@ -18,6 +18,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import io.sealstore.protocol.runtime.Timing;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 /**
  * Sends {@link AdminMessage} requests, and reads of stored entries, to single nodes. Thread-safe.
@@ -70,14 +74,35 @@ public final class AdminClient implements AutoCloseable {
       LongFunction<Message> requestFactory,
       Class<R> replyType,
       Duration timeout) {
+    return collectReplies(nodeIds, requestFactory, replyType, timeout, unused -> false);
+  }
+
+  /** Waits only briefly for further replies once {@code isSufficient} accepts those so far. */
+  public <R extends Message> CompletableFuture<List<R>> collectReplies(
+      List<String> nodeIds,
+      LongFunction<Message> requestFactory,
+      Class<R> replyType,
+      Duration timeout,
+      Predicate<List<R>> isSufficient) {
     List<CompletableFuture<Optional<R>>> replies =
         nodeIds.stream()
             .map(nodeId ->
                 sendRequest(nodeId, requestFactory, replyType, timeout)
                     .handle((reply, error) -> Optional.ofNullable(reply)))
             .toList();
-    return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
-        .thenApply(unused -> replies.stream().flatMap(reply -> reply.join().stream()).toList());
+    Supplier<List<R>> receivedReplies =
+        () -> replies.stream().flatMap(reply -> reply.getNow(Optional.empty()).stream()).toList();
+    CompletableFuture<Void> end =
+        CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new));
+    for (CompletableFuture<Optional<R>> reply : replies) {
+      var unused =
+          reply.thenRun(() -> {
+            if (isSufficient.test(receivedReplies.get())) {
+              var unusedEnd = end.completeOnTimeout(null, Timing.RETRY_INTERVAL_NANOS, NANOSECONDS);
+            }
+          });
+    }
+    return end.thenApply(unused -> receivedReplies.get());
   }
 
   /** See {@link NetworkHost#updateAddresses}. */

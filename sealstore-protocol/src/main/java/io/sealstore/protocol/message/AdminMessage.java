@@ -146,15 +146,16 @@ public sealed interface AdminMessage extends Message {
   }
 
   /**
-   * Asks a reader to keep the log from {@code offset} on for {@code leaseMillis}, unless the disks
+   * Asks a layout node to keep the log from {@code offset} on for {@code leaseMillis}, unless the disks
    * are short of space. It replaces the earlier request with this id, and has no reply.
    */
   @WireId(217)
   record TrimLease(long requestId, long offset, long leaseMillis) implements AdminMessage {
-    private static final long MAX_LEASE_MILLIS = 60_000;
+    /** The longest lease, within which a stopped continuous backup can start again. */
+    public static final long RESTART_MILLIS = 15_000;
 
     public TrimLease {
-      Limits.checkLimit("leaseMillis", leaseMillis, MAX_LEASE_MILLIS);
+      Limits.checkLimit("leaseMillis", leaseMillis, RESTART_MILLIS);
     }
   }
 

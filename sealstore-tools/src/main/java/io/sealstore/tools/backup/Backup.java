@@ -29,7 +29,8 @@ public final class Backup {
    */
   public BackupManifest runBackup(BackupReplay.@Nullable Settings verification)
       throws IOException, InterruptedException {
-    try (var _ = directory.lockDirectory()) {
+    try (var _ = BackupSeries.lockEnclosingSeries(directory);
+        var _ = directory.lockDirectory()) {
       BackupManifest manifest = copyLogWithRetries();
       if (verification != null) {
         new BackupReplay(directory, manifest, verification, progress).verifyBackup();
@@ -60,14 +61,13 @@ public final class Backup {
   }
 
   private BackupManifest copyLog() throws IOException, InterruptedException {
-    Topology topology = config.cluster().toTopology();
     BackupManifest manifest;
     try (var client = SealstoreClient.connect(config);
         var admin = new ClusterAdmin(config);
         var writer =
             BackupWriter.startWriter(
-                config, directory, progress, LogEnd.fetchEnd(client, admin, topology))) {
-      manifest = writer.syncThrough(LogEnd.fetchEnd(client, admin, topology));
+                config, directory, progress, LogEnd.fetchEnd(client, admin))) {
+      manifest = writer.syncThrough(LogEnd.fetchEnd(client, admin));
     }
     directory.truncateLastSegment(manifest);
     return manifest;

@@ -1,5 +1,6 @@
 package io.sealstore.tools.backup;
 
+import io.sealstore.tools.backup.BackupManifest.Version2;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.sealstore.log.disk.DiskOwner;
@@ -15,19 +16,23 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** The names of a backup's files, and its manifest. */
-public final class BackupDirectory {
-  private static final int FORMAT_VERSION = 2;
+public record BackupDirectory(Path path) {
+  private static final int FORMAT_VERSION = 3;
 
   private static final String MANIFEST_NAME = "manifest";
   private static final Envelope<BackupManifest> ENVELOPE =
       new Envelope<>(BackupManifest.class, FORMAT_VERSION, new DiskOwner("", "backup"))
-          .withEarlierVersion(1, Version1.class, Version1::toManifest);
+          .withEarlierVersion(1, Version1.class, Version1::toManifest)
+          .withEarlierVersion(2, Version2.class, Version2::toManifest);
   private static final String LOCK_NAME = "backup.lock";
 
-  private final Path path;
+  /** The manifest fails its checksum. */
+  static final class DamagedManifestException extends IOException {
+    private static final long serialVersionUID = 1;
 
-  public BackupDirectory(Path path) {
-    this.path = path;
+    DamagedManifestException(Path file) {
+      super("file=" + file + " fails its checksum");
+    }
   }
 
   /**
@@ -45,7 +50,7 @@ public final class BackupDirectory {
     }
     return ENVELOPE
         .decode(file.toString(), Files.readAllBytes(file))
-        .orElseThrow(() -> new IOException("file=" + file + " fails its checksum"));
+        .orElseThrow(() -> new DamagedManifestException(file));
   }
 
   @Override

@@ -13,8 +13,8 @@ import java.util.List;
  * @param checkpoints an encoded {@link CheckpointSet}
  * @param checkpointBytes the size of the checkpoint file
  * @param segments the log files in order, one for each run of the backup
- * @param firstTimeMillis no commit through the first position is later, or {@link #UNKNOWN_TIME}
  * @param lastTimeMillis every commit that was acknowledged until then is included
+ * @param initialBytes the size of the backup at its first manifest, or 0 if that is unknown
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record BackupManifest(
@@ -24,8 +24,9 @@ public record BackupManifest(
     byte[] checkpoints,
     long checkpointBytes,
     List<LogSegment> segments,
-    long firstTimeMillis,
-    long lastTimeMillis) {
+    LogSummary summary,
+    long lastTimeMillis,
+    long initialBytes) {
   /** The first time of a backup whose log has no commit times. */
   static final long UNKNOWN_TIME = Long.MAX_VALUE;
 
@@ -47,20 +48,47 @@ public record BackupManifest(
       long checkpointBytes,
       List<LogSegment> segments) {
     BackupManifest toManifest() {
-      return new BackupManifest(
-          backupId, clusterId, shardCount, checkpoints, checkpointBytes, segments, UNKNOWN_TIME, 0);
+      return new Version2(
+          backupId, clusterId, shardCount, checkpoints, checkpointBytes, segments, UNKNOWN_TIME, 0).toManifest();
     }
+  }
+
+  /** The manifest of format version 2. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Version2(
+      long backupId,
+      String clusterId,
+      int shardCount,
+      byte[] checkpoints,
+      long checkpointBytes,
+      List<LogSegment> segments,
+      long firstTimeMillis,
+      long lastTimeMillis) {
+    BackupManifest toManifest() {
+      long manifestOffset = new CheckpointSet(checkpoints).getManifestOffset();
+      return new BackupManifest(
+          backupId, clusterId, shardCount, checkpoints, checkpointBytes, segments,
+          LogSummary.createForTimes(manifestOffset, firstTimeMillis, lastTimeMillis), lastTimeMillis, 0);
+    }
+  }
+
+  /** Returns a time that no commit through the first position exceeds, or {@link #UNKNOWN_TIME}. */
+  public long firstTimeMillis() {
+    return summary.firstTimeMillis();
   }
 
   /** Returns the lowest position that can be restored. */
   public long getFirstPosition() {
-    long manifestOffset = new CheckpointSet(checkpoints).getManifestOffset();
-    return manifestOffset == 0 ? 0 : Position.getSnapshotAt(manifestOffset);
+    return summary.firstOffset() == 0 ? 0 : Position.getSnapshotAt(summary.firstOffset());
   }
 
   /** Returns the highest position that can be restored. */
   public long getLastPosition() {
-    return Position.getSnapshotAt(segments.getLast().end().offset());
+    return Position.getSnapshotAt(getLastOffset());
+  }
+
+  long getLastOffset() {
+    return segments.getLast().end().offset();
   }
 
   public long getSizeBytes() {
@@ -68,11 +96,11 @@ public record BackupManifest(
   }
 
   BackupRange getRange() {
-    boolean hasTimes = firstTimeMillis != UNKNOWN_TIME;
+    boolean hasTimes = firstTimeMillis() != UNKNOWN_TIME;
     return new BackupRange(
         getFirstPosition(),
         getLastPosition(),
-        hasTimes ? Instant.ofEpochMilli(firstTimeMillis) : null,
+        hasTimes ? Instant.ofEpochMilli(firstTimeMillis()) : null,
         hasTimes ? Instant.ofEpochMilli(lastTimeMillis) : null);
   }
 }

@@ -1,5 +1,6 @@
 package io.sealstore.tools.backup;
 
+import io.sealstore.tools.backup.BackupDirectory.DamagedManifestException;
 import io.sealstore.tools.files.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -7,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,17 +32,41 @@ public final class BackupSeries {
     this.path = path;
   }
 
+  /** Keeps a running backup from deleting any generation until the result is closed. */
+  public Closeable preventDeletion() throws IOException {
+    return new RetentionLock(findEnclosingSeries(path).orElse(path)).lockShared();
+  }
+
+  /** Excludes a continuous backup from {@code directory}, if that is one of its generations. */
+  static Closeable lockEnclosingSeries(BackupDirectory directory) throws IOException {
+    Optional<Path> series = findEnclosingSeries(directory.path());
+    return series.isPresent() ? new BackupSeries(series.get()).lockDirectory() : () -> {};
+  }
+
   /**
    * Returns the complete generations, oldest first.
    *
-   * @throws IOException if there is none
+   * @throws IOException if there is none, or if a manifest is damaged
    */
   public List<Generation> readGenerations() throws IOException {
-    List<BackupDirectory> directories = listCompleteDirectories();
     List<Generation> generations = new ArrayList<>();
-    for (BackupDirectory directory :
-        directories.isEmpty() ? List.of(new BackupDirectory(path)) : directories) {
+    for (BackupDirectory directory : listReadableDirectories()) {
       generations.add(new Generation(directory, directory.readManifest()));
+    }
+    return generations;
+  }
+
+  /**
+   * Like {@link #readGenerations}, but omits those with a damaged manifest, unless that is all.
+   *
+   * @param needsNewest whether the newest one must be intact
+   */
+  public List<Generation> readIntactGenerations(boolean needsNewest) throws IOException {
+    List<BackupDirectory> directories = listReadableDirectories();
+    List<Generation> generations = selectIntactGenerations(directories);
+    if (generations.isEmpty()
+        || (needsNewest && !generations.getLast().directory().equals(directories.getLast()))) {
+      var _ = directories.getLast().readManifest();
     }
     return generations;
   }
@@ -61,40 +88,95 @@ public final class BackupSeries {
   }
 
   Closeable lockDirectory() throws IOException {
-    return BackupDirectory.lockDirectory(path, LOCK_NAME, "a continuous backup");
+    Closeable lock = BackupDirectory.lockDirectory(path, LOCK_NAME, "a continuous backup");
+    try {
+      new RetentionLock(path).createFile();
+      return lock;
+    } catch (IOException e) {
+      lock.close();
+      throw e;
+    }
   }
 
-  @Nullable BackupDirectory findNewestGeneration() throws IOException {
-    List<BackupDirectory> directories = listCompleteDirectories();
-    return directories.isEmpty() ? null : directories.getLast();
+  /** Returns the newest generation whose manifest is intact. */
+  @Nullable Generation findNewestGeneration() throws IOException {
+    List<Generation> generations = selectIntactGenerations(listCompleteDirectories());
+    return generations.isEmpty() ? null : generations.getLast();
   }
 
-  /** Also deletes the incomplete generations, of which none may be in use. */
-  BackupDirectory createGeneration() throws IOException {
-    int number = 0;
+  /** Returns whether no complete generation follows {@code generation}. */
+  boolean isLast(Generation generation) throws IOException {
+    return listCompleteDirectories().getLast().equals(generation.directory());
+  }
+
+  /** None of the incomplete generations may be in use. */
+  void deleteIncompleteGenerations() throws IOException {
     for (Path directory : listDirectories()) {
-      if (new BackupDirectory(directory).hasManifest()) {
-        number =
-            Integer.parseInt(
-                directory.getFileName().toString().substring(GENERATION_PREFIX.length()));
-      } else {
+      if (!new BackupDirectory(directory).hasManifest()) {
         new BackupDirectory(directory).deleteDirectory();
       }
     }
-    Path directory = path.resolve(GENERATION_PREFIX + "%09d".formatted(number + 1));
+  }
+
+  /** Also calls {@link #deleteIncompleteGenerations}. */
+  BackupDirectory createGeneration() throws IOException {
+    deleteIncompleteGenerations();
+    List<Path> directories = listDirectories();
+    int number =
+        directories.isEmpty()
+            ? 0
+            : Integer.parseInt(
+                directories.getLast().getFileName().toString().substring(GENERATION_PREFIX.length()));
+    Path directory =
+        path.resolve(GENERATION_PREFIX + String.format(Locale.ROOT, "%09d", number + 1));
     DurableFiles.createDirectories(directory);
     return new BackupDirectory(directory);
   }
 
-  /** Deletes the oldest generations while the others can restore {@code timeMillis}. */
+  /**
+   * Deletes the oldest generations while the others can restore {@code timeMillis}. It deletes
+   * nothing while a process {@linkplain #preventDeletion reads} the series.
+   */
   void deleteGenerationsBefore(long timeMillis) throws IOException {
     List<BackupDirectory> directories = listCompleteDirectories();
-    for (int index = 1;
-        index < directories.size()
-            && directories.get(index).readManifest().firstTimeMillis() <= timeMillis;
-        index++) {
-      directories.get(index - 1).deleteDirectory();
+    int obsoleteCount = 0;
+    for (int index = 1; index < directories.size(); index++) {
+      List<Generation> intact = selectIntactGenerations(List.of(directories.get(index)));
+      if (!intact.isEmpty()) {
+        if (intact.getFirst().manifest().firstTimeMillis() > timeMillis) {
+          break;
+        }
+        obsoleteCount = index;
+      }
     }
+    if (obsoleteCount == 0) {
+      return;
+    }
+    try (Closeable lock = new RetentionLock(path).tryLockExclusively()) {
+      if (lock != null) {
+        for (BackupDirectory directory : directories.subList(0, obsoleteCount)) {
+          directory.deleteDirectory();
+        }
+      }
+    }
+  }
+
+  private static List<Generation> selectIntactGenerations(List<BackupDirectory> directories)
+      throws IOException {
+    List<Generation> generations = new ArrayList<>();
+    for (BackupDirectory directory : directories) {
+      try {
+        generations.add(new Generation(directory, directory.readManifest()));
+      } catch (DamagedManifestException _) {
+        // readGenerations reports it.
+      }
+    }
+    return generations;
+  }
+
+  private List<BackupDirectory> listReadableDirectories() throws IOException {
+    List<BackupDirectory> directories = listCompleteDirectories();
+    return directories.isEmpty() ? List.of(new BackupDirectory(path)) : directories;
   }
 
   private List<BackupDirectory> listCompleteDirectories() throws IOException {
@@ -109,10 +191,17 @@ public final class BackupSeries {
       return List.of();
     }
     try (Stream<Path> paths = Files.list(path)) {
-      return paths
-          .filter(child -> GENERATION_NAME.matcher(child.getFileName().toString()).matches())
-          .sorted()
-          .toList();
+      return paths.filter(BackupSeries::isGeneration).sorted().toList();
     }
+  }
+
+  private static Optional<Path> findEnclosingSeries(Path directory) throws IOException {
+    Path realPath = Files.exists(directory) ? directory.toRealPath() : directory.toAbsolutePath();
+    return Optional.of(realPath.resolveSibling(""))
+        .filter(parent -> isGeneration(realPath) && Files.exists(parent.resolve(LOCK_NAME)));
+  }
+
+  private static boolean isGeneration(Path directory) {
+    return GENERATION_NAME.matcher(String.valueOf(directory.getFileName())).matches();
   }
 }

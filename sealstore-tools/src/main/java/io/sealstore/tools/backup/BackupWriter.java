@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 final class BackupWriter implements Closeable {
   private static final TagRange BATCH_TAGS = new TagRange(0, BucketRange.BUCKET_COUNT);
 
-  /** The log file's size, and the fingerprint of the entry, after one offset. */
-  private record Boundary(long sizeBytes, long fingerprint) {}
+  /** The log file's size, the fingerprint of the entry and the summary after one offset. */
+  private record Boundary(long sizeBytes, long fingerprint, LogSummary summary) {}
 
   private final BackupDirectory directory;
   private final Progress progress;
@@ -51,9 +51,9 @@ final class BackupWriter implements Closeable {
   private final NavigableMap<Long, Boundary> boundariesByOffset = new TreeMap<>();
   private long lowestEndOffset;
   private long copiedOffset;
-  private long firstTimeMillis;
-  private long highestTimeMillis;
-  private long lastCommitTimeMillis;
+  private final BatchEntry batch = new BatchEntry(BucketRange.ALL);
+  private LogSummary summary;
+  private long initialBytes;
 
   private BackupWriter(
       ClientConfig config,
@@ -72,6 +72,8 @@ final class BackupWriter implements Closeable {
         previous == null ? log.locateCheckpoints() : new CheckpointSet(previous.checkpoints());
     this.replayOffset = checkpoints.getReplayOffset(BucketRange.ALL);
     this.manifestOffset = checkpoints.getManifestOffset();
+    this.summary = previous == null ? LogSummary.createEmpty(manifestOffset) : previous.summary();
+    this.initialBytes = previous == null ? 0 : previous.initialBytes();
     int segmentIndex = previous == null ? 0 : previous.segments().size();
     this.logFile = new EntryFileWriter(directory.getLogFile(segmentIndex), backupId);
     this.checkpointFile =
@@ -103,11 +105,6 @@ final class BackupWriter implements Closeable {
     return directory;
   }
 
-  /** Returns the time of the last commit that this writer has copied, or 0. */
-  synchronized long getLastCommitTimeMillis() {
-    return lastCommitTimeMillis;
-  }
-
   /** Returns whether a new backup would hold less of the log than this one. */
   boolean hasNewerCheckpoints() {
     return log.getTrimOffset() > replayOffset;
@@ -136,11 +133,10 @@ final class BackupWriter implements Closeable {
     return manifest;
   }
 
-  /** Also writes the manifest, and keeps the log after it for the next writer. */
+  /** Also writes the manifest. */
   BackupManifest commitThrough(LogEnd end) throws IOException, InterruptedException {
     BackupManifest manifest = syncThrough(end);
     directory.writeManifest(manifest);
-    log.setResumeOffset(end.digests().offset());
     return manifest;
   }
 
@@ -156,19 +152,11 @@ final class BackupWriter implements Closeable {
 
   private synchronized void startCopy(long currentOffset) {
     lowestEndOffset = currentOffset;
-    long firstOffset;
-    if (previous == null) {
-      firstOffset = replayOffset;
-      firstTimeMillis = manifestOffset == 0 ? 0 : BackupManifest.UNKNOWN_TIME;
-    } else {
-      firstOffset = Math.max(Layout.FIRST_OFFSET, getPreviousOffset());
-      firstTimeMillis = previous.firstTimeMillis();
-      highestTimeMillis = previous.lastTimeMillis();
-    }
+    long firstOffset =
+        previous == null ? replayOffset : Math.max(Layout.FIRST_OFFSET, getPreviousOffset());
     copiedOffset = firstOffset - 1;
-    boundariesByOffset.put(copiedOffset, new Boundary(0, computeFingerprint(null)));
-    log.startCopy(
-        backupId, firstOffset, previous == null ? TagRange.ALL : BATCH_TAGS, this::handleEntry);
+    boundariesByOffset.put(copiedOffset, new Boundary(0, computeFingerprint(null), summary));
+    log.startCopy(firstOffset, previous == null ? TagRange.ALL : BATCH_TAGS, this::handleEntry);
   }
 
   private synchronized void handleEntry(long offset, byte @Nullable [] entry) throws IOException {
@@ -181,7 +169,8 @@ final class BackupWriter implements Closeable {
       }
     } else if (entry != null && EntryKind.of(entry).isBatch()) {
       logFile.writeEntry(offset, entry);
-      recordTime(offset, BatchEntry.readTimeMillis(entry));
+      batch.decodeEntry(entry);
+      summary = summary.withBatch(offset, batch);
     } else if (entry != null
         && checkpointFile != null
         && offset <= manifestOffset
@@ -190,7 +179,7 @@ final class BackupWriter implements Closeable {
     }
     copiedOffset = offset;
     if (offset >= lowestEndOffset) {
-      boundariesByOffset.put(offset, new Boundary(logFile.getSizeBytes(), fingerprint));
+      boundariesByOffset.put(offset, new Boundary(logFile.getSizeBytes(), fingerprint, summary));
     } else if (progress.isDue()) {
       progress.printLine(
           "Copying the log: %,d MB, and %,d entries to go"
@@ -200,29 +189,19 @@ final class BackupWriter implements Closeable {
     }
   }
 
-  /**
-   * A commit without a time, in a checkpoint or of version 1, precedes the next one with a time.
-   */
-  private void recordTime(long offset, long timeMillis) {
-    if (timeMillis == 0) {
-      firstTimeMillis = highestTimeMillis == 0 ? BackupManifest.UNKNOWN_TIME : firstTimeMillis;
-      return;
-    }
-    lastCommitTimeMillis = timeMillis;
-    highestTimeMillis = Math.max(highestTimeMillis, timeMillis);
-    if (firstTimeMillis == BackupManifest.UNKNOWN_TIME || offset <= manifestOffset) {
-      firstTimeMillis = highestTimeMillis;
-    }
-  }
-
   private synchronized BackupManifest createManifest(LogEnd end) {
     lowestEndOffset = end.digests().offset();
     boundariesByOffset.headMap(lowestEndOffset).clear();
     Boundary boundary = Objects.requireNonNull(boundariesByOffset.get(lowestEndOffset));
     List<LogSegment> segments = new ArrayList<>(previous == null ? List.of() : previous.segments());
     segments.add(new LogSegment(boundary.sizeBytes(), boundary.fingerprint(), end.digests()));
-    if (firstTimeMillis == BackupManifest.UNKNOWN_TIME) {
-      firstTimeMillis = end.timeMillis();
+    LogSummary endSummary = boundary.summary().withEndTime(end.timeMillis());
+    // The entries that were copied beyond the end must not change what this manifest reports.
+    summary = summary.withFirstTimeOf(endSummary);
+    boundariesByOffset.replaceAll((_, later) ->
+        new Boundary(later.sizeBytes(), later.fingerprint(), later.summary().withFirstTimeOf(endSummary)));
+    if (previous == null && initialBytes == 0) {
+      initialBytes = getCheckpointBytes() + boundary.sizeBytes();
     }
     return new BackupManifest(
         backupId,
@@ -231,8 +210,9 @@ final class BackupWriter implements Closeable {
         previous == null ? checkpoints.encode() : previous.checkpoints(),
         previous == null ? getCheckpointBytes() : previous.checkpointBytes(),
         segments,
-        firstTimeMillis,
-        end.timeMillis());
+        endSummary,
+        end.timeMillis(),
+        initialBytes);
   }
 
   private long getCheckpointBytes() {
@@ -240,7 +220,7 @@ final class BackupWriter implements Closeable {
   }
 
   private long getPreviousOffset() {
-    return Objects.requireNonNull(previous).segments().getLast().end().offset();
+    return Objects.requireNonNull(previous).getLastOffset();
   }
 
   private static IOException createForeignLogException(

@@ -2,69 +2,71 @@ package io.sealstore.tools.backup;
 
 import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
-import io.sealstore.protocol.Role;
-import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.Layout;
-import io.sealstore.protocol.message.AdminMessage.DigestReply;
 import io.sealstore.protocol.transaction.StateDigests;
 import io.sealstore.tools.admin.ClusterAdmin;
 import io.sealstore.tools.admin.Polling;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 
 /** The digest of the verdicts through {@code offset}, and that of all shards' records then. */
 public record ClusterDigests(long offset, long verdictDigest, long recordDigest) {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-  /** Asks all readers, of which one per shard must answer, for the released {@code position}. */
-  static ClusterDigests fetchDigests(ClusterAdmin admin, Topology topology, Position position)
+  /** Asks all readers for the released {@code position}. Each bucket needs one that answers. */
+  static ClusterDigests fetchDigests(ClusterAdmin admin, Position position)
       throws IOException, InterruptedException {
     long offset = position.getOffset();
     if (offset < Layout.FIRST_OFFSET) {
       return new ClusterDigests(offset, 0, 0);
     }
-    Map<Integer, StateDigests> digestsByShard = new TreeMap<>();
+    List<StateDigests> replies = new ArrayList<>();
     Polling.waitUntil(
         TIMEOUT,
         () -> {
-          List<CompletableFuture<DigestReply>> replies =
-              topology.getNodeIds(Role.READER).stream()
-                  .map(nodeId -> admin.fetchDigests(nodeId, offset))
-                  .toList();
-          String failure = "a shard has no reader";
-          for (CompletableFuture<DigestReply> reply : replies) {
-            try {
-              addDigests(digestsByShard, reply.join().digests(), topology.shardCount());
-            } catch (CompletionException e) {
-              failure = String.valueOf(e.getMessage());
-            }
-          }
-          return digestsByShard.size() == topology.shardCount()
+          replies.addAll(admin.collectDigests(offset, some -> combineDigests(some).isPresent()));
+          checkAgreement(replies);
+          return combineDigests(replies).isPresent()
               ? Optional.empty()
-              : Optional.of(failure);
+              : Optional.of("a shard has no reader that has digests for offset=" + offset);
         });
-    return new ClusterDigests(
-        offset,
-        digestsByShard.values().iterator().next().verdictDigest(),
-        digestsByShard.values().stream().mapToLong(StateDigests::recordDigest).sum());
+    return combineDigests(replies).orElseThrow();
   }
 
-  private static void addDigests(
-      Map<Integer, StateDigests> digestsByShard, StateDigests digests, int shardCount)
-      throws IOException {
-    int shard = BucketRange.getShard(digests.buckets().from(), shardCount);
-    if (!digests.buckets().equals(BucketRange.ofShard(shard, shardCount))) {
-      return; // The reader has yet to restart after a change of the shard count.
+  /**
+   * Adds up digests whose ranges hold each bucket once. While the shard count changes, the readers
+   * have ranges of different sizes.
+   */
+  static Optional<ClusterDigests> combineDigests(Collection<StateDigests> replies) {
+    Map<Integer, Long> sumsByEndBucket = new HashMap<>(Map.of(0, 0L));
+    for (StateDigests digests :
+        replies.stream().sorted(Comparator.comparingInt(each -> each.buckets().from())).toList()) {
+      Long sum = sumsByEndBucket.get(digests.buckets().from());
+      if (sum != null) {
+        sumsByEndBucket.put(digests.buckets().to(), sum + digests.recordDigest());
+      }
     }
-    StateDigests other = digestsByShard.put(shard, digests);
-    if (other != null && !other.equals(digests)) {
-      throw new IOException("two readers disagree: " + other + " differs from " + digests);
+    return Optional.ofNullable(sumsByEndBucket.get(BucketRange.BUCKET_COUNT))
+        .map(sum -> {
+          StateDigests first = replies.iterator().next();
+          return new ClusterDigests(first.offset(), first.verdictDigest(), sum);
+        });
+  }
+
+  private static void checkAgreement(List<StateDigests> replies) throws IOException {
+    Map<BucketRange, StateDigests> digestsByBuckets = new HashMap<>();
+    for (StateDigests digests : replies) {
+      StateDigests other = digestsByBuckets.put(digests.buckets(), digests);
+      if (other != null && !other.equals(digests)) {
+        throw new IOException("two readers disagree: " + other + " differs from " + digests);
+      }
     }
   }
 }

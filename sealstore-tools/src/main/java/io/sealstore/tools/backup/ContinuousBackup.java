@@ -1,5 +1,9 @@
 package io.sealstore.tools.backup;
 
+import java.io.UncheckedIOException;
+import java.util.Objects;
+import io.sealstore.protocol.message.AdminMessage.TrimLease;
+import io.sealstore.tools.backup.BackupSeries.Generation;
 import static java.util.Objects.requireNonNull;
 
 import io.sealstore.client.ClientConfig;
@@ -24,11 +28,14 @@ public final class ContinuousBackup {
   private static final Duration SYNC_INTERVAL = Duration.ofSeconds(1);
   private static final Duration REPORT_INTERVAL = Duration.ofMinutes(1);
 
-  /**
-   * A generation grows to this multiple of its checkpoints, which bounds the time of a restore. It
-   * starts with up to a third of that.
-   */
+  /** A generation grows to this multiple of its checkpoints, which bounds the time of a restore. */
   private static final int GROWTH_FACTOR = 10;
+
+  /**
+   * It also grows to this multiple of its initial size, which its predecessor holds too. That
+   * bounds the series at 1.3 times the log, however well the checkpoints compress.
+   */
+  private static final double MIN_GROWTH_FACTOR = 4.5;
 
   /**
    * What a continuous backup keeps.
@@ -46,6 +53,12 @@ public final class ContinuousBackup {
     public static Settings ofRetention(Duration retention) {
       return new Settings(retention, /* minGenerationBytes= */ 1L << 30);
     }
+
+    /** The initial size of a generation without checkpoints says nothing of its successor's. */
+    long computeMaxGenerationBytes(long checkpointBytes, long initialBytes) {
+      long grownBytes = checkpointBytes == 0 ? 0 : (long) (MIN_GROWTH_FACTOR * initialBytes);
+      return Math.max(minGenerationBytes, Math.max(grownBytes, GROWTH_FACTOR * checkpointBytes));
+    }
   }
 
   private final Supplier<ClientConfig> configLoader;
@@ -54,8 +67,9 @@ public final class ContinuousBackup {
   private final Progress progress;
   private boolean hasReachedCluster;
   private boolean needsGeneration;
+  private @Nullable String configFailure;
 
-  /** {@code configLoader} is called after each outage, which a change of the nodes can cause. */
+  /** {@code configLoader} is called every second, so the backup follows changes of the nodes. */
   public ContinuousBackup(
       Supplier<ClientConfig> configLoader,
       BackupSeries series,
@@ -70,8 +84,10 @@ public final class ContinuousBackup {
   /** Runs until the thread is interrupted or the directory fails. It waits out every outage. */
   public void runBackup() throws IOException, InterruptedException {
     try (var _ = series.lockDirectory()) {
+      ClientConfig config = configLoader.get();
       while (true) {
-        try (var session = new Session(configLoader.get())) {
+        config = reloadConfig(config);
+        try (var session = new Session(config)) {
           session.followLog();
         } catch (TrimmedException e) {
           needsGeneration = true;
@@ -89,11 +105,33 @@ public final class ContinuousBackup {
     }
   }
 
-  /** The connections and writers between two failures. */
+  /** A file that is being edited must not end the backup. */
+  private ClientConfig reloadConfig(ClientConfig previous) {
+    try {
+      ClientConfig config = configLoader.get();
+      configFailure = null;
+      return config;
+    } catch (IllegalArgumentException | UncheckedIOException e) {
+      if (!Objects.equals(e.getMessage(), configFailure)) {
+        configFailure = e.getMessage();
+        progress.printLine("Ignoring the change of the cluster file: " + configFailure);
+      }
+      return previous;
+    }
+  }
+
+  /** The history before the last commit stays, however long the cluster is idle. */
+  private void deleteObsoleteGenerations(BackupManifest newest) throws IOException {
+    long nowMillis = Math.min(newest.lastTimeMillis(), newest.summary().lastCommitTimeMillis());
+    series.deleteGenerationsBefore(nowMillis - settings.retention().toMillis());
+  }
+
+  /** The connections and writers between two failures or changes of the cluster file. */
   private final class Session implements Closeable {
     private final ClientConfig config;
     private final SealstoreClient client;
     private final ClusterAdmin admin;
+    private final LeaseRenewer resumeLease;
     private @Nullable BackupWriter current;
     private @Nullable BackupWriter successor;
     private long nextReportNanos = System.nanoTime();
@@ -102,19 +140,31 @@ public final class ContinuousBackup {
       this.config = config;
       this.client = SealstoreClient.connect(config);
       this.admin = new ClusterAdmin(config);
+      this.resumeLease = new LeaseRenewer(config);
     }
 
     void followLog() throws IOException, InterruptedException {
+      // The disk may be full, so the deletions precede the first write.
+      series.deleteIncompleteGenerations();
+      Generation newest = series.findNewestGeneration();
+      BackupDirectory continuedDirectory = null;
+      if (newest != null) {
+        deleteObsoleteGenerations(newest.manifest());
+        if (!needsGeneration && series.isLast(newest)) {
+          continuedDirectory = newest.directory();
+          keepLogAfter(newest.manifest());
+        }
+      }
       LogEnd end = fetchEnd();
       hasReachedCluster = true;
-      BackupDirectory newest = needsGeneration ? null : series.findNewestGeneration();
-      current = startWriter(newest == null ? series.createGeneration() : newest, end);
-      while (true) {
+      current = startWriter(continuedDirectory == null ? series.createGeneration() : continuedDirectory, end);
+      do {
         LogEnd previousEnd = end;
         end = fetchEnd();
         BackupWriter writer = requireNonNull(current);
         BackupManifest manifest = writer.commitThrough(end);
         needsGeneration = false;
+        keepLogAfter(manifest);
         if (successor != null) {
           checkSuccessor(successor, previousEnd, end);
         } else if (isTooLong(manifest) && writer.hasNewerCheckpoints()) {
@@ -124,22 +174,27 @@ public final class ContinuousBackup {
           nextReportNanos = System.nanoTime() + REPORT_INTERVAL.toNanos();
           progress.printLine("directory=" + writer.getDirectory() + " has " + manifest.getRange());
         }
-        // The history before the last commit stays, however long the cluster is idle.
-        long nowMillis = Math.min(end.timeMillis(), writer.getLastCommitTimeMillis());
-        series.deleteGenerationsBefore(nowMillis - settings.retention().toMillis());
+        deleteObsoleteGenerations(manifest);
         Thread.sleep(SYNC_INTERVAL);
-      }
+      } while (reloadConfig(config).cluster().equals(config.cluster()));
     }
 
     @Override
     public void close() throws IOException {
       try (client;
           admin;
+          resumeLease;
           var _ = current;
           var _ = successor) {
         current = null;
         successor = null;
       }
+    }
+
+    /** The lease lasts for long enough to restart the process, which reads the last offset again. */
+    private void keepLogAfter(BackupManifest manifest) {
+      resumeLease.setLease(
+          new TrimLease(manifest.backupId(), manifest.getLastOffset(), TrimLease.RESTART_MILLIS));
     }
 
     /** Lets {@code writer} take over if it has caught up, and discards it if it never can. */
@@ -166,12 +221,12 @@ public final class ContinuousBackup {
 
     private boolean isTooLong(BackupManifest manifest) {
       return manifest.getSizeBytes()
-          > Math.max(settings.minGenerationBytes(), GROWTH_FACTOR * manifest.checkpointBytes());
+ > settings.computeMaxGenerationBytes(manifest.checkpointBytes(), manifest.initialBytes());
     }
 
     private LogEnd fetchEnd() throws UnavailableException, InterruptedException {
       try {
-        return LogEnd.fetchEnd(client, admin, config.cluster().toTopology());
+        return LogEnd.fetchEnd(client, admin);
       } catch (IOException | SealstoreException e) {
         throw new UnavailableException(String.valueOf(e.getMessage()), e);
       }

@@ -1,5 +1,6 @@
 package io.sealstore.tools.backup;
 
+import java.security.SecureRandom;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -31,9 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs the log's client classes outside a node, for a thread that blocks on their results. */
 final class LogConnection implements AutoCloseable {
   private static final long LAYOUT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
-  private static final long RENEWAL_INTERVAL_NANOS = MILLISECONDS.toNanos(250);
   private static final long COPY_LEASE_MILLIS = 2000;
-  private static final long RESTART_LEASE_MILLIS = 15_000;
   private static final long STALL_TIMEOUT_NANOS = SECONDS.toNanos(60);
 
   /** Receives the entries of a copy on the connection's thread. */
@@ -67,17 +66,19 @@ final class LogConnection implements AutoCloseable {
 
   private final EventLoopGroup eventLoops = EventLoops.createGroup("sealstore-backup", 1);
   private final NetworkHost host;
+  private final LeaseRenewer lease;
+  private final long leaseId = new SecureRandom().nextLong();
   private final CompletableFuture<LogClients> clients;
   private volatile long progressNanos;
   private volatile @Nullable IOException copyFailure;
 
   // Only the connection's thread uses these.
   private long copiedOffset;
-  private long resumeOffset = -1;
   private @Nullable Waiter waiter;
 
   LogConnection(ClientConfig config) {
     host = new NetworkHost(eventLoops.next(), "(backup)", config.toClusterAddresses());
+    lease = new LeaseRenewer(config);
     clients =
         CompletableFuture.supplyAsync(() -> createClients(config.cluster().toTopology()), host);
   }
@@ -91,26 +92,15 @@ final class LogConnection implements AutoCloseable {
   }
 
   /**
-   * Passes the released offsets from {@code firstOffset} on in order, until the close. A lease with
-   * {@code leaseId} keeps trims from overtaking the copy.
+   * Passes the released offsets from {@code firstOffset} on in order, until the close. A lease
+   * keeps trims from overtaking the copy.
    */
-  void startCopy(long leaseId, long firstOffset, TagRange tags, EntryHandler handler) {
+  void startCopy(long firstOffset, TagRange tags, EntryHandler handler) {
     LogClients log = clients.join();
     host.execute(() -> {
-      copiedOffset = firstOffset - 1;
+      setCopiedOffset(firstOffset - 1);
       new Copy(log, tags, handler).tailer.start(firstOffset);
-      log.context()
-          .environment()
-          .scheduleRepeatedly(RENEWAL_INTERVAL_NANOS, () -> renewLease(log.context(), leaseId));
-      renewLease(log.context(), leaseId);
     });
-  }
-
-  /**
-   * Makes the lease keep the log from {@code offset} on, for long enough to restart the process.
-   */
-  void setResumeOffset(long offset) {
-    host.execute(() -> resumeOffset = offset);
   }
 
   /** Returns when the handler has received {@code offset}. */
@@ -139,6 +129,7 @@ final class LogConnection implements AutoCloseable {
   public void close() {
     host.close();
     EventLoops.shutDownGroup(eventLoops).awaitUninterruptibly();
+    lease.close();
   }
 
   /** Layouts are pushed to nodes only, so this connection polls the layout servers in turn. */
@@ -183,17 +174,9 @@ final class LogConnection implements AutoCloseable {
     }
   }
 
-  private void renewLease(NodeContext context, long leaseId) {
-    if (copyFailure == null) {
-      var lease =
-          resumeOffset < 0
-              ? new TrimLease(leaseId, copiedOffset + 1, COPY_LEASE_MILLIS)
-              : new TrimLease(leaseId, resumeOffset, RESTART_LEASE_MILLIS);
-      context
-          .getTopology()
-          .getNodeIds(Role.READER)
-          .forEach(nodeId -> context.environment().getPeer(nodeId).send(lease));
-    }
+  private void setCopiedOffset(long offset) {
+    copiedOffset = offset;
+    lease.setLease(new TrimLease(leaseId, offset + 1, COPY_LEASE_MILLIS));
   }
 
   private void notifyWaiter() {
@@ -227,17 +210,19 @@ final class LogConnection implements AutoCloseable {
     @Override
     public void handleTrimmed(long trimOffset) {
       copyFailure = new TrimmedException(tailer.getNextOffset(), trimOffset);
+      lease.setLease(null);
       notifyWaiter();
     }
 
     private void deliverEntry(long offset, byte @Nullable [] entry) {
       try {
         handler.handleEntry(offset, entry);
-        copiedOffset = offset;
+        setCopiedOffset(offset);
         progressNanos = System.nanoTime();
       } catch (IOException e) {
         tailer.stop();
         copyFailure = e;
+        lease.setLease(null);
       }
       notifyWaiter();
     }

@@ -11,11 +11,11 @@ import java.io.IOException;
  * cluster's time, like commit times, so the clock of this host affects no restore.
  */
 record LogEnd(long timeMillis, ClusterDigests digests) {
-  static LogEnd fetchEnd(SealstoreClient client, ClusterAdmin admin, Topology topology)
+  static LogEnd fetchEnd(SealstoreClient client, ClusterAdmin admin)
       throws IOException, InterruptedException {
     long timeMillis = admin.fetchTimeMillis();
     return new LogEnd(
-        timeMillis, ClusterDigests.fetchDigests(admin, topology, client.fetchLatestPosition()));
+        timeMillis, ClusterDigests.fetchDigests(admin, client.fetchLatestPosition()));
   }
 
   long getPosition() {

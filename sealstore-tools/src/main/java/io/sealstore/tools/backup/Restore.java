@@ -1,5 +1,7 @@
 package io.sealstore.tools.backup;
 
+import java.security.SecureRandom;
+import io.sealstore.protocol.log.Layout;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.ClientConfig;
@@ -44,7 +46,7 @@ public final class Restore {
   private final AtomicLong writtenDigest = new AtomicLong();
   private final AtomicLong lastWritePosition = new AtomicLong();
 
-  /** The last position before the new log, or 0 until the fence is set. */
+  /** The last position before the new log, or 0 until the gap exists. */
   private long basePosition;
 
   private long recordCount;
@@ -59,7 +61,8 @@ public final class Restore {
     long position = point.position();
     try (var client = SealstoreClient.connect(config);
         var admin = new ClusterAdmin(config);
-        var writer = new BulkWriter(config, /* isRestore= */ true, this::recordCommit)) {
+        var writer = new BulkWriter(config, this::recordCommit)) {
+      admin.bindToLog();
       Transaction fence = beginInEmptyCluster(client, admin);
       new BackupReplay(
               point.generation().directory(), point.generation().manifest(), settings, progress)
@@ -68,15 +71,16 @@ public final class Restore {
               (store, buckets) -> {
                 // After the first pass, so that most damaged backups leave the cluster unchanged.
                 if (basePosition == 0) {
-                  advanceOffsets(admin, point);
-                  setFence(fence);
+                  long startOffset = chooseStartOffset(admin, point);
+                  writer.requireFence(setFence(fence));
+                  advanceOffsets(admin, startOffset);
+                  lastWritePosition.set(writer.changeFence(-basePosition).value());
                 }
                 writeRecords(store.openCursor(buckets), writer);
               });
       writer.finishWrites();
       checkDigest(admin);
-      writer.addRecord(BulkRecord.ofCounter(RestoreFence.COUNTER_NAME, basePosition));
-      writer.finishWrites();
+      lastWritePosition.set(writer.changeFence(0).value());
       // Waits for the readers, so that a lagging one refuses no read after this returns.
       var _ = fetchRecordDigest(admin, lastWritePosition.get());
       long clusterPosition = Position.getSnapshotAt(Position.getOffset(lastWritePosition.get()));
@@ -101,23 +105,28 @@ public final class Restore {
     return transaction;
   }
 
-  private void advanceOffsets(ClusterAdmin admin, RestorePoint point)
+  private static long chooseStartOffset(ClusterAdmin admin, RestorePoint point) throws IOException {
+    return StartOffsets.chooseStartOffset(
+        Instant.ofEpochMilli(admin.fetchTimeMillis()),
+        point.lastTime(),
+        Position.getOffset(point.highestPosition()));
+  }
+
+  private void advanceOffsets(ClusterAdmin admin, long startOffset)
       throws IOException, InterruptedException {
-    long startOffset =
-        StartOffsets.chooseStartOffset(
-            Instant.ofEpochMilli(admin.fetchTimeMillis()),
-            point.lastTime(),
-            Position.getOffset(point.highestPosition()));
     admin.advanceOffsets(startOffset, ADMIN_TIMEOUT);
     // Trims the gap, which takes no time while the cluster is empty.
     var _ = admin.runCheckpoint(ADMIN_TIMEOUT);
     basePosition = Position.getSnapshotAt(startOffset - 1);
   }
 
-  private void setFence(Transaction fence) throws IOException {
-    fence.addToCounter(RestoreFence.COUNTER_NAME, -basePosition, -basePosition);
+  /** Returns the fence's first value, which replay limits to minus the record's position. */
+  private long setFence(Transaction fence) throws IOException {
+    long value = -new SecureRandom().nextLong(2, Position.pack(Layout.FIRST_OFFSET, 0));
+    fence.addToCounter(RestoreFence.COUNTER_NAME, value, value, value);
     try {
-      lastWritePosition.set(fence.commit().value());
+      var _ = fence.commit();
+      return value;
     } catch (NotAppliedException e) {
       if (e.getReason() != NotAppliedException.Reason.CONFLICT) {
         throw e;
@@ -174,7 +183,7 @@ public final class Restore {
 
   private long fetchRecordDigest(ClusterAdmin admin, long position)
       throws IOException, InterruptedException {
-    return ClusterDigests.fetchDigests(admin, config.cluster().toTopology(), new Position(position))
+    return ClusterDigests.fetchDigests(admin, new Position(position))
         .recordDigest();
   }
 

@@ -1,5 +1,6 @@
 package io.sealstore.tools.bulk;
 
+import java.util.function.Function;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
@@ -54,23 +55,21 @@ public final class BulkWriter implements AutoCloseable {
   }
 
   private final ClientPool pool;
-  private final boolean isRestore;
   private final BiConsumer<List<BulkRecord>, Position> commitListener;
   private final List<WriteQueue> queues = new ArrayList<>();
+
+  /** The value of the {@link RestoreFence} that each transaction requires, or 0 outside a restore. */
+  private volatile long fenceValue;
 
   /**
    * Creates a writer for one thread.
    *
-   * @param isRestore whether the caller has set the {@link RestoreFence}, so that every counter
-   *     starts at 0
    * @param commitListener receives each committed batch, on any thread
    */
   public BulkWriter(
       ClientConfig config,
-      boolean isRestore,
       BiConsumer<List<BulkRecord>, Position> commitListener) {
     this.pool = ClientPool.open(config, THREAD_COUNT);
-    this.isRestore = isRestore;
     this.commitListener = commitListener;
     for (int index = 0; index < QUEUE_COUNT; index++) {
       queues.add(new WriteQueue(pool.createConnection().createClient()));
@@ -86,6 +85,26 @@ public final class BulkWriter implements AutoCloseable {
     if (queue.sizeBytes >= MAX_BATCH_BYTES) {
       startCommit(queue);
     }
+  }
+
+  /** The caller has set the fence to {@code value} in an empty cluster, so counters start at 0. */
+  public void requireFence(long value) {
+    fenceValue = value;
+  }
+
+  /** Commits the added records, and then sets the fence unless it is another restore's. */
+  public Position changeFence(long newValue) {
+    finishWrites();
+    long delta = newValue - fenceValue;
+    Position position =
+        commitWithRetries(
+            queues.getFirst().client,
+            transaction -> {
+              transaction.addToCounter(RestoreFence.COUNTER_NAME, delta, newValue, newValue);
+              return CompletableFuture.completedFuture(true);
+            });
+    fenceValue = newValue;
+    return position;
   }
 
   /** Returns when all added records are committed. */
@@ -106,15 +125,15 @@ public final class BulkWriter implements AutoCloseable {
     queue.sizeBytes = 0;
     queue.lastCommit =
         CompletableFuture.runAsync(
-            () -> commitListener.accept(records, commitWithRetries(queue.client, records)),
+            () -> commitListener.accept(records, commitWithRetries(queue.client, transaction -> writeRecords(transaction, records))),
             Thread::startVirtualThread);
   }
 
   /** The client's retry budget suits interactive traffic; a bulk write should wait instead. */
-  private Position commitWithRetries(AsyncSealstoreClient client, List<BulkRecord> records) {
+  private Position commitWithRetries(AsyncSealstoreClient client, Function<AsyncTransaction, CompletableFuture<Boolean>> body) {
     for (int attempt = 1; ; attempt++) {
       try {
-        return commitRecords(client, records);
+        return commitRecords(client, body);
       } catch (CompletionException e) {
         if (attempt == MAX_ATTEMPT_COUNT
             || !(e.getCause() instanceof NotAppliedException failure)
@@ -126,11 +145,11 @@ public final class BulkWriter implements AutoCloseable {
     }
   }
 
-  private Position commitRecords(AsyncSealstoreClient client, List<BulkRecord> records) {
+  private Position commitRecords(AsyncSealstoreClient client, Function<AsyncTransaction, CompletableFuture<Boolean>> body) {
     TransactionResult<Boolean> result;
     do {
       result =
-          client.runTransaction(OPTIONS, transaction -> writeRecords(transaction, records)).join();
+          client.runTransaction(OPTIONS, body::apply).join();
     } while (!result.value());
     return result.position();
   }
@@ -145,17 +164,14 @@ public final class BulkWriter implements AutoCloseable {
       if (record.key().isCounter()) {
         counters.put(record.key().toCounterName(), record.getCounterValue());
       }
-      // Every transaction of a restore writes the fence.
-      if (!record.key().equals(RestoreFence.COUNTER_KEY)) {
-        conflictKeys.add(record.key());
-      }
+      conflictKeys.add(record.key());
     }
     CompletableFuture<?> reads = transaction.addConflictKeys(conflictKeys);
-    if (!isRestore) {
+    if (fenceValue == 0) {
       return setCounters(transaction, counters).thenCombine(reads, (isSet, _) -> isSet);
     }
     counters.forEach((name, value) -> transaction.addToCounter(name, value, Long.MIN_VALUE));
-    transaction.addToCounter(RestoreFence.COUNTER_NAME, 0, Long.MIN_VALUE);
+    transaction.addToCounter(RestoreFence.COUNTER_NAME, 0, fenceValue, fenceValue);
     return reads.thenApply(_ -> true);
   }
 

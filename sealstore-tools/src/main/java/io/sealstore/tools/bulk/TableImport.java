@@ -17,7 +17,7 @@ public final class TableImport {
   public static long importRecords(ClientConfig config, InputStream input, Progress progress) {
     long recordCount = 0;
     try (var reader = new JsonLinesReader(input);
-        var writer = new BulkWriter(config, /* isRestore= */ false, (_, _) -> {})) {
+        var writer = new BulkWriter(config, (_, _) -> {})) {
       try {
         for (BulkRecord record = reader.readRecord();
             record != null;

@@ -23,7 +23,7 @@ final class LogTrimmer {
   /** The delay grows by the time to restore one shard at 50 MB/s. */
   private static final long DELAY_NANOS_PER_BYTE = 20;
 
-  /** With less of the disks' capacity left, the trim is not delayed. */
+  /** With less of the disks' capacity left, neither the delay nor a lease holds a trim. */
   private static final double MIN_HEADROOM_SHARE = 0.25;
 
   private static final byte[] NO_ANCHOR = {};
@@ -37,7 +37,7 @@ final class LogTrimmer {
   private final CheckpointCatalog catalog;
   private final ReleaseTracker releases;
   private final DiskPressureTracker diskPressure;
-  private final TrimLeases leases;
+  private final TrimLimits leases;
   private final Queue<DelayedTrim> delayedTrims = new ArrayDeque<>();
   private long scheduledOffset = Layout.FIRST_OFFSET;
   private long trimOffset = Layout.FIRST_OFFSET;
@@ -61,7 +61,7 @@ final class LogTrimmer {
     this.catalog = catalog;
     this.releases = releases;
     this.diskPressure = diskPressure;
-    this.leases = new TrimLeases(environment);
+    this.leases = new TrimLimits(context);
   }
 
   /** The log through an operator's request is trimmed without delay. */
@@ -87,10 +87,10 @@ final class LogTrimmer {
     while (!delayedTrims.isEmpty() && nowNanos - delayedTrims.element().deadlineNanos() >= 0) {
       dueOffset = Math.max(dueOffset, delayedTrims.remove().trimOffset());
     }
-    if (hasSmallDisks
-        || diskPressure.isFull()
-        || diskPressure.getBudget().hasHeadroomBelow(MIN_HEADROOM_SHARE)) {
+    if (diskPressure.isFull() || diskPressure.getBudget().hasHeadroomBelow(MIN_HEADROOM_SHARE)) {
       trimOffset = Math.max(trimOffset, safeOffset);
+    } else if (hasSmallDisks) {
+      dueOffset = Math.max(dueOffset, safeOffset);
     } else if (safeOffset > requestOffset) {
       dueOffset = Math.max(dueOffset, requestOffset + 1);
     }

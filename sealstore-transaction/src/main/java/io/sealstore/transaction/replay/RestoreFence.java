@@ -1,11 +1,13 @@
 package io.sealstore.transaction.replay;
 
+import io.sealstore.transaction.format.ConflictSection;
 import io.sealstore.Key;
 import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.format.RecordView;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,11 +15,14 @@ import org.jspecify.annotations.Nullable;
  * shard has it, also after a restart. Each record of the restore updates that counter:
  *
  * <ol>
- *   <li>The first subtracts the last position before the new log, and commits only if nothing at
- *       all was written after its snapshot.
+ *   <li>The first makes it negative, and commits only if nothing at all was written after its
+ *       snapshot.
+ *   <li>After the gap, the second lowers it to minus the last position before the new log.
  *   <li>Those with the data add 0.
  *   <li>The last adds that position again.
  * </ol>
+ *
+ * <p>The bounds of each update admit one value, so no record passes another restore's fence.
  */
 public final class RestoreFence {
   /** The name of the counter. */
@@ -58,6 +63,9 @@ public final class RestoreFence {
     if (update.delta() >= VERSION_1_VALUE) {
       return null;
     }
+    if (isExclusive && update.minimum() == update.maximum() && update.minimum() >= -position) {
+      return null;
+    }
     if (isExclusive || update.delta() < -position) {
       return new Outcome(Verdict.RESTORING, position, 0);
     }
@@ -78,6 +86,19 @@ public final class RestoreFence {
         tables.forEach(table -> table.raiseEvictedPosition(-value));
       }
     }
+  }
+
+  /** Returns the highest delta that a record of a restore in {@code section} adds to the fence. */
+  public static OptionalLong findHighestDelta(ConflictSection section) {
+    OptionalLong delta = OptionalLong.empty();
+    for (int index = 0; index < section.getRecordCount(); index++) {
+      RecordView record = section.getRecord(index);
+      CounterUpdate update = record.hasCounterUpdates() ? findUpdate(record) : null;
+      if (update != null) {
+        delta = OptionalLong.of(Math.max(update.delta(), delta.orElse(Long.MIN_VALUE)));
+      }
+    }
+    return delta;
   }
 
   /** Returns whether {@code record} is one of a restore. */

@@ -1,0 +1,66 @@
+package io.sealstore.log.layout.status;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.sealstore.log.NodeContext;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.message.AdminMessage.TrimLease;
+import io.sealstore.protocol.message.LayoutMessage.Heartbeat;
+import io.sealstore.protocol.message.LayoutMessage.TrimLimit;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.log.layout.cluster.ClusterView;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Tells the readers which offsets backups still need. A lease outlives its connection, for a
+ * backup's restart. It does not outlive this incarnation, so a restarted node is silent until the
+ * leases that it may have forgotten have expired.
+ */
+public final class TrimLeases {
+  private record Lease(long offset, long endNanos) {}
+
+  private final Environment environment;
+  private final ClusterView cluster;
+  private final Map<Long, Lease> leasesById = new LinkedHashMap<>();
+  private boolean knowsAllLeases;
+
+  public TrimLeases(NodeContext context, ClusterView cluster) {
+    this.environment = context.environment();
+    this.cluster = cluster;
+    environment.addMessageHandler(TrimLease.class, (_, request) -> renewLease(request));
+    environment.addMessageHandler(Heartbeat.class, this::handleHeartbeat);
+    environment.schedule(
+        MILLISECONDS.toNanos(TrimLease.RESTART_MILLIS), () -> knowsAllLeases = true);
+    context.layouts().addListener(_ -> knowsAllLeases |= isOlderThanLog());
+  }
+
+  private boolean isOlderThanLog() {
+    Layout layout = cluster.getLayout();
+    return layout.epoch() == 1 && layout.layoutServers().isNamed(environment.getSelf());
+  }
+
+  private void handleHeartbeat(Peer sender, Heartbeat heartbeat) {
+    Topology.Node node = cluster.findNode(heartbeat.node().nodeId());
+    if (knowsAllLeases && node != null && node.hasRole(Role.READER)) {
+      removeExpiredLeases();
+      long offset =
+          leasesById.values().stream().mapToLong(Lease::offset).min().orElse(Long.MAX_VALUE);
+      sender.send(new TrimLimit(environment.getSelf().nodeId(), offset));
+    }
+  }
+
+  private void renewLease(TrimLease request) {
+    removeExpiredLeases();
+    long endNanos = environment.getNanoTime() + MILLISECONDS.toNanos(request.leaseMillis());
+    leasesById.put(request.requestId(), new Lease(request.offset(), endNanos));
+  }
+
+  private void removeExpiredLeases() {
+    long nowNanos = environment.getNanoTime();
+    leasesById.values().removeIf(lease -> nowNanos - lease.endNanos() >= 0);
+  }
+}

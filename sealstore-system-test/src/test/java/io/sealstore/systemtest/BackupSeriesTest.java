@@ -1,0 +1,242 @@
+package io.sealstore.systemtest;
+
+import static io.sealstore.systemtest.CommandResult.runCommand;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.Key;
+import io.sealstore.client.SealstoreClient;
+import io.sealstore.tools.admin.Polling;
+import io.sealstore.tools.backup.BackupManifest;
+import io.sealstore.tools.backup.BackupSeries;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** The range, the retention and the lease of a continuous backup under faults. */
+class BackupSeriesTest {
+  @TempDir Path directory;
+  private final List<Process> processes = new ArrayList<>();
+  private Path series;
+  private ProcessCluster source;
+
+  @BeforeEach
+  void startSource() throws Exception {
+    series = directory.resolve("series");
+    source = ProcessCluster.startCluster(directory.resolve("source"), 0);
+  }
+
+  @AfterEach
+  void stopProcesses() throws Exception {
+    stopBackups();
+    source.close();
+  }
+
+  @Test
+  void keepsFirstTimeAfterSplitCommit() throws Exception {
+    long position = putSeat(source, "a", 1);
+    source.runSubcommand("checkpoint").assertSuccess();
+    startBackup();
+    long firstTimeMillis = waitUntilCovered(position).firstTimeMillis();
+
+    BackupManifest manifest = waitUntilCovered(putSeat(source, "a", 600_000));
+
+    assertThat(manifest.firstTimeMillis()).isEqualTo(firstTimeMillis);
+  }
+
+  @Test
+  void startsRangeOfRestoredClusterAtEndOfRestore() throws Exception {
+    putSeat(source, "a", 1);
+    source.runSubcommand("backup", "--to", directory.resolve("first")).assertSuccess();
+    Path second = directory.resolve("second");
+    JsonNode range;
+    try (var restored = ProcessCluster.startCluster(directory.resolve("restored"), 0)) {
+      restored.runSubcommand("restore", "--from", directory.resolve("first")).assertSuccess();
+      range = restored.runSubcommand("backup", "--to", second, "--json").parseJson();
+    }
+
+    for (String option : List.of("position", "time")) {
+      String point =
+          range.at(option.equals("time") ? "/ranges/0/firstTime" : "/firstPosition").asString();
+      try (var target = ProcessCluster.startCluster(directory.resolve(option), 0)) {
+        target.runSubcommand("restore", "--from", second, "--" + option, point).assertSuccess();
+        target.runSubcommand("get", "seat", "a").assertSuccess();
+      }
+    }
+  }
+
+  @Test
+  void refusesAnotherLogThatIsTrimmedBeyondTheBackup() throws Exception {
+    startBackup();
+    waitUntilCovered(putSeat(source, "a", 1));
+    stopBackups();
+
+    try (var other = ProcessCluster.startCluster(directory.resolve("other"), 0)) {
+      putSeat(other, "b", 1);
+      putSeat(other, "c", 1);
+      other.runSubcommand("checkpoint").assertSuccess();
+      other.stopNodes().assertSuccess();
+      other.startNodes();
+      Process backup = startBackup(other);
+      Polling.waitUntil(
+          ProcessCluster.TIMEOUT,
+          () ->
+              Optional.of("the backup runs")
+                  .filter(_ -> backup.isAlive() && !Files.exists(getGeneration(2))));
+
+      assertThat(getGeneration(2)).doesNotExist();
+      other.runSubcommand("backup", "--to", series, "--continuous").assertFailure("another log");
+    }
+  }
+
+  /** No manifest is written meanwhile, for longer than a stopped backup's lease lasts. */
+  @Test
+  void keepsLeaseWhileNoGatewayAnswers() throws Exception {
+    startBackup();
+    waitUntilCovered(putSeat(source, "a", 1));
+    source.killNode("gateway-1");
+
+    source.runSubcommand("checkpoint", "--timeout", 30).assertFailure("did not reply");
+    source.startNodes();
+
+    waitUntilCovered(putSeat(source, "b", 1));
+    assertThat(new BackupSeries(series).readGenerations()).hasSize(1);
+  }
+
+  @Test
+  void refusesOrdinaryBackupIntoGenerationOfRunningOne() throws Exception {
+    startBackup();
+    waitUntilCovered(putSeat(source, "a", 1));
+
+    source.runSubcommand("backup", "--to", getGeneration(1)).assertFailure("is locked");
+  }
+
+  @Test
+  void deletesNoGenerationWhileAnotherProcessReads() throws Exception {
+    createTwoGenerations();
+    try (var _ = new BackupSeries(series).preventDeletion()) {
+      startBackup(source, "--retention", 0);
+      waitUntilCovered(putSeat(source, "c", 1));
+      waitUntilCovered(putSeat(source, "d", 1));
+
+      assertThat(getGeneration(1)).exists();
+    }
+    Polling.waitUntil(
+        ProcessCluster.TIMEOUT,
+        () -> Optional.of("generation 1 exists").filter(_ -> Files.exists(getGeneration(1))));
+  }
+
+  /** Without a cluster it writes nothing, as on a full disk. */
+  @Test
+  void appliesRetentionBeforeFirstWrite() throws Exception {
+    createTwoGenerations();
+    source.killNodes();
+
+    source.runSubcommand("backup", "--to", series, "--continuous", "--retention", 0);
+
+    assertThat(getGeneration(1)).doesNotExist();
+    runCommand("verify-backup", "--from", series).assertSuccess();
+  }
+
+  @Test
+  void restoresAndContinuesBesideDamagedManifest() throws Exception {
+    long firstPosition = createTwoGenerations();
+    try (var channel =
+        FileChannel.open(
+            getGeneration(2).resolve("manifest"), WRITE)) {
+      channel.truncate(20);
+    }
+    runCommand("verify-backup", "--from", series).assertFailure("fails its checksum");
+
+    try (var target = ProcessCluster.startCluster(directory.resolve("target"), 0)) {
+      target.runSubcommand("restore", "--from", series).assertFailure("fails its checksum");
+      target.runSubcommand("restore", "--from", series, "--position", firstPosition).assertSuccess();
+    }
+    startBackup();
+    waitUntilCovered(putSeat(source, "c", 1));
+    stopBackups();
+
+    try (var target = ProcessCluster.startCluster(directory.resolve("latest"), 0)) {
+      target.runSubcommand("restore", "--from", series).assertSuccess();
+      target.runSubcommand("get", "seat", "c").assertSuccess();
+    }
+  }
+
+  /** Returns a position of the first generation, which a retention of 0 makes obsolete. */
+  private long createTwoGenerations() throws Exception {
+    long position = putSeat(source, "a", 1);
+    source.runSubcommand("backup", "--to", getGeneration(1)).assertSuccess();
+    source.runSubcommand("checkpoint").assertSuccess();
+    putSeat(source, "b", 1);
+    source.runSubcommand("backup", "--to", getGeneration(2)).assertSuccess();
+    Files.createFile(series.resolve("continuous.lock"));
+    Files.createFile(series.resolve("retention.lock"));
+    return position;
+  }
+
+  private Path getGeneration(int number) {
+    return series.resolve("generation-00000000" + number);
+  }
+
+  private void startBackup() throws IOException {
+    startBackup(source);
+  }
+
+  private Process startBackup(ProcessCluster cluster, Object... options) throws IOException {
+    List<Object> arguments =
+        new ArrayList<>(
+            List.of("backup", "--config", cluster.getClusterFile(), "--to", series, "--continuous"));
+    arguments.addAll(List.of(options));
+    processes.add(
+        CommandResult.createCommand(arguments.toArray()).redirectError(Redirect.INHERIT).start());
+    return processes.getLast();
+  }
+
+  private void stopBackups() throws InterruptedException {
+    for (Process process : processes) {
+      process.destroyForcibly().waitFor();
+    }
+  }
+
+  private BackupManifest waitUntilCovered(long position) throws Exception {
+    Polling.waitUntil(
+        ProcessCluster.TIMEOUT,
+        () -> {
+          try {
+            long lastPosition = readNewestManifest().getLastPosition();
+            return Optional.of("lastPosition=" + lastPosition).filter(_ -> lastPosition < position);
+          } catch (IOException e) {
+            return Optional.of(e.toString());
+          }
+        });
+    return readNewestManifest();
+  }
+
+  private BackupManifest readNewestManifest() throws IOException {
+    return new BackupSeries(series)
+        .readIntactGenerations(/* needsNewest= */ true)
+        .getLast()
+        .manifest();
+  }
+
+  private static long putSeat(ProcessCluster cluster, String seat, int sizeBytes) {
+    try (SealstoreClient client = cluster.connectClient()) {
+      return client
+          .commitConditionally(
+              Map.of(), writes -> writes.put(Key.of("seat", seat), new byte[sizeBytes]))
+          .position()
+          .value();
+    }
+  }
+}
