@@ -33,6 +33,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +71,7 @@ final class CommitBatcher {
   private final GatewaySettings settings;
   private final ReaderPool readers;
   private final SnapshotRefresher refresher;
+  private final ConflictVerifier conflictVerifier;
   private final ConflictReader conflictReader;
   private final DiskPressureTracker diskPressure;
   private final LogAppender appender;
@@ -103,6 +105,7 @@ final class CommitBatcher {
     this.settings = settings;
     this.readers = readers;
     this.refresher = new SnapshotRefresher(readers, router);
+    this.conflictVerifier = new ConflictVerifier(router);
     this.conflictReader = new ConflictReader(router);
     this.diskPressure = diskPressure;
     this.appender = new LogAppender(context);
@@ -324,6 +327,13 @@ final class CommitBatcher {
     }
   }
 
+  /** Stops counting {@code commit} while it waits for readers. The result submits it again. */
+  private Consumer<Submission> suspendCommit(Commit commit) {
+    unansweredCount--;
+    commit.cohort().finishRequest(/* isCompleted= */ false);
+    return submission -> addSubmission(commit.call(), submission, commit.handler(), commit.split());
+  }
+
   /** One attempt to append a list of commits. */
   private final class Batch implements Append {
     private final long batchId = environment.createRequestId();
@@ -384,12 +394,12 @@ final class CommitBatcher {
         if (refusal == null) {
           passedCommits.add(commit);
         } else if (refusal.verdict() == Verdict.SNAPSHOT_TOO_OLD) {
-          unansweredCount--;
-          commit.cohort().finishRequest(/* isCompleted= */ false);
-          refresher.refreshSnapshot(
-              commit.call(),
-              commit.submission(),
-              refreshed -> addSubmission(commit.call(), refreshed, commit.handler(), split));
+          refresher.refreshSnapshot(commit.call(), commit.submission(), suspendCommit(commit));
+        } else if (ConflictVerifier.needsVerification(commit.submission(), refusal)) {
+          filteredCount.increment();
+          lastProgressNanos = environment.getNanoTime();
+          conflictVerifier.verifyConflict(
+              commit.call(), commit.submission(), suspendCommit(commit));
         } else {
           filteredCount.increment();
           lastProgressNanos = environment.getNanoTime();
