@@ -71,8 +71,7 @@ final class ReaderCalls {
         environment.getMetrics().getCounter("gateway_read_moves", "Reads moved to another replica");
     environment.addMessageHandler(
         ReadReply.class, (sender, reply) -> handleReply(sender, reply, reply.snapshot()));
-    environment.addMessageHandler(
-        CompareReply.class, (sender, reply) -> handleReply(sender, reply, reply.snapshot()));
+    environment.addMessageHandler(CompareReply.class, this::handleComparison);
     environment.addMessageHandler(
         ScanReply.class, (sender, reply) -> handleReply(sender, reply, reply.snapshot()));
     environment.addMessageHandler(
@@ -114,6 +113,18 @@ final class ReaderCalls {
     finishCall(reply.requestId(), reply);
   }
 
+  /** A replica that has restarted lacks history that another one may have. */
+  private void handleComparison(Peer sender, CompareReply reply) {
+    Call call = calls.get(reply.requestId());
+    if (call != null
+        && reply.mismatches().stream().anyMatch(mismatch -> mismatch.record().isOmitted())
+        && (!call.reader.peer.equals(sender)
+            || tryOtherReplica(call, /* isUnavailable= */ false))) {
+      return;
+    }
+    handleReply(sender, reply, reply.snapshot());
+  }
+
   private void handleRefusal(Peer sender, Refusal refusal) {
     Call call = calls.get(refusal.requestId());
     if (call == null || !call.reader.peer.equals(sender)) {
@@ -122,17 +133,22 @@ final class ReaderCalls {
     // The reader may have stopped serving since its last report.
     boolean isUnavailable = refusal.reason() == Refusal.Reason.UNAVAILABLE;
     call.reader.needsPoll |= isUnavailable;
-    // A table scan renews its snapshot only on the replica that served its last page.
-    if (isUnavailable || refusal.reason() == Refusal.Reason.SNAPSHOT_TOO_OLD) {
-      call.refusingReaders = new ArrayList<>(call.refusingReaders);
-      call.refusingReaders.add(call.reader);
-      RemoteReader other = readers.findReader(call.buckets, call.refusingReaders);
-      if (other != null && (!isUnavailable || other.isResponsive())) {
-        moveCall(call, other);
-        return;
-      }
+    boolean isOfThisReplica = isUnavailable || refusal.reason() == Refusal.Reason.SNAPSHOT_TOO_OLD;
+    if (!isOfThisReplica || !tryOtherReplica(call, isUnavailable)) {
+      finishCall(call.requestId, refusal);
     }
-    finishCall(call.requestId, refusal);
+  }
+
+  /** Excludes the call's reader, and returns whether the call has moved to another one. */
+  private boolean tryOtherReplica(Call call, boolean isUnavailable) {
+    call.refusingReaders = new ArrayList<>(call.refusingReaders);
+    call.refusingReaders.add(call.reader);
+    RemoteReader other = readers.findReader(call.buckets, call.refusingReaders);
+    if (other == null || (isUnavailable && !other.isResponsive())) {
+      return false;
+    }
+    moveCall(call, other);
+    return true;
   }
 
   private void moveCall(Call call, RemoteReader reader) {

@@ -10,15 +10,20 @@ import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.CompareQuery;
+import io.sealstore.protocol.message.ClientMessage.CompareReply;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ReaderMessage.PollReader;
 import io.sealstore.protocol.message.ReaderMessage.ReaderProgress;
+import io.sealstore.protocol.message.ReaderMessage.ShardCompare;
 import io.sealstore.protocol.message.ReaderMessage.ShardRead;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.transaction.Mismatch;
 import io.sealstore.protocol.transaction.SnapshotSelector;
+import io.sealstore.protocol.transaction.VersionedValue;
 import io.sealstore.transaction.TestNetwork;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,6 +38,8 @@ import org.junit.jupiter.api.Test;
  */
 class ReaderCallsTest {
   private static final long FAILOVER_MILLIS = 100;
+  private static final List<Mismatch> DISCARDED_HISTORY =
+      List.of(new Mismatch(0, VersionedValue.OMITTED, false));
 
   @AutoClose private final TestNetwork network = new TestNetwork();
   private final Environment gateway = network.startNode("gateway");
@@ -116,6 +123,28 @@ class ReaderCallsTest {
     assertThat(network.getMetric("gateway", "gateway_read_moves_total")).isBetween(1L, 25L);
   }
 
+  @Test
+  void comparesRangeAtReplicaThatHasItsHistory() {
+    for (MockReader restarted : List.of(first, second)) {
+      restarted.mismatches = DISCARDED_HISTORY;
+      assertThat(compareRange().mismatches()).isEmpty();
+      restarted.mismatches = List.of();
+    }
+
+    first.mismatches = DISCARDED_HISTORY;
+    second.mismatches = DISCARDED_HISTORY;
+    assertThat(compareRange().mismatches()).isEqualTo(DISCARDED_HISTORY);
+  }
+
+  private CompareReply compareRange() {
+    long requestId = ++requestCount;
+    var selector = new SnapshotSelector(SnapshotSelector.Mode.AT_LEAST, 0, 0);
+    var compare = new ShardCompare(1, new CompareQuery(requestId, selector, List.of()));
+    gateway.schedule(0, () -> calls.startCall(0, requestId, compare, replies::add));
+    network.runUntil(() -> replies.size() == requestCount);
+    return (CompareReply) replies.getLast();
+  }
+
   private ReaderCalls createCalls() {
     List<Topology.Node> nodes =
         List.of(first, second, otherShard).stream()
@@ -164,6 +193,7 @@ class ReaderCallsTest {
     long maxSnapshot = Long.MAX_VALUE;
     boolean isServing = true;
     int readCount;
+    List<Mismatch> mismatches = List.of();
 
     MockReader(String nodeId, int shard) {
       this.nodeId = nodeId;
@@ -173,6 +203,11 @@ class ReaderCallsTest {
       environment.addMessageHandler(
           PollReader.class,
           (sender, _) -> sender.send(new ReaderProgress(getSnapshot(), isServing, false, buckets)));
+      environment.addMessageHandler(
+          ShardCompare.class,
+          (sender, compare) ->
+              sender.send(
+                  new CompareReply(compare.request().requestId(), getSnapshot(), mismatches)));
       environment.addMessageHandler(
           ShardRead.class,
           (sender, read) -> {
