@@ -10,6 +10,7 @@ import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.server.NodeSettings;
+import io.sealstore.transaction.reader.ReaderSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -96,6 +97,40 @@ class FullMemoryScenarioTest {
         assertThat(cluster.waitForResult(result).value()).isPresent();
       }
       assertPutIsRefused(client);
+    }
+  }
+
+  @Test
+  void acceptsPutsWhileRestartedReaderHasReplayedOldDeletes() {
+    ClusterSpec spec = ClusterSpec.of(1, 1, 2, 0);
+    NodeSettings base = spec.settings();
+    ReaderSettings reader =
+        ReaderSettings.DEFAULT
+            .withReplayFormat(base.reader().replayFormat())
+            .withMemoryLimit(1 << 20);
+    var settings = new NodeSettings(base.layout(), base.storage(), reader, base.gateway());
+    try (var cluster = SimulatedCluster.startCluster(1, spec.withSettings(settings))) {
+      var client = new ScenarioClient(cluster);
+      List<Integer> deletedIndexes = FULL_SHARD_RECORDS.subList(0, 4);
+      deletedIndexes.forEach(index -> client.commitRecord(index, 100_000));
+      cluster.waitForResult(
+          client
+              .getApi()
+              .commitConditionally(
+                  TransactionOptions.DEFAULT,
+                  Map.of(),
+                  writes -> deletedIndexes.forEach(index -> writes.delete(createKey(index)))));
+      cluster.runFor(Duration.ofSeconds(61));
+      FULL_SHARD_RECORDS.subList(4, 11).forEach(index -> client.commitRecord(index, 100_000));
+
+      SimulatedNode restarted = cluster.getNode("reader-0");
+      restarted.kill();
+      restarted.start();
+      for (int count = 0; count < 200; count++) {
+        client.commitRecord(FULL_SHARD_RECORDS.getFirst(), 1);
+        cluster.runFor(Duration.ofMillis(10));
+      }
+      assertThat(restarted.getHealth().isReaderServing()).isTrue();
     }
   }
 

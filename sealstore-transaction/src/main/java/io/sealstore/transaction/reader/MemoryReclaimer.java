@@ -11,6 +11,9 @@ import java.util.function.Supplier;
  * Decides which snapshots a reader keeps, and frees the rest in short steps. Old versions always
  * have a base size, within which a snapshot lasts for the whole retention time. For a little over
  * half of that time they may also take whatever the records leave of the memory limit.
+ *
+ * <p>The snapshots that a reader has replayed before it first served are of unknown age. It
+ * discards them before it counts as full.
  */
 final class MemoryReclaimer {
 
@@ -39,6 +42,19 @@ final class MemoryReclaimer {
     environment.scheduleRepeatedly(Timing.POLL_INTERVAL_NANOS, this::discardOldSnapshots);
   }
 
+  /** Replay ignores the limits, because a verdict must depend on the log alone (rule 8). */
+  boolean isMemoryFull() {
+    ShardState state = currentState.get();
+    return state.hasServed()
+        && (state.getReplayer().getCounterMemoryBytes() > settings.counterLimitBytes()
+            || (exceedsLimit(state.getStore())
+                && !state.getStore().hasVersionsOverwrittenBy(state.getCatchUpSnapshot())));
+  }
+
+  private boolean exceedsLimit(RecordStore store) {
+    return store.getUsedBytes() > settings.memoryLimitBytes();
+  }
+
   private void discardOldSnapshots() {
     ShardState state = currentState.get();
     RecordStore store = state.getStore();
@@ -53,6 +69,9 @@ final class MemoryReclaimer {
     retention.addSample(environment.getNanoTime(), state.getAppliedSnapshot());
     store.discardSnapshotsBelow(
         retention.findLowestSnapshot((long) (share * settings.snapshotRetentionNanos())));
+    if (exceedsLimit(store)) {
+      store.discardSnapshotsBelow(state.getCatchUpSnapshot());
+    }
     runStep();
   }
 

@@ -41,6 +41,7 @@ public final class Reader {
   private final LogTailer tailer;
   private final Checkpoints checkpoints;
   private final ExpirySweeper sweeper;
+  private final MemoryReclaimer memory;
   private ShardState state;
   private boolean isServing;
 
@@ -79,7 +80,8 @@ public final class Reader {
             auditor,
             listener);
     environment.addMessageHandler(PollReader.class, (gateway, _) -> gateway.send(createProgress()));
-    new MemoryReclaimer(environment, settings, retention, () -> state, () -> isServing);
+    this.memory =
+        new MemoryReclaimer(environment, settings, retention, () -> state, () -> isServing);
     environment.addShutdownHandler(() -> state.close());
     registerGauges(environment.getMetrics());
     checkpoints.startRestore(Layout.FIRST_OFFSET, state.getReplayer(), state.getStore());
@@ -94,14 +96,8 @@ public final class Reader {
     return new ReaderProgress(
         state.getAppliedSnapshot(),
         isServing && !context.health().isStopping,
-        isMemoryFull(),
+        memory.isMemoryFull(),
         shard.buckets());
-  }
-
-  /** Replay ignores the limit, because a verdict must depend on the log alone (rule 8). */
-  private boolean isMemoryFull() {
-    return state.getStore().getUsedBytes() > settings.memoryLimitBytes()
-        || state.getReplayer().getCounterMemoryBytes() > settings.counterLimitBytes();
   }
 
   private ShardState createEmptyState() {
@@ -128,9 +124,10 @@ public final class Reader {
             && lagMonitor.updateLag(appliedOffset + 1, releases.getEndOffset());
     context.health().appliedOffset = appliedOffset;
     context.health().isReaderServing = isServing;
-    context.health().isMemoryFull = isMemoryFull();
+    context.health().isMemoryFull = memory.isMemoryFull();
     context.health().hasIncompleteRestore = isServing && state.getReplayer().isFenced();
     if (isServing) {
+      state.recordServing();
       reads.answerRequests(state);
     } else {
       reads.refuseRequests();

@@ -23,6 +23,7 @@ final class ShardState implements AutoCloseable {
   private final long[] recordDigests;
   private long appliedOffset;
   private long firstReadableOffset = Long.MAX_VALUE;
+  private long firstServedSnapshot = Long.MAX_VALUE;
 
   /** Creates an empty state, which is unreadable until {@link #finishRestore}. */
   ShardState(ReaderSettings settings, BucketRange buckets, Replayer replayer) {
@@ -68,6 +69,19 @@ final class ShardState implements AutoCloseable {
 
   boolean isReadable() {
     return appliedOffset >= firstReadableOffset;
+  }
+
+  void recordServing() {
+    firstServedSnapshot = getCatchUpSnapshot();
+  }
+
+  boolean hasServed() {
+    return firstServedSnapshot != Long.MAX_VALUE;
+  }
+
+  /** Returns the snapshot at which this state began to serve, and until then the applied one. */
+  long getCatchUpSnapshot() {
+    return Math.min(firstServedSnapshot, getAppliedSnapshot());
   }
 
   void applyBatch(long offset, byte[] entry) {

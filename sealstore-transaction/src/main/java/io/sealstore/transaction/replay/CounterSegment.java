@@ -20,6 +20,7 @@ final class CounterSegment {
   private static final int KEY_OFFSET = 16;
   private static final int NO_ROW = 0;
   private static final int FIRST_ROW = 1;
+  private static final int SLOT_BYTES_PER_COUNTER = 10;
 
   /** Rows that no later write changes. Of several rows of one key, the last one counts. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -68,10 +69,15 @@ final class CounterSegment {
       appendRow(key, value);
     }
     liveBytes += (value != 0 ? rowBytes : 0) - (previous != 0 ? rowBytes : 0);
-    if (liveBytes < rows.length / 4 && value == 0) {
+    if (value == 0 && 5 * liveBytes < 3L * rows.length) {
       rebuildTable(0);
     }
     return previous;
+  }
+
+  /** Returns the heap that a counter occupies on average after a rebuild. */
+  static int computeCounterBytes(Key key) {
+    return (KEY_OFFSET + key.getEncoded().length) * 5 / 4 + SLOT_BYTES_PER_COUNTER;
   }
 
   long getMemoryBytes() {

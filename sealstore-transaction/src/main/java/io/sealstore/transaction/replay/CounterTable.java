@@ -24,6 +24,7 @@ final class CounterTable {
     return counterCount;
   }
 
+  /** Excludes the rows at 0, which a segment drops once they are a quarter of its rows. */
   long getMemoryBytes() {
     return memoryBytes;
   }
@@ -81,13 +82,11 @@ final class CounterTable {
     if (segment == null) {
       segment = new CounterSegment();
       segments[index] = segment;
-    } else {
-      memoryBytes -= segment.getMemoryBytes();
     }
     long previous = segment.setValue(key, value);
-    memoryBytes += segment.getMemoryBytes();
     int addedCount = (value != 0 ? 1 : 0) - (previous != 0 ? 1 : 0);
     counterCount += addedCount;
+    memoryBytes += (long) addedCount * CounterSegment.computeCounterBytes(key);
     exportBytes += (long) addedCount * (Long.BYTES + Short.BYTES + key.getEncoded().length);
   }
 

@@ -8,7 +8,8 @@ import java.util.Map;
 /**
  * The expiry times of the live records, in a binary min-heap outside the Java heap. A write leaves
  * the element of the overwritten version in place. Such stale elements are dropped when they are
- * due, or by later insertions once they are the majority.
+ * due, or once they are the majority. A record may return to an earlier expiry time, so an element
+ * also has a hash of its version, in bits of the locator that the index ignores.
  *
  * <pre>
  * element = i64 expiryMillis, i64 locator
@@ -21,6 +22,12 @@ final class ExpiryQueue {
 
   /** Half of the examined elements are stale, so an insertion removes two on average. */
   private static final int EXAMINED_COUNT_PER_INSERTION = 4;
+
+  private static final int EXAMINED_COUNT_PER_STEP = 1024;
+
+  private static final long VERSION_MULTIPLIER = 0x9E3779B97F4A7C15L;
+  private static final int VERSION_HASH_BITS = 24;
+  private static final long VERSION_HASH_MASK = ((1L << VERSION_HASH_BITS) - 1) << 1;
 
   private final SlabAllocator allocator;
   private final RecordIndex index;
@@ -40,17 +47,21 @@ final class ExpiryQueue {
     return recordCount;
   }
 
-  /** Notes that a live record's expiry time has changed. Either may be {@code NO_EXPIRY}. */
-  void updateExpiry(KeySlice key, long oldMillis, long newMillis) {
-    if (oldMillis == newMillis) {
-      return;
-    }
+  /** Notes the write of {@code version}. Either expiry time may be {@code NO_EXPIRY}. */
+  void updateExpiry(KeySlice key, long version, long oldMillis, long newMillis) {
     recordCount -= oldMillis != Mutation.NO_EXPIRY ? 1 : 0;
     if (newMillis != Mutation.NO_EXPIRY) {
       recordCount++;
-      addElement(newMillis, RecordIndex.getLocator(key));
-      removeStaleElements();
+      addElement(newMillis, key, version);
+      removeStaleElements(EXAMINED_COUNT_PER_INSERTION);
     }
+  }
+
+  /** Drops a bounded number of stale elements, and returns whether another call may drop more. */
+  boolean reclaimElements() {
+    long startCount = elementCount;
+    removeStaleElements(EXAMINED_COUNT_PER_STEP);
+    return elementCount < startCount;
   }
 
   /** Removes up to {@code maxCount} due elements, and returns the expiry times of their records. */
@@ -71,17 +82,20 @@ final class ExpiryQueue {
     return elementCount > 0 && getMillis(0) <= nowMillis;
   }
 
-  void addElement(long expiryMillis, long locator) {
+  void addElement(long expiryMillis, KeySlice key, long version) {
     if (elementCount == (long) pages.size << PAGE_BITS) {
       pages.add(allocator.allocateBlock(PAGE_BYTES));
     }
+    long locator = (RecordIndex.getLocator(key) & ~VERSION_HASH_MASK) | hashVersion(version);
     placeElement(elementCount++, expiryMillis, locator);
   }
 
-  private void removeStaleElements() {
-    for (int count = 0;
-        count < EXAMINED_COUNT_PER_INSERTION && elementCount > 2 * recordCount;
-        count++) {
+  private static long hashVersion(long version) {
+    return ((version * VERSION_MULTIPLIER) >>> (Long.SIZE - VERSION_HASH_BITS)) << 1;
+  }
+
+  private void removeStaleElements(int examinedCount) {
+    for (int count = 0; count < examinedCount && elementCount > 2 * recordCount; count++) {
       examinedIndex %= elementCount;
       findRecords(examinedIndex);
       if (matches.size == 0) {
@@ -93,8 +107,17 @@ final class ExpiryQueue {
   }
 
   private void findRecords(long elementIndex) {
+    long locator = getLocator(elementIndex);
     matches.size = 0;
-    index.collectExpiringRecords(getLocator(elementIndex), getMillis(elementIndex), matches);
+    index.collectExpiringRecords(locator, getMillis(elementIndex), matches);
+    int matchCount = 0;
+    for (int matchIndex = 0; matchIndex < matches.size; matchIndex++) {
+      long record = matches.values[matchIndex];
+      if (hashVersion(Records.getVersion(record)) == (locator & VERSION_HASH_MASK)) {
+        matches.values[matchCount++] = record;
+      }
+    }
+    matches.size = matchCount;
   }
 
   private void removeElement(long elementIndex) {

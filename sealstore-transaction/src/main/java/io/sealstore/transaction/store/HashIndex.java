@@ -7,6 +7,7 @@ import static io.sealstore.transaction.store.NativeMemory.setLong;
 
 import io.sealstore.Limits;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * A multimap from hashes to block addresses. The top bits of a hash select one of many small
@@ -16,7 +17,7 @@ import java.util.Arrays;
  * <p>A table uses linear probing without wraparound and keeps its slots sorted by tag. The home
  * slot is monotonic in the tag, so a miss ends early, and the index can be traversed in hash order
  * whatever its size. The last slot of a table is always empty. Methods that return a slot return
- * its address, which is valid until the next insertion or removal.
+ * its address, which is valid until the index next changes.
  */
 final class HashIndex {
   private static final int ALIGNMENT_BITS = 3;
@@ -25,6 +26,11 @@ final class HashIndex {
   private static final long ADDRESS_MASK = (1L << TAG_SHIFT) - 1;
   private static final int SLOT_COUNT_UNIT = 8;
   private static final int MAX_SLOT_COUNT = ((1 << TAG_BITS) - 1) * SLOT_COUNT_UNIT;
+
+  /** A table keeps its size if a smaller one would put an entry further from its home slot. */
+  private static final int MAX_SHRUNK_DISTANCE_BYTES = 64 * Long.BYTES;
+
+  private static final int SHRUNK_SLOT_COUNT_PER_STEP = 1 << 16;
 
   private final SlabAllocator allocator;
   private final int tableBits;
@@ -37,13 +43,18 @@ final class HashIndex {
 
   private final int[] entryCounts;
 
+  /** Every table without entries can be this one empty slot. */
+  private final long emptyTable;
+
+  /** The tables that a removal has left sparse. */
+  private final BitSet sparseTables = new BitSet();
+
   HashIndex(SlabAllocator allocator, int tableBits) {
     this.allocator = allocator;
     this.tableBits = tableBits;
     this.tables = new long[2 << tableBits];
     this.entryCounts = new int[2 << tableBits];
-    // Until its first insertion, every table is this one empty slot.
-    long emptyTable = allocator.allocateBlock(Long.BYTES);
+    this.emptyTable = allocator.allocateBlock(Long.BYTES);
     setLong(emptyTable, 0);
     Arrays.fill(tables, emptyTable >>> ALIGNMENT_BITS);
   }
@@ -118,6 +129,23 @@ final class HashIndex {
     }
     setLong(gap, 0);
     entryCounts[table]--;
+    if (isSparse(table)) {
+      sparseTables.set(table);
+    }
+  }
+
+  /** Shrinks a bounded number of sparse tables, and returns whether more remain. */
+  boolean shrinkTables() {
+    for (int slotCount = 0; slotCount < SHRUNK_SLOT_COUNT_PER_STEP && !sparseTables.isEmpty(); ) {
+      int table = sparseTables.nextSetBit(0);
+      sparseTables.clear(table);
+      slotCount += getSlotCount(table);
+      int newSlotCount = entryCounts[table] == 0 ? 0 : roundUpSlotCount(2 * entryCounts[table]);
+      if (isSparse(table) && newSlotCount < getSlotCount(table) && canShrink(table, newSlotCount)) {
+        resizeTable(table, newSlotCount);
+      }
+    }
+    return !sparseTables.isEmpty();
   }
 
   /**
@@ -167,16 +195,48 @@ final class HashIndex {
 
   /** No home slot moves closer to the table's end, so the last slot stays empty. */
   private void growTable(int table) {
-    long oldAddress = getAddress(table);
     int oldSlotCount = getSlotCount(table);
     // A restore inserts in hash order, which would crowd the first slots of a growing table and
     // take quadratic time. So a table starts with room for as many entries as its predecessor has.
     int baseCount = oldSlotCount == 0 && table > 0 ? entryCounts[table - 1] : oldSlotCount;
-    int unitCount = baseCount / SLOT_COUNT_UNIT * 3 / 2 + 1;
-    int sizeBytes = SlabAllocator.roundUpSize(unitCount * SLOT_COUNT_UNIT * Long.BYTES);
-    int slotCount = sizeBytes / Long.BYTES;
+    int slotCount = roundUpSlotCount(baseCount / SLOT_COUNT_UNIT * 3 / 2 * SLOT_COUNT_UNIT);
     Limits.checkLimit("slotCount", slotCount, MAX_SLOT_COUNT);
-    long address = allocator.allocateBlock(sizeBytes);
+    resizeTable(table, slotCount);
+  }
+
+  /** Returns the smallest size of a table that exceeds {@code slotCount}. */
+  private static int roundUpSlotCount(int slotCount) {
+    int unitCount = slotCount / SLOT_COUNT_UNIT + 1;
+    return SlabAllocator.roundUpSize(unitCount * SLOT_COUNT_UNIT * Long.BYTES) / Long.BYTES;
+  }
+
+  private boolean isSparse(int table) {
+    return entryCounts[table] < getSlotCount(table) / 4;
+  }
+
+  /** Deletes in hash order leave entries with adjacent home slots. */
+  private boolean canShrink(int table, int slotCount) {
+    long nextOffset = 0;
+    for (int index = 0; index < getSlotCount(table); index++) {
+      long entry = getLong(getAddress(table) + (long) index * Long.BYTES);
+      if (entry != 0) {
+        long homeOffset = getHomeOffset(entry >>> TAG_SHIFT, slotCount);
+        long offset = Math.max(nextOffset, homeOffset);
+        nextOffset = offset + Long.BYTES;
+        if (offset - homeOffset > MAX_SHRUNK_DISTANCE_BYTES
+            || nextOffset >= (long) slotCount * Long.BYTES) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private void resizeTable(int table, int slotCount) {
+    long oldAddress = getAddress(table);
+    int oldSlotCount = getSlotCount(table);
+    int sizeBytes = slotCount * Long.BYTES;
+    long address = slotCount == 0 ? emptyTable : allocator.allocateBlock(sizeBytes);
     NativeMemory.clearBytes(address, sizeBytes);
     long nextOffset = 0;
     for (int index = 0; index < oldSlotCount; index++) {

@@ -151,14 +151,26 @@ public final class RecordStore implements MutationSink, AutoCloseable {
 
   /**
    * Does a bounded part of each of: freeing versions and tombstones below the horizon, compacting
-   * records, and giving free pages back. Returns whether work remains.
+   * records, shrinking the expiry queue and the hash tables, and giving free pages back. Returns
+   * whether work remains.
    */
   public boolean reclaimMemory() {
     flushWrites();
     undoLog.completeJumps();
     boolean hasSegments = undoLog.discardSegments();
     boolean hasSparsePages = compactor.compactPages();
-    return pool.releasePage() || hasSegments || hasSparsePages;
+    boolean hasStaleExpiries = expiries.reclaimElements();
+    boolean hasSparseTables = index.getHashIndex().shrinkTables();
+    return pool.releasePage()
+        || hasSegments
+        || hasSparsePages
+        || hasStaleExpiries
+        || hasSparseTables;
+  }
+
+  /** Returns whether memory still holds versions that were overwritten by {@code snapshot}. */
+  public boolean hasVersionsOverwrittenBy(long snapshot) {
+    return undoLog.hasSegmentThrough(snapshot);
   }
 
   /** Loads the records of {@code keys} into the CPU cache. Best with 16 to 256 keys. */
@@ -270,7 +282,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     if (record != NULL
         && !Records.isTombstone(record)
         && Records.getExpiryMillis(record) == expiryMillis) {
-      expiries.addElement(expiryMillis, RecordIndex.getLocator(readKey));
+      expiries.addElement(expiryMillis, readKey, Records.getVersion(record));
     }
   }
 

@@ -148,7 +148,7 @@ final class RecordWriter {
         Records.getValueSize(record));
     if (expiryMillis != NO_EXPIRY) {
       Records.setExpiryMillis(record, expiryMillis);
-      expiries.updateExpiry(write.key, expiryMillis, NO_EXPIRY);
+      expiries.updateExpiry(write.key, write.position, expiryMillis, NO_EXPIRY);
     }
   }
 
@@ -202,6 +202,6 @@ final class RecordWriter {
       Records.setExpiryMillis(record, write.expiryMillis);
     }
     totals.addRecord(key, write.position, write.valueOffset, write.valueSize, write.expiryMillis);
-    expiries.updateExpiry(key, oldExpiryMillis, write.expiryMillis);
+    expiries.updateExpiry(key, write.position, oldExpiryMillis, write.expiryMillis);
   }
 }

@@ -6,7 +6,7 @@ import java.util.function.Consumer;
  * The sizes of a {@link RecordStore}. None of them affects its contents or its traversal order.
  *
  * @param pageBytes the size of an allocator page: a power of two from 4 KiB to 2 MiB
- * @param hashTableBits the base-2 logarithm of the number of tables in a hash index, at least 1
+ * @param hashTableBits the base-2 logarithm of the number of tables in a hash index, 1 to 20
  * @param treeNodeBytes the size of a node of an ordered index: a power of two, at least 64
  * @param maxUndoBytes the bound on the memory of overwritten versions, below 8 GiB
  * @param populator may run tasks on another thread, or drop them. They only map memory in advance

@@ -112,6 +112,11 @@ final class UndoLog {
     return sizeBytes;
   }
 
+  /** Returns whether a segment has only versions that were overwritten by {@code snapshot}. */
+  boolean hasSegmentThrough(long snapshot) {
+    return segmentCount > 0 && segments[oldestIndex].lastPosition <= snapshot;
+  }
+
   /** Returns the version of {@code record} at {@code snapshot}, or {@code NULL} if it is absent. */
   long findVersion(long record, long snapshot) {
     long version = findLastWrite(record, snapshot);
@@ -202,8 +207,7 @@ final class UndoLog {
    */
   boolean discardSegments() {
     int stepCount = 0;
-    while (segmentCount > 0
-        && (segments[oldestIndex].lastPosition <= horizon || sizeBytes > limitBytes)) {
+    while (hasSegmentThrough(horizon) || sizeBytes > limitBytes) {
       if (stepCount >= ReadCost.PAGE_STEP_COUNT) {
         return true;
       }

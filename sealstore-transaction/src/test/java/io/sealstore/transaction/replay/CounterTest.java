@@ -17,6 +17,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,6 +75,26 @@ class CounterTest {
     snapshots.forEach(
         (snapshot, counters) -> assertThat(snapshot.collectCounters()).isEqualTo(counters));
     assertThat(segment.getMemoryBytes()).isLessThan(200);
+  }
+
+  @Test
+  void freesMemoryInProportionToCountersThatReturnToZero() {
+    var table = new CounterTable();
+    var segment = new CounterSegment();
+    List<Key> keys = IntStream.range(10_000, 30_000).mapToObj(CounterTest::createKey).toList();
+    for (Key key : keys) {
+      table.setValue(key, 1);
+      segment.setValue(key, 1);
+    }
+    long fullBytes = table.getMemoryBytes();
+
+    for (int index = 0; index < keys.size(); index++) {
+      table.setValue(keys.get(index), 0);
+      segment.setValue(keys.get(index), 0);
+      assertThat(table.getMemoryBytes())
+          .isEqualTo(fullBytes / keys.size() * (keys.size() - index - 1));
+      assertThat(segment.getMemoryBytes()).isLessThan(table.getMemoryBytes() * 3 / 2 + 200);
+    }
   }
 
   private byte[] encodeAddition(int index, long delta, boolean isMemoryFull) {

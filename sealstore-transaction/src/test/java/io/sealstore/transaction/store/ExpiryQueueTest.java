@@ -6,10 +6,14 @@ import io.sealstore.Key;
 import io.sealstore.protocol.transaction.Mutation;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ExpiryQueueTest {
   private final RecordStore store =
@@ -61,6 +65,54 @@ class ExpiryQueueTest {
     assertThat(usedBytes[1] - usedBytes[0])
         .as("growth beyond one element per record")
         .isLessThan(1000 * 32);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void needsNoMoreMemoryWhenRecordsReturnToSameExpiryTime(boolean isDeleted) {
+    long[] usedBytes = new long[2];
+    for (int pass = 0; pass < 200; pass++) {
+      for (int index = 0; index < 1000; index++) {
+        Key key = Key.of("hold", "h" + index);
+        if (isDeleted) {
+          deleteRecord(key);
+        } else {
+          putRecord(key, Mutation.NO_EXPIRY);
+        }
+        putRecord(key, 1_000_000);
+      }
+      store.flushWrites();
+      usedBytes[Math.min(pass, 1)] = store.getUsedBytes();
+    }
+
+    assertThat(usedBytes[1] - usedBytes[0]).isLessThan(1000 * 32);
+    assertThat(store.takeExpiredRecords(1_000_000, Integer.MAX_VALUE)).isEqualTo(expiryTimes);
+  }
+
+  @Test
+  void freesQueueAndHashTablesOfDeletedRecordsWithoutFurtherWrite() {
+    long emptyBytes = store.getUsedBytes();
+    List<Key> keys =
+        IntStream.range(0, 10_000).mapToObj(index -> Key.of("hold", "h" + index)).toList();
+    keys.forEach(key -> putRecord(key, 1_000_000));
+    store.flushWrites();
+    long fullBytes = store.getUsedBytes();
+
+    keys.subList(500, keys.size()).forEach(this::deleteRecord);
+    reclaimMemory();
+    assertThat(store.getUsedBytes()).isLessThan(fullBytes / 10);
+    assertThat(keys.subList(0, 500)).allMatch(key -> store.getValue(key, position).isPresent());
+
+    keys.forEach(this::deleteRecord);
+    reclaimMemory();
+    assertThat(store.getUsedBytes()).isEqualTo(emptyBytes);
+  }
+
+  private void reclaimMemory() {
+    store.discardSnapshotsBelow(position);
+    for (int stepCount = 0; store.reclaimMemory(); stepCount++) {
+      assertThat(stepCount).isLessThan(1000);
+    }
   }
 
   private void putRecord(Key key, long expiryMillis) {
