@@ -20,3 +20,4 @@ A failed import names no transaction id, because up to 16 batches are in flight 
 **Cost.** 8 bytes per key in the log, and for each batch of an import or a restore one keyless read with a barrier. An import retries a batch whose keys are written meanwhile.
 
 **Tests.** `LateCommitTest` delays a commit of each kind in a proxy. `DeletionTest` checks the read set and the retry.
+The simulator missed this because it resolved every unknown outcome at once. Its `Deleter` now delays commits beyond the repeat of their call, and finds the mutant `deletion-page-is-blind`.

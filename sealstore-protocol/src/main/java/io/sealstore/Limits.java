@@ -28,6 +28,16 @@ public final class Limits {
   /** Maximum size of the result that is stored with an idempotency key. */
   public static final int MAX_STORED_RESULT_BYTES = 64 << 10;
 
+  /** Internal. Maximum number of reads, and of writes, of a record with an idempotency key. */
+  public static final int MAX_RECORD_KEYS = MAX_TRANSACTION_KEYS + 1;
+
+  /** Internal. Maximum size of the writes, the hashes of the reads and an idempotency record. */
+  public static final int MAX_RECORD_BYTES =
+      MAX_TRANSACTION_BYTES
+          + MAX_RECORD_KEYS * Long.BYTES
+          + MAX_STORED_RESULT_BYTES
+          + 2 * MAX_SORT_KEY_BYTES;
+
   /** Maximum size of one message on the wire. */
   public static final int MAX_FRAME_BYTES = 24 << 20;
 

@@ -25,7 +25,8 @@ public final class ChangeFeed {
   private final Set<String> tables;
 
   /**
-   * Adjacent ranges, of which the first starts at {@code position}. Only a single one is unbounded.
+   * Adjacent ranges, of which the first starts at {@code position}. They end before the last known
+   * entry, so a page that reports no lag was requested by the call that returns it.
    */
   private final Deque<PendingRead> pendingReads = new ArrayDeque<>();
 
@@ -55,10 +56,11 @@ public final class ChangeFeed {
    *     NotAppliedException.Reason#POSITION_TRIMMED} if the log no longer holds the next changes
    */
   public ChangePage readPage() {
-    if (pendingReads.isEmpty()) {
-      pendingReads.add(startRead(position, NO_BOUND));
+    if (!pendingReads.isEmpty() && pendingReads.element().page().isCompletedExceptionally()) {
+      pendingReads.clear(); // The cause of that failure may have ended since.
     }
-    PendingRead read = pendingReads.remove();
+    PendingRead read =
+        pendingReads.isEmpty() ? startRead(position, NO_BOUND) : pendingReads.remove();
     ChangePage page;
     try {
       page = awaitCall(read::page);
@@ -89,13 +91,10 @@ public final class ChangeFeed {
   private void startReadsAhead(Position latestPosition) {
     Position after = pendingReads.isEmpty() ? position : pendingReads.getLast().through();
     while (pendingReads.size() < MAX_PENDING_READS
-        && after.getOffset() + rangeOffsetCount <= latestPosition.getOffset()) {
+        && after.getOffset() + rangeOffsetCount < latestPosition.getOffset()) {
       var through = new Position(Position.getSnapshotAt(after.getOffset() + rangeOffsetCount));
       pendingReads.add(startRead(after, through));
       after = through;
-    }
-    if (pendingReads.isEmpty()) {
-      pendingReads.add(startRead(position, NO_BOUND));
     }
   }
 

@@ -1,8 +1,9 @@
 package io.sealstore.client;
 
 /**
- * A deletion in several transactions failed after some had committed. Repeating it is safe: if the
- * failed transaction still commits, it deletes only records that are unchanged since it read them.
+ * A deletion in several transactions failed after some had, or may have, committed. Repeating it is
+ * safe: if the failed transaction still commits, it deletes only records that are unchanged since
+ * it read them.
  */
 public final class PartialDeletionException extends RuntimeException {
   private static final long serialVersionUID = 1;

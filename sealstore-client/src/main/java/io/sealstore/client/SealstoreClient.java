@@ -222,7 +222,8 @@ public final class SealstoreClient implements AutoCloseable {
    * transaction, within the {@linkplain io.sealstore.Limits limits} of one. Resolve an unknown
    * outcome before repeating it. Any other call can be repeated after any failure.
    *
-   * @throws PartialDeletionException if a transaction fails after another has deleted records
+   * @throws PartialDeletionException if a transaction fails after another has deleted records, or
+   *     if one of several has an unknown outcome
    */
   public long deleteRange(TransactionOptions options, ScanQuery query) {
     return awaitCall(() -> client.deleteRange(options, query));

@@ -11,7 +11,8 @@ import java.util.Optional;
  * @param value an array that belongs to the caller
  * @param version the {@linkplain io.sealstore.Position#value position} of the commit that wrote the
  *     value, or {@link #UNCOMMITTED_VERSION}
- * @param expiryTime absent if the record does not expire, or has a time to live that is uncommitted
+ * @param expiryTime absent if the record does not expire. For a time to live that is uncommitted it
+ *     is an estimate, with which a put of the same attempt keeps that time to live.
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record VersionedRecord(Key key, byte[] value, long version, Optional<Instant> expiryTime) {

@@ -16,6 +16,7 @@ import io.sealstore.client.ClientPool;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.OutcomeUnknownException;
+import io.sealstore.client.Precondition;
 import io.sealstore.client.ReadMode;
 import io.sealstore.client.ScanPage;
 import io.sealstore.client.ScanQuery;
@@ -24,6 +25,7 @@ import io.sealstore.client.Transaction;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.VersionedRecord;
+import io.sealstore.client.WriteOperations;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.tools.local.LocalCluster;
 import io.sealstore.tools.local.LocalTopology;
@@ -37,6 +39,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
@@ -147,6 +150,36 @@ class ClientApiTest {
             getSortKeys(
                 client.runReadOnly(tx -> tx.scan(ScanQuery.ofPartition("large", "p0"))).value()))
         .containsExactly("k0", "k3", "k6", "k9");
+  }
+
+  @Test
+  void commitsAtAllLimitsWithIdempotencyKey() {
+    List<Key> keys =
+        IntStream.range(0, Limits.MAX_TRANSACTION_KEYS)
+            .mapToObj(index -> Key.of("limits", Integer.toString(100_000 + index)))
+            .toList();
+    byte[] value =
+        new byte[Limits.MAX_TRANSACTION_BYTES / keys.size() - keys.getFirst().getEncoded().length];
+    Consumer<WriteOperations> writer =
+        writes -> {
+          keys.forEach(key -> writes.put(key, value));
+          writes.setStoredResult(new byte[Limits.MAX_STORED_RESULT_BYTES]);
+        };
+
+    client.commitConditionally(
+        LONG_TIMEOUT.withIdempotencyKey("limits-1"),
+        keys.stream().map(Precondition::ofAbsence).toList(),
+        writer);
+    var result =
+        client.runTransaction(
+            LONG_TIMEOUT.withIdempotencyKey("limits-2"),
+            tx -> {
+              assertThat(tx.getAll(keys)).allMatch(Optional::isPresent);
+              writer.accept(tx);
+              return true;
+            });
+
+    assertThat(result.kind()).isEqualTo(TransactionResult.Kind.COMMITTED);
   }
 
   @Test

@@ -80,15 +80,15 @@ public record Condition(
    * @throws IllegalArgumentException if a limit is exceeded
    */
   public static void checkLimits(List<Condition> conditions, long writeBytes) {
-    Limits.checkLimit("conditionCount", conditions.size(), Limits.MAX_TRANSACTION_KEYS);
+    Limits.checkLimit("conditionCount", conditions.size(), Limits.MAX_RECORD_KEYS);
     long conditionBytes = 0;
     long readBytes = 0;
     for (Condition condition : conditions) {
       conditionBytes += condition.getSizeBytes();
       readBytes += Long.BYTES + condition.getRangeBytes();
     }
-    Limits.checkLimit("conditionBytes", conditionBytes, Limits.MAX_TRANSACTION_BYTES);
-    Limits.checkLimit("transactionBytes", writeBytes + readBytes, Limits.MAX_TRANSACTION_BYTES);
+    Limits.checkLimit("conditionBytes", conditionBytes, Limits.MAX_RECORD_BYTES);
+    Limits.checkLimit("transactionBytes", writeBytes + readBytes, Limits.MAX_RECORD_BYTES);
   }
 
   public boolean isOnRange() {

@@ -106,11 +106,6 @@ public record Mutation(Key key, Kind kind, byte[] value, @Varint long millis) {
     return kind == Kind.PUT_WITH_TIME_TO_LIVE || kind == Kind.PUT_WITH_EXPIRY_TIME;
   }
 
-  /** Returns the expiry time if it does not depend on the commit, or else {@link #NO_EXPIRY}. */
-  public long getFixedExpiryMillis() {
-    return kind == Kind.PUT_WITH_EXPIRY_TIME ? millis : NO_EXPIRY;
-  }
-
   /** Returns the expiry time if the time is {@code nowMillis}, or {@link #NO_EXPIRY}. */
   public long computeExpiryMillis(long nowMillis) {
     return kind == Kind.PUT_WITH_TIME_TO_LIVE ? nowMillis + millis : millis;

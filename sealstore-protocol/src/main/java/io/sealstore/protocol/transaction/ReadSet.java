@@ -8,10 +8,10 @@ public record ReadSet(long[] keyHashes, List<RangeRead> ranges) {
   public static final ReadSet EMPTY = new ReadSet(new long[0], List.of());
 
   public ReadSet {
-    Limits.checkLimit("readCount", keyHashes.length + ranges.size(), Limits.MAX_TRANSACTION_KEYS);
+    Limits.checkLimit("readCount", keyHashes.length + ranges.size(), Limits.MAX_RECORD_KEYS);
   }
 
-  /** Returns what these reads count towards {@link Limits#MAX_TRANSACTION_BYTES}. */
+  /** Returns what these reads count towards {@link Limits#MAX_RECORD_BYTES}. */
   public long getSizeBytes() {
     long sizeBytes = (long) keyHashes.length * Long.BYTES;
     for (int index = 0; index < ranges.size(); index++) {

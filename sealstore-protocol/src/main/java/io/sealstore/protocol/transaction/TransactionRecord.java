@@ -22,11 +22,11 @@ public record TransactionRecord(
 
   public TransactionRecord {
     Limits.checkLimit(
-        "writeCount", mutations.size() + counterUpdates.size(), Limits.MAX_TRANSACTION_KEYS);
+        "writeCount", mutations.size() + counterUpdates.size(), Limits.MAX_RECORD_KEYS);
     Limits.checkLimit(
         "transactionBytes",
         sumSizeBytes(reads, mutations, counterUpdates),
-        Limits.MAX_TRANSACTION_BYTES);
+        Limits.MAX_RECORD_BYTES);
   }
 
   /** Returns the cancellation of the attempt {@code id}. */
@@ -48,7 +48,7 @@ public record TransactionRecord(
     return getWriteCount() == 0;
   }
 
-  /** Returns the size that {@link Limits#MAX_TRANSACTION_BYTES} limits. */
+  /** Returns the size that {@link Limits#MAX_RECORD_BYTES} limits. */
   public long getSizeBytes() {
     return sumSizeBytes(reads, mutations, counterUpdates);
   }

@@ -3,6 +3,7 @@ package io.sealstore.simulator.workload;
 import static io.sealstore.simulator.runtime.Property.DELETION;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.Key;
 import io.sealstore.client.NotAppliedException;
@@ -11,29 +12,56 @@ import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.client.PartialDeletionException;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.internal.transaction.PrintableIds;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.protocol.transaction.VersionedValue;
 import io.sealstore.simulator.SimulatedClient;
 import io.sealstore.simulator.SimulatedCluster;
 import io.sealstore.simulator.oracle.StateModel;
+import io.sealstore.simulator.runtime.MessageRule;
 import io.sealstore.simulator.runtime.Property;
+import io.sealstore.simulator.runtime.SimulatedNetwork;
 import io.sealstore.simulator.runtime.Simulation;
+import io.sealstore.simulator.runtime.Transmission;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes ranges in pages, and idempotency keys by name and by prefix, and checks each deletion
- * against the log. Their commits have no value that names them, so only one is open at a time.
+ * against the log. Their commits have no value that names them, so only one is open at a time. Some
+ * commits are delayed until their call has failed and been repeated.
  */
 final class Deleter {
   private static final String IDEMPOTENCY_TABLE = IdempotencyRecord.createKey("key").getTable();
 
   /** A deletion by prefix scans every partition of the idempotency keys. */
   private static final double PREFIX_RATE = 0.1;
+
+  private static final double DELAY_RATE = 0.2;
+  private static final Duration DELAYED_CALL_TIMEOUT = Duration.ofMillis(100);
+  private static final long MAX_DELAY_NANOS = MILLISECONDS.toNanos(1500);
+
+  /** Lets a delayed commit reach the log before its lookup does. */
+  private static final long LOOKUP_DELAY_NANOS = MILLISECONDS.toNanos(50);
+
+  /** What a call deletes, and how to make it. */
+  private record Call(
+      String description,
+      Predicate<Key> selector,
+      long limit,
+      Function<TransactionOptions, CompletableFuture<Long>> starter) {}
 
   /** One call. */
   private static final class Deletion {
@@ -71,12 +99,19 @@ final class Deleter {
   private final HistoryOracle history;
   private final KeySpace keys;
   private final OutcomeResolver resolver;
+  private final SimulatedNetwork network;
+
+  /** The commits with an unknown outcome whose call was repeated instead of resolved. */
+  private final Set<TransactionId> abandonedIds = new HashSet<>();
+
+  private int unresolvedCount;
   private @Nullable Deletion openDeletion;
 
   Deleter(
       SimulatedCluster cluster, HistoryOracle history, KeySpace keys, OutcomeResolver resolver) {
     this.simulation = cluster.getSimulation();
     this.model = cluster.getVerdictOracle().getModel();
+    this.network = cluster.getNetwork();
     this.history = history;
     this.keys = keys;
     this.resolver = resolver;
@@ -87,64 +122,141 @@ final class Deleter {
     return openDeletion == null;
   }
 
+  /** Returns whether no deletion can commit any more. */
+  boolean isFinished() {
+    return isIdle() && unresolvedCount == 0;
+  }
+
   /** Deletes a random range, or {@code idempotencyKey}, or the keys that share a prefix with it. */
   void startDeletion(SimulatedClient client, TransactionOptions options, String idempotencyKey) {
-    CompletableFuture<Long> result;
+    Call call = drawCall(client, idempotencyKey);
+    if (!simulation.drawBoolean(DELAY_RATE)) {
+      startCall(client, call, options, null, () -> repeatCall(client, call, options));
+      return;
+    }
+    MessageRule heldCommits =
+        network.holdMessages(sent ->
+            sent.senderId().equals(client.getId())
+                && sent.message() instanceof CommitRequest commit
+                && isDeletion(commit.transaction()));
+    startCall(
+        client,
+        call,
+        options.withTimeout(DELAYED_CALL_TIMEOUT),
+        heldCommits,
+        () -> repeatCall(client, call, options));
+  }
+
+  private Call drawCall(SimulatedClient client, String idempotencyKey) {
     if (simulation.drawBoolean(0.5)) {
       ScanQuery query = keys.drawQuery();
-      beginDeletion(
+      return new Call(
           "a range of partition=" + query.getPartition(),
           Observation.createSelector(query),
-          query.getLimit());
-      result = client.getApi().deleteRange(options, query);
-    } else if (simulation.drawBoolean(PREFIX_RATE)) {
-      String prefix = idempotencyKey.substring(0, idempotencyKey.length() - 1);
-      beginKeyDeletion("prefix=" + prefix, name -> name.startsWith(prefix));
-      result = client.getApi().deleteIdempotencyKeys(options, prefix);
-    } else {
-      beginKeyDeletion("idempotencyKey=" + idempotencyKey, idempotencyKey::equals);
-      result =
-          client
-              .getApi()
-              .deleteIdempotencyKey(options, idempotencyKey)
-              .thenApply(wasPresent -> wasPresent ? 1L : 0L);
+          query.getLimit(),
+          options -> client.getApi().deleteRange(options, query));
     }
-    Deletion deletion = requireNonNull(openDeletion);
+    if (simulation.drawBoolean(PREFIX_RATE)) {
+      String prefix = idempotencyKey.substring(0, idempotencyKey.length() - 1);
+      return new Call(
+          "prefix=" + prefix,
+          selectKeys(name -> name.startsWith(prefix)),
+          Integer.MAX_VALUE,
+          options -> client.getApi().deleteIdempotencyKeys(options, prefix));
+    }
+    return new Call(
+        "idempotencyKey=" + idempotencyKey,
+        selectKeys(idempotencyKey::equals),
+        Integer.MAX_VALUE,
+        options ->
+            client
+                .getApi()
+                .deleteIdempotencyKey(options, idempotencyKey)
+                .thenApply(wasPresent -> wasPresent ? 1L : 0L));
+  }
+
+  private static Predicate<Key> selectKeys(Predicate<String> nameSelector) {
+    return key ->
+        key.getTable().equals(IDEMPOTENCY_TABLE)
+            && nameSelector.test(new String(key.getSortKeyBytes(), UTF_8));
+  }
+
+  private void repeatCall(SimulatedClient client, Call call, TransactionOptions options) {
+    startCall(client, call, options, null, () -> {});
+  }
+
+  private void startCall(
+      SimulatedClient client,
+      Call call,
+      TransactionOptions options,
+      @Nullable MessageRule heldCommits,
+      Runnable repeat) {
+    var deletion =
+        new Deletion(
+            call.description(), call.selector(), call.limit(), history.getHighestPosition());
+    openDeletion = deletion;
+    simulation.writeTrace("begin " + deletion);
     var _ =
-        result.whenComplete((count, failure) -> {
-          if (client.getProcess().isRunning()) {
-            simulation.runCheck(() -> {
-              if (failure == null) {
-                checkSuccess(deletion, count);
-              } else {
-                checkFailure(deletion, failure);
+        call.starter()
+            .apply(options)
+            .whenComplete((count, failure) -> {
+              List<Transmission> copies =
+                  heldCommits == null ? List.of() : heldCommits.getHeldMessages();
+              if (heldCommits != null) {
+                heldCommits.dropMessages();
+              }
+              if (client.getProcess().isRunning()) {
+                simulation.runCheck(() -> {
+                  if (failure == null) {
+                    checkSuccess(deletion, count);
+                  } else {
+                    checkFailure(
+                        deletion,
+                        failure,
+                        repeat,
+                        () -> copies.stream().limit(1).forEach(copy -> sendLateCopy(client, copy)));
+                  }
+                });
               }
             });
-          }
+  }
+
+  /** Like a proxy, this uses a connection of which the client knows nothing. */
+  private void sendLateCopy(SimulatedClient client, Transmission copy) {
+    client
+        .getProcess()
+        .runEvent(() -> {
+          Peer gateway = client.getProcess().createPeer(copy.receiverId());
+          gateway.send(copy.message());
+          client.getProcess().getEnvironment().schedule(LOOKUP_DELAY_NANOS, gateway::disconnect);
+          simulation.countPath("workload_delayed_deletion_pages", 1);
         });
   }
 
-  private void beginKeyDeletion(String description, Predicate<String> nameSelector) {
-    beginDeletion(
-        description,
-        key ->
-            key.getTable().equals(IDEMPOTENCY_TABLE)
-                && nameSelector.test(new String(key.getSortKeyBytes(), UTF_8)),
-        Integer.MAX_VALUE);
-  }
-
-  private void beginDeletion(String description, Predicate<Key> selector, long limit) {
-    openDeletion = new Deletion(description, selector, limit, history.getHighestPosition());
-    simulation.writeTrace("begin " + openDeletion);
-  }
-
   /** Every other transaction of the workload has a put. */
-  private void checkCommit(TransactionRecord record, long position) {
+  private static boolean isDeletion(TransactionRecord record) {
     List<Mutation> mutations = record.mutations();
-    if (mutations.isEmpty()
-        || !mutations.stream().allMatch(mutation -> mutation.kind() == Mutation.Kind.DELETE)
-        || !List.of(KeySpace.TABLE, IDEMPOTENCY_TABLE)
-            .contains(mutations.getFirst().key().getTable())) {
+    return !mutations.isEmpty()
+        && mutations.stream().allMatch(mutation -> mutation.kind() == Mutation.Kind.DELETE)
+        && List.of(KeySpace.TABLE, IDEMPOTENCY_TABLE)
+            .contains(mutations.getFirst().key().getTable());
+  }
+
+  private void checkCommit(TransactionRecord record, long position) {
+    if (!isDeletion(record)) {
+      return;
+    }
+    List<Mutation> mutations = record.mutations();
+    if (abandonedIds.contains(record.id())) {
+      for (Mutation mutation : mutations) {
+        VersionedValue deleted = model.getValue(mutation.key(), position);
+        DELETION.check(
+            deleted.version() <= record.snapshot(),
+            "%s, whose call has failed, deletes version=%s of key=%s, which it has never read",
+            record,
+            deleted.version(),
+            mutation.key());
+      }
       return;
     }
     Deletion deletion = openDeletion;
@@ -179,26 +291,46 @@ final class Deleter {
         deletion,
         deletedCount,
         deletion.committedCount);
+    checkRemainingKeys(deletion);
+    openDeletion = null;
+  }
+
+  private void checkRemainingKeys(Deletion deletion) {
     List<Key> remainingKeys =
         model.listKeys(deletion.selector, Long.MAX_VALUE).stream()
             .filter(key -> model.getValue(key, Long.MAX_VALUE).version() <= deletion.startPosition)
             .toList();
     DELETION.check(
-        deletedCount == deletion.limit || remainingKeys.isEmpty(),
+        deletion.committedCount == deletion.limit || remainingKeys.isEmpty(),
         "%s left keys=%s, which were written before it began",
         deletion,
         remainingKeys);
-    openDeletion = null;
   }
 
-  private void checkFailure(Deletion deletion, Throwable failure) {
+  private void checkFailure(
+      Deletion deletion, Throwable failure, Runnable repeat, Runnable lateSend) {
     Throwable cause = unwrapFailure(failure);
     boolean isPartial = cause instanceof PartialDeletionException;
     simulation.countPath("workload_partial_deletions", isPartial ? 1 : 0);
     switch (isPartial ? unwrapFailure(cause.getCause()) : cause) {
+      case OutcomeUnknownException unknown
+          when isPartial
+              || (deletion.limit == Integer.MAX_VALUE && simulation.drawBoolean(0.5)) -> {
+        abandonCommit(unknown.getTransactionId(), lateSend);
+        repeat.run();
+      }
       case OutcomeUnknownException unknown -> {
         var _ =
-            resolver.resolveOutcome(unknown.getTransactionId()).thenRun(() -> openDeletion = null);
+            resolver
+                .resolveOutcome(unknown.getTransactionId())
+                .thenRun(() ->
+                    simulation.runCheck(() -> {
+                      // The caller takes the outcome of this transaction for that of its call.
+                      if (deletion.committedCount > 0) {
+                        checkRemainingKeys(deletion);
+                      }
+                      openDeletion = null;
+                    }));
       }
       case NotAppliedException notApplied when notApplied.getReason() != Reason.INVALID_REQUEST -> {
         DELETION.check(
@@ -213,6 +345,19 @@ final class Deleter {
       }
       default -> throw Property.NO_EXCEPTION.createViolation(deletion.toString(), cause);
     }
+  }
+
+  private void abandonCommit(String transactionId, Runnable lateSend) {
+    abandonedIds.add(PrintableIds.parseCancellation(transactionId).id());
+    openDeletion = null;
+    unresolvedCount++;
+    long delayNanos = simulation.getRandom().nextLong(MAX_DELAY_NANOS);
+    simulation.schedule(delayNanos, lateSend);
+    simulation.schedule(
+        delayNanos + LOOKUP_DELAY_NANOS,
+        () -> {
+          var _ = resolver.resolveOutcome(transactionId).thenRun(() -> unresolvedCount--);
+        });
   }
 
   private static Throwable unwrapFailure(@Nullable Throwable failure) {

@@ -126,7 +126,8 @@ public final class Workload {
     stopOperations();
     waitUntilCommitsResume();
     if (!cluster.tryPollUntil(
-        () -> openOperations.isEmpty() && deleter.isIdle(), SimulatedCluster.RECOVERY_TIMEOUT)) {
+        () -> openOperations.isEmpty() && deleter.isFinished(),
+        SimulatedCluster.RECOVERY_TIMEOUT)) {
       throw simulation.createFailure(
           Property.NO_SILENT_LOSS.createViolation(
               openOperations + " or a deletion have no outcome after the faults ended"));

@@ -74,6 +74,11 @@ final class Attempt {
     hasUntrackedReads = false;
   }
 
+  /** Returns the expiry time that a read of this attempt's own {@code write} reports. */
+  long getExpiryMillis(Mutation write) {
+    return writes.getExpiryMillis(write, transaction.getSession().environment);
+  }
+
   /** Returns the failure of a read, which decides the attempt whatever the function did with it. */
   @Nullable NotAppliedException getFailure() {
     return failure;

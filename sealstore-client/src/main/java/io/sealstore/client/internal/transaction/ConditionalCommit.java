@@ -1,6 +1,7 @@
 package io.sealstore.client.internal.transaction;
 
 import io.sealstore.Key;
+import io.sealstore.Limits;
 import io.sealstore.Position;
 import io.sealstore.client.FailedPrecondition;
 import io.sealstore.client.IdempotencyKey;
@@ -67,6 +68,7 @@ final class ConditionalCommit implements Commit.Listener {
     this.fixedCancellation = fixedCancellation;
     this.deadlineNanos = session.computeDeadlineNanos(options);
     this.contender = new Contender(session, options, deadlineNanos);
+    Limits.checkLimit("conditionCount", preconditions.size(), Limits.MAX_TRANSACTION_KEYS);
     writer.accept(writes);
     if (writes.isEmpty()) {
       throw new IllegalArgumentException("the writer of a conditional transaction wrote nothing");

@@ -21,13 +21,13 @@ final class IdempotencyRecords {
   /**
    * Adds the record of {@code key} to {@code writes}, unless there is no key or nothing is written.
    *
-   * @throws IllegalArgumentException if a result cannot be stored, or a limit is exceeded
+   * @throws IllegalArgumentException if a result cannot be stored
    */
   static void putRecord(WriteBuffer writes, @Nullable IdempotencyKey key) {
     byte[] result = writes.getStoredResult();
     if (key != null && !writes.isEmpty()) {
       byte[] value = new IdempotencyRecord(key.fingerprint(), result).encodeValue();
-      writes.put(IdempotencyRecord.createKey(key.name()), value, key.lifetime());
+      writes.putInternalRecord(IdempotencyRecord.createKey(key.name()), value, key.lifetime());
     } else if (key == null && result != null) {
       throw new IllegalArgumentException("setStoredResult needs options with an idempotency key");
     }

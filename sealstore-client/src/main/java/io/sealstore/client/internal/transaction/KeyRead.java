@@ -51,7 +51,7 @@ final class KeyRead<T> extends AttemptRead<T> {
             write.isDelete()
                 ? VersionedValue.ABSENT
                 : new VersionedValue(
-                    UNCOMMITTED_VERSION, write.value().clone(), write.getFixedExpiryMillis());
+                    UNCOMMITTED_VERSION, write.value().clone(), attempt.getExpiryMillis(write));
         missingCount--;
       }
     }

@@ -10,13 +10,22 @@ import java.util.List;
 
 /** Asks for a snapshot that includes every commit acknowledged so far (rule 7). */
 final class LatestPositionRead extends SingleRequest<Position> {
+  private final long minimumPosition;
+
   LatestPositionRead(Session session, TransactionOptions options) {
+    this(session, options, session.computeDeadlineNanos(options), 0);
+  }
+
+  LatestPositionRead(
+      Session session, TransactionOptions options, long deadlineNanos, long minimumPosition) {
     super(session, options);
+    setDeadlineNanos(deadlineNanos);
+    this.minimumPosition = minimumPosition;
   }
 
   @Override
   protected ClientMessage createMessage(long requestId) {
-    var selector = new SnapshotSelector(SnapshotSelector.Mode.FRESH, 0, 0);
+    var selector = new SnapshotSelector(SnapshotSelector.Mode.FRESH, minimumPosition, 0);
     return new ReadRequest(requestId, priority, selector, List.of());
   }
 

@@ -3,6 +3,7 @@ package io.sealstore.client.internal.transaction;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.sealstore.Position;
+import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.client.PartialDeletionException;
 import io.sealstore.client.RangeDeletion;
 import io.sealstore.client.ReadMode;
@@ -35,6 +36,9 @@ final class RangeDeleter {
 
   /** The records that the next attempt scans. It halves with each attempt of a page. */
   private int attemptSize;
+
+  /** Whether the last attempt has reached the end of every range. */
+  private boolean isLastPage;
 
   /** Only a single query may have a limit. A record committed above {@code through} remains. */
   RangeDeleter(
@@ -76,12 +80,17 @@ final class RangeDeleter {
                 deleteNextPage();
               } else {
                 result.completeExceptionally(
-                    deletedCount == 0
+                    isFailureOfWholeCall(failure)
                         ? failure
                         : new PartialDeletionException(deletedCount, failure));
               }
               return null;
             });
+  }
+
+  /** A caller takes the resolved outcome of a transaction for that of its call. */
+  private boolean isFailureOfWholeCall(Throwable failure) {
+    return deletedCount == 0 && (isLastPage || !(failure instanceof OutcomeUnknownException));
   }
 
   private CompletableFuture<List<RangeDeletion>> deletePage(
@@ -100,7 +109,11 @@ final class RangeDeleter {
           if (attempt.hasSnapshot()) {
             maxVersion = Math.min(maxVersion, attempt.getSnapshot());
           }
-          return deletions.stream().map(CompletableFuture::join).toList();
+          List<RangeDeletion> page = deletions.stream().map(CompletableFuture::join).toList();
+          isLastPage =
+              queries.isEmpty()
+                  && page.stream().allMatch(deletion -> deletion.nextQuery().isEmpty());
+          return page;
         });
   }
 

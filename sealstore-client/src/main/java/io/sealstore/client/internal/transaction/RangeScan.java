@@ -107,7 +107,7 @@ final class RangeScan extends AttemptRead<ScanPage> {
                 write.key(),
                 write.value().clone(),
                 UNCOMMITTED_VERSION,
-                Mutation.toExpiryTime(write.getFixedExpiryMillis())));
+                Mutation.toExpiryTime(attempt.getExpiryMillis(write))));
       }
       if (comparison == 0) {
         return true;

@@ -58,6 +58,11 @@ final class ReadTracker {
     if (countReads() == 0) {
       return ReadSet.EMPTY;
     }
+    if (countReads() > Limits.MAX_TRANSACTION_KEYS) {
+      // The read of the idempotency key is not the caller's.
+      long internalCount = keys.stream().filter(key -> toCallerKey(key) == null).limit(1).count();
+      Limits.checkLimit("readCount", countReads() - internalCount, Limits.MAX_TRANSACTION_KEYS);
+    }
     long[] keyHashes = new long[keys.size()];
     for (int index = 0; index < keyHashes.length; index++) {
       keyHashes[index] = keys.get(index).getHash();

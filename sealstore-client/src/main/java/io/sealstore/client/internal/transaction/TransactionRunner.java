@@ -301,7 +301,7 @@ final class TransactionRunner<T extends @Nullable Object>
 
   private void finishWithoutWrites() {
     if (!attempt.hasSnapshot()) {
-      returnWithoutWrites(session.getKnownPosition());
+      finishWithoutReads();
     } else if (snapshotPolicy.isFreshEnough()) {
       returnWithoutWrites(attempt.getSnapshot());
     } else if (!attempt.hasUntrackedReads() && attempt.reads.isWithinLimit()) {
@@ -310,6 +310,26 @@ final class TransactionRunner<T extends @Nullable Object>
     } else {
       retryTransaction(new Retry(Retry.Cause.UNVALIDATED_READS, Optional.empty()));
     }
+  }
+
+  /** The position of a result is as current as that of a snapshot would have been. */
+  private void finishWithoutReads() {
+    long minimumPosition = Math.max(session.getKnownPosition(), options.minimumPosition().value());
+    if (functionError != null || snapshotPolicy.isFreshEnough()) {
+      returnWithoutWrites(minimumPosition);
+      return;
+    }
+    var unused =
+        new LatestPositionRead(session, options, deadlineNanos, minimumPosition)
+            .startRequest()
+            .handle((position, failure) -> {
+              if (failure == null) {
+                returnWithoutWrites(position.value());
+              } else {
+                result.completeExceptionally(failure);
+              }
+              return null;
+            });
   }
 
   private void commitAttempt() {

@@ -3,6 +3,7 @@ package io.sealstore.client.internal.transaction;
 import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.client.WriteOperations;
+import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.SortKeyRange;
@@ -33,7 +34,12 @@ final class WriteBuffer implements WriteOperations {
   private final List<Mutation> mutations = new ArrayList<>();
   private @Nullable Map<Key, Integer> indexesByKey;
   private @Nullable Map<Key, CounterUpdate> counterUpdates;
+
+  /** The time to live behind each estimated expiry time that a read has returned. */
+  private @Nullable Map<Long, Long> timesToLiveByEstimate;
+
   private volatile byte @Nullable [] storedResult;
+  private long estimateBaseMillis;
   private int writeCount;
   private int sizeBytes;
   private boolean isSealed;
@@ -84,6 +90,15 @@ final class WriteBuffer implements WriteOperations {
 
   byte @Nullable [] getStoredResult() {
     return storedResult;
+  }
+
+  /** Adds the record of an idempotency key, which does not count toward the caller's limits. */
+  synchronized void putInternalRecord(Key key, byte[] value, Duration timeToLive) {
+    checkUnsealed();
+    Mutation mutation = Mutation.ofPut(key, value, timeToLive);
+    writeCount++;
+    sizeBytes += mutation.getSizeBytes();
+    appendMutation(mutation);
   }
 
   /** Deletes all of the distinct {@code keys}, or none if that would exceed a limit. */
@@ -170,8 +185,36 @@ final class WriteBuffer implements WriteOperations {
     return result;
   }
 
+  /**
+   * Returns the expiry time that a read of {@code write} reports. A time to live starts only at the
+   * commit, so the result is then an estimate, and a put with it gets that time to live again.
+   */
+  synchronized long getExpiryMillis(Mutation write, Environment environment) {
+    if (write.kind() != Mutation.Kind.PUT_WITH_TIME_TO_LIVE) {
+      return write.hasExpiry() ? write.millis() : Mutation.NO_EXPIRY;
+    }
+    if (timesToLiveByEstimate == null) {
+      timesToLiveByEstimate = new HashMap<>();
+      estimateBaseMillis = environment.getWallClockMillis();
+    }
+    timesToLiveByEstimate.put(estimateBaseMillis + write.millis(), write.millis());
+    return estimateBaseMillis + write.millis();
+  }
+
   synchronized void addMutation(Mutation mutation) {
     checkUnsealed();
+    Long timeToLiveMillis =
+        timesToLiveByEstimate != null && mutation.kind() == Mutation.Kind.PUT_WITH_EXPIRY_TIME
+            ? timesToLiveByEstimate.get(mutation.millis())
+            : null;
+    storeMutation(
+        timeToLiveMillis == null
+            ? mutation
+            : Mutation.ofPut(
+                mutation.key(), mutation.value(), Duration.ofMillis(timeToLiveMillis)));
+  }
+
+  private void storeMutation(Mutation mutation) {
     int index = findIndex(mutation.key());
     if (index >= 0) {
       reserveCapacity(0, mutation.getSizeBytes() - mutations.get(index).getSizeBytes());
@@ -179,6 +222,10 @@ final class WriteBuffer implements WriteOperations {
       return;
     }
     reserveCapacity(1, mutation.getSizeBytes());
+    appendMutation(mutation);
+  }
+
+  private void appendMutation(Mutation mutation) {
     mutations.add(mutation);
     if (mutations.size() > MAX_UNINDEXED_COUNT) {
       if (indexesByKey == null) {

@@ -18,6 +18,8 @@ import io.sealstore.Position;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.OutcomeUnknownException;
+import io.sealstore.client.Precondition;
+import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.client.internal.ScriptedCluster;
@@ -34,6 +36,7 @@ import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.protocol.transaction.VersionedValue;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -272,10 +275,13 @@ class CommitTest {
           }
         };
 
+    ScanQuery range = ScanQuery.ofPartition(KEY).withRange(new byte[992], new byte[0]);
+    List<Precondition> preconditions = Collections.nCopies(228, Precondition.ofEmptyRange(range));
+
     assertThatIllegalArgumentException()
         .isThrownBy(
-            () -> cluster.client.commitConditionally(DEFAULT, Map.of(KEY, 7L), writer).isDone())
-        .withMessageContaining("transactionBytes=8388616");
+            () -> cluster.client.commitConditionally(DEFAULT, preconditions, writer).isDone())
+        .withMessageContaining("transactionBytes=8616608");
     assertThat(cluster.hasRequests()).isFalse();
   }
 

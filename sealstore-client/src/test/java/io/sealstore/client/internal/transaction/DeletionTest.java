@@ -16,6 +16,8 @@ import io.sealstore.Limits;
 import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.AsyncTransaction;
+import io.sealstore.client.OutcomeUnknownException;
+import io.sealstore.client.PartialDeletionException;
 import io.sealstore.client.RangeDeletion;
 import io.sealstore.client.ReadMode;
 import io.sealstore.client.ScanQuery;
@@ -157,6 +159,27 @@ class DeletionTest {
 
     assertThat(listWrites(cluster.acceptCommit())).containsOnly("-b");
     assertThat(getValue(result)).isEqualTo(1);
+  }
+
+  @Test
+  void reportsUnknownOutcomeOnlyIfItIsThatOfWholeDeletion() {
+    AsyncSealstoreClient client = cluster.core.createClient(cluster.channel, 2);
+    var whole = client.deleteRange(DEFAULT, PARTITION);
+    answerScan(SNAPSHOT, createRow("a"));
+    cluster.answerCommit(Verdict.UNKNOWN, 0, /* isFromLog= */ true);
+    var part = client.deleteRange(DEFAULT, PARTITION);
+    answerScan(SNAPSHOT, createRow("a"), createRow("b"));
+    cluster.answerCommit(Verdict.UNKNOWN, 0, /* isFromLog= */ true);
+    var partOfKeys = client.deleteIdempotencyKeys(DEFAULT, "");
+    answerScan(SNAPSHOT);
+    answerScan(SNAPSHOT, createRow("a"));
+    cluster.answerCommit(Verdict.UNKNOWN, 0, /* isFromLog= */ true);
+
+    assertThat(whole.handle((count, failure) -> failure).join())
+        .isInstanceOf(OutcomeUnknownException.class);
+    assertThat(List.of(part, partOfKeys))
+        .map(result -> result.handle((count, failure) -> failure).join())
+        .hasOnlyElementsOfType(PartialDeletionException.class);
   }
 
   @Test

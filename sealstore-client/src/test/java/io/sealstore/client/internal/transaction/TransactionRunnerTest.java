@@ -209,6 +209,20 @@ class TransactionRunnerTest {
   }
 
   @Test
+  void returnsCurrentPositionOfTransactionWithoutServerRead() {
+    var options = DEFAULT.withMinimumPosition(new Position(POSITION));
+    var stale =
+        cluster.client.runReadOnly(
+            options.withReadMode(ReadMode.STALE), tx -> tx.getAll(List.of()));
+    assertThat(getValue(stale).position().value()).isEqualTo(POSITION);
+
+    var current = cluster.client.runTransaction(options, tx -> tx.getAll(List.of()));
+    assertThat(cluster.answerRead(LATER_SNAPSHOT).selector())
+        .isEqualTo(new SnapshotSelector(Mode.FRESH, POSITION, 0));
+    assertThat(getValue(current).position().value()).isEqualTo(LATER_SNAPSHOT);
+  }
+
+  @Test
   void rejectsNullOption() {
     assertThatNullPointerException()
         .isThrownBy(() -> DEFAULT.withPriority(null))

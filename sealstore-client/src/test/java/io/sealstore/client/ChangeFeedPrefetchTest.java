@@ -1,0 +1,66 @@
+package io.sealstore.client;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.Position;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a subscriber gets after a break, from a log whose pages have one entry each. */
+class ChangeFeedPrefetchTest {
+  private final AsyncSealstoreClient client =
+      (AsyncSealstoreClient)
+          Proxy.newProxyInstance(
+              getClass().getClassLoader(),
+              new Class<?>[] {AsyncSealstoreClient.class},
+              (proxy, method, arguments) -> readChanges((Position) arguments[1]));
+  private final ChangeFeed feed =
+      new ChangeFeed(client, TransactionOptions.DEFAULT, new Position(0), Set.of());
+  private long lastOffset;
+  private int remainingPageCount = Integer.MAX_VALUE;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void reportsLagUntilEntryThatPrecedesCall(int firstEntryCount) {
+    lastOffset = firstEntryCount;
+    feed.readPage();
+    lastOffset++;
+
+    ChangePage page;
+    do {
+      page = feed.readPage();
+    } while (page.resumePosition().compareTo(page.latestPosition()) < 0);
+
+    assertThat(feed.getPosition().getOffset()).isEqualTo(lastOffset);
+  }
+
+  @Test
+  void repeatsReadThatFailedBeforeCall() {
+    lastOffset = 10;
+    remainingPageCount = 1;
+    feed.readPage();
+    remainingPageCount = Integer.MAX_VALUE;
+
+    assertThat(feed.readPage().resumePosition().getOffset()).isEqualTo(2);
+  }
+
+  private CompletableFuture<ChangePage> readChanges(Position after) {
+    if (remainingPageCount-- <= 0) {
+      return failedFuture(
+          new NotAppliedException(NotAppliedException.Reason.TIMEOUT, null, "outage"));
+    }
+    long offset = Math.min(after.getOffset() + 1, lastOffset);
+    return completedFuture(
+        new ChangePage(
+            List.of(),
+            new Position(Position.getSnapshotAt(offset)),
+            new Position(Position.getSnapshotAt(lastOffset))));
+  }
+}
