@@ -1,6 +1,7 @@
 package io.sealstore.log;
 
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.LayoutMessage.NewLayout;
 import io.sealstore.protocol.runtime.Environment;
 import java.util.ArrayList;
@@ -12,12 +13,14 @@ public final class LayoutTracker {
   private static final long MAX_DEFERRED_BYTES = 32 << 20;
   private static final int DEFERRED_TASK_BYTES = 1024;
 
+  private final Environment environment;
   private final List<Consumer<Layout>> listeners = new ArrayList<>();
   private List<Runnable> deferredTasks = new ArrayList<>();
   private long deferredBytes;
   private Layout layout = Layout.NONE;
 
   public LayoutTracker(Environment environment) {
+    this.environment = environment;
     environment.addMessageHandler(NewLayout.class, (_, message) -> adoptLayout(message.layout()));
     environment.getMetrics().setGauge("epoch", "Newest known epoch", () -> layout.epoch());
   }
@@ -31,10 +34,17 @@ public final class LayoutTracker {
     listeners.add(listener);
   }
 
-  /** Adopts the decided layout {@code candidate} if it is newer than the known one. */
+  /**
+   * Adopts the decided layout {@code candidate} if it is a newer one of the same log. The first
+   * also sets the log id of a process that has none.
+   */
   public void adoptLayout(Layout candidate) {
-    if (candidate.epoch() <= layout.epoch()) {
+    if (candidate.epoch() <= layout.epoch()
+        || LogIds.areConflicting(candidate.logId(), environment.getLogId())) {
       return;
+    }
+    if (environment.getLogId() == LogIds.NONE) {
+      environment.setLogId(candidate.logId());
     }
     layout = candidate;
     for (int index = 0; index < listeners.size(); index++) {

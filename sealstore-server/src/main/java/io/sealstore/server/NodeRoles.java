@@ -15,6 +15,7 @@ import io.sealstore.protocol.message.AdminMessage.TimeRequest;
 import io.sealstore.protocol.message.AdminMessage.TraceReply;
 import io.sealstore.protocol.message.AdminMessage.TraceRequest;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.server.identity.LogGuard;
 import io.sealstore.transaction.format.BatchMerger;
 import io.sealstore.transaction.gateway.Gateway;
 import io.sealstore.transaction.reader.Reader;
@@ -56,9 +57,11 @@ public final class NodeRoles {
         .setReadinessGauge(
             "process", "The process is not stopping", () -> !context.health().isStopping);
     var node = context.getTopology().getNode(environment.getSelf().nodeId());
+    Disk roleDisk = new LogGuard(context, disk).getDisk();
     for (Role role : Role.values()) {
       if (node.hasRole(role)) {
-        var _ = createRole(role, context.withStaging(settings.gateway().staging()), disk, settings);
+        var _ =
+            createRole(role, context.withStaging(settings.gateway().staging()), roleDisk, settings);
       }
     }
     ClusterClock.startSource(environment);

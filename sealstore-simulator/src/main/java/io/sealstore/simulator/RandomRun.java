@@ -1,11 +1,15 @@
 package io.sealstore.simulator;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.sealstore.protocol.Role;
 import io.sealstore.simulator.fault.FaultInjector;
 import io.sealstore.simulator.fault.LastingFaults;
 import io.sealstore.simulator.runtime.Simulation;
 import io.sealstore.simulator.runtime.ValueFormat;
 import io.sealstore.simulator.workload.Workload;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** One seed: a random cluster and workload under random faults, and then without faults. */
@@ -13,6 +17,7 @@ public final class RandomRun {
   private static final double BEYOND_TOLERANCE_RATE = 0.04;
   private static final double CLOCK_DRIFT_RATE = 0.3;
   private static final double FAULTY_BOOTSTRAP_RATE = 0.05;
+  private static final double FORMER_LOG_RATE = 0.1;
   private static final double LASTING_FAULT_RATE = 0.3;
   private static final Duration STABLE_EPOCH_DURATION = Duration.ofMillis(1500);
 
@@ -27,13 +32,16 @@ public final class RandomRun {
     return runSeed(new Simulation(seed), _ -> {});
   }
 
-  /** Passes the cluster to {@code setUp} before any node starts, so that it can add observers. */
+  /** Passes the cluster to {@code setUp} before the nodes start, so that it can add observers. */
   public static Simulation runSeed(Simulation simulation, Consumer<SimulatedCluster> setUp) {
     ClusterSpec spec = ClusterSpec.drawSpec(simulation);
     if (simulation.isTracing()) {
       simulation.writeTrace(ValueFormat.formatValue(spec));
     }
     try (var cluster = new SimulatedCluster(simulation, spec)) {
+      if (simulation.drawBoolean(FORMER_LOG_RATE)) {
+        startAfterFormerLog(cluster);
+      }
       setUp.accept(cluster);
       if (simulation.drawBoolean(CLOCK_DRIFT_RATE)) {
         simulation.countPath("fault_clock_drift", 1);
@@ -48,6 +56,23 @@ public final class RandomRun {
       runFaults(cluster, simulation.drawBoolean(BEYOND_TOLERANCE_RATE));
     }
     return simulation;
+  }
+
+  /**
+   * Nodes without a disk can be paused while the cluster is created anew, and resume at any time.
+   */
+  private static void startAfterFormerLog(SimulatedCluster cluster) {
+    Simulation simulation = cluster.getSimulation();
+    simulation.countPath("fault_former_log", 1);
+    List<SimulatedNode> pausedNodes =
+        cluster.getNodes().stream()
+            .filter(node -> !node.hasRole(Role.STORAGE) && !node.hasRole(Role.LAYOUT))
+            .filter(_ -> simulation.drawBoolean(0.5))
+            .toList();
+    FormerLogs.runFormerLog(cluster, pausedNodes);
+    for (SimulatedNode node : pausedNodes) {
+      simulation.schedule(MILLISECONDS.toNanos(simulation.drawLogUniform(1, 1500)), node::resume);
+    }
   }
 
   private static void runFaults(SimulatedCluster cluster, boolean exceedsTolerance) {

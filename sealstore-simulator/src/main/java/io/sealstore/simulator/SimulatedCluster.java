@@ -19,8 +19,10 @@ import io.sealstore.simulator.runtime.MessageRule;
 import io.sealstore.simulator.runtime.Property;
 import io.sealstore.simulator.runtime.SimulatedNetwork;
 import io.sealstore.simulator.runtime.Simulation;
+import io.sealstore.simulator.runtime.Transmission;
 import io.sealstore.simulator.runtime.ValueFormat;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +30,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The production roles on a simulated network, disks and clocks. Time passes only in the methods
@@ -42,14 +45,23 @@ public final class SimulatedCluster implements AutoCloseable {
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
+  /** The oracles of one log. */
+  private record Oracles(VerdictOracle verdicts, LogOracle log, ReplyOracle replies) {
+    static Oracles create(Simulation simulation, ClusterSpec spec) {
+      var verdicts = new VerdictOracle(simulation, spec.settings().reader().replayFormat());
+      var log = new LogOracle(verdicts::applyDecision);
+      return new Oracles(verdicts, log, new ReplyOracle(log, verdicts));
+    }
+  }
+
   private final Simulation simulation;
 
   private final SimulatedNetwork network;
-  private final VerdictOracle verdictOracle;
-  private final LogOracle logOracle;
   private final Map<String, SimulatedNode> nodes = new LinkedHashMap<>();
   private final Operator operator;
   private ClusterSpec spec;
+  private Oracles oracles;
+  private @Nullable Long formerLogId;
   private int clientCount;
 
   /** Creates a cluster whose nodes have not been started. */
@@ -57,16 +69,8 @@ public final class SimulatedCluster implements AutoCloseable {
     this.simulation = simulation;
     this.spec = spec;
     this.network = new SimulatedNetwork(simulation, spec.networkLatencyNanos());
-    this.verdictOracle = new VerdictOracle(simulation, spec.settings().reader().replayFormat());
-    this.logOracle = new LogOracle(verdictOracle::applyDecision);
-    var replyOracle = new ReplyOracle(logOracle, verdictOracle);
-    network.observeSends(sent -> {
-      logOracle.observeMessage(sent.message());
-      replyOracle.observeMessage(sent.message());
-      if (sent.message() instanceof CommitRequest request && nodes.containsKey(sent.senderId())) {
-        verdictOracle.getExpiryOracle().observeSweep(request.transaction().id());
-      }
-    });
+    this.oracles = Oracles.create(simulation, spec);
+    network.observeSends(this::observeSend);
     for (var node : spec.topology().nodes()) {
       nodes.put(
           node.id(),
@@ -91,6 +95,19 @@ public final class SimulatedCluster implements AutoCloseable {
   public void startNodes() {
     nodes.values().forEach(SimulatedNode::start);
     requestBootstrap();
+  }
+
+  /**
+   * Kills all nodes but {@code pausedNodes}, which it pauses, and gives the killed ones empty
+   * disks. The oracles ignore the present log from now on. {@link #startNodes} creates the next.
+   */
+  public void abandonLog(Collection<SimulatedNode> pausedNodes) {
+    long logId = getLayout().logId();
+    formerLogId = logId;
+    for (SimulatedNode node : nodes.values()) {
+      node.abandonLog(logId, /* isPaused= */ pausedNodes.contains(node));
+    }
+    oracles = Oracles.create(simulation, spec);
   }
 
   public void waitUntilServing() {
@@ -128,16 +145,16 @@ public final class SimulatedCluster implements AutoCloseable {
   }
 
   public LogOracle getLogOracle() {
-    return logOracle;
+    return oracles.log();
   }
 
   public VerdictOracle getVerdictOracle() {
-    return verdictOracle;
+    return oracles.verdicts();
   }
 
   /** Returns the newest layout that any node has adopted. */
   public Layout getLayout() {
-    return logOracle.getLayout();
+    return oracles.log().getLayout();
   }
 
   public SimulatedNode getNode(String nodeId) {
@@ -258,11 +275,29 @@ public final class SimulatedCluster implements AutoCloseable {
     return group.members().size() == 2 * spec.topology().tolerance() + 1;
   }
 
+  private boolean isFormerLog(long logId) {
+    return formerLogId != null && formerLogId == logId;
+  }
+
+  private void observeSend(Transmission sent) {
+    if (isFormerLog(sent.logId())) {
+      return;
+    }
+    oracles.log().observeMessage(sent.message());
+    oracles.replies().observeMessage(sent.message());
+    if (sent.message() instanceof CommitRequest request && nodes.containsKey(sent.senderId())) {
+      oracles.verdicts().getExpiryOracle().observeSweep(request.transaction().id());
+    }
+  }
+
   private void observeLayout(Layout layout) {
+    if (isFormerLog(layout.logId())) {
+      return;
+    }
     if (layout.epoch() > getLayout().epoch() && simulation.isTracing()) {
       simulation.writeTrace("decided " + ValueFormat.formatValue(layout));
     }
-    simulation.runCheck(() -> logOracle.observeLayout(layout));
+    simulation.runCheck(() -> oracles.log().observeLayout(layout));
   }
 
   private AssertionError createTimeoutFailure(String description, Duration timeout) {

@@ -12,6 +12,7 @@ import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.server.GracefulStop;
 import io.sealstore.server.NodeRoles;
+import io.sealstore.server.identity.FormerLogException;
 import io.sealstore.simulator.disk.InjectedDiskFault;
 import io.sealstore.simulator.disk.SimulatedDirectory;
 import io.sealstore.simulator.disk.SimulatedDisk;
@@ -19,6 +20,7 @@ import io.sealstore.simulator.runtime.Host;
 import io.sealstore.simulator.runtime.Property;
 import io.sealstore.simulator.runtime.SimulatedProcess;
 import io.sealstore.simulator.runtime.Simulation;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,11 +28,15 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedNode {
   private static final long RESTART_DELAY_NANOS = MILLISECONDS.toNanos(50);
 
+  /** A log that the cluster has abandoned, and this node's disk at that time. */
+  private record FormerLog(long logId, SimulatedDirectory directory) {}
+
   private final Simulation simulation;
   private ClusterSpec spec;
   private final Host host;
   private final Consumer<Layout> layoutObserver;
   private SimulatedDirectory directory;
+  private @Nullable FormerLog formerLog;
   private boolean hasForeignDirectory;
   private boolean hasHadMemoryLimit;
   private @Nullable Class<? extends Throwable> expectedFailureType;
@@ -73,7 +79,28 @@ public final class SimulatedNode {
   }
 
   public Health getHealth() {
-    return context == null ? Health.UNKNOWN : context.health().createSnapshot();
+    return context == null || hasFormerLog() ? Health.UNKNOWN : context.health().createSnapshot();
+  }
+
+  /** Returns whether the running incarnation belongs to the log that the cluster has abandoned. */
+  public boolean hasFormerLog() {
+    return context != null
+        && formerLog != null
+        && context.environment().getLogId() == formerLog.logId();
+  }
+
+  /** Returns a copy of the disk as it was when the cluster abandoned a log, if it has. */
+  public Optional<SimulatedDirectory> copyFormerDirectory() {
+    return Optional.ofNullable(formerLog).map(log -> log.directory().createCopy());
+  }
+
+  void abandonLog(long logId, boolean isPaused) {
+    formerLog = new FormerLog(logId, directory.createCopy());
+    if (isPaused) {
+      pause();
+    } else {
+      replaceDirectory(new SimulatedDirectory(simulation));
+    }
   }
 
   /** Returns the counter {@code name} of the running incarnation, or 0. */
@@ -224,6 +251,15 @@ public final class SimulatedNode {
     if (failure instanceof IncompatibleDiskException && hasForeignDirectory) {
       simulation.countPath("node_refused_foreign_disks", 1);
       kill();
+    } else if (failure instanceof IncompatibleDiskException && hasFormerLog()) {
+      // As the message asks the operator to.
+      simulation.countPath("node_refused_former_disks", 1);
+      replaceDirectory(new SimulatedDirectory(simulation));
+      scheduleRestart();
+    } else if (failure instanceof FormerLogException && hasFormerLog()) {
+      simulation.countPath("node_left_former_logs", 1);
+      kill();
+      scheduleRestart();
     } else if (failure.getCause() instanceof InjectedDiskFault
         || failure.getClass().equals(expectedFailureType)
         || (failure instanceof DamagedEntryException && directory.isDamaged())) {

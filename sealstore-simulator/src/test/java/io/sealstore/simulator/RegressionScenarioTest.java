@@ -1,5 +1,7 @@
 package io.sealstore.simulator;
 
+import io.sealstore.protocol.message.LayoutMessage.NewLayout;
+
 import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -64,7 +66,8 @@ class RegressionScenarioTest {
       cluster.getOperator().sendRequest("reader-1", CheckpointRequest::new);
       cluster.runFor(Duration.ofSeconds(5));
       SimulatedNetwork network = cluster.getNetwork();
-      network.blockLinks(cluster.getSpec().topology().getNodeIds(Role.LAYOUT), List.of("reader-0"));
+      network.holdMessages(
+          sent -> sent.message() instanceof NewLayout && sent.receiverId().equals(reader.getId()));
       MessageRule heldTrims =
           network.holdMessages(
               sent -> sent.message() instanceof Trim && sent.senderId().equals(reader.getId()));

@@ -13,7 +13,8 @@ final class LocalPeer implements Peer {
 
   @Override
   public void send(Message message) {
-    host.batcher.deferEvent(() -> host.deliverMessage(this, message));
+    host.batcher.deferEvent(
+        () -> host.deliverMessage(this, host.getEnvironment().getLogId(), message));
   }
 
   @Override

@@ -262,11 +262,11 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
     }
   }
 
-  void deliverMessage(Peer sender, Message message) {
+  void deliverMessage(Peer sender, long senderLogId, Message message) {
     counters.receivedMessages.increment();
     batcher.scheduleFlush();
     try {
-      environment.deliverMessage(sender, message);
+      environment.deliverMessage(sender, senderLogId, message);
     } catch (RuntimeException | Error e) {
       terminate(e);
     }

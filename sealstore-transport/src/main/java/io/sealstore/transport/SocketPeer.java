@@ -8,10 +8,12 @@ import io.netty.handler.ssl.SslContext;
 import io.sealstore.Limits;
 import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.codec.MessageCodec;
+import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.AdminMessage;
 import io.sealstore.protocol.message.AdminMessage.AdminFailure;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.LayoutMessage.LogAnnouncement;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.transport.security.Access;
@@ -57,6 +59,10 @@ abstract class SocketPeer implements Peer {
   /** A copy of the identity's, which saves a cache miss per message. */
   private @Nullable Access access;
 
+  // The log ids that the two ends have last announced on this connection.
+  private long localLogId = LogIds.NONE;
+  private long remoteLogId = LogIds.NONE;
+
   SocketPeer(NetworkHost host) {
     this.host = host;
   }
@@ -91,6 +97,10 @@ abstract class SocketPeer implements Peer {
           socket == null
               ? Sockets.ALLOCATOR.directBuffer(nextBufferBytes)
               : LoopBuffers.getInstance().allocateBuffer(nextBufferBytes);
+    }
+    if (localLogId != host.getEnvironment().getLogId()) {
+      localLogId = host.getEnvironment().getLogId();
+      writeFrame(output, new LogAnnouncement(localLogId));
     }
     int frameBytes = writeFrame(output, message);
     host.counters.sentMessages.increment();
@@ -170,9 +180,11 @@ abstract class SocketPeer implements Peer {
 
   /** Every message from the network, request or reply, is authorized here. */
   final void receiveMessage(Message message) {
-    if (host.getCredentials() == null
+    if (message instanceof LogAnnouncement announcement) {
+      remoteLogId = announcement.logId();
+    } else if (host.getCredentials() == null
         || (access != null && AccessPolicy.isAllowed(access, message.getClass()))) {
-      host.deliverMessage(this, message);
+      host.deliverMessage(this, remoteLogId, message);
       host.batcher.flushIfBatchIsFull();
     } else {
       denyMessage(message);
@@ -230,6 +242,8 @@ abstract class SocketPeer implements Peer {
     Channel closedChannel = channel;
     channel = null;
     isConnected = false;
+    localLogId = LogIds.NONE;
+    remoteLogId = LogIds.NONE;
     if (output != null) {
       output.release();
       output = null;

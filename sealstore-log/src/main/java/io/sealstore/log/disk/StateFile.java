@@ -64,6 +64,15 @@ public final class StateFile<T extends Record> {
     }
   }
 
+  /** Returns the format version of the file, from which {@link #read} has returned a value. */
+  public int readVersion(Directory directory) throws IOException {
+    try (DiskFile file = directory.openFile(name)) {
+      ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(file.getSize()));
+      file.read(contents, 0);
+      return Envelope.getVersion(contents.array());
+    }
+  }
+
   /** Returns the space that {@link #write} needs beside the previous file. Does not block. */
   public long computeSizeBytes(T value) {
     return envelope.encode(value).length;

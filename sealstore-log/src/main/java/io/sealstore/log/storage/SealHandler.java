@@ -9,6 +9,8 @@ import io.sealstore.log.storage.file.LogRecord;
 import io.sealstore.log.storage.file.Position;
 import io.sealstore.log.storage.file.StorageState;
 import io.sealstore.protocol.log.Entries;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.LayoutMessage.Copied;
 import io.sealstore.protocol.message.LayoutMessage.CopyEntry;
 import io.sealstore.protocol.message.LayoutMessage.Seal;
@@ -78,11 +80,15 @@ final class SealHandler {
         state.sealedEpoch());
     EntryIndex index = log.getIndex();
     Position lostEntryBound = log.getLostEntryBound();
+    // A spare can hold a log's id and anchor without any record. A bootstrap must refuse it too.
+    boolean hasKnownLog =
+        environment.getLogId() != LogIds.NONE || state.trimOffset() > Layout.FIRST_OFFSET;
+    long knownEpoch = Math.max(state.sealedEpoch(), hasKnownLog ? 1 : 0);
     return new Sealed(
         seal.requestId(),
         environment.getSelf(),
         state.getStartIncarnations(epoch),
-        Math.max(state.sealedEpoch(), Math.max(index.getHighestEpoch(), lostEntryBound.epoch())),
+        Math.max(knownEpoch, Math.max(index.getHighestEpoch(), lostEntryBound.epoch())),
         index.getTrimOffset(),
         state.releasedEnd().getOffsetIn(epoch),
         index.collectEntryRuns(epoch, Math.max(1, releases.getLayout().stripes().size())),

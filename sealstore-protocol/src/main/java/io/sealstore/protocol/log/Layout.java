@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param layoutServers the acceptors that decide the next layout
  * @param sealedSegments in order, covering every offset from {@code trimOffset} to {@code
  *     startOffset}
+ * @param logId the same in every epoch of a log; see {@link LogIds}
  */
 public record Layout(
     long epoch,
@@ -22,7 +23,8 @@ public record Layout(
     Member sequencer,
     Group layoutServers,
     List<Group> stripes,
-    List<Segment> sealedSegments) {
+    List<Segment> sealedSegments,
+    long logId) {
 
   /** The first offset of the log. */
   public static final long FIRST_OFFSET = 1;
@@ -38,6 +40,28 @@ public record Layout(
           new Group(List.of()),
           List.of(),
           List.of());
+
+  /** Creates a layout that belongs to no log, like that of epoch 0. */
+  public Layout(
+      long epoch,
+      int tolerance,
+      long startOffset,
+      long trimOffset,
+      Member sequencer,
+      Group layoutServers,
+      List<Group> stripes,
+      List<Segment> sealedSegments) {
+    this(
+        epoch,
+        tolerance,
+        startOffset,
+        trimOffset,
+        sequencer,
+        layoutServers,
+        stripes,
+        sealedSegments,
+        LogIds.NONE);
+  }
 
   public static int getStripeIndex(long offset, int stripeCount) {
     return (int) (offset % stripeCount);
@@ -98,7 +122,8 @@ public record Layout(
         sequencer,
         layoutServers,
         stripes,
-        List.copyOf(segments));
+        List.copyOf(segments),
+        logId);
   }
 
   /** Returns the sealed segment that contains {@code offset}, if any. */

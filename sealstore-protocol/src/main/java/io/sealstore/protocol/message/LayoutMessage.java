@@ -63,6 +63,17 @@ public sealed interface LayoutMessage extends Message {
   record Copied(long requestId, long offset, Member replica) implements LayoutMessage {}
 
   /**
+   * The sender has {@code logId} from here on (rule 15). The transport adds it to a connection, and
+   * does not deliver it.
+   */
+  @WireId(128)
+  record LogAnnouncement(long logId) implements LayoutMessage {}
+
+  /** Answers a {@link Heartbeat} with another log id or none, so that its sender sees this one. */
+  @WireId(129)
+  record LogReport() implements LayoutMessage {}
+
+  /**
    * From every node to the layout servers, which answer an old {@code epoch} with {@link
    * NewLayout}.
    *

@@ -1,6 +1,7 @@
 package io.sealstore.protocol.runtime;
 
 import io.sealstore.protocol.log.Group;
+import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.Message;
 import java.util.ArrayList;
@@ -22,6 +23,13 @@ import java.util.random.RandomGenerator;
  * incarnation.
  */
 public final class Environment {
+  /** Decides about a message whose sender has another log id than this incarnation (rule 15). */
+  @FunctionalInterface
+  public interface LogMismatchHandler {
+    /** Passes an acceptable message to {@link #deliverMessage(Peer, Message)}. */
+    void handleMismatch(Peer sender, long senderLogId, Message message);
+  }
+
   private final Member self;
   private final Scheduler scheduler;
   private final Network network;
@@ -36,6 +44,8 @@ public final class Environment {
   private final List<Runnable> shutdownHandlers = new ArrayList<>();
   private Runnable[] orderedFlushHandlers = {};
   private long lastRequestId;
+  private long logId = LogIds.NONE;
+  private LogMismatchHandler logMismatchHandler = this::deliverUnlessConflicting;
 
   public Environment(String nodeId, Scheduler scheduler, Network network, RandomGenerator random) {
     this.self = new Member(nodeId, random.nextLong(1, Long.MAX_VALUE));
@@ -48,6 +58,21 @@ public final class Environment {
 
   public Member getSelf() {
     return self;
+  }
+
+  /** Returns the log that this incarnation's state belongs to, or {@link LogIds#NONE}. */
+  public long getLogId() {
+    return logId;
+  }
+
+  /** Every message that is sent from now on carries {@code newLogId}. */
+  public void setLogId(long newLogId) {
+    logId = newLogId;
+  }
+
+  /** Replaces the default, which drops the messages of another log and delivers the rest. */
+  public void setLogMismatchHandler(LogMismatchHandler handler) {
+    logMismatchHandler = handler;
   }
 
   public Peer getPeer(String nodeId) {
@@ -130,7 +155,16 @@ public final class Environment {
     shutdownHandlers.add(handler);
   }
 
-  /** For the host. Ignores a message that has no handler. */
+  /** For the host. {@code senderLogId} is the sender's log id when it sent {@code message}. */
+  public void deliverMessage(Peer sender, long senderLogId, Message message) {
+    if (senderLogId == logId) {
+      deliverMessage(sender, message);
+    } else {
+      logMismatchHandler.handleMismatch(sender, senderLogId, message);
+    }
+  }
+
+  /** Delivers without a comparison of log ids. Ignores a message that has no handler. */
   public void deliverMessage(Peer sender, Message message) {
     BiConsumer<Peer, Message> handler = messageHandlers.get(message.getClass());
     if (handler != null) {
@@ -155,5 +189,11 @@ public final class Environment {
   /** For the host, which delivers no event afterwards. */
   public void shutDown() {
     shutdownHandlers.forEach(Runnable::run);
+  }
+
+  private void deliverUnlessConflicting(Peer sender, long senderLogId, Message message) {
+    if (!LogIds.areConflicting(senderLogId, logId)) {
+      deliverMessage(sender, message);
+    }
   }
 }

@@ -99,11 +99,18 @@ final class DiskFaults {
     return node::start;
   }
 
+  /**
+   * Mounts the node's disk of a former log, if it has one. The operator empties it when refused.
+   */
   @Nullable Runnable emptyDisk(SimulatedNode node) {
     if (!exceedsTolerance && !budget.tryChargeReplacement(node)) {
       return null;
     }
-    node.replaceDirectory(new SimulatedDirectory(simulation));
+    // Beyond the tolerance, the disks of a former log could be the majority.
+    node.replaceDirectory(
+        node.copyFormerDirectory()
+            .filter(_ -> !exceedsTolerance && cluster.isFullyReplicated())
+            .orElseGet(() -> new SimulatedDirectory(simulation)));
     return node::start;
   }
 

@@ -14,8 +14,7 @@ final class LocalPeer implements Peer {
   @Override
   public void send(Message message) {
     SimulatedNetwork network = process.host.network;
-    var transmission =
-        new Transmission(process.getEnvironment().getSelf(), process.host.getId(), message);
+    var transmission = new Transmission(process.getEnvironment(), process.host.getId(), message);
     network.reportSend(transmission);
     process.scheduleEvent(0, () -> network.deliverMessage(process, this, transmission));
   }

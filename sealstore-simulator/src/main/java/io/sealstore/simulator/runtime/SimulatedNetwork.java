@@ -149,7 +149,7 @@ public final class SimulatedNetwork {
       simulation.mixIntoTraceHash(ByteBufUtil.hashCode(codecBuffer));
       message = MessageCodec.readMessage(codecBuffer);
     }
-    receiver.getEnvironment().deliverMessage(sender, message);
+    receiver.getEnvironment().deliverMessage(sender, transmission.logId(), message);
   }
 
   private boolean tryDivert(Socket socket, Transmission transmission) {

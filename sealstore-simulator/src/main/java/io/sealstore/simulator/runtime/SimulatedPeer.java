@@ -32,8 +32,7 @@ final class SimulatedPeer implements Peer {
 
   @Override
   public void send(Message message) {
-    var transmission =
-        new Transmission(process.getEnvironment().getSelf(), remoteHost.getId(), message);
+    var transmission = new Transmission(process.getEnvironment(), remoteHost.getId(), message);
     network.reportSend(transmission);
     if (socket == null && isOutbound && process.isRunning()) {
       attachSocket(Socket.connect(process.host, remoteHost, this, nextAttemptNanos));

@@ -2,9 +2,14 @@ package io.sealstore.simulator.runtime;
 
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.runtime.Environment;
 
-/** A message from an incarnation to a host, which may be the sender's own. */
-public record Transmission(Member sender, String receiverId, Message message) {
+/** A message from an incarnation with {@code logId} to a host, which may be the sender's own. */
+public record Transmission(Member sender, long logId, String receiverId, Message message) {
+  Transmission(Environment sender, String receiverId, Message message) {
+    this(sender.getSelf(), sender.getLogId(), receiverId, message);
+  }
+
   public String senderId() {
     return sender.nodeId();
   }

@@ -1,8 +1,15 @@
 package io.sealstore.log.layout.paxos;
 
+import io.sealstore.log.disk.DiskOwner;
+import io.sealstore.log.disk.Envelope;
+import io.sealstore.log.disk.StateFile;
 import io.sealstore.protocol.log.Ballot;
+import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.log.Segment;
+import java.util.List;
 import java.util.stream.LongStream;
 
 /**
@@ -16,11 +23,59 @@ public record AcceptorState(
     Ballot promisedBallot,
     Ballot acceptedBallot,
     Layout acceptedLayout) {
-  static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   static final AcceptorState EMPTY =
       new AcceptorState(new long[0], Layout.NONE, Ballot.NONE, Ballot.NONE, Layout.NONE);
 
   private static final int MAX_UNNAMED_START_RECORDS = 64;
+
+  /** The file of format version 1. */
+  public record Version1(
+      long[] startRecords,
+      LayoutVersion1 layout,
+      Ballot promisedBallot,
+      Ballot acceptedBallot,
+      LayoutVersion1 acceptedLayout) {
+    AcceptorState upgradeState() {
+      return new AcceptorState(
+          startRecords,
+          layout.upgradeLayout(),
+          promisedBallot,
+          acceptedBallot,
+          acceptedLayout.upgradeLayout());
+    }
+  }
+
+  /** A {@link Layout} in format version 1, which has no log id. */
+  public record LayoutVersion1(
+      long epoch,
+      int tolerance,
+      long startOffset,
+      long trimOffset,
+      Member sequencer,
+      Group layoutServers,
+      List<Group> stripes,
+      List<Segment> sealedSegments) {
+    Layout upgradeLayout() {
+      return new Layout(
+          epoch,
+          tolerance,
+          startOffset,
+          trimOffset,
+          sequencer,
+          layoutServers,
+          stripes,
+          sealedSegments,
+          epoch > 0 ? LogIds.LEGACY : LogIds.NONE);
+    }
+  }
+
+  public static StateFile<AcceptorState> createFile(DiskOwner owner) {
+    return new StateFile<>(
+        "layout",
+        new Envelope<>(AcceptorState.class, FORMAT_VERSION, owner)
+            .withEarlierVersion(1, Version1.class, Version1::upgradeState));
+  }
 
   AcceptorState withStartRecord(Member self) {
     LongStream.Builder records = LongStream.builder();

@@ -6,9 +6,11 @@ import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.DiskOwner;
+import io.sealstore.log.disk.IncompatibleDiskException;
 import io.sealstore.log.disk.ReserveFile;
 import io.sealstore.log.disk.StateFile;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Peer;
@@ -49,17 +51,17 @@ public final class AcceptorStore {
   public AcceptorStore(NodeContext context, Disk disk) {
     this.context = context;
     this.disk = disk;
-    file =
-        new StateFile<>(
-            "layout", AcceptorState.class, AcceptorState.FORMAT_VERSION, DiskOwner.of(context));
+    file = AcceptorState.createFile(DiskOwner.of(context));
     context.layouts().addListener(_ -> storeNewestLayout());
     Member self = context.environment().getSelf();
     disk.submit(
         Disk.Queue.LAYOUT,
         file::read,
-        stored ->
-            writeState(
-                stored.orElse(AcceptorState.EMPTY).withStartRecord(self), this::finishLoading));
+        stored -> {
+          AcceptorState storedState = stored.orElse(AcceptorState.EMPTY);
+          checkLogId(storedState.layout());
+          writeState(storedState.withStartRecord(self), this::finishLoading);
+        });
   }
 
   /** Returns whether the file has been read and holds the start record of this incarnation. */
@@ -101,6 +103,15 @@ public final class AcceptorStore {
       repliesAfterCurrentWrite.put(receiver, reply);
     } else {
       receiver.send(reply);
+    }
+  }
+
+  private void checkLogId(Layout storedLayout) {
+    long logId = context.environment().getLogId();
+    if (LogIds.areConflicting(storedLayout.logId(), logId)) {
+      throw new IncompatibleDiskException(
+          "file=layout has logId=%016x, but the data directory has logId=%016x"
+              .formatted(storedLayout.logId(), logId));
     }
   }
 

@@ -16,6 +16,7 @@ final class LayoutInvariants {
   static void checkSuccessor(Layout layout, Layout next) {
     checkInvariant(
         next.epoch() == layout.epoch() + 1
+            && (!layout.isBootstrapped() || next.logId() == layout.logId())
             && next.tolerance() == layout.tolerance()
             && next.startOffset() >= layout.startOffset()
             && next.trimOffset() >= layout.trimOffset()

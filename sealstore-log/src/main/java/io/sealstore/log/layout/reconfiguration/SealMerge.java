@@ -99,7 +99,11 @@ final class SealMerge {
         membership.sequencer(),
         membership.layoutServers(),
         membership.stripes(),
-        segments);
+        segments,
+        // An incarnation is random, and a new log needs new ones of its layout servers.
+        layout.isBootstrapped()
+            ? layout.logId()
+            : membership.layoutServers().members().getFirst().incarnation());
   }
 
   private Segment dropTrimmedNoOps(Segment segment) {

@@ -1,0 +1,45 @@
+# A disk or process of a former log destroyed a cluster that was created anew
+
+**Reports.** log-old-disk-trims-recreated-cluster, operator-bootstrap-accepts-old-spare, operations-former-cluster-node,
+operations-former-cluster-reader and operations-swapped-data-directories. Found by independent testers (models) of the log and of
+operations. A review also suspected that a paused reader of a former log would repeat its `Trim` and append checkpoints.
+
+**Symptom.** The operator deletes the data directories and bootstraps from the same cluster file, as the manual advises before a restore.
+Then something of the former log returns:
+
+- A spare's disk spread its trim offset. `status` stayed healthy, and after the next restart 0 of 403 commits were readable.
+- A paused gateway, or a host that was no longer configured, spread its higher epoch. The layout servers overwrote their files.
+- A paused reader answered 30 of 30 reads with a barrier from the former log.
+
+Separately, a layout server and a storage node ran on each other's data directory.
+
+**Cause.** Only the configured cluster id named a log, and every log starts at epoch 1 and offset 1. The owner of a directory was
+recorded only in each role's own files.
+
+**Fix.** Rule 15 of `docs/protocol.md`. The layout has a log id, every message carries its sender's, and one handler per node
+(`LogGuard`) sees the messages whose id differs. That covers every message type, so also the suspected `Trim`. `OwnedDisk` delays the
+roles' disk tasks until the `owner` file has been checked or written. Without that file it reads the owner of both roles' states,
+which also finds swapped directories of earlier versions.
+
+**Designs that were rejected, by reading.**
+
+- *An id in the preamble, and closing all connections when a node learns it.* Two closed connections in a row make a layout server
+  suspect a node, so each bootstrap would risk a failover. An announcement inside the connection closes nothing.
+- *Adopting the id only together with a layout.* If the controller of epoch 1 crashes between its `owner` file and its `layout` file, it has an
+  id and no layout, the others ignore its votes, and the bootstrap never finishes. So any answer of a layout node sets the id.
+- *Writing the `owner` file before adopting the first layout.* A heartbeat of epoch 0 does not count, so a slow fsync would look like a failure.
+- *Exiting when any f+1 layout nodes have another id.* Two spares with former disks would then stop the whole cluster.
+- *A copy of the id in `storage.state`* instead of `owner.copy`. It protects against the same damage, and needs a second format change.
+
+**Limits.**
+
+- Two logs that were both bootstrapped before this change have the same id, -1. Drawing one at the upgrade would refuse the disks of stopped spares.
+- A node with an empty disk believes the first layout node that answers. If that one has a former disk and has not exited yet, the new
+  node exits too and must be emptied again. It held no data.
+- A storage directory that loses both `owner` files joins the first log that it hears of.
+
+**Cost.** One comparison per message, 13 bytes per connection, and two small files. A node with a disk joins only after it has read
+that disk, so a disk that hangs at the start also delays the node's other roles.
+
+**Tests.** `FormerLogScenarioTest`. A tenth of the simulator's random runs start after a former log, whose disks and paused processes return.
+`ReleasedFormatTest` opens directories without an id.

@@ -1,0 +1,160 @@
+package io.sealstore.server.identity;
+
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.NodeHealth;
+import io.sealstore.log.disk.Disk;
+import io.sealstore.log.disk.DiskOwner;
+import io.sealstore.log.disk.IncompatibleDiskException;
+import io.sealstore.log.layout.cluster.ClusterView;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.LogIds;
+import io.sealstore.protocol.message.AdminMessage.StatusRequest;
+import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.Ping;
+import io.sealstore.protocol.message.ClientMessage.Pong;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.LayoutMessage.Heartbeat;
+import io.sealstore.protocol.message.LayoutMessage.LogReport;
+import io.sealstore.protocol.message.LayoutMessage.NewLayout;
+import io.sealstore.protocol.message.LayoutMessage.Sealed;
+import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds an incarnation to one log, and keeps the messages of every other log from its roles (rule
+ * 15). The log is that of its data directory, or else that of the first layout node that answers.
+ */
+public final class LogGuard {
+  private final NodeContext context;
+  private final Environment environment;
+  private final ClusterView cluster;
+  private final boolean isGateway;
+  private final Disk roleDisk;
+
+  /** Null if no role of this node uses the disk. */
+  private final @Nullable OwnedDisk ownedDisk;
+
+  /** When each layout node has last answered from another log. */
+  private final Map<String, Long> conflictNanosByNodeId = new TreeMap<>();
+
+  /** Delivers the last layout that has arrived before the disk was read. */
+  private Runnable delayedLayoutDelivery = () -> {};
+
+  public LogGuard(NodeContext context, Disk disk) {
+    this.context = context;
+    this.environment = context.environment();
+    this.cluster = new ClusterView(context);
+    Topology.Node node = context.getTopology().getNode(environment.getSelf().nodeId());
+    this.isGateway = node.hasRole(Role.GATEWAY);
+    if (node.hasRole(Role.STORAGE) || node.hasRole(Role.LAYOUT)) {
+      ownedDisk = new OwnedDisk(context, disk, () -> delayedLayoutDelivery.run());
+      roleDisk = ownedDisk;
+    } else {
+      ownedDisk = null;
+      roleDisk = disk;
+      // Only refuses the directory of another node, whose own is then probably misplaced too.
+      disk.submit(Disk.Queue.BACKGROUND, new OwnerFile(DiskOwner.of(context))::read, _ -> {});
+    }
+    environment.setLogMismatchHandler(this::handleMismatch);
+  }
+
+  /** Returns the disk that the roles must use. */
+  public Disk getDisk() {
+    return roleDisk;
+  }
+
+  private void handleMismatch(Peer sender, long senderLogId, Message message) {
+    if (message instanceof Heartbeat && environment.getLogId() != LogIds.NONE) {
+      sender.send(new LogReport());
+    }
+    if (senderLogId == LogIds.NONE || message instanceof StatusRequest || message instanceof Ping) {
+      environment.deliverMessage(sender, message);
+    } else if (message instanceof ClientMessage request) {
+      refuseRequest(sender, request);
+    } else if (environment.getLogId() == LogIds.NONE) {
+      handleWithoutLog(sender, senderLogId, message);
+    } else if (message instanceof LogReport) {
+      recordConflict(sender, senderLogId);
+    }
+  }
+
+  private void handleWithoutLog(Peer sender, long senderLogId, Message message) {
+    if (ownedDisk != null && !ownedDisk.isLoaded()) {
+      if (message instanceof NewLayout) {
+        delayedLayoutDelivery = () -> environment.deliverMessage(sender, senderLogId, message);
+      }
+    } else if (findLayoutNodeId(sender) != null) {
+      environment.setLogId(senderLogId);
+      if (ownedDisk != null) {
+        ownedDisk.storeLogId();
+      }
+      environment.deliverMessage(sender, message);
+    } else if (message instanceof Heartbeat heartbeat) {
+      environment.deliverMessage(sender, removeLogState(heartbeat));
+    } else if (message instanceof Sealed) {
+      // It makes the bootstrap refuse.
+      environment.deliverMessage(sender, message);
+    }
+  }
+
+  /** A bootstrap must know that the node runs, but none of its epochs and offsets. */
+  private static Heartbeat removeLogState(Heartbeat heartbeat) {
+    var health = new NodeHealth();
+    health.isStorageReady = heartbeat.health().isStorageReady();
+    return new Heartbeat(
+        heartbeat.node(), Layout.NONE.epoch(), heartbeat.probeId(), health.createSnapshot());
+  }
+
+  /** The pong tells the client whether this gateway works, and so whether to change its log. */
+  private void refuseRequest(Peer sender, ClientMessage request) {
+    if (isGateway && !(request instanceof Refusal || request instanceof Pong)) {
+      environment.deliverMessage(sender, new Ping(0));
+      sender.send(
+          new Refusal(
+              request.requestId(),
+              Refusal.Reason.UNAVAILABLE,
+              "the gateway has not joined the log that this client has used"));
+    }
+  }
+
+  /** Ends the incarnation if another log has f+1 layout nodes, and its own cannot have a quorum. */
+  private void recordConflict(Peer sender, long senderLogId) {
+    String senderId = findLayoutNodeId(sender);
+    if (senderId == null) {
+      return;
+    }
+    long nowNanos = environment.getNanoTime();
+    conflictNanosByNodeId.put(senderId, nowNanos);
+    conflictNanosByNodeId.values().removeIf(nanos -> nowNanos - nanos > Timing.LOSS_TIMEOUT_NANOS);
+    long remainingServerCount =
+        cluster.getLayout().layoutServers().getNodeIds().stream()
+            .filter(id -> cluster.findNode(id) != null && !conflictNanosByNodeId.containsKey(id))
+            .count();
+    int tolerance = context.getTopology().tolerance();
+    if (conflictNanosByNodeId.size() <= tolerance || remainingServerCount > tolerance) {
+      return;
+    }
+    String detail =
+        "logId=%016x, but the layout nodes=%s have logId=%016x: the cluster was created anew"
+            .formatted(environment.getLogId(), conflictNanosByNodeId.keySet(), senderLogId);
+    throw ownedDisk == null
+        ? new FormerLogException("this process has " + detail)
+        : new IncompatibleDiskException(
+            "the data directory has " + detail + "; start the node with an empty data directory");
+  }
+
+  /** Only a connection that this node has opened proves which node is at its other end. */
+  private @Nullable String findLayoutNodeId(Peer peer) {
+    return cluster.getLayoutNodeIds().stream()
+        .filter(nodeId -> environment.getPeer(nodeId).equals(peer))
+        .findFirst()
+        .orElse(null);
+  }
+}

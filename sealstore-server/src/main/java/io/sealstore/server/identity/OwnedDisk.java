@@ -1,0 +1,126 @@
+package io.sealstore.server.identity;
+
+import io.sealstore.protocol.Topology;
+
+import io.sealstore.protocol.Role;
+
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.disk.Disk;
+import io.sealstore.log.disk.DiskOwner;
+import io.sealstore.protocol.log.LogIds;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Timing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Delays the tasks of the roles until the {@link OwnerFile} has been checked and holds this
+ * incarnation's log id. So nothing of a log is stored, or acknowledged, in a directory that does
+ * not name that log.
+ */
+final class OwnedDisk implements Disk {
+  private static final Logger LOG = LoggerFactory.getLogger(OwnedDisk.class);
+
+  private final NodeContext context;
+  private final Environment environment;
+  private final Disk disk;
+  private final OwnerFile file;
+  private final List<Runnable> delayedSubmissions = new ArrayList<>();
+  private long storedLogId = LogIds.NONE;
+  private boolean isLoaded;
+  private boolean isWriting;
+  private boolean wasFull;
+
+  /**
+   * Sets the log id of the environment to that of the directory, and then runs {@code onLoaded}.
+   */
+  OwnedDisk(NodeContext context, Disk disk, Runnable onLoaded) {
+    this.context = context;
+    this.environment = context.environment();
+    this.disk = disk;
+    this.file = new OwnerFile(DiskOwner.of(context));
+    disk.submit(
+        Queue.BACKGROUND,
+        file::read,
+        reading -> {
+          finishLoading(reading);
+          onLoaded.run();
+        });
+  }
+
+  boolean isLoaded() {
+    return isLoaded;
+  }
+
+  @Override
+  public <T> void submit(Queue queue, Task<T> task, Consumer<T> onCompletion) {
+    if (isLoaded && storedLogId == environment.getLogId()) {
+      disk.submit(queue, task, onCompletion);
+    } else {
+      delayedSubmissions.add(() -> disk.submit(queue, task, onCompletion));
+      storeLogId();
+    }
+  }
+
+  /** Makes the log id of the environment durable, and then submits the delayed tasks. */
+  void storeLogId() {
+    if (!isLoaded || isWriting) {
+      return;
+    }
+    long logId = environment.getLogId();
+    if (logId == storedLogId) {
+      delayedSubmissions.forEach(Runnable::run);
+      delayedSubmissions.clear();
+      return;
+    }
+    isWriting = true;
+    writeFile(logId);
+  }
+
+  private void finishLoading(OwnerFile.Reading reading) {
+    isLoaded = true;
+    environment.setLogId(reading.logId());
+    if (reading.copyCount() > 0) {
+      storedLogId = reading.logId();
+      if (reading.copyCount() < file.getCopyCount()) {
+        // One copy is enough to run, also on a full disk.
+        disk.submit(
+            Queue.BACKGROUND, directory -> file.tryWrite(directory, reading.logId()), _ -> {});
+      }
+    }
+    storeLogId();
+  }
+
+  /** Uses the queue that is idle before the first epoch, in which nothing is stored. */
+  private void writeFile(long logId) {
+    disk.submit(
+        Queue.READ,
+        directory -> file.tryWrite(directory, logId),
+        isWritten -> {
+          reportFullDisk(!isWritten);
+          if (isWritten) {
+            isWriting = false;
+            storedLogId = logId;
+            storeLogId();
+          } else {
+            environment.schedule(Timing.RETRY_INTERVAL_NANOS, () -> writeFile(logId));
+          }
+        });
+  }
+
+  /** The roles cannot notice it, because their tasks wait. They measure again afterwards. */
+  private void reportFullDisk(boolean isFull) {
+    if (isFull && !wasFull) {
+      LOG.error("The disk is full. This node stores nothing until it can write file=owner");
+    }
+    if (isFull || wasFull) {
+      Topology.Node node = context.getTopology().getNode(environment.getSelf().nodeId());
+      context.health().isLayoutDiskFull = isFull && node.hasRole(Role.LAYOUT);
+      context.health().isDiskFull = isFull && node.hasRole(Role.STORAGE);
+    }
+    wasFull = isFull;
+  }
+}

@@ -1,0 +1,79 @@
+package io.sealstore.server.identity;
+
+import io.sealstore.log.disk.Directory;
+import io.sealstore.log.disk.DiskOwner;
+import io.sealstore.log.disk.StateFile;
+import io.sealstore.log.layout.paxos.AcceptorState;
+import io.sealstore.log.storage.file.LegacyStorage;
+import io.sealstore.protocol.log.LogIds;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Says to which cluster, node and log a data directory belongs. It has two copies, so that damage
+ * does not let the directory join another log. The methods block, so they run in disk tasks.
+ */
+public final class OwnerFile {
+  private static final int FORMAT_VERSION = 1;
+
+  /** The envelope adds the cluster id and the node id. */
+  public record Contents(long logId) {}
+
+  /** {@code copyCount} is the number of intact copies that state {@code logId}. */
+  record Reading(long logId, int copyCount) {}
+
+  private final DiskOwner owner;
+  private final List<StateFile<Contents>> copies;
+
+  OwnerFile(DiskOwner owner) {
+    this.owner = owner;
+    this.copies =
+        Stream.of("owner", "owner.copy")
+            .map(name -> new StateFile<>(name, Contents.class, FORMAT_VERSION, owner))
+            .toList();
+  }
+
+  int getCopyCount() {
+    return copies.size();
+  }
+
+  /**
+   * Returns the log of {@code directory}. Without an intact copy it reads the state of both roles,
+   * whichever this node has.
+   *
+   * @throws io.sealstore.log.disk.IncompatibleDiskException if a file has another owner
+   */
+  Reading read(Directory directory) throws IOException {
+    long logId = LogIds.NONE;
+    int copyCount = 0;
+    for (StateFile<Contents> copy : copies) {
+      long copyLogId = copy.read(directory).map(Contents::logId).orElse(LogIds.NONE);
+      if (copyLogId != LogIds.NONE && !LogIds.areConflicting(copyLogId, logId)) {
+        logId = copyLogId;
+        copyCount++;
+      }
+    }
+    return new Reading(copyCount > 0 ? logId : readRoleStates(directory), copyCount);
+  }
+
+  /** Returns false, and writes nothing, if the file system is full. */
+  boolean tryWrite(Directory directory, long logId) throws IOException {
+    if (directory.getFreeBytes() < (long) copies.size() * Directory.BLOCK_BYTES) {
+      return false;
+    }
+    for (StateFile<Contents> copy : copies) {
+      copy.write(directory, new Contents(logId));
+    }
+    return true;
+  }
+
+  private long readRoleStates(Directory directory) throws IOException {
+    long layoutLogId =
+        AcceptorState.createFile(owner)
+            .read(directory)
+            .map(state -> state.layout().logId())
+            .orElse(LogIds.NONE);
+    return LegacyStorage.holdsLog(directory, owner) ? LogIds.LEGACY : layoutLogId;
+  }
+}
