@@ -16,9 +16,6 @@ import org.jspecify.annotations.Nullable;
  * buffer; only a frame that spans reads is copied.
  */
 final class FrameReader extends ChannelInboundHandlerAdapter implements TlsSocket.Listener {
-  /** A frame starts with the size of its message. */
-  static final int HEADER_BYTES = Integer.BYTES;
-
   private final SocketPeer peer;
 
   /** The start of a frame. It grows with the bytes received, not with the size that they claim. */
@@ -45,8 +42,8 @@ final class FrameReader extends ChannelInboundHandlerAdapter implements TlsSocke
   public void readFrames(Channel source, ByteBuf input) {
     // A handler can close the channel, after which its peer may already use the next one.
     while (input.isReadable() && peer.usesChannel(source)) {
-      if (partialFrame == null && getMissingBytes(input) <= 0) {
-        peer.receiveMessage(readFrame(input));
+      if (partialFrame == null && Frames.getMissingBytes(input) <= 0) {
+        peer.receiveMessage(Frames.readFrame(input));
       } else {
         extendPartialFrame(input);
       }
@@ -88,9 +85,9 @@ final class FrameReader extends ChannelInboundHandlerAdapter implements TlsSocke
     if (partialFrame == null) {
       partialFrame = Sockets.ALLOCATOR.directBuffer(2 * input.readableBytes());
     }
-    partialFrame.writeBytes(input, Math.min(input.readableBytes(), getMissingBytes(partialFrame)));
-    if (getMissingBytes(partialFrame) == 0) {
-      Message message = readFrame(partialFrame);
+    partialFrame.writeBytes(input, Math.min(input.readableBytes(), Frames.getMissingBytes(partialFrame)));
+    if (Frames.getMissingBytes(partialFrame) == 0) {
+      Message message = Frames.readFrame(partialFrame);
       releasePartialFrame();
       peer.receiveMessage(message);
     } else {
@@ -105,25 +102,4 @@ final class FrameReader extends ChannelInboundHandlerAdapter implements TlsSocke
     }
   }
 
-  /** Returns how many bytes the first frame lacks, as far as its header is known. */
-  private static int getMissingBytes(ByteBuf input) {
-    if (input.readableBytes() < HEADER_BYTES) {
-      return HEADER_BYTES - input.readableBytes();
-    }
-    long frameBytes = input.getUnsignedIntLE(input.readerIndex());
-    if (frameBytes > Limits.MAX_FRAME_BYTES) {
-      throw new MalformedDataException(
-          "frameBytes=" + frameBytes + " exceeds the limit of " + Limits.MAX_FRAME_BYTES);
-    }
-    return HEADER_BYTES + (int) frameBytes - input.readableBytes();
-  }
-
-  private static Message readFrame(ByteBuf input) {
-    int frameBytes = input.readIntLE();
-    int endIndex = input.writerIndex();
-    input.writerIndex(input.readerIndex() + frameBytes);
-    Message message = MessageCodec.readMessage(input);
-    input.writerIndex(endIndex);
-    return message;
-  }
 }

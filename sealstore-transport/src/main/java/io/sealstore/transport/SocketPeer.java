@@ -100,9 +100,9 @@ abstract class SocketPeer implements Peer {
     }
     if (localLogId != host.getEnvironment().getLogId()) {
       localLogId = host.getEnvironment().getLogId();
-      writeFrame(output, new LogAnnouncement(localLogId));
+      Frames.writeFrame(output, new LogAnnouncement(localLogId));
     }
-    int frameBytes = writeFrame(output, message);
+    int frameBytes = Frames.writeFrame(output, message);
     host.counters.sentMessages.increment();
     if (isClientConnection) {
       host.batcher.clientFlusher.recordMessage();
@@ -354,12 +354,4 @@ abstract class SocketPeer implements Peer {
     closeConnection(cause);
   }
 
-  private static int writeFrame(ByteBuf buffer, Message message) {
-    int headerIndex = buffer.writerIndex();
-    buffer.writeIntLE(0);
-    MessageCodec.writeMessage(buffer, message);
-    int frameBytes = buffer.writerIndex() - headerIndex - FrameReader.HEADER_BYTES;
-    buffer.setIntLE(headerIndex, frameBytes);
-    return frameBytes;
-  }
 }

@@ -1,5 +1,9 @@
 package io.sealstore.transport;
 
+import java.util.zip.CRC32C;
+
+import java.util.Arrays;
+
 import static io.sealstore.transport.HostFixture.ANY_PORT;
 import static io.sealstore.transport.HostFixture.CLUSTER_ID;
 import static io.sealstore.transport.HostFixture.createWrite;
@@ -57,13 +61,13 @@ class PlainSocketTest {
         Named.of("HTTP", Unpooled.copiedBuffer("GET / HTTP/1.1\r\n\r\n", UTF_8)),
         Named.of("wire version", createPreamble().setIntLE(4, MessageCodec.WIRE_VERSION + 1)),
         Named.of("oversized node id", createPreamble().setShortLE(10, 2000)),
-        Named.of("empty frame", createPreamble().writeIntLE(0)),
-        Named.of("negative size", createPreamble().writeIntLE(-1)),
-        Named.of("oversized frame", createPreamble().writeIntLE(Limits.MAX_FRAME_BYTES + 1)),
-        Named.of("unknown type", createPreamble().writeIntLE(1).writeByte(255)),
+        Named.of("empty frame", createPreamble().writeBytes(createFrame(new byte[0]))),
+        Named.of("negative size", createPreamble().writeBytes(createHeader(-1))),
+        Named.of("oversized frame", createPreamble().writeBytes(createHeader(Limits.MAX_FRAME_BYTES + 1))),
+        Named.of("unknown type", createPreamble().writeBytes(createFrame(new byte[] {-1}))),
         Named.of(
             "frame shorter than its message",
-            createPreamble().writeBytes(createFrame(createWrite(1, 8)).setIntLE(0, 20))));
+            createPreamble().writeBytes(createFrame(Arrays.copyOf(encodeMessage(createWrite(1, 8)), 20)))));
   }
 
   @ParameterizedTest
@@ -75,6 +79,20 @@ class PlainSocketTest {
     assertThat(server.writes).isEmpty();
     assertThat(server.getMetric("transport_protocol_errors_total")).isEqualTo(1);
     fixture.assertServerEchoes(address);
+  }
+
+  @Test
+  void deliversNoFrameWithFlippedBit() throws Exception {
+    int frameBytes = createFrame(createWrite(1, 5)).readableBytes();
+    for (int index = 0; index < frameBytes; index++) {
+      ByteBuf frame = createFrame(createWrite(1, 5));
+      frame.setByte(index, frame.getByte(index) ^ (1 << (index % Byte.SIZE)));
+      sendBytes(createPreamble().writeBytes(frame));
+      takeNext(server.disconnects);
+    }
+
+    assertThat(server.writes).isEmpty();
+    assertThat(server.getMetric("transport_protocol_errors_total")).isEqualTo(frameBytes);
   }
 
   @Test
@@ -120,7 +138,7 @@ class PlainSocketTest {
 
     for (int index = 0; index < 20; index++) {
       ByteBuf input = createPreamble().writeBytes(createFrame(createWrite(index, 0)));
-      sendBytes(input.writeIntLE(Limits.MAX_FRAME_BYTES).writeZero(100));
+      sendBytes(input.writeBytes(createHeader(Limits.MAX_FRAME_BYTES)).writeZero(100));
       takeNext(server.writes);
     }
 
@@ -165,7 +183,7 @@ class PlainSocketTest {
 
     // A buffer is at most twice as large as its contents, so none reaches the limit alone.
     for (int index = 0; index < 12; index++) {
-      sendBytes(createPreamble().writeIntLE(Limits.MAX_FRAME_BYTES).writeZero(100_000));
+      sendBytes(createPreamble().writeBytes(createHeader(Limits.MAX_FRAME_BYTES)).writeZero(100_000));
     }
 
     takeNext(boundedServer.disconnects);
@@ -240,8 +258,22 @@ class PlainSocketTest {
   }
 
   static ByteBuf createFrame(Message message) {
-    ByteBuf frame = Unpooled.buffer().writeIntLE(0);
-    MessageCodec.writeMessage(frame, message);
-    return frame.setIntLE(0, frame.readableBytes() - Integer.BYTES);
+    return createFrame(encodeMessage(message));
+  }
+
+  static ByteBuf createFrame(byte[] message) {
+    var checksum = new CRC32C();
+    checksum.update(message);
+    return createHeader(message.length).setIntLE(8, (int) checksum.getValue()).writeBytes(message);
+  }
+
+  private static ByteBuf createHeader(int messageBytes) {
+    return Unpooled.buffer().writeIntLE(messageBytes).writeIntLE(~messageBytes).writeIntLE(0);
+  }
+
+  private static byte[] encodeMessage(Message message) {
+    ByteBuf output = Unpooled.buffer();
+    MessageCodec.writeMessage(output, message);
+    return ByteBufUtil.getBytes(output);
   }
 }

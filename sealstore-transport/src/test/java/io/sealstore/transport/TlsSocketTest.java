@@ -188,7 +188,7 @@ class TlsSocketTest {
 
   @Test
   void closesConnectionWithMalformedFrame() throws Exception {
-    sendBytes(Unpooled.buffer().writeIntLE(-1));
+    sendBytes(createFrame(new byte[] {-1}));
 
     takeNext(server.disconnects);
     assertThat(server.getMetric("transport_protocol_errors_total")).isEqualTo(1);
