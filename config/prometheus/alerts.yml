@@ -81,4 +81,10 @@ groups:
         expr: sealstore_tls_certificate_remaining_seconds < 30 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "The certificate of {{ $labels.instance }} expires within 30 days. Run 'sealstore credentials renew'."
+          summary: "The certificate of {{ $labels.instance }} or its authority expires within 30 days. Run 'sealstore credentials renew', or replace the authority."
+      - alert: SealstoreCredentialsUnusable
+        expr: sealstore_tls_reload_failed == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot load its changed credentials and uses the previous ones. Its log says why."

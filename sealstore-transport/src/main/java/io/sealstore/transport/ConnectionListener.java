@@ -1,5 +1,7 @@
 package io.sealstore.transport;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.channel.Channel;
 import io.sealstore.transport.security.Credentials;
 import java.io.IOException;
@@ -39,17 +41,30 @@ final class ConnectionListener {
   }
 
   private void acceptChannel(Channel channel, long maxConnectionCount) {
-    if (!host.isRunning() || host.inboundPeers.getCount() >= maxConnectionCount) {
+    PendingHandshakes handshakes = host.inboundPeers.handshakes;
+    if (!host.isRunning() || (host.inboundPeers.getCount() >= maxConnectionCount && !handshakes.tryEvictFor(channel))) {
       host.counters.refusedConnections.increment();
       var unused = channel.close();
       return;
     }
-    var peer = new InboundPeer(host, channel.remoteAddress());
+    var peer = new InboundPeer(host, channel);
     host.inboundPeers.addPeer(peer);
+    handshakes.addChannel(channel, () -> evictPeer(peer, channel));
     if (tlsAcceptor == null) {
       peer.attachChannel(channel);
     } else {
       tlsAcceptor.addConnection(peer, channel);
     }
+  }
+
+  /** The peer has no channel yet while it waits in the {@link TlsAcceptor}. */
+  private void evictPeer(InboundPeer peer, Channel channel) {
+    host.counters.refusedConnections.increment();
+    if (tlsAcceptor != null) {
+      tlsAcceptor.removeConnection(peer);
+    }
+    peer.disconnect();
+    Sockets.abortChannel(channel);
+    host.inboundPeers.removePeer(peer);
   }
 }

@@ -1,5 +1,7 @@
 package io.sealstore.transport;
 
+import io.netty.channel.Channel;
+
 import io.netty.handler.ssl.SslContext;
 import io.sealstore.transport.security.Credentials;
 import io.sealstore.transport.security.Identity;
@@ -7,12 +9,14 @@ import java.net.SocketAddress;
 
 /** The other end of one accepted connection. Messages sent after it has closed are dropped. */
 final class InboundPeer extends SocketPeer {
+  private final Channel acceptedChannel;
   private final SocketAddress remoteAddress;
   private String remoteNodeId = "unidentified";
 
-  InboundPeer(NetworkHost host, SocketAddress remoteAddress) {
+  InboundPeer(NetworkHost host, Channel acceptedChannel) {
     super(host);
-    this.remoteAddress = remoteAddress;
+    this.acceptedChannel = acceptedChannel;
+    this.remoteAddress = acceptedChannel.remoteAddress();
   }
 
   @Override
@@ -22,6 +26,7 @@ final class InboundPeer extends SocketPeer {
 
   @Override
   void acceptIdentity(String remoteNodeId) {
+    host.inboundPeers.handshakes.removeChannel(acceptedChannel);
     if (host.getCredentials() == null) {
       this.remoteNodeId = remoteNodeId;
     }

@@ -17,6 +17,8 @@ final class InboundPeers {
 
   private record Usage(InboundPeer peer, long sizeBytes) {}
 
+  final PendingHandshakes handshakes = new PendingHandshakes();
+
   private final Set<InboundPeer> peers = new HashSet<>();
   private final long maxBufferedBytes;
   private final Metrics.Counter evictedConnections;

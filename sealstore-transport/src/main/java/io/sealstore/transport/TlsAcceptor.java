@@ -1,5 +1,11 @@
 package io.sealstore.transport;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.LinkedHashMap;
+
+import java.util.Map;
+
 import io.netty.channel.Channel;
 import io.sealstore.transport.security.Credentials;
 import java.time.Duration;
@@ -15,12 +21,10 @@ import java.util.Queue;
 final class TlsAcceptor {
   private static final int MAX_HANDSHAKES_PER_ITERATION = 16;
 
-  private record Connection(InboundPeer peer, Channel channel) {}
-
   private final NetworkHost host;
 
   /** The host's connection limit bounds this. */
-  private final Queue<Connection> waitingConnections = new ArrayDeque<>();
+  private final Map<InboundPeer, Channel> waitingConnections = new LinkedHashMap<>();
 
   TlsAcceptor(NetworkHost host, Credentials credentials) {
     this.host = host;
@@ -29,8 +33,12 @@ final class TlsAcceptor {
     metrics.setGauge("tls_waiting_handshakes", "Queued connections", waitingConnections::size);
     metrics.setGauge(
         "tls_certificate_remaining_seconds",
-        "Time until this node's certificate expires",
+        "Time until this node's certificate or its authority expires",
         () -> Duration.between(Instant.now(), credentials.getExpiry()).toSeconds());
+    metrics.setGauge(
+        "tls_reload_failed",
+        "1 while the credentials files are unusable, so that earlier ones are in use",
+        () -> credentials.hasReloadFailed() ? 1 : 0);
   }
 
   void addConnection(InboundPeer peer, Channel channel) {
@@ -38,24 +46,29 @@ final class TlsAcceptor {
     if (waitingConnections.isEmpty()) {
       host.schedule(0, this::startHandshakes);
     }
-    waitingConnections.add(new Connection(peer, channel));
+    waitingConnections.put(peer, channel);
+  }
+
+  void removeConnection(InboundPeer peer) {
+    waitingConnections.remove(peer);
   }
 
   private void closeWaitingConnections() {
-    waitingConnections.forEach(connection -> Sockets.abortChannel(connection.channel()));
+    waitingConnections.values().forEach(Sockets::abortChannel);
     waitingConnections.clear();
   }
 
   private void startHandshakes() {
     int startedCount = 0;
     while (startedCount < MAX_HANDSHAKES_PER_ITERATION && !waitingConnections.isEmpty()) {
-      Connection connection = waitingConnections.remove();
-      if (connection.channel().isActive()) {
-        connection.peer().attachChannel(connection.channel());
-        connection.channel().config().setAutoRead(true);
+      InboundPeer peer = waitingConnections.keySet().iterator().next();
+      Channel channel = requireNonNull(waitingConnections.remove(peer));
+      if (channel.isActive()) {
+        peer.attachChannel(channel);
+        channel.config().setAutoRead(true);
         startedCount++;
       } else {
-        host.inboundPeers.removePeer(connection.peer());
+        host.inboundPeers.removePeer(peer);
       }
     }
     if (!waitingConnections.isEmpty()) {

@@ -1,5 +1,7 @@
 package io.sealstore.transport;
 
+import java.net.Socket;
+
 import static io.sealstore.transport.HostFixture.ANY_PORT;
 import static io.sealstore.transport.HostFixture.SERVER_ID;
 import static io.sealstore.transport.HostFixture.createWrite;
@@ -193,6 +195,42 @@ class TlsTest {
     takeNext(node.disconnects);
     assertThat(node.getConnectionFailure()).hasMessageContaining("CN=first\" has been retired");
     assertWriteIsRejected(node);
+  }
+
+  @Test
+  void closesOpenConnectionWhenCertificateExpires() throws Exception {
+    var identity = new Identity("node", Access.NODE);
+    RecordingHost node = null;
+    // A machine can be so busy that the certificate expires before the handshake.
+    for (long seconds = 2; server.writes.poll() == null; seconds *= 2) {
+      X509Bundle bundle = createBuilder().subject(identity.toSubject()).notAfter(Instant.now().plusSeconds(seconds)).buildIssuedBy(authority);
+      node = createTlsHost("node", address, Credentials.parseCredentials(authority.getCertificatePEM(), bundle.getCertificatePEM() + bundle.getPrivateKeyPEM()));
+      node.sendToServer(createWrite(1, 0));
+      takeNext(node.disconnects);
+    }
+
+    assertWriteIsRejected(node);
+  }
+
+  @Test
+  void acceptsNodeAlthoughUnfinishedHandshakesFillLimit() throws Exception {
+    server = createTlsHost(SERVER_ID, ANY_PORT, loadCredentials("server", new Identity(SERVER_ID, Access.NODE), authority));
+    address = server.host.listen(ANY_PORT, /* maxConnectionCount= */ 2);
+    RecordingHost node = createClient(new Identity("node", Access.NODE), authority);
+    try (var first = new Socket(address.getAddress(), address.getPort());
+        var second = new Socket(address.getAddress(), address.getPort())) {
+      node.sendToServer(createWrite(1, 0));
+      takeNext(server.writes);
+      try (var third = new Socket(address.getAddress(), address.getPort())) {
+        assertThat(first.getInputStream().read()).isEqualTo(-1);
+        assertThat(second.getInputStream().read()).isEqualTo(-1);
+        assertThat(third.isConnected()).isTrue();
+      }
+    }
+
+    node.sendToServer(createWrite(2, 0));
+    takeNext(server.writes);
+    assertThat(node.disconnects).isEmpty();
   }
 
   @Test

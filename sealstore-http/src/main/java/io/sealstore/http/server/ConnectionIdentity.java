@@ -1,5 +1,11 @@
 package io.sealstore.http.server;
 
+import io.sealstore.transport.Sockets;
+
+import io.sealstore.transport.PendingHandshakes;
+
+import io.sealstore.transport.security.PeerTrust;
+
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import io.sealstore.protocol.runtime.Timing;
@@ -16,19 +22,28 @@ final class ConnectionIdentity {
   private final @Nullable Credentials credentials;
   private final Channel channel;
   private @Nullable Identity identity;
-  private @Nullable X509Certificate issuer;
+  private @Nullable PeerTrust trust;
+  private boolean isUntrusted;
   private long trustCheckNanos;
 
   /** Adds the TLS handler to {@code channel}, whose pipeline must be empty. */
-  ConnectionIdentity(Channel channel, @Nullable Credentials credentials) {
+  ConnectionIdentity(Channel channel, @Nullable Credentials credentials, PendingHandshakes handshakes) {
     this.channel = channel;
     this.credentials = credentials;
     if (credentials != null) {
-      channel.pipeline().addLast(credentials.getServerContext().newHandler(channel.alloc()));
+      SslHandler handler = credentials.getServerContext().newHandler(channel.alloc());
+      handshakes.addChannel(channel, () -> channel.eventLoop().execute(() -> Sockets.abortChannel(channel)));
+      handler.handshakeFuture().addListener(_ -> handshakes.removeChannel(channel));
+      channel.pipeline().addLast(handler);
     }
   }
 
-  /** Throws unless the client has {@code required} access from an authority that is trusted now. */
+  /** Returns whether {@link #checkAccess} has found that no request can succeed any more. */
+  boolean isUntrusted() {
+    return isUntrusted;
+  }
+
+  /** Throws unless the client has {@code required} access with a certificate that is valid now. */
   void checkAccess(Access required) {
     if (credentials == null) {
       return;
@@ -47,15 +62,13 @@ final class ConnectionIdentity {
   private Identity verifyIdentity(Credentials credentials) {
     SSLSession session = channel.pipeline().get(SslHandler.class).engine().getSession();
     try {
-      if (issuer == null) {
-        issuer =
-            credentials.findIssuer((X509Certificate) session.getPeerCertificates()[0]).orElse(null);
+      if (trust == null) {
+        trust = new PeerTrust(credentials, (X509Certificate) session.getPeerCertificates()[0]);
       }
-      if (issuer == null || !credentials.isTrusted(issuer)) {
-        throw new SSLPeerUnverifiedException("the certificate's authority has been retired");
-      }
+      trust.checkTrust();
       return Identity.fromSession(session);
     } catch (SSLPeerUnverifiedException e) {
+      isUntrusted = true;
       throw new HttpFailure(ErrorCode.PERMISSION_DENIED, String.valueOf(e.getMessage()));
     }
   }

@@ -212,6 +212,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void sendFailure(Throwable error) {
+    isKeepAlive &= !identity.isUntrusted();
     sendResponse(router.createErrorResponse(error, route != null && route.canWrite()));
   }
 

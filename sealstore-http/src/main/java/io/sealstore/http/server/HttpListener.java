@@ -1,5 +1,7 @@
 package io.sealstore.http.server;
 
+import io.sealstore.transport.PendingHandshakes;
+
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -35,6 +37,7 @@ public final class HttpListener {
   private final @Nullable Credentials credentials;
   private final Function<EventLoop, List<Route>> routeFactory;
   private final Map<EventLoop, Router> routersByEventLoop = new ConcurrentHashMap<>();
+  private final PendingHandshakes handshakes = new PendingHandshakes();
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final AtomicInteger clientCount = new AtomicInteger();
 
@@ -91,7 +94,7 @@ public final class HttpListener {
 
   private void acceptChannel(Channel channel) {
     channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
-    if (connectionCount.incrementAndGet() > limits.maxConnectionCount()) {
+    if (connectionCount.incrementAndGet() > limits.maxConnectionCount() && !handshakes.tryEvictFor(channel)) {
       refusedConnectionCount.increment();
       var _ = channel.close();
       return;
@@ -102,7 +105,7 @@ public final class HttpListener {
       // The kernel buffers small writes, so they succeed although the client's host is dead.
       socket.config().setTcpUserTimeout(Math.toIntExact(limits.timeout().toMillis()));
     }
-    var identity = new ConnectionIdentity(channel, credentials);
+    var identity = new ConnectionIdentity(channel, credentials, handshakes);
     new HttpConnection(this, router, channel, identity).addHandlers();
   }
 

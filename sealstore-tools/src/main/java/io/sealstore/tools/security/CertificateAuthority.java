@@ -1,5 +1,17 @@
 package io.sealstore.tools.security;
 
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
+
+import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
+
+import org.bouncycastle.asn1.x509.Extension;
+
+import org.bouncycastle.asn1.ASN1OctetString;
+
+import java.security.SecureRandom;
+
+import java.io.IOException;
+
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.CertificateBuilder.KeyUsage;
 import io.netty.pkitesting.X509Bundle;
@@ -22,8 +34,8 @@ public final class CertificateAuthority {
   private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(10 * 365);
   private static final Duration IDENTITY_VALIDITY = Duration.ofDays(2 * 365);
 
-  /** A machine whose clock is behind by less than this accepts a new certificate. */
-  private static final Duration MAX_CLOCK_SKEW = Duration.ofDays(1);
+  private static final int KEY_ID_BYTES = 20;
+  private static final SecureRandom RANDOM = new SecureRandom();
 
   private final X509Bundle bundle;
 
@@ -33,14 +45,13 @@ public final class CertificateAuthority {
 
   /** The subject is unique, because certificates refer to their issuer by it. */
   public static CertificateAuthority createAuthority() {
-    return new CertificateAuthority(
-        buildBundle(
-            createBuilder(AUTHORITY_VALIDITY)
-                    .subject("CN=Sealstore CA " + UUID.randomUUID())
-                    .setIsCertificateAuthority(true)
-                    .setPathLengthConstraint(OptionalInt.of(0))
-                    .setKeyUsage(/* critical= */ true, KeyUsage.keyCertSign)
-                ::buildSelfSigned));
+    CertificateBuilder builder =
+        createBuilder(AUTHORITY_VALIDITY)
+            .subject("CN=Sealstore CA " + UUID.randomUUID())
+            .setIsCertificateAuthority(true)
+            .setPathLengthConstraint(OptionalInt.of(0))
+            .setKeyUsage(/* critical= */ true, KeyUsage.keyCertSign);
+    return new CertificateAuthority(buildBundle(() -> addSubjectKeyId(builder).buildSelfSigned()));
   }
 
   static CertificateAuthority parseAuthority(PemFile file) throws GeneralSecurityException {
@@ -82,15 +93,34 @@ public final class CertificateAuthority {
         builder.addSanDnsName(host);
       }
     }
-    return formatBundle(buildBundle(() -> builder.buildIssuedBy(bundle)));
+    return formatBundle(buildBundle(() -> addAuthorityKeyId(addSubjectKeyId(builder)).buildIssuedBy(bundle)));
+  }
+
+  /** RFC 5280 requires key identifiers, and allows any unique number. */
+  private static CertificateBuilder addSubjectKeyId(CertificateBuilder builder) throws IOException {
+    byte[] keyId = new byte[KEY_ID_BYTES];
+    RANDOM.nextBytes(keyId);
+    return builder.addExtensionOctetString(
+        Extension.subjectKeyIdentifier.getId(), /* critical= */ false, new SubjectKeyIdentifier(keyId).getEncoded());
+  }
+
+  /** An authority of version 0.2.0 has no key identifier. */
+  private CertificateBuilder addAuthorityKeyId(CertificateBuilder builder) throws IOException {
+    byte[] extension = getCertificate().getExtensionValue(Extension.subjectKeyIdentifier.getId());
+    if (extension == null) {
+      return builder;
+    }
+    byte[] keyId = SubjectKeyIdentifier.getInstance(ASN1OctetString.getInstance(extension).getOctets()).getKeyIdentifier();
+    return builder.addExtensionOctetString(
+        Extension.authorityKeyIdentifier.getId(), /* critical= */ false, new AuthorityKeyIdentifier(keyId).getEncoded());
   }
 
   private static CertificateBuilder createBuilder(Duration validity) {
-    Instant now = Instant.now();
     return new CertificateBuilder()
         .ecp256()
-        .notBefore(now.minus(MAX_CLOCK_SKEW))
-        .notAfter(now.plus(validity));
+        // A machine whose clock has been reset must still connect.
+        .notBefore(Instant.EPOCH)
+        .notAfter(Instant.now().plus(validity));
   }
 
   private static String formatBundle(X509Bundle bundle) {

@@ -1,5 +1,7 @@
 package io.sealstore.transport.security;
 
+import org.jspecify.annotations.Nullable;
+
 import io.netty.handler.ssl.SslContext;
 import io.sealstore.protocol.runtime.Timing;
 import java.io.IOException;
@@ -27,9 +29,9 @@ public final class Credentials {
   /** The file of the authorities and that of the identity, or none for credentials in memory. */
   private final List<Path> files;
 
-  private List<Long> modificationTimes;
   private long lastCheckNanos = System.nanoTime();
   private volatile TlsContexts contexts;
+  private volatile @Nullable String reloadFailure;
   private CompletableFuture<?> reload = CompletableFuture.completedFuture(true);
 
   /**
@@ -42,13 +44,15 @@ public final class Credentials {
         List.of(
             directory.resolve(AUTHORITIES_FILE_NAME),
             directory.resolve(identityName + IDENTITY_FILE_SUFFIX));
-    modificationTimes = readModificationTimes();
-    contexts = loadContexts();
+    try {
+      contexts = TlsContexts.loadFiles(files.get(0), files.get(1), /* previousIdentity= */ null);
+    } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+      throw new IllegalArgumentException(describeFailure(e), e);
+    }
   }
 
   private Credentials(TlsContexts contexts) {
     this.files = List.of();
-    this.modificationTimes = List.of();
     this.contexts = contexts;
   }
 
@@ -58,7 +62,7 @@ public final class Credentials {
       return new Credentials(
           TlsContexts.parseFiles(
               new PemFile(Path.of("authorities"), authoritiesText),
-              new PemFile(Path.of("identity"), identityText)));
+              new PemFile(Path.of("identity"), identityText), /* previousIdentity= */ null));
     } catch (IOException | GeneralSecurityException e) {
       throw new IllegalArgumentException("cannot use the credentials: " + e.getMessage(), e);
     }
@@ -68,8 +72,9 @@ public final class Credentials {
     return Identity.fromCertificate(getContexts().certificate());
   }
 
+  /** Returns when the certificate or that of its authority expires, whichever is earlier. */
   public Instant getExpiry() {
-    return getContexts().certificate().getNotAfter().toInstant();
+    return getContexts().expiry();
   }
 
   /**
@@ -91,20 +96,10 @@ public final class Credentials {
     return getContexts().authorities();
   }
 
-  /** Returns the trusted authority that has signed {@code certificate}. */
-  public Optional<X509Certificate> findIssuer(X509Certificate certificate) {
-    return TlsContexts.findIssuer(certificate, getAuthorities());
-  }
-
-  /**
-   * Returns whether an earlier result of {@link #findIssuer} is still trusted, without the cost of
-   * a signature. An authority's certificate may have been renewed with the same name and key.
-   */
-  public boolean isTrusted(X509Certificate issuer) {
-    return getAuthorities().stream()
-        .anyMatch(authority ->
-            authority.getSubjectX500Principal().equals(issuer.getSubjectX500Principal())
-                && authority.getPublicKey().equals(issuer.getPublicKey()));
+  /** Returns whether the files differ from the credentials in use, and are unusable. */
+  public boolean hasReloadFailed() {
+    var unused = checkFiles();
+    return reloadFailure != null;
   }
 
   /** Loading can take 100 ms, so the calling event loop keeps the previous contexts meanwhile. */
@@ -113,13 +108,15 @@ public final class Credentials {
     return contexts;
   }
 
-  /** Returns the latest reload, which it starts if a file has changed. */
+  /** Returns the latest reload, which it starts unless the files are those in use. */
   private synchronized CompletableFuture<?> checkFiles() {
-    if (reload.isDone() && System.nanoTime() - lastCheckNanos >= Timing.REFRESH_INTERVAL_NANOS) {
+    if (!files.isEmpty()
+        && reload.isDone()
+        && System.nanoTime() - lastCheckNanos >= Timing.REFRESH_INTERVAL_NANOS) {
       lastCheckNanos = System.nanoTime();
-      List<Long> currentTimes = readModificationTimes();
-      if (!currentTimes.equals(modificationTimes)) {
-        modificationTimes = currentTimes;
+      if (areFilesInUse()) {
+        reloadFailure = null;
+      } else {
         reload =
             CompletableFuture.runAsync(
                 this::reloadContexts, task -> new Thread(task, "sealstore-credentials").start());
@@ -128,28 +125,32 @@ public final class Credentials {
     return reload;
   }
 
+  /** Compares contents, because neither a copy nor a new owner need change a modification time. */
+  private boolean areFilesInUse() {
+    try {
+      return contexts.sourceFiles().equals(List.of(PemFile.readFile(files.get(0)), PemFile.readFile(files.get(1))));
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   private void reloadContexts() {
     try {
-      contexts = loadContexts();
+      contexts = TlsContexts.loadFiles(files.get(0), files.get(1), Identity.fromCertificate(contexts.certificate()));
+      reloadFailure = null;
       LOG.info("Reloaded credentials file={}", files.get(1));
-    } catch (IllegalArgumentException e) {
-      LOG.warn("Keeping the previous credentials: {}", e.getMessage());
-    }
-  }
-
-  private TlsContexts loadContexts() {
-    Path identityFile = files.get(1);
-    try {
-      return TlsContexts.loadFiles(files.get(0), identityFile);
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
-      // The message of a FileSystemException is often only a path.
-      String detail = e instanceof FileSystemException ? e.toString() : e.getMessage();
-      throw new IllegalArgumentException(
-          "cannot use credentials file=" + identityFile + ": " + detail, e);
+      String failure = describeFailure(e);
+      if (!failure.equals(reloadFailure)) {
+        LOG.warn("Keeping the previous credentials, and retrying every second: {}", failure);
+      }
+      reloadFailure = failure;
     }
   }
 
-  private List<Long> readModificationTimes() {
-    return files.stream().map(file -> file.toFile().lastModified()).toList();
+  private String describeFailure(Exception cause) {
+    // The message of a FileSystemException is often only a path.
+    String detail = cause instanceof FileSystemException ? cause.toString() : cause.getMessage();
+    return "cannot use credentials file=" + files.get(1) + ": " + detail;
   }
 }

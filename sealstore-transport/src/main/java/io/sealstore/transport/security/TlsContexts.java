@@ -1,5 +1,9 @@
 package io.sealstore.transport.security;
 
+import org.jspecify.annotations.Nullable;
+
+import java.util.Collections;
+
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
 import io.netty.handler.ssl.OpenSslContextOption;
@@ -17,26 +21,37 @@ import java.util.Optional;
 
 /** One validated version of the files of {@link Credentials}. */
 record TlsContexts(
+    List<PemFile> sourceFiles,
     X509Certificate certificate,
+    Instant expiry,
     List<X509Certificate> authorities,
     SslContext clientContext,
     SslContext serverContext) {
 
-  static TlsContexts loadFiles(Path authoritiesFile, Path identityFile)
+  /** What the JDK passes to a trust manager in TLS 1.3, whose cipher suites name no key exchange. */
+  private static final String TLS_13_AUTH_TYPE = "UNKNOWN";
+
+  /** {@code previousIdentity} is that of the version in use, if this is a reload. */
+  static TlsContexts loadFiles(Path authoritiesFile, Path identityFile, @Nullable Identity previousIdentity)
       throws IOException, GeneralSecurityException {
     PemFile identity = PemFile.readFile(identityFile);
-    return parseFiles(PemFile.readFile(authoritiesFile), identity);
+    return parseFiles(PemFile.readFile(authoritiesFile), identity, previousIdentity);
   }
 
-  static TlsContexts parseFiles(PemFile authoritiesFile, PemFile identity)
+  static TlsContexts parseFiles(PemFile authoritiesFile, PemFile identity, @Nullable Identity previousIdentity)
       throws IOException, GeneralSecurityException {
     List<X509Certificate> authorities = authoritiesFile.parseCertificates();
     X509Certificate certificate = identity.parseCertificates().get(0);
     PrivateKey key = identity.parsePrivateKey();
-    checkCertificate(certificate, authorities);
+    X509Certificate issuer = checkCertificate(certificate, authorities);
     checkKey(certificate, key);
+    if (previousIdentity != null) {
+      checkSuccessor(certificate, authorities, previousIdentity);
+    }
     return new TlsContexts(
+        List.of(authoritiesFile, identity),
         certificate,
+        Collections.min(List.of(certificate.getNotAfter().toInstant(), issuer.getNotAfter().toInstant())),
         authorities,
         // The transport compares the node id instead, which stays the same when a node moves.
         buildContext(
@@ -47,6 +62,24 @@ record TlsContexts(
         buildContext(
             SslContextBuilder.forServer(key, certificate).clientAuth(ClientAuth.REQUIRE),
             authorities));
+  }
+
+  /** Throws if the peers that accept {@code previousIdentity} would refuse {@code certificate}. */
+  private static void checkSuccessor(
+      X509Certificate certificate, List<X509Certificate> authorities, Identity previousIdentity)
+      throws IOException, GeneralSecurityException {
+    Identity identity = Identity.fromCertificate(certificate);
+    boolean isNode = previousIdentity.access() == Access.NODE;
+    if (isNode && !identity.equals(previousIdentity)) {
+      throw new GeneralSecurityException(
+          "the certificate has " + identity + ", expected " + previousIdentity);
+    }
+    var trustManager = new CachingTrustManager(authorities);
+    X509Certificate[] chain = {certificate};
+    trustManager.checkClientTrusted(chain, TLS_13_AUTH_TYPE);
+    if (isNode) {
+      trustManager.checkServerTrusted(chain, TLS_13_AUTH_TYPE);
+    }
   }
 
   /** Netty selects BoringSSL, or the JDK's implementation on a platform without that library. */
@@ -66,18 +99,18 @@ record TlsContexts(
         .build();
   }
 
-  private static void checkCertificate(
+  /** Returns the issuer of {@code certificate}. */
+  private static X509Certificate checkCertificate(
       X509Certificate certificate, List<X509Certificate> authorities)
       throws GeneralSecurityException {
     Instant expiry = certificate.getNotAfter().toInstant();
     if (expiry.isBefore(Instant.now())) {
       throw new GeneralSecurityException("the certificate expired at " + expiry);
     }
-    if (findIssuer(certificate, authorities).isEmpty()) {
-      throw new GeneralSecurityException(
+    return findIssuer(certificate, authorities)
+        .orElseThrow(() -> new GeneralSecurityException(
           "issuer=\"%s\" is not in %s"
-              .formatted(certificate.getIssuerX500Principal(), Credentials.AUTHORITIES_FILE_NAME));
-    }
+              .formatted(certificate.getIssuerX500Principal(), Credentials.AUTHORITIES_FILE_NAME)));
   }
 
   /** Verifies the signature, because a new authority may have the name of a retired one. */
