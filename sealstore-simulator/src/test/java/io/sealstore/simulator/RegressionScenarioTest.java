@@ -1,12 +1,11 @@
 package io.sealstore.simulator;
 
-import io.sealstore.protocol.message.LayoutMessage.NewLayout;
-
 import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
+import io.sealstore.protocol.message.LayoutMessage.NewLayout;
 import io.sealstore.protocol.message.LogMessage.Trim;
 import io.sealstore.simulator.fault.LastingFaults;
 import io.sealstore.simulator.runtime.MessageRule;

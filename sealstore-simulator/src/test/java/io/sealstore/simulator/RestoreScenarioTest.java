@@ -119,7 +119,8 @@ class RestoreScenarioTest {
     assertFailure(readChanges(OLD_POSITION), Reason.POSITION_TRIMMED);
     String oldId =
         PrintableIds.formatId(
-            TransactionRecord.ofCancellation(new TransactionId(7, 0, 1), OLD_POSITION.value()));
+            TransactionRecord.ofCancellation(new TransactionId(7, 0, 1), OLD_POSITION.value()),
+            cluster.getLayout().logId());
     assertThatThrownBy(() -> cluster.waitForResult(client.resolveOutcome(OPTIONS, oldId)))
         .hasCauseInstanceOf(OutcomeUnknownException.class);
   }

@@ -35,7 +35,8 @@ class SecureListenerTest {
   private static final InetAddress HOST = InetAddress.getLoopbackAddress();
   private static final int MAX_CONNECTION_COUNT = 8;
   private static final String REQUEST = "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n";
-  private static final String LAST_REQUEST = "GET / HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
+  private static final String LAST_REQUEST =
+      "GET / HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
 
   private final EventLoopGroup eventLoops = EventLoops.createGroup("https-test", 1);
   private X509Bundle authority;
@@ -43,16 +44,23 @@ class SecureListenerTest {
 
   @BeforeEach
   void startListener() throws Exception {
-    authority = new CertificateBuilder().subject("CN=authority").setIsCertificateAuthority(true).buildSelfSigned();
+    authority =
+        new CertificateBuilder()
+            .subject("CN=authority")
+            .setIsCertificateAuthority(true)
+            .buildSelfSigned();
     X509Bundle node = new CertificateBuilder().subject("CN=node,OU=node").buildIssuedBy(authority);
-    var credentials = Credentials.parseCredentials(authority.getCertificatePEM(), node.getCertificatePEM() + node.getPrivateKeyPEM());
+    var credentials =
+        Credentials.parseCredentials(
+            authority.getCertificatePEM(), node.getCertificatePEM() + node.getPrivateKeyPEM());
     try (var socket = new ServerSocket(0, 1, HOST)) {
       port = socket.getLocalPort();
     }
     var address = new Address(HOST.getHostAddress(), port);
     var limits = new HttpLimits(1 << 20, 1 << 20, MAX_CONNECTION_COUNT, Duration.ofMinutes(2));
     List<Route> routes = List.of(Route.ofGet("/", _ -> completedFuture(Response.ofJson(200, ""))));
-    new HttpListener(address, credentials, limits, new Metrics(), _ -> routes).listen(eventLoops, address);
+    new HttpListener(address, credentials, limits, new Metrics(), _ -> routes)
+        .listen(eventLoops, address);
   }
 
   @AfterEach
@@ -63,7 +71,8 @@ class SecureListenerTest {
   @Test
   void refusesOpenAndResumedConnectionsAfterExpiry() throws Exception {
     // Loads the classes, which would otherwise take much of the validity period.
-    assertThat(exchangeText(connect(createClient(Instant.now().plusSeconds(3600))), LAST_REQUEST)).startsWith("HTTP/1.1 200");
+    assertThat(exchangeText(connect(createClient(Instant.now().plusSeconds(3600))), LAST_REQUEST))
+        .startsWith("HTTP/1.1 200");
     Instant expiry = Instant.now().plusSeconds(10);
     SSLContext client = createClient(expiry);
     Socket openSocket = connect(client);
@@ -73,7 +82,8 @@ class SecureListenerTest {
     Thread.sleep(Duration.between(Instant.now(), expiry.plusSeconds(2)));
 
     // Neither request asks the listener to close the connection.
-    assertThat(exchangeText(openSocket, REQUEST)).containsSubsequence("HTTP/1.1 200", "HTTP/1.1 403", "expired at");
+    assertThat(exchangeText(openSocket, REQUEST))
+        .containsSubsequence("HTTP/1.1 200", "HTTP/1.1 403", "expired at");
     assertThat(exchangeText(connect(client), REQUEST)).startsWith("HTTP/1.1 403");
   }
 
@@ -93,9 +103,16 @@ class SecureListenerTest {
   }
 
   private SSLContext createClient(Instant expiry) throws Exception {
-    X509Bundle bundle = new CertificateBuilder().subject("CN=client,OU=read-only").notAfter(expiry).buildIssuedBy(authority);
+    X509Bundle bundle =
+        new CertificateBuilder()
+            .subject("CN=client,OU=read-only")
+            .notAfter(expiry)
+            .buildIssuedBy(authority);
     var context = SSLContext.getInstance("TLSv1.3");
-    context.init(bundle.toKeyManagerFactory().getKeyManagers(), new TrustManager[] {authority.toTrustManager()}, null);
+    context.init(
+        bundle.toKeyManagerFactory().getKeyManagers(),
+        new TrustManager[] {authority.toTrustManager()},
+        null);
     return context;
   }
 

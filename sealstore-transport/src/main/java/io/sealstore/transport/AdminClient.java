@@ -2,6 +2,7 @@ package io.sealstore.transport;
 
 import io.netty.channel.EventLoopGroup;
 import io.sealstore.protocol.codec.MessageCodec;
+import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.AdminMessage;
 import io.sealstore.protocol.message.AdminMessage.AdminFailure;
 import io.sealstore.protocol.message.LogMessage.StoredEntries;
@@ -33,6 +34,7 @@ public final class AdminClient implements AutoCloseable {
   private final NetworkHost host;
   private final Environment environment;
   private final Map<Long, Call> callsByRequestId = new HashMap<>();
+  private volatile long lastLogId = LogIds.NONE;
 
   public AdminClient(ClusterAddresses cluster) {
     host = new NetworkHost(eventLoops.next(), "(admin)", cluster);
@@ -45,6 +47,15 @@ public final class AdminClient implements AutoCloseable {
     environment.addMessageHandler(
         StoredEntries.class, (unused, reply) -> completeCall(reply.requestId(), reply));
     environment.addDisconnectHandler(this::handleDisconnect);
+    environment.setLogMismatchHandler((sender, senderLogId, reply) -> {
+      lastLogId = senderLogId;
+      environment.deliverMessage(sender, reply);
+    });
+  }
+
+  /** Returns the log id of the last reply that had one, or {@link LogIds#NONE}. */
+  public long getLastLogId() {
+    return lastLogId;
   }
 
   /**

@@ -1,7 +1,5 @@
 package io.sealstore.transport;
 
-import static java.util.Objects.requireNonNull;
-
 import io.netty.channel.Channel;
 import io.sealstore.transport.security.Credentials;
 import java.io.IOException;
@@ -42,7 +40,9 @@ final class ConnectionListener {
 
   private void acceptChannel(Channel channel, long maxConnectionCount) {
     PendingHandshakes handshakes = host.inboundPeers.handshakes;
-    if (!host.isRunning() || (host.inboundPeers.getCount() >= maxConnectionCount && !handshakes.tryEvictFor(channel))) {
+    if (!host.isRunning()
+        || (host.inboundPeers.getCount() >= maxConnectionCount
+            && !handshakes.tryEvictFor(channel))) {
       host.counters.refusedConnections.increment();
       var unused = channel.close();
       return;

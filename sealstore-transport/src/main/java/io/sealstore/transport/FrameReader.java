@@ -4,9 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.sealstore.Limits;
-import io.sealstore.protocol.codec.MalformedDataException;
-import io.sealstore.protocol.codec.MessageCodec;
 import io.sealstore.protocol.message.Message;
 import java.io.EOFException;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +82,8 @@ final class FrameReader extends ChannelInboundHandlerAdapter implements TlsSocke
     if (partialFrame == null) {
       partialFrame = Sockets.ALLOCATOR.directBuffer(2 * input.readableBytes());
     }
-    partialFrame.writeBytes(input, Math.min(input.readableBytes(), Frames.getMissingBytes(partialFrame)));
+    partialFrame.writeBytes(
+        input, Math.min(input.readableBytes(), Frames.getMissingBytes(partialFrame)));
     if (Frames.getMissingBytes(partialFrame) == 0) {
       Message message = Frames.readFrame(partialFrame);
       releasePartialFrame();
@@ -101,5 +99,4 @@ final class FrameReader extends ChannelInboundHandlerAdapter implements TlsSocke
       partialFrame = null;
     }
   }
-
 }

@@ -29,7 +29,9 @@ final class Frames {
     output
         .setIntLE(headerIndex, sizeBytes)
         .setIntLE(headerIndex + COMPLEMENT_INDEX, ~sizeBytes)
-        .setIntLE(headerIndex + CHECKSUM_INDEX, computeChecksum(output, headerIndex + HEADER_BYTES, sizeBytes));
+        .setIntLE(
+            headerIndex + CHECKSUM_INDEX,
+            computeChecksum(output, headerIndex + HEADER_BYTES, sizeBytes));
     return sizeBytes;
   }
 

@@ -1,7 +1,6 @@
 package io.sealstore.transport;
 
 import io.netty.channel.Channel;
-
 import io.netty.handler.ssl.SslContext;
 import io.sealstore.transport.security.Credentials;
 import io.sealstore.transport.security.Identity;

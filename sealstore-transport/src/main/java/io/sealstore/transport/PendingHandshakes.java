@@ -44,7 +44,9 @@ public final class PendingHandshakes {
     }
   }
 
-  /** Evicts the oldest handshake in favor of {@code newChannel}, or returns false if none exists. */
+  /**
+   * Evicts the oldest handshake in favor of {@code newChannel}, or returns false if none exists.
+   */
   public boolean tryEvictFor(Channel newChannel) {
     Handshake evicted;
     synchronized (this) {

@@ -7,7 +7,6 @@ import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.sealstore.Limits;
 import io.sealstore.protocol.codec.MalformedDataException;
-import io.sealstore.protocol.codec.MessageCodec;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.AdminMessage;
 import io.sealstore.protocol.message.AdminMessage.AdminFailure;
@@ -353,5 +352,4 @@ abstract class SocketPeer implements Peer {
     host.counters.outputOverflows.increment();
     closeConnection(cause);
   }
-
 }

@@ -2,16 +2,12 @@ package io.sealstore.transport;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.LinkedHashMap;
-
-import java.util.Map;
-
 import io.netty.channel.Channel;
 import io.sealstore.transport.security.Credentials;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /**
  * Starts the TLS handshakes of accepted connections a few per loop iteration, so thousands of them

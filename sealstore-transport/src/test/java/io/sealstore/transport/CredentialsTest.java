@@ -51,7 +51,8 @@ class CredentialsTest {
     writeFile("ca.crt", "");
     waitUntil(credentials::hasReloadFailed);
 
-    writeFile("ca.crt", authority.getCertificatePEM() + createAuthority("CN=second").getCertificatePEM());
+    writeFile(
+        "ca.crt", authority.getCertificatePEM() + createAuthority("CN=second").getCertificatePEM());
 
     waitUntil(() -> credentials.getAuthorities().size() == 2 && !credentials.hasReloadFailed());
   }
@@ -66,7 +67,8 @@ class CredentialsTest {
 
   @ParameterizedTest
   @MethodSource("createMistakes")
-  void keepsCertificateIfPeersWouldRefuseItsSuccessor(UnaryOperator<CertificateBuilder> mistake) throws Exception {
+  void keepsCertificateIfPeersWouldRefuseItsSuccessor(UnaryOperator<CertificateBuilder> mistake)
+      throws Exception {
     var context = credentials.getServerContext();
 
     writeIdentity(mistake);
@@ -86,13 +88,19 @@ class CredentialsTest {
   /** A resumed session presents its certificate without a validation. */
   @Test
   void distrustsExpiredCertificate() throws Exception {
-    X509Bundle expired = createBuilder().subject("CN=x,OU=admin").notAfter(Instant.now().minusSeconds(2)).buildIssuedBy(authority);
+    X509Bundle expired =
+        createBuilder()
+            .subject("CN=x,OU=admin")
+            .notAfter(Instant.now().minusSeconds(2))
+            .buildIssuedBy(authority);
 
-    assertThatThrownBy(() -> new PeerTrust(credentials, expired.getCertificate())).hasMessageContaining("expired at");
+    assertThatThrownBy(() -> new PeerTrust(credentials, expired.getCertificate()))
+        .hasMessageContaining("expired at");
   }
 
   private void writeIdentity(UnaryOperator<CertificateBuilder> change) throws Exception {
-    X509Bundle bundle = change.apply(createBuilder().subject(IDENTITY.toSubject())).buildIssuedBy(authority);
+    X509Bundle bundle =
+        change.apply(createBuilder().subject(IDENTITY.toSubject())).buildIssuedBy(authority);
     writeFile("node.pem", bundle.getCertificatePEM() + bundle.getPrivateKeyPEM());
   }
 

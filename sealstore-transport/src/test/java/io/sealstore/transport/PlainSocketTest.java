@@ -1,9 +1,5 @@
 package io.sealstore.transport;
 
-import java.util.zip.CRC32C;
-
-import java.util.Arrays;
-
 import static io.sealstore.transport.HostFixture.ANY_PORT;
 import static io.sealstore.transport.HostFixture.CLUSTER_ID;
 import static io.sealstore.transport.HostFixture.createWrite;
@@ -25,10 +21,12 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Named;
@@ -63,11 +61,14 @@ class PlainSocketTest {
         Named.of("oversized node id", createPreamble().setShortLE(10, 2000)),
         Named.of("empty frame", createPreamble().writeBytes(createFrame(new byte[0]))),
         Named.of("negative size", createPreamble().writeBytes(createHeader(-1))),
-        Named.of("oversized frame", createPreamble().writeBytes(createHeader(Limits.MAX_FRAME_BYTES + 1))),
+        Named.of(
+            "oversized frame",
+            createPreamble().writeBytes(createHeader(Limits.MAX_FRAME_BYTES + 1))),
         Named.of("unknown type", createPreamble().writeBytes(createFrame(new byte[] {-1}))),
         Named.of(
             "frame shorter than its message",
-            createPreamble().writeBytes(createFrame(Arrays.copyOf(encodeMessage(createWrite(1, 8)), 20)))));
+            createPreamble()
+                .writeBytes(createFrame(Arrays.copyOf(encodeMessage(createWrite(1, 8)), 20)))));
   }
 
   @ParameterizedTest
@@ -183,7 +184,8 @@ class PlainSocketTest {
 
     // A buffer is at most twice as large as its contents, so none reaches the limit alone.
     for (int index = 0; index < 12; index++) {
-      sendBytes(createPreamble().writeBytes(createHeader(Limits.MAX_FRAME_BYTES)).writeZero(100_000));
+      sendBytes(
+          createPreamble().writeBytes(createHeader(Limits.MAX_FRAME_BYTES)).writeZero(100_000));
     }
 
     takeNext(boundedServer.disconnects);

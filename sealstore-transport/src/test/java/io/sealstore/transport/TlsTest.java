@@ -1,7 +1,5 @@
 package io.sealstore.transport;
 
-import java.net.Socket;
-
 import static io.sealstore.transport.HostFixture.ANY_PORT;
 import static io.sealstore.transport.HostFixture.SERVER_ID;
 import static io.sealstore.transport.HostFixture.createWrite;
@@ -19,6 +17,7 @@ import io.sealstore.transport.security.Access;
 import io.sealstore.transport.security.Credentials;
 import io.sealstore.transport.security.Identity;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -203,8 +202,18 @@ class TlsTest {
     RecordingHost node = null;
     // A machine can be so busy that the certificate expires before the handshake.
     for (long seconds = 2; server.writes.poll() == null; seconds *= 2) {
-      X509Bundle bundle = createBuilder().subject(identity.toSubject()).notAfter(Instant.now().plusSeconds(seconds)).buildIssuedBy(authority);
-      node = createTlsHost("node", address, Credentials.parseCredentials(authority.getCertificatePEM(), bundle.getCertificatePEM() + bundle.getPrivateKeyPEM()));
+      X509Bundle bundle =
+          createBuilder()
+              .subject(identity.toSubject())
+              .notAfter(Instant.now().plusSeconds(seconds))
+              .buildIssuedBy(authority);
+      node =
+          createTlsHost(
+              "node",
+              address,
+              Credentials.parseCredentials(
+                  authority.getCertificatePEM(),
+                  bundle.getCertificatePEM() + bundle.getPrivateKeyPEM()));
       node.sendToServer(createWrite(1, 0));
       takeNext(node.disconnects);
     }
@@ -214,7 +223,11 @@ class TlsTest {
 
   @Test
   void acceptsNodeAlthoughUnfinishedHandshakesFillLimit() throws Exception {
-    server = createTlsHost(SERVER_ID, ANY_PORT, loadCredentials("server", new Identity(SERVER_ID, Access.NODE), authority));
+    server =
+        createTlsHost(
+            SERVER_ID,
+            ANY_PORT,
+            loadCredentials("server", new Identity(SERVER_ID, Access.NODE), authority));
     address = server.host.listen(ANY_PORT, /* maxConnectionCount= */ 2);
     RecordingHost node = createClient(new Identity("node", Access.NODE), authority);
     try (var first = new Socket(address.getAddress(), address.getPort());

@@ -120,7 +120,7 @@ final class LogReader {
         describeRecords(replayed, header.recordIds()));
   }
 
-  private static List<LogRecord> describeRecords(ReplayedOffset replayed, List<RecordId> ids) {
+  private List<LogRecord> describeRecords(ReplayedOffset replayed, List<RecordId> ids) {
     Map<Integer, Outcome> outcomes = new HashMap<>();
     replayed.skippedRecords().forEach(record -> outcomes.put(record.index(), record.outcome()));
     List<LogRecord> records = new ArrayList<>();
@@ -128,7 +128,8 @@ final class LogReader {
       long position = Position.pack(replayed.offset(), index);
       RecordId id = ids.get(index);
       String transactionId =
-          PrintableIds.formatId(TransactionRecord.ofCancellation(id.id(), id.originPosition()));
+          PrintableIds.formatId(
+              TransactionRecord.ofCancellation(id.id(), id.originPosition()), queries.getLogId());
       Outcome outcome = outcomes.getOrDefault(index, new Outcome(Verdict.COMMITTED, position, 0));
       records.add(
           replayed.hasVerdicts()

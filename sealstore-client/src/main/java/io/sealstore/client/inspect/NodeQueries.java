@@ -42,6 +42,11 @@ final class NodeQueries implements AutoCloseable {
     return waitForResult(client.sendRequest(nodeId, requestFactory, replyType, TIMEOUT));
   }
 
+  /** Returns the log of the node that has answered last. */
+  long getLogId() {
+    return client.getLastLogId();
+  }
+
   static <R> R waitForResult(CompletableFuture<R> result) throws IOException {
     try {
       return result.join();

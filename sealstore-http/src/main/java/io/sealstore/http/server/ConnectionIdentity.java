@@ -1,17 +1,14 @@
 package io.sealstore.http.server;
 
-import io.sealstore.transport.Sockets;
-
-import io.sealstore.transport.PendingHandshakes;
-
-import io.sealstore.transport.security.PeerTrust;
-
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslHandler;
 import io.sealstore.protocol.runtime.Timing;
+import io.sealstore.transport.PendingHandshakes;
+import io.sealstore.transport.Sockets;
 import io.sealstore.transport.security.Access;
 import io.sealstore.transport.security.Credentials;
 import io.sealstore.transport.security.Identity;
+import io.sealstore.transport.security.PeerTrust;
 import java.security.cert.X509Certificate;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
@@ -27,12 +24,14 @@ final class ConnectionIdentity {
   private long trustCheckNanos;
 
   /** Adds the TLS handler to {@code channel}, whose pipeline must be empty. */
-  ConnectionIdentity(Channel channel, @Nullable Credentials credentials, PendingHandshakes handshakes) {
+  ConnectionIdentity(
+      Channel channel, @Nullable Credentials credentials, PendingHandshakes handshakes) {
     this.channel = channel;
     this.credentials = credentials;
     if (credentials != null) {
       SslHandler handler = credentials.getServerContext().newHandler(channel.alloc());
-      handshakes.addChannel(channel, () -> channel.eventLoop().execute(() -> Sockets.abortChannel(channel)));
+      handshakes.addChannel(
+          channel, () -> channel.eventLoop().execute(() -> Sockets.abortChannel(channel)));
       handler.handshakeFuture().addListener(_ -> handshakes.removeChannel(channel));
       channel.pipeline().addLast(handler);
     }

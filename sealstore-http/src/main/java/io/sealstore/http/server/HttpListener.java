@@ -1,13 +1,12 @@
 package io.sealstore.http.server;
 
-import io.sealstore.transport.PendingHandshakes;
-
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.sealstore.client.config.Address;
 import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.transport.PendingHandshakes;
 import io.sealstore.transport.Sockets;
 import io.sealstore.transport.security.Credentials;
 import java.io.IOException;
@@ -94,7 +93,8 @@ public final class HttpListener {
 
   private void acceptChannel(Channel channel) {
     channel.closeFuture().addListener(_ -> connectionCount.decrementAndGet());
-    if (connectionCount.incrementAndGet() > limits.maxConnectionCount() && !handshakes.tryEvictFor(channel)) {
+    if (connectionCount.incrementAndGet() > limits.maxConnectionCount()
+        && !handshakes.tryEvictFor(channel)) {
       refusedConnectionCount.increment();
       var _ = channel.close();
       return;

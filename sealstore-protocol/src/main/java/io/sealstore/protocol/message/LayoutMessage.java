@@ -69,7 +69,10 @@ public sealed interface LayoutMessage extends Message {
   @WireId(128)
   record LogAnnouncement(long logId) implements LayoutMessage {}
 
-  /** Answers a {@link Heartbeat} with another log id or none, so that its sender sees this one. */
+  /**
+   * Shows the sender's log id to a node whose {@link Heartbeat} had another or none. A gateway that
+   * works also sends it to a client of another log.
+   */
   @WireId(129)
   record LogReport() implements LayoutMessage {}
 

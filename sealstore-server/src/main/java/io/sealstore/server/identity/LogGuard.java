@@ -112,9 +112,12 @@ public final class LogGuard {
         heartbeat.node(), Layout.NONE.epoch(), heartbeat.probeId(), health.createSnapshot());
   }
 
-  /** The pong tells the client whether this gateway works, and so whether to change its log. */
+  /** The client changes to the log of a gateway that works, and leaves one that does not. */
   private void refuseRequest(Peer sender, ClientMessage request) {
     if (isGateway && !(request instanceof Refusal || request instanceof Pong)) {
+      if (environment.getLogId() != LogIds.NONE && !context.health().gateway.isStalled()) {
+        sender.send(new LogReport());
+      }
       environment.deliverMessage(sender, new Ping(0));
       sender.send(
           new Refusal(

@@ -1,12 +1,10 @@
 package io.sealstore.server.identity;
 
-import io.sealstore.protocol.Topology;
-
-import io.sealstore.protocol.Role;
-
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.DiskOwner;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Timing;

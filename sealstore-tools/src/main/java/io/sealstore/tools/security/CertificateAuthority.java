@@ -1,17 +1,5 @@
 package io.sealstore.tools.security;
 
-import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
-
-import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
-
-import org.bouncycastle.asn1.x509.Extension;
-
-import org.bouncycastle.asn1.ASN1OctetString;
-
-import java.security.SecureRandom;
-
-import java.io.IOException;
-
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.CertificateBuilder.KeyUsage;
 import io.netty.pkitesting.X509Bundle;
@@ -19,8 +7,10 @@ import io.netty.util.NetUtil;
 import io.sealstore.transport.security.Access;
 import io.sealstore.transport.security.Identity;
 import io.sealstore.transport.security.PemFile;
+import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
+import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
@@ -28,6 +18,10 @@ import java.util.Collection;
 import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import org.bouncycastle.asn1.ASN1OctetString;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
 
 /** A key that signs certificates. All keys are ECDSA P-256. */
 public final class CertificateAuthority {
@@ -93,7 +87,8 @@ public final class CertificateAuthority {
         builder.addSanDnsName(host);
       }
     }
-    return formatBundle(buildBundle(() -> addAuthorityKeyId(addSubjectKeyId(builder)).buildIssuedBy(bundle)));
+    return formatBundle(
+        buildBundle(() -> addAuthorityKeyId(addSubjectKeyId(builder)).buildIssuedBy(bundle)));
   }
 
   /** RFC 5280 requires key identifiers, and allows any unique number. */
@@ -101,7 +96,9 @@ public final class CertificateAuthority {
     byte[] keyId = new byte[KEY_ID_BYTES];
     RANDOM.nextBytes(keyId);
     return builder.addExtensionOctetString(
-        Extension.subjectKeyIdentifier.getId(), /* critical= */ false, new SubjectKeyIdentifier(keyId).getEncoded());
+        Extension.subjectKeyIdentifier.getId(),
+        /* critical= */ false,
+        new SubjectKeyIdentifier(keyId).getEncoded());
   }
 
   /** An authority of version 0.2.0 has no key identifier. */
@@ -110,9 +107,13 @@ public final class CertificateAuthority {
     if (extension == null) {
       return builder;
     }
-    byte[] keyId = SubjectKeyIdentifier.getInstance(ASN1OctetString.getInstance(extension).getOctets()).getKeyIdentifier();
+    byte[] keyId =
+        SubjectKeyIdentifier.getInstance(ASN1OctetString.getInstance(extension).getOctets())
+            .getKeyIdentifier();
     return builder.addExtensionOctetString(
-        Extension.authorityKeyIdentifier.getId(), /* critical= */ false, new AuthorityKeyIdentifier(keyId).getEncoded());
+        Extension.authorityKeyIdentifier.getId(),
+        /* critical= */ false,
+        new AuthorityKeyIdentifier(keyId).getEncoded());
   }
 
   private static CertificateBuilder createBuilder(Duration validity) {

@@ -23,7 +23,10 @@ class CertificateAuthorityTest {
 
     // Each is an OCTET STRING around the DER encoding of an identifier of 20 bytes.
     assertThat(subjectKeyId).hasSize(24).startsWith(0x04, 22, 0x04, 20);
-    assertThat(authorityKeyId).hasSize(26).startsWith(0x04, 24, 0x30, 22, 0x80, 20).endsWith(Arrays.copyOfRange(subjectKeyId, 4, 24));
+    assertThat(authorityKeyId)
+        .hasSize(26)
+        .startsWith(0x04, 24, 0x30, 22, 0x80, 20)
+        .endsWith(Arrays.copyOfRange(subjectKeyId, 4, 24));
   }
 
   @Test

@@ -1,7 +1,5 @@
 package io.sealstore.transport.security;
 
-import org.jspecify.annotations.Nullable;
-
 import io.netty.handler.ssl.SslContext;
 import io.sealstore.protocol.runtime.Timing;
 import java.io.IOException;
@@ -11,8 +9,8 @@ import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,7 +60,8 @@ public final class Credentials {
       return new Credentials(
           TlsContexts.parseFiles(
               new PemFile(Path.of("authorities"), authoritiesText),
-              new PemFile(Path.of("identity"), identityText), /* previousIdentity= */ null));
+              new PemFile(Path.of("identity"), identityText),
+              /* previousIdentity= */ null));
     } catch (IOException | GeneralSecurityException e) {
       throw new IllegalArgumentException("cannot use the credentials: " + e.getMessage(), e);
     }
@@ -128,7 +127,9 @@ public final class Credentials {
   /** Compares contents, because neither a copy nor a new owner need change a modification time. */
   private boolean areFilesInUse() {
     try {
-      return contexts.sourceFiles().equals(List.of(PemFile.readFile(files.get(0)), PemFile.readFile(files.get(1))));
+      return contexts
+          .sourceFiles()
+          .equals(List.of(PemFile.readFile(files.get(0)), PemFile.readFile(files.get(1))));
     } catch (IOException e) {
       return false;
     }
@@ -136,7 +137,9 @@ public final class Credentials {
 
   private void reloadContexts() {
     try {
-      contexts = TlsContexts.loadFiles(files.get(0), files.get(1), Identity.fromCertificate(contexts.certificate()));
+      contexts =
+          TlsContexts.loadFiles(
+              files.get(0), files.get(1), Identity.fromCertificate(contexts.certificate()));
       reloadFailure = null;
       LOG.info("Reloaded credentials file={}", files.get(1));
     } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {

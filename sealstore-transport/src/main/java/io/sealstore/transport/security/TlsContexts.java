@@ -1,9 +1,5 @@
 package io.sealstore.transport.security;
 
-import org.jspecify.annotations.Nullable;
-
-import java.util.Collections;
-
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
 import io.netty.handler.ssl.OpenSslContextOption;
@@ -16,8 +12,10 @@ import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** One validated version of the files of {@link Credentials}. */
 record TlsContexts(
@@ -28,17 +26,21 @@ record TlsContexts(
     SslContext clientContext,
     SslContext serverContext) {
 
-  /** What the JDK passes to a trust manager in TLS 1.3, whose cipher suites name no key exchange. */
+  /**
+   * What the JDK passes to a trust manager in TLS 1.3, whose cipher suites name no key exchange.
+   */
   private static final String TLS_13_AUTH_TYPE = "UNKNOWN";
 
   /** {@code previousIdentity} is that of the version in use, if this is a reload. */
-  static TlsContexts loadFiles(Path authoritiesFile, Path identityFile, @Nullable Identity previousIdentity)
+  static TlsContexts loadFiles(
+      Path authoritiesFile, Path identityFile, @Nullable Identity previousIdentity)
       throws IOException, GeneralSecurityException {
     PemFile identity = PemFile.readFile(identityFile);
     return parseFiles(PemFile.readFile(authoritiesFile), identity, previousIdentity);
   }
 
-  static TlsContexts parseFiles(PemFile authoritiesFile, PemFile identity, @Nullable Identity previousIdentity)
+  static TlsContexts parseFiles(
+      PemFile authoritiesFile, PemFile identity, @Nullable Identity previousIdentity)
       throws IOException, GeneralSecurityException {
     List<X509Certificate> authorities = authoritiesFile.parseCertificates();
     X509Certificate certificate = identity.parseCertificates().get(0);
@@ -51,7 +53,8 @@ record TlsContexts(
     return new TlsContexts(
         List.of(authoritiesFile, identity),
         certificate,
-        Collections.min(List.of(certificate.getNotAfter().toInstant(), issuer.getNotAfter().toInstant())),
+        Collections.min(
+            List.of(certificate.getNotAfter().toInstant(), issuer.getNotAfter().toInstant())),
         authorities,
         // The transport compares the node id instead, which stays the same when a node moves.
         buildContext(
@@ -108,9 +111,11 @@ record TlsContexts(
       throw new GeneralSecurityException("the certificate expired at " + expiry);
     }
     return findIssuer(certificate, authorities)
-        .orElseThrow(() -> new GeneralSecurityException(
-          "issuer=\"%s\" is not in %s"
-              .formatted(certificate.getIssuerX500Principal(), Credentials.AUTHORITIES_FILE_NAME)));
+        .orElseThrow(() ->
+            new GeneralSecurityException(
+                "issuer=\"%s\" is not in %s"
+                    .formatted(
+                        certificate.getIssuerX500Principal(), Credentials.AUTHORITIES_FILE_NAME)));
   }
 
   /** Verifies the signature, because a new authority may have the name of a retired one. */

@@ -3,6 +3,7 @@ package io.sealstore.client.internal.request;
 import static io.sealstore.client.internal.connection.GatewayConnection.RETRY_BACKOFF;
 
 import io.sealstore.client.NotAppliedException.Reason;
+import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.runtime.Backoff;
@@ -62,6 +63,11 @@ public abstract class Request {
   protected abstract void handleReply(ClientMessage reply);
 
   protected abstract void handleFailure(Reason reason, String detail);
+
+  /** Returns the log whose positions the message holds. It is never sent to another (rule 15). */
+  protected long getLogId() {
+    return LogIds.NONE;
+  }
 
   /** Returns whether a refusal of one copy proves that the request had no effect. */
   protected boolean isRefusalFinal() {

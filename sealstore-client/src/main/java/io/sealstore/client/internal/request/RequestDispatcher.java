@@ -6,6 +6,7 @@ import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.internal.connection.ClientHost;
 import io.sealstore.client.internal.connection.GatewayConnection;
+import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.ChangeReply;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
@@ -217,6 +218,10 @@ public final class RequestDispatcher {
     if (recentNanos >= request.getDeadlineNanos()) {
       timeouts.increment();
       RefusalPolicy.failAtDeadline(request);
+      return;
+    }
+    if (LogIds.areConflicting(request.getLogId(), environment.getLogId())) {
+      request.handleFailure(Reason.SNAPSHOT_TOO_OLD, "the cluster was created anew or restored");
       return;
     }
     Peer peer = connection.getPeer(recentNanos);

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.sealstore.Key;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.internal.request.RequestDispatcher;
+import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.SnapshotSelector;
@@ -25,6 +26,7 @@ final class Attempt {
   final CallQueue calls = new CallQueue();
   final ReadTracker reads = new ReadTracker();
   private long snapshot = NO_POSITION;
+  private long logId = LogIds.NONE;
   private long firstReadNanos;
 
   /** The versions that were taken from {@link LastCommit}, until a reader confirms them. */
@@ -58,6 +60,11 @@ final class Attempt {
 
   long getSnapshot() {
     return snapshot;
+  }
+
+  /** Returns the log of the snapshot, or {@link LogIds#NONE} without one. */
+  long getLogId() {
+    return logId;
   }
 
   long getFirstReadNanos() {
@@ -240,6 +247,7 @@ final class Attempt {
       firstReadNanos = transaction.getSession().dispatcher.getRecentNanos();
     }
     snapshot = servedSnapshot;
+    logId = transaction.getSession().environment.getLogId();
     transaction.getSnapshotPolicy().acceptSnapshot(servedSnapshot);
   }
 
@@ -274,6 +282,7 @@ final class Attempt {
       hasReusedWrites = true;
       reusedVersions = new ArrayList<>(keys.size());
       snapshot = position;
+      logId = session.environment.getLogId();
       firstReadNanos = lastCommit.getAcknowledgeNanos();
       session.counters.reusedReads.increment();
     }

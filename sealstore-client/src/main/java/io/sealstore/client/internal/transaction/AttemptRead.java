@@ -45,6 +45,11 @@ abstract class AttemptRead<T> extends Request implements Runnable {
   abstract void processReply(ClientMessage reply);
 
   @Override
+  protected final long getLogId() {
+    return attempt.getLogId();
+  }
+
+  @Override
   protected final void handleFailure(Reason reason, String detail) {
     attempt.failRead(this, new NotAppliedException(reason, null, detail));
   }

@@ -8,6 +8,7 @@ import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.client.internal.request.Request;
+import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
@@ -48,13 +49,17 @@ final class Commit extends Request {
   private final Contention contention;
   private ReadSet reads = ReadSet.EMPTY;
   private long snapshot = NO_POSITION;
+
+  /** The log of the snapshot or, without one, of the record. */
+  private long logId = LogIds.NONE;
+
   private List<Condition> conditions = List.of();
   private boolean isBarrierFirst;
   private RetryRead retryRead = RetryRead.NONE;
   private @Nullable TransactionRecord record;
 
   /** The id that the caller has fixed, or null for one in a slot of the session. */
-  private @Nullable TransactionId fixedId;
+  private PrintableIds.@Nullable ParsedId fixedId;
 
   /** {@code writes} must be sealed. */
   Commit(
@@ -80,19 +85,26 @@ final class Commit extends Request {
 
   /** As {@link #commitWithConditions}, under the id and origin position of {@code cancellation}. */
   void commitWithFixedId(
-      TransactionRecord cancellation, List<Condition> conditions, boolean isBarrierFirst) {
+      PrintableIds.ParsedId id, List<Condition> conditions, boolean isBarrierFirst) {
     this.isBarrierFirst = isBarrierFirst;
     this.conditions = conditions;
-    this.fixedId = cancellation.id();
-    sendRecord(cancellation.originPosition());
+    this.fixedId = id;
+    if (id.logId() == session.environment.getLogId()) {
+      sendFixedRecord(id);
+    } else {
+      // The keyless read shows which log the cluster has now.
+      session.dispatcher.submitRequest(this);
+    }
   }
 
   /**
    * Commits if {@code reads} are unchanged since {@code snapshot}, which was read {@code ageNanos}
    * ago.
    */
-  void commitWithReads(long snapshot, long ageNanos, ReadSet reads, RetryRead retryRead) {
+  void commitWithReads(
+      long logId, long snapshot, long ageNanos, ReadSet reads, RetryRead retryRead) {
     this.retryRead = retryRead;
+    this.logId = logId;
     this.snapshot = snapshot;
     this.reads = reads;
     if (ageNanos < RecentPosition.MAX_ORIGIN_AGE_NANOS) {
@@ -142,6 +154,11 @@ final class Commit extends Request {
   }
 
   @Override
+  protected long getLogId() {
+    return logId;
+  }
+
+  @Override
   protected boolean isRefusalFinal() {
     return record == null || !hasUnansweredCopy();
   }
@@ -151,7 +168,11 @@ final class Commit extends Request {
     if (record == null) {
       long originPosition = ((ReadReply) message).snapshot();
       session.recordRecentPosition(originPosition);
-      sendRecord(originPosition);
+      if (fixedId == null) {
+        sendRecord(originPosition);
+      } else {
+        sendFixedRecord(fixedId);
+      }
       return;
     }
     var reply = (CommitReply) message;
@@ -217,8 +238,20 @@ final class Commit extends Request {
     }
   }
 
+  private void sendFixedRecord(PrintableIds.ParsedId id) {
+    if (id.logId() == session.environment.getLogId()) {
+      sendRecord(id.cancellation().originPosition());
+    } else {
+      handleFailure(Reason.CANCELLED, PrintableIds.OTHER_LOG_DETAIL);
+    }
+  }
+
   private void sendRecord(long originPosition) {
-    TransactionId id = fixedId != null ? fixedId : session.acquireTransactionId();
+    if (logId == LogIds.NONE) {
+      logId = session.environment.getLogId();
+    }
+    TransactionId id =
+        fixedId != null ? fixedId.cancellation().id() : session.acquireTransactionId();
     try {
       record =
           new TransactionRecord(
@@ -249,6 +282,7 @@ final class Commit extends Request {
    */
   private void reportUnknownOutcome(TransactionRecord sentRecord, String detail) {
     session.counters.unknownOutcomes.increment();
-    listener.handleFailure(new OutcomeUnknownException(PrintableIds.formatId(sentRecord), detail));
+    listener.handleFailure(
+        new OutcomeUnknownException(PrintableIds.formatId(sentRecord, logId), detail));
   }
 }

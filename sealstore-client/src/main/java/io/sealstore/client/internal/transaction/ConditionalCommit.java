@@ -22,7 +22,6 @@ import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Mismatch;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
-import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.util.ArrayList;
@@ -40,7 +39,7 @@ final class ConditionalCommit implements Commit.Listener {
   private final long deadlineNanos;
 
   /** Has the id and origin position that the caller has fixed, or is null. */
-  private final @Nullable TransactionRecord fixedCancellation;
+  private final PrintableIds.@Nullable ParsedId fixedId;
 
   /** The absence of the idempotency key, if there is one, and then the preconditions. */
   private final List<Condition> conditions;
@@ -60,12 +59,12 @@ final class ConditionalCommit implements Commit.Listener {
   ConditionalCommit(
       Session session,
       TransactionOptions options,
-      @Nullable TransactionRecord fixedCancellation,
+      PrintableIds.@Nullable ParsedId fixedId,
       List<Precondition> preconditions,
       Consumer<WriteOperations> writer) {
     this.session = session;
     this.options = options;
-    this.fixedCancellation = fixedCancellation;
+    this.fixedId = fixedId;
     this.deadlineNanos = session.computeDeadlineNanos(options);
     this.contender = new Contender(session, options, deadlineNanos);
     Limits.checkLimit("conditionCount", preconditions.size(), Limits.MAX_TRANSACTION_KEYS);
@@ -100,7 +99,7 @@ final class ConditionalCommit implements Commit.Listener {
       contender.declineTurn();
     }
     contender.finishAttempt(reply.isFromLog());
-    isFixedIdDecided = fixedCancellation != null && reply.isFromLog();
+    isFixedIdDecided = fixedId != null && reply.isFromLog();
     switch (outcome.verdict()) {
       case COMMITTED ->
           result.complete(
@@ -182,10 +181,10 @@ final class ConditionalCommit implements Commit.Listener {
     var contention = new Contention(contender.getReservationId(), /* isLastAttempt= */ false);
     var commit = new Commit(session, options.priority(), deadlineNanos, writes, contention, this);
     boolean isBarrierFirst = options.readMode() == ReadMode.BARRIER;
-    if (fixedCancellation == null) {
+    if (fixedId == null) {
       commit.commitWithConditions(conditions, isBarrierFirst);
     } else {
-      commit.commitWithFixedId(fixedCancellation, conditions, isBarrierFirst);
+      commit.commitWithFixedId(fixedId, conditions, isBarrierFirst);
     }
   }
 

@@ -85,6 +85,10 @@ final class LastCommit {
     sizeBytes = output.position();
   }
 
+  void forgetCommit() {
+    position = NO_POSITION;
+  }
+
   /** The attempt with {@code sequence} and {@code writes} has committed. */
   void replaceCommit(long sequence, WriteBuffer writes, long commitPosition, long nowNanos) {
     if (sequence != preparedSequence) {

@@ -8,25 +8,29 @@ import io.sealstore.client.internal.request.Request;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.transaction.Outcome;
-import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.Verdict;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Appends a cancellation, which gets the verdict of the first copy of its record (rule 9). */
+/**
+ * Appends a cancellation, which gets the verdict of the first copy of its record (rule 9). If the
+ * client has not last used the record's log, a keyless read shows first which log the cluster has.
+ */
 final class OutcomeLookup extends Request {
   private final Session session;
   private final String transactionId;
-  private final TransactionRecord cancellation;
+  private final PrintableIds.ParsedId id;
   private final CompletableFuture<Optional<Position>> result = new CompletableFuture<>();
 
   OutcomeLookup(Session session, TransactionOptions options, String transactionId) {
     super(session, options.priority(), session.computeDeadlineNanos(options));
     this.session = session;
     this.transactionId = transactionId;
-    this.cancellation = PrintableIds.parseCancellation(transactionId);
+    this.id = PrintableIds.parseId(transactionId);
   }
 
   CompletableFuture<Optional<Position>> startLookup() {
@@ -36,12 +40,33 @@ final class OutcomeLookup extends Request {
 
   @Override
   protected ClientMessage createMessage(long requestId) {
-    return new CommitRequest(requestId, priority, true, cancellation, List.of());
+    return isInCurrentLog()
+        ? new CommitRequest(requestId, priority, true, id.cancellation(), List.of())
+        : new ReadRequest(
+            requestId,
+            priority,
+            new SnapshotSelector(SnapshotSelector.Mode.FRESH, 0, 0),
+            List.of());
   }
 
   @Override
   protected void handleReply(ClientMessage message) {
-    var reply = (CommitReply) message;
+    if (message instanceof CommitReply reply) {
+      handleVerdict(reply);
+    } else if (isInCurrentLog()) {
+      session.dispatcher.submitRequest(this);
+    } else {
+      result.completeExceptionally(
+          new OutcomeUnknownException(
+              transactionId, PrintableIds.OTHER_LOG_DETAIL, /* isForgotten= */ true));
+    }
+  }
+
+  private boolean isInCurrentLog() {
+    return id.logId() == session.environment.getLogId();
+  }
+
+  private void handleVerdict(CommitReply reply) {
     Outcome outcome = reply.outcome();
     if (!reply.isFromLog()) {
       session.dispatcher.resendAfterBackoff(this);

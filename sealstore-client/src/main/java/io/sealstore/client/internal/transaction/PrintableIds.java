@@ -1,5 +1,6 @@
 package io.sealstore.client.internal.transaction;
 
+import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import java.nio.ByteBuffer;
@@ -8,33 +9,49 @@ import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 
 /**
- * The text form of a record's id and origin position: version, client id, slot, sequence, origin
- * and checksum in hexadecimal. Without the checksum, the lookup of a mistyped id would cancel a
- * transaction that never existed and report "not applied".
+ * The text form of a record's id and origin position: version, client id, slot, sequence, origin,
+ * log id and checksum in hexadecimal. Without the checksum, the lookup of a mistyped id would
+ * cancel a transaction that never existed and report "not applied". So would a lookup in another
+ * log.
  */
 public final class PrintableIds {
-  private static final byte VERSION = 1;
-  private static final int FIELD_BYTES = 1 + 3 * Long.BYTES + Integer.BYTES;
-  private static final int SIZE_BYTES = FIELD_BYTES + Integer.BYTES;
-  private static final Pattern SYNTAX = Pattern.compile("[0-9a-f]{" + 2 * SIZE_BYTES + "}");
+  static final String OTHER_LOG_DETAIL =
+      "the transaction id is of another cluster, or from before a restore";
+
+  private static final byte VERSION = 2;
+  private static final int VERSION_1_BYTES = 1 + 3 * Long.BYTES + 2 * Integer.BYTES;
+  private static final int SIZE_BYTES = VERSION_1_BYTES + Long.BYTES;
+  private static final Pattern SYNTAX =
+      Pattern.compile(
+          "01[0-9a-f]{" + (2 * VERSION_1_BYTES - 2) + "}|02[0-9a-f]{" + (2 * SIZE_BYTES - 2) + "}");
+
+  /** The cancellation of a record, and the only log in which it may be appended. */
+  record ParsedId(TransactionRecord cancellation, long logId) {}
 
   private PrintableIds() {}
 
   /** Returns the id that {@link #parseCancellation} accepts. */
-  public static String formatId(TransactionRecord record) {
+  public static String formatId(TransactionRecord record, long logId) {
     TransactionId id = record.id();
     ByteBuffer buffer = ByteBuffer.allocate(SIZE_BYTES).put(VERSION).putLong(id.clientId());
-    buffer.putInt(id.slot()).putLong(id.sequence()).putLong(record.originPosition());
+    buffer.putInt(id.slot()).putLong(id.sequence()).putLong(record.originPosition()).putLong(logId);
     return HexFormat.of().formatHex(buffer.putInt(computeChecksum(buffer)).array());
   }
 
   /** Returns the cancellation of the record with {@code transactionId}. */
   public static TransactionRecord parseCancellation(String transactionId) {
+    return parseId(transactionId).cancellation();
+  }
+
+  static ParsedId parseId(String transactionId) {
     if (SYNTAX.matcher(transactionId).matches()) {
       ByteBuffer buffer = ByteBuffer.wrap(HexFormat.of().parseHex(transactionId));
-      if (buffer.get() == VERSION && buffer.getInt(FIELD_BYTES) == computeChecksum(buffer)) {
+      if (buffer.getInt(buffer.capacity() - Integer.BYTES) == computeChecksum(buffer)) {
+        boolean hasLogId = buffer.get() == VERSION;
         var id = new TransactionId(buffer.getLong(), buffer.getInt(), buffer.getLong());
-        return TransactionRecord.ofCancellation(id, buffer.getLong());
+        return new ParsedId(
+            TransactionRecord.ofCancellation(id, buffer.getLong()),
+            hasLogId ? buffer.getLong() : LogIds.LEGACY);
       }
     }
     throw new IllegalArgumentException(
@@ -43,7 +60,7 @@ public final class PrintableIds {
 
   private static int computeChecksum(ByteBuffer buffer) {
     var checksum = new CRC32C();
-    checksum.update(buffer.slice(0, FIELD_BYTES));
+    checksum.update(buffer.slice(0, buffer.capacity() - Integer.BYTES));
     return (int) checksum.getValue();
   }
 }

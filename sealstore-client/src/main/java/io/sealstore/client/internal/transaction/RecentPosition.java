@@ -21,6 +21,10 @@ final class RecentPosition {
     }
   }
 
+  void clearPosition() {
+    position = NO_POSITION;
+  }
+
   /** Returns a released snapshot that is recent enough to be an origin, or {@link #NO_POSITION}. */
   long getPosition(long nowNanos) {
     return nowNanos - recordNanos < MAX_ORIGIN_AGE_NANOS ? position : NO_POSITION;

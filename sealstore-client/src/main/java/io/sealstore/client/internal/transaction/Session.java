@@ -4,6 +4,7 @@ import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.internal.request.RequestChannel;
 import io.sealstore.client.internal.request.RequestDispatcher;
 import io.sealstore.client.internal.request.Requester;
+import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.transaction.TransactionId;
 import java.util.Arrays;
@@ -44,6 +45,9 @@ abstract class Session extends Requester {
   private int freeSlotCount;
   private long knownPosition;
 
+  /** The log of {@link #knownPosition} and {@link #lastCommit}. */
+  private long logId = LogIds.NONE;
+
   Session(RequestChannel channel, SharedState shared) {
     super(channel.getConnection(), channel.getThrottle());
     this.environment = shared.environment();
@@ -60,11 +64,21 @@ abstract class Session extends Requester {
 
   /** Returns the highest released position that this client has seen. */
   long getKnownPosition() {
+    forgetFormerLog();
     return knownPosition;
   }
 
   void advanceKnownPosition(long releasedPosition) {
+    forgetFormerLog();
     knownPosition = Math.max(knownPosition, releasedPosition);
+  }
+
+  private void forgetFormerLog() {
+    if (logId != environment.getLogId()) {
+      logId = environment.getLogId();
+      knownPosition = 0;
+      lastCommit.forgetCommit();
+    }
   }
 
   /** Returns a new id in a slot that has no other attempt in flight. */

@@ -70,7 +70,7 @@ final class SessionClient extends Session implements AsyncSealstoreClient {
       List<Precondition> preconditions,
       Consumer<WriteOperations> writer) {
     return new ConditionalCommit(
-            this, options, PrintableIds.parseCancellation(transactionId), preconditions, writer)
+            this, options, PrintableIds.parseId(transactionId), preconditions, writer)
         .startCommit();
   }
 

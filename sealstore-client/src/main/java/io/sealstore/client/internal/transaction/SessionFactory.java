@@ -17,6 +17,7 @@ public final class SessionFactory {
             new RecentPosition(),
             new UnresolvedCommits(),
             new TransactionCounters(environment.getMetrics()));
+    environment.setLogMismatchHandler(new LogSelector(environment, shared.recentPosition()));
   }
 
   /** Any thread may call this. */

@@ -2,6 +2,7 @@ package io.sealstore.client.internal.transaction;
 
 import io.sealstore.client.ReadMode;
 import io.sealstore.client.TransactionOptions;
+import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
 
@@ -11,6 +12,8 @@ import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
 final class SnapshotPolicy {
   private final Session session;
   private final boolean allowsStaleReads;
+  private final long callerPosition;
+  private long logId = LogIds.NONE;
   private long minimumPosition;
   private long preferredPosition;
   private boolean needsBarrier;
@@ -22,11 +25,18 @@ final class SnapshotPolicy {
     this.session = session;
     this.allowsStaleReads = options.readMode() == ReadMode.STALE;
     this.needsBarrier = options.readMode() == ReadMode.BARRIER;
-    this.minimumPosition = options.minimumPosition().value();
+    this.callerPosition = options.minimumPosition().value();
+    this.minimumPosition = callerPosition;
   }
 
   /** Returns the selector of an attempt's first read. */
   SnapshotSelector createSelector() {
+    if (LogIds.areConflicting(logId, session.environment.getLogId())) {
+      logId = LogIds.NONE;
+      minimumPosition = callerPosition;
+      preferredPosition = 0;
+      needsBarrier = true;
+    }
     return new SnapshotSelector(
         needsBarrier ? Mode.FRESH : Mode.AT_LEAST,
         Math.max(minimumPosition, session.getKnownPosition()),
@@ -45,6 +55,7 @@ final class SnapshotPolicy {
   void acceptBarrierSnapshot(long snapshot) {
     needsBarrier = false;
     hasBarrier = true;
+    logId = session.environment.getLogId();
     minimumPosition = Math.max(minimumPosition, snapshot);
     session.recordRecentPosition(snapshot);
   }

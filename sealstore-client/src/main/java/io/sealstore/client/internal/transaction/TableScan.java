@@ -10,6 +10,7 @@ import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.VersionedRecord;
 import io.sealstore.client.internal.request.Request;
 import io.sealstore.client.internal.request.StageWait;
+import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.TableScanReply;
 import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
@@ -43,6 +44,7 @@ final class TableScan {
   private CompletableFuture<?> lastDelivery = CompletableFuture.completedFuture(true);
 
   private long snapshot = NO_POSITION;
+  private long logId = LogIds.NONE;
   private int shardCount;
   private int activeCursorCount;
 
@@ -83,6 +85,7 @@ final class TableScan {
   private void handlePage(Cursor cursor, TableScanReply reply) {
     if (snapshot == NO_POSITION) {
       snapshot = reply.snapshot();
+      logId = session.environment.getLogId();
       snapshotPolicy.acceptSnapshot(snapshot);
       shardCount = reply.shardCount();
       for (String table : tables) {
@@ -169,6 +172,11 @@ final class TableScan {
               : SnapshotSelector.ofExact(snapshot);
       return new TableScanRequest(
           requestId, priority, selector, table, shard, shardCount, resumeToken);
+    }
+
+    @Override
+    protected long getLogId() {
+      return logId;
     }
 
     @Override

@@ -64,6 +64,8 @@ final class TransactionIdRequest extends SingleRequest<String> {
                 previousId.clientId(),
                 previousId.slot(),
                 previousId.sequence() + random.nextLong(1, MAX_SEQUENCE_STEP));
-    result.complete(PrintableIds.formatId(TransactionRecord.ofCancellation(id, originPosition)));
+    result.complete(
+        PrintableIds.formatId(
+            TransactionRecord.ofCancellation(id, originPosition), session.environment.getLogId()));
   }
 }

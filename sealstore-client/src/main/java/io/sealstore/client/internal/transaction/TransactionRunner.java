@@ -348,7 +348,8 @@ final class TransactionRunner<T extends @Nullable Object>
       handleFailure(limitFailure);
       return;
     }
-    commit.commitWithReads(attempt.getSnapshot(), attemptNanos, reads, selectRetryRead());
+    commit.commitWithReads(
+        attempt.getLogId(), attempt.getSnapshot(), attemptNanos, reads, selectRetryRead());
   }
 
   /** The values of the written keys help only if the retry is likely to read nothing else. */

@@ -36,6 +36,11 @@ final class Validation extends Request {
   }
 
   @Override
+  protected long getLogId() {
+    return attempt.getLogId();
+  }
+
+  @Override
   protected void handleReply(ClientMessage message) {
     var reply = (ValidateReply) message;
     listener.handleValidation(reply.snapshot(), reply.outcome());

@@ -138,7 +138,7 @@ class RepeatTest {
       assertThat(awaitTimeout().isCancellation()).isTrue();
 
       assertThat(getFailure(repeat, OutcomeUnknownException.class).getTransactionId())
-          .isEqualTo(PrintableIds.formatId(first));
+          .isEqualTo(PrintableIds.formatId(first, cluster.environment.getLogId()));
     }
   }
 

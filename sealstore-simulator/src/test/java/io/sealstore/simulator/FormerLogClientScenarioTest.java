@@ -1,0 +1,145 @@
+package io.sealstore.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.sealstore.Key;
+import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.AsyncTransaction;
+import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.NotAppliedException.Reason;
+import io.sealstore.client.OutcomeUnknownException;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.protocol.message.ClientMessage.CommitReply;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A client outlives its log. In the new one, every former position is soon below the head. */
+class FormerLogClientScenarioTest {
+  private static final TransactionOptions OPTIONS =
+      TransactionOptions.DEFAULT.withTimeout(Duration.ofSeconds(50));
+  private static final Key SEAT = Key.of("seats", "a1");
+  private static final int FORMER_RECORD_COUNT = 10;
+
+  private final SimulatedCluster cluster =
+      SimulatedCluster.startCluster(1, ClusterSpec.of(1, 1, 1, 0));
+  private final SimulatedClient process = cluster.connectClient();
+  private final AsyncSealstoreClient client = process.getApi();
+
+  @BeforeEach
+  void useFormerLog() {
+    putRecords(client, FORMER_RECORD_COUNT);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void readsAndWritesNewLogThatIsShorter() {
+    createLogAnew(1);
+
+    assertThat(hasSeat()).isFalse();
+    FormerLogs.putRecord(cluster, client, SEAT);
+    assertThat(hasSeat()).isTrue();
+  }
+
+  @Test
+  void reportsUnknownOutcomeOfFormerCommitToEveryClient() {
+    var replies = cluster.holdMessages(CommitReply.class);
+    var commit =
+        client.commitConditionally(OPTIONS, List.of(), writes -> writes.put(SEAT, new byte[1]));
+    cluster.waitUntil(
+        () -> !replies.getHeldMessages().isEmpty(), SimulatedCluster.RECOVERY_TIMEOUT);
+    replies.dropMessages();
+
+    createLogAnew(3 * FORMER_RECORD_COUNT);
+
+    String transactionId = waitForFailure(commit, OutcomeUnknownException.class).getTransactionId();
+    for (AsyncSealstoreClient resolver : List.of(client, cluster.connectClient().getApi())) {
+      assertThat(
+              waitForFailure(
+                      resolver.resolveOutcome(OPTIONS, transactionId),
+                      OutcomeUnknownException.class)
+                  .isForgotten())
+          .isTrue();
+    }
+    assertThat(hasSeat()).isFalse();
+  }
+
+  @Test
+  void resolvesIdOfNewLogWithClientOfFormerOne() {
+    createLogAnew(1);
+    AsyncSealstoreClient newClient = cluster.connectClient().getApi();
+    String transactionId = cluster.waitForResult(newClient.createTransactionId(OPTIONS, null));
+    var result =
+        cluster.waitForResult(
+            newClient.commitConditionally(
+                OPTIONS, transactionId, List.of(), writes -> writes.put(SEAT, new byte[1])));
+
+    assertThat(cluster.waitForResult(client.resolveOutcome(OPTIONS, transactionId)))
+        .contains(result.position());
+  }
+
+  @Test
+  void neverAppendsFixedIdOfFormerLog() {
+    String transactionId = cluster.waitForResult(client.createTransactionId(OPTIONS, null));
+    createLogAnew(3 * FORMER_RECORD_COUNT);
+
+    for (AsyncSealstoreClient committer : List.of(client, cluster.connectClient().getApi())) {
+      var _ =
+          waitForFailure(
+              committer.commitConditionally(
+                  OPTIONS, transactionId, List.of(), writes -> writes.put(SEAT, new byte[1])),
+              NotAppliedException.class);
+    }
+    assertThat(hasSeat()).isFalse();
+  }
+
+  @Test
+  void neverCommitsOnReadsOfFormerLog() {
+    AsyncTransaction transaction = client.beginTransaction(OPTIONS);
+    cluster.waitForResult(transaction.get(SEAT));
+    createLogAnew(3 * FORMER_RECORD_COUNT);
+
+    transaction.put(SEAT, new byte[1]);
+
+    assertThat(waitForFailure(transaction.commit(), NotAppliedException.class).getReason())
+        .isEqualTo(Reason.SNAPSHOT_TOO_OLD);
+    assertThat(hasSeat()).isFalse();
+  }
+
+  private void createLogAnew(int recordCount) {
+    process.getProcess().pause();
+    cluster.abandonLog(List.of());
+    cluster.startNodes();
+    cluster.waitUntilServing();
+    putRecords(cluster.connectClient().getApi(), recordCount);
+    process.getProcess().resume();
+    // The client notices that its connection has closed, so no request is lost on it.
+    cluster.runFor(Duration.ofMillis(100));
+  }
+
+  private void putRecords(AsyncSealstoreClient writer, int recordCount) {
+    for (int index = 0; index < recordCount; index++) {
+      FormerLogs.putRecord(cluster, writer, Key.of("records", "record-" + index));
+    }
+  }
+
+  private boolean hasSeat() {
+    return cluster
+        .waitForResult(
+            client.runReadOnly(transaction -> transaction.get(SEAT).thenApply(Optional::isPresent)))
+        .value();
+  }
+
+  private <E> E waitForFailure(CompletableFuture<?> result, Class<E> type) {
+    return type.cast(catchThrowable(() -> cluster.waitForResult(result)).getCause());
+  }
+}
