@@ -148,21 +148,28 @@ inline handle_Accept(node, attempt) {
     !IS_NAMED(node, QUERIED_EPOCH(node)) && !layout_servers[node].has_finished_query)
 #define HAS_QUERY_QUORUM(node) IS_RECOVERY_QUORUM(QUERIED_SERVERS(node), \
     layout_servers[node].reported | lost_servers[QUERIED_EPOCH(node)], layout_servers[node].reported_as_current)
+/* A later group that has been repaired has f + 1 disks with a later layout, and any nodes may be its members. */
+#ifdef MUTANT_RULE_3_QUERY_WITHOUT_SPARES
+#define HAS_HEARD_SPARES(node) true
+#else
+#define HAS_HEARD_SPARES(node) (HAS_MORE_THAN_F(layout_servers[node].reported_as_current) || !HAS_MORE_THAN_F( \
+    (SET_OF(SERVER_COUNT) - 1) & ~(layout_servers[node].reported | lost_servers[QUERIED_EPOCH(node)])))
+#endif
 #define IS_QUERY_REFUSED(node) IS_REFUSED(QUERIED_SERVERS(node), layout_servers[node].without_start_record | \
     LOST_DISKS(lost_servers[QUERIED_EPOCH(node)], layout_servers[node].reported))
 
-/* `peer`, which may be `node`, answers LayoutQuery with no later layout. A later one is a handle_NewLayout step. */
+/* `peer`, which may be `node` or a spare, answers LayoutQuery with no later layout. A later one is a handle_NewLayout step. */
 inline handle_LayoutReport(node, peer) {
-    IS_QUERYING(node) && CONTAINS(QUERIED_SERVERS(node), peer) &&
-    !CONTAINS(layout_servers[node].reported, peer) && !HAS_LATER_LAYOUT(peer, QUERIED_EPOCH(node)) ->
+    IS_QUERYING(node) && !CONTAINS(layout_servers[node].reported, peer) && !HAS_LATER_LAYOUT(peer, QUERIED_EPOCH(node)) ->
     ADD(layout_servers[node].reported, peer);
     if
-    :: IS_CURRENT(peer, QUERIED_EPOCH(node)) -> ADD(layout_servers[node].reported_as_current, peer)
+    :: CONTAINS(QUERIED_SERVERS(node), peer) && IS_CURRENT(peer, QUERIED_EPOCH(node)) ->
+        ADD(layout_servers[node].reported_as_current, peer)
     :: LACKS_START_RECORD(peer, QUERIED_EPOCH(node)) -> ADD(layout_servers[node].without_start_record, peer)
     :: else
     fi;
     if
-    :: HAS_QUERY_QUORUM(node) && !IS_QUERY_REFUSED(node) ->
+    :: HAS_QUERY_QUORUM(node) && HAS_HEARD_SPARES(node) && !IS_QUERY_REFUSED(node) ->
         reset_query(node);
         layout_servers[node].has_finished_query = true
     :: else

@@ -142,6 +142,25 @@ class LostHostScenarioTest {
     checkHealing();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsForSpareLayoutNodesAfterPowerLoss(boolean doesSpareReturn) {
+    startCluster(1, ClusterSpec.of(1, 1, 1, 2));
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    startNodesExcept(List.of("layout-3", "layout-4"));
+    assertNoEpochChange(Duration.ofSeconds(3));
+
+    assertThat(fetchProblems().toString()).contains("declare-lost --config FILE layout-3 layout-4'");
+    if (doesSpareReturn) {
+      cluster.getNode("layout-4").start();
+    } else {
+      assertThat(declareLost(List.of("layout-3", "layout-4"))).containsOnly("");
+    }
+
+    workload.waitUntilCommitsResume();
+    checkHealing();
+  }
+
   @Test
   void acceptsDeclarationAfterEarlierDeclaredNodeHasReturned() {
     startCluster(1, ClusterSpec.of(1, 1, 1, 0));

@@ -35,10 +35,15 @@ public final class LossDeclaration {
                     : Optional.of("no layout server that answers knows a layout"));
     nodeIds.forEach(nodeId -> checkNode(nodeId, initial.layout()));
     Function<ClusterStatus, Optional<String>> findPendingReason =
-        nodeIds.stream().anyMatch(initial.layout()::hasNode)
+        includesAwaitedNode(nodeIds, initial)
             ? status -> sendRequests(nodeIds, status)
             : status -> checkFormerMembers(nodeIds, status);
     return admin.waitForStatus(timeout, findPendingReason).layout().epoch();
+  }
+
+  /** Besides members, restarted layout servers can wait for spares. */
+  private static boolean includesAwaitedNode(List<String> nodeIds, ClusterStatus status) {
+    return nodeIds.stream().anyMatch(nodeId -> status.layout().hasNode(nodeId) || status.awaitedNodeIds().contains(nodeId));
   }
 
   /** The cluster file may have replaced a member already. */
@@ -68,7 +73,7 @@ public final class LossDeclaration {
     if (!status.layout().isBootstrapped()) {
       return Optional.of("no layout server that answers knows a layout");
     }
-    if (nodeIds.stream().noneMatch(status.layout()::hasNode)) {
+    if (!includesAwaitedNode(nodeIds, status)) {
       return Optional.empty();
     }
     for (DeclareLostReply reply :

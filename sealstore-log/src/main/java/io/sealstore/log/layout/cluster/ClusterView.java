@@ -1,5 +1,7 @@
 package io.sealstore.log.layout.cluster;
 
+import java.util.function.Function;
+
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -126,6 +128,24 @@ public final class ClusterView {
   /** Returns the nodes that a layout may name in {@code role}, in the order of preference. */
   public List<Topology.Node> getEligibleNodes(Role role) {
     return role == Role.LAYOUT ? layoutNodes : getTopology().getNodes(role);
+  }
+
+  /**
+   * Returns the spare layout nodes that restarted layout servers still wait for (rule 3). Their
+   * whole group may have been replaced, by one of which only f+1 disks know that. So all but f
+   * must have replied, unless f+1 named incarnations have.
+   */
+  public List<String> listAwaitedSpareIds(Function<String, @Nullable Member> findReplier) {
+    Layout layout = getLayout();
+    if (!layout.isBootstrapped() || RecoveryQuorum.hasNamedQuorum(layout, layout.layoutServers(), findReplier)) {
+      return List.of();
+    }
+    List<String> nodeIds =
+        getLayoutNodeIds().stream()
+            .filter(nodeId -> !layout.layoutServers().hasNode(nodeId))
+            .filter(nodeId -> findReplier.apply(nodeId) == null && !isDeclaredLost(nodeId))
+            .toList();
+    return nodeIds.size() > layout.tolerance() ? nodeIds : List.of();
   }
 
   /** Returns the configured nodes that are layout servers or can become one. */

@@ -43,17 +43,13 @@ public final class RecoveryQuorum {
    */
   public boolean isReached(
       Layout layout, Group group, Function<String, @Nullable Member> findReplier) {
-    int namedCount = 0;
-    int awaitedCount = 0;
-    for (Member member : group.members()) {
-      Member replier = findReplier.apply(member.nodeId());
-      if (replier == null) {
-        awaitedCount += isDeclaredLost(layout, member.nodeId()) ? 0 : 1;
-      } else if (replier.equals(member)) {
-        namedCount++;
-      }
-    }
-    return namedCount > layout.tolerance() || awaitedCount == 0;
+    return hasNamedQuorum(layout, group, findReplier)
+        || group.getNodeIds().stream()
+            .allMatch(nodeId -> findReplier.apply(nodeId) != null || isDeclaredLost(layout, nodeId));
+  }
+
+  static boolean hasNamedQuorum(Layout layout, Group group, Function<String, @Nullable Member> findReplier) {
+    return group.selectNodeIds(member -> member.equals(findReplier.apply(member.nodeId()))).size() > layout.tolerance();
   }
 
   /**

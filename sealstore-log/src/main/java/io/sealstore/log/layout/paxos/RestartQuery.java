@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a layout server that the layout names with another incarnation from voting, until a
- * recovery quorum has reported no later layout (rule 3). Its disk may be old, and it would
+ * recovery quorum and enough spares have reported no later layout (rule 3). Its disk may be old, and it would
  * otherwise help to decide an old instance a second time.
  */
 public final class RestartQuery {
@@ -83,10 +83,8 @@ public final class RestartQuery {
       return;
     }
     Layout layout = cluster.getLayout();
-    for (String nodeId : layout.layoutServers().getNodeIds()) {
-      if (cluster.findNode(nodeId) != null) {
-        environment.getPeer(nodeId).send(new LayoutQuery(requestId, layout.epoch()));
-      }
+    for (String nodeId : cluster.getLayoutNodeIds()) {
+      environment.getPeer(nodeId).send(new LayoutQuery(requestId, layout.epoch()));
     }
   }
 
@@ -107,6 +105,7 @@ public final class RestartQuery {
     reports.put(report.server().nodeId(), report);
     Layout layout = cluster.getLayout();
     if (cluster.getRecoveryQuorum().isReached(layout, layout.layoutServers(), this::findReplier)
+        && cluster.listAwaitedSpareIds(this::findReplier).isEmpty()
         && findRefusal().isEmpty()) {
       finishedEpoch = layout.epoch();
       finishedCounter.increment();

@@ -51,6 +51,7 @@ final class RedundancyReporter {
     } else {
       problems.add(quorums.describeMissingQuorum("The layout group", layout.layoutServers()));
     }
+    quorums.findMissingSpares().ifPresent(problems::add);
     for (int index = 0; index < layout.stripes().size(); index++) {
       Group stripe = layout.stripes().get(index);
       addMissingEntry(index, stripe, problems);

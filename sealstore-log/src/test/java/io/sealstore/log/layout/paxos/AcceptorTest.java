@@ -32,7 +32,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The acceptor on node a, driven by a proposer whose node plays the layout servers b and c. */
+/** The acceptor on node a, driven by a proposer whose node plays the layout servers b and c, and the spares d and e. */
 class AcceptorTest {
   private static final Ballot LOW = new Ballot(1, 7);
   private static final Ballot HIGH = new Ballot(1, 8);
@@ -42,7 +42,7 @@ class AcceptorTest {
           1,
           1,
           1,
-          Stream.of("a", "b", "c")
+          Stream.of("a", "b", "c", "d", "e")
               .map(nodeId -> new Topology.Node(nodeId, List.of(Role.LAYOUT), nodeId, 0))
               .toList());
 
@@ -99,6 +99,22 @@ class AcceptorTest {
     assertThat(exchangeMessage(new Prepare(1, HIGH)))
         .containsExactly(
             new Promise(1, HIGH, restarted, /* hasStartRecord= */ true, LOW, proposal));
+  }
+
+  /** Its disk may be older than a replacement of the whole group but itself by the spares. */
+  @Test
+  void votesWithoutNamedQuorumOnlyAfterSpareHasReported() {
+    network.getProcess("a").killProcess();
+    startAcceptor();
+    network.advanceTime(100);
+    long requestId = queries.getLast().requestId();
+    exchangeMessage(new LayoutReport(requestId, Fixtures.createMember("b"), new long[] {1}));
+    exchangeMessage(new LayoutReport(requestId, new Member("c", 2), new long[] {1, 2}));
+    assertThat(exchangeMessage(new Prepare(1, LOW))).isEmpty();
+
+    exchangeMessage(new LayoutReport(requestId, Fixtures.createMember("d"), new long[] {1}));
+
+    assertThat(exchangeMessage(new Prepare(1, LOW))).singleElement().isInstanceOf(Promise.class);
   }
 
   @Test
