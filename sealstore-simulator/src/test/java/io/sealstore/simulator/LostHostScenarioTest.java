@@ -150,7 +150,8 @@ class LostHostScenarioTest {
     startNodesExcept(List.of("layout-3", "layout-4"));
     assertNoEpochChange(Duration.ofSeconds(3));
 
-    assertThat(fetchProblems().toString()).contains("declare-lost --config FILE layout-3 layout-4'");
+    assertThat(fetchProblems().toString())
+        .contains("declare-lost --config FILE layout-3 layout-4'");
     if (doesSpareReturn) {
       cluster.getNode("layout-4").start();
     } else {

@@ -91,7 +91,8 @@ class RestoreScenarioTest {
 
     String oldId =
         PrintableIds.formatId(
-            TransactionRecord.ofCancellation(new TransactionId(7, 0, 1), OLD_POSITION.value()));
+            TransactionRecord.ofCancellation(new TransactionId(7, 0, 1), OLD_POSITION.value()),
+            cluster.getLayout().logId());
     assertThatThrownBy(() -> cluster.waitForResult(client.resolveOutcome(OPTIONS, oldId)))
         .hasCauseInstanceOf(OutcomeUnknownException.class);
   }
@@ -136,7 +137,8 @@ class RestoreScenarioTest {
     return commitWrites(
         restorer,
         writes ->
-            writes.addToCounter(COUNTER_NAME, -BASE_POSITION - fromValue, -BASE_POSITION, -BASE_POSITION));
+            writes.addToCounter(
+                COUNTER_NAME, -BASE_POSITION - fromValue, -BASE_POSITION, -BASE_POSITION));
   }
 
   private void advanceOffsets() {

@@ -62,7 +62,8 @@ class TrimLeaseScenarioTest {
   /** Such disks shorten the cycle of checkpoints, although most of their space is free. */
   @Test
   void keepsTheLeasedLogOnSmallDisksWithHeadroom() {
-    ClusterSpec spec = SmallDiskClusters.withCheckpointInterval(ClusterSpec.of(1, 1, 1, 0), 1 << 30);
+    ClusterSpec spec =
+        SmallDiskClusters.withCheckpointInterval(ClusterSpec.of(1, 1, 1, 0), 1 << 30);
     try (var cluster =
         SmallDiskClusters.startOnSharedFileSystem(
             spec, /* checkpointsPerCopy= */ 6, /* hasBudget= */ true)) {

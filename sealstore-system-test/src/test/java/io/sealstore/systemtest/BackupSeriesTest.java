@@ -152,16 +152,16 @@ class BackupSeriesTest {
   @Test
   void restoresAndContinuesBesideDamagedManifest() throws Exception {
     long firstPosition = createTwoGenerations();
-    try (var channel =
-        FileChannel.open(
-            getGeneration(2).resolve("manifest"), WRITE)) {
+    try (var channel = FileChannel.open(getGeneration(2).resolve("manifest"), WRITE)) {
       channel.truncate(20);
     }
     runCommand("verify-backup", "--from", series).assertFailure("fails its checksum");
 
     try (var target = ProcessCluster.startCluster(directory.resolve("target"), 0)) {
       target.runSubcommand("restore", "--from", series).assertFailure("fails its checksum");
-      target.runSubcommand("restore", "--from", series, "--position", firstPosition).assertSuccess();
+      target
+          .runSubcommand("restore", "--from", series, "--position", firstPosition)
+          .assertSuccess();
     }
     startBackup();
     waitUntilCovered(putSeat(source, "c", 1));
@@ -196,7 +196,8 @@ class BackupSeriesTest {
   private Process startBackup(ProcessCluster cluster, Object... options) throws IOException {
     List<Object> arguments =
         new ArrayList<>(
-            List.of("backup", "--config", cluster.getClusterFile(), "--to", series, "--continuous"));
+            List.of(
+                "backup", "--config", cluster.getClusterFile(), "--to", series, "--continuous"));
     arguments.addAll(List.of(options));
     processes.add(
         CommandResult.createCommand(arguments.toArray()).redirectError(Redirect.INHERIT).start());

@@ -7,13 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.sealstore.Key;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.NotAppliedException;
+import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.tools.bulk.BulkRecord;
 import io.sealstore.tools.bulk.BulkWriter;
-import io.sealstore.protocol.transaction.Mutation;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
@@ -29,10 +28,8 @@ class RestoreFenceTest {
     try (var cluster = ProcessCluster.startCluster(directory, 0)) {
       cluster.runSubcommand("put", "seat", "a", "--value", "sold").assertSuccess();
 
-      try (var writer =
-          new BulkWriter(
-              ClientConfig.load(cluster.getClusterFile()), (_, _) -> {})) {
- writer.requireFence(-100);
+      try (var writer = new BulkWriter(ClientConfig.load(cluster.getClusterFile()), (_, _) -> {})) {
+        writer.requireFence(-100);
         writer.addRecord(
             new BulkRecord(Key.of("seat", "a"), "free".getBytes(UTF_8), Mutation.NO_EXPIRY));
         assertThatThrownBy(writer::finishWrites).hasRootCauseInstanceOf(NotAppliedException.class);

@@ -1,5 +1,7 @@
 package io.sealstore.transport;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.netty.channel.EventLoopGroup;
 import io.sealstore.protocol.codec.MessageCodec;
 import io.sealstore.protocol.log.LogIds;
@@ -9,6 +11,7 @@ import io.sealstore.protocol.message.LogMessage.StoredEntries;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
@@ -21,8 +24,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import io.sealstore.protocol.runtime.Timing;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 /**
  * Sends {@link AdminMessage} requests, and reads of stored entries, to single nodes. Thread-safe.
@@ -114,6 +115,13 @@ public final class AdminClient implements AutoCloseable {
           });
     }
     return end.thenApply(unused -> receivedReplies.get());
+  }
+
+  /**
+   * Every later request carries {@code logId}, so a node of another log only reports its status.
+   */
+  public void setLogId(long logId) {
+    host.execute(() -> environment.setLogId(logId));
   }
 
   /** See {@link NetworkHost#updateAddresses}. */

@@ -24,7 +24,8 @@ class AdminClientTest {
           .addMessageHandler(
               CheckpointRequest.class,
               (sender, request) -> sender.send(new CheckpointReply(request.requestId(), 7)));
-      var addresses = Map.of("silent", silent.listen(ANY_PORT), "healthy", healthy.listen(ANY_PORT));
+      var addresses =
+          Map.of("silent", silent.listen(ANY_PORT), "healthy", healthy.listen(ANY_PORT));
 
       try (var client = new AdminClient(new ClusterAddresses(CLUSTER_ID, addresses, null))) {
         List<CheckpointReply> replies =

@@ -22,6 +22,7 @@ import io.sealstore.log.layout.status.ClusterGauges;
 import io.sealstore.log.layout.status.DiskBudgetReporter;
 import io.sealstore.log.layout.status.DiskPressureReporter;
 import io.sealstore.log.layout.status.StatusReporter;
+import io.sealstore.log.layout.status.TrimLeases;
 import io.sealstore.protocol.message.AdminMessage.AdvanceRequest;
 import io.sealstore.protocol.message.AdminMessage.BootstrapRequest;
 import io.sealstore.protocol.message.AdminMessage.DeclareLostRequest;
@@ -54,6 +55,7 @@ public final class LayoutServer {
     var planner = new Planner(cluster, monitor, detector, selector);
     new DiskPressureReporter(environment, cluster, monitor, planner);
     new DiskBudgetReporter(environment, cluster, monitor);
+    new TrimLeases(context, cluster);
     var epochLog = new EpochLog(context, cluster, monitor);
     var controller =
         new Controller(

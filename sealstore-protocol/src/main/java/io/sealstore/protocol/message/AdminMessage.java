@@ -146,8 +146,8 @@ public sealed interface AdminMessage extends Message {
   }
 
   /**
-   * Asks a layout node to keep the log from {@code offset} on for {@code leaseMillis}, unless the disks
-   * are short of space. It replaces the earlier request with this id, and has no reply.
+   * Asks a layout node to keep the log from {@code offset} on for {@code leaseMillis}, unless the
+   * disks are short of space. It replaces the earlier request with this id, and has no reply.
    */
   @WireId(217)
   record TrimLease(long requestId, long offset, long leaseMillis) implements AdminMessage {

@@ -228,6 +228,10 @@ public sealed interface LayoutMessage extends Message {
     }
   }
 
+  /** Answers a reader's heartbeat: no backup needs the log below {@code offset}. */
+  @WireId(157)
+  record TrimLimit(String nodeId, long offset) implements LayoutMessage {}
+
   /**
    * Answers some heartbeats of readers.
    *

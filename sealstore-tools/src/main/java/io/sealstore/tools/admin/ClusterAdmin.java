@@ -5,9 +5,11 @@ import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.ClusterStatus.NodeStatus;
 import io.sealstore.protocol.log.Health;
+import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.AdminMessage;
 import io.sealstore.protocol.message.AdminMessage.AdvanceRequest;
 import io.sealstore.protocol.message.AdminMessage.BootstrapReply;
@@ -23,6 +25,7 @@ import io.sealstore.protocol.message.AdminMessage.StatusRequest;
 import io.sealstore.protocol.message.AdminMessage.TimeReply;
 import io.sealstore.protocol.message.AdminMessage.TimeRequest;
 import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.transaction.StateDigests;
 import io.sealstore.tools.warmup.WarmUp;
 import io.sealstore.transaction.time.ClockSources;
 import io.sealstore.transport.AdminClient;
@@ -40,6 +43,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The administrative operations on one cluster. */
@@ -170,11 +174,32 @@ public final class ClusterAdmin implements AutoCloseable {
     return Objects.requireNonNull(result.get());
   }
 
+  /** Returns the newest layout, without waiting for silent layout nodes once f+1 have answered. */
+  public Layout fetchLayout() throws IOException {
+    Topology topology = config.toTopology();
+    return client
+        .collectReplies(
+            topology.getNodeIds(Role.LAYOUT),
+            StatusRequest::new,
+            StatusReply.class,
+            REQUEST_TIMEOUT,
+            replies -> replies.size() > topology.tolerance())
+        .join()
+        .stream()
+        .map(StatusReply::status)
+        .max(ClusterStatus.BY_RECENCY)
+        .orElseThrow(() -> new IOException("no layout server answers"))
+        .layout();
+  }
+
+  /** Makes the nodes of any log but the present one ignore all later commands. */
+  public void bindToLog() throws IOException {
+    client.setLogId(fetchLayout().logId());
+  }
+
   /** Returns a time that the clocks of a majority of the layout servers have passed (rule 13). */
   public long fetchTimeMillis() throws IOException {
-    ClusterStatus status =
-        fetchNewestStatus().orElseThrow(() -> new IOException("no layout server answers"));
-    var sources = ClockSources.of(status.layout(), config.toTopology());
+    var sources = ClockSources.of(fetchLayout(), config.toTopology());
     return fetchPassedMillis(sources.sourceIds())
         .or(() -> fetchPassedMillis(sources.memberIds()))
         .orElseThrow(() ->
@@ -182,13 +207,19 @@ public final class ClusterAdmin implements AutoCloseable {
   }
 
   private Optional<Long> fetchPassedMillis(List<String> nodeIds) {
+    int majoritySize = ClockSources.computeMajoritySize(nodeIds.size());
     return client
-        .collectReplies(nodeIds, TimeRequest::new, TimeReply.class, REQUEST_TIMEOUT)
+        .collectReplies(
+            nodeIds,
+            TimeRequest::new,
+            TimeReply.class,
+            REQUEST_TIMEOUT,
+            replies -> replies.size() >= majoritySize)
         .join()
         .stream()
         .map(TimeReply::wallClockMillis)
         .sorted(Comparator.reverseOrder())
-        .skip(ClockSources.computeMajoritySize(nodeIds.size()) - 1L)
+        .skip(majoritySize - 1L)
         .findFirst();
   }
 
@@ -237,9 +268,20 @@ public final class ClusterAdmin implements AutoCloseable {
     throw new IOException("no reader completed the checkpoint: " + String.join("; ", failures));
   }
 
-  public CompletableFuture<DigestReply> fetchDigests(String readerId, long offset) {
-    return client.sendRequest(
-        readerId, id -> new DigestRequest(id, offset), DigestReply.class, REQUEST_TIMEOUT);
+  /** Asks all readers, and returns soon after {@code isSufficient} accepts their digests. */
+  public List<StateDigests> collectDigests(
+      long offset, Predicate<List<StateDigests>> isSufficient) {
+    Function<List<DigestReply>, List<StateDigests>> converter =
+        replies -> replies.stream().map(DigestReply::digests).toList();
+    return client
+        .collectReplies(
+            config.toTopology().getNodeIds(Role.READER),
+            id -> new DigestRequest(id, offset),
+            DigestReply.class,
+            REQUEST_TIMEOUT,
+            replies -> isSufficient.test(converter.apply(replies)))
+        .thenApply(converter)
+        .join();
   }
 
   public CompletableFuture<MetricsReply> fetchMetrics(String nodeId) {

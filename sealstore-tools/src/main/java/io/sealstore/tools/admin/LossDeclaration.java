@@ -43,7 +43,9 @@ public final class LossDeclaration {
 
   /** Besides members, restarted layout servers can wait for spares. */
   private static boolean includesAwaitedNode(List<String> nodeIds, ClusterStatus status) {
-    return nodeIds.stream().anyMatch(nodeId -> status.layout().hasNode(nodeId) || status.awaitedNodeIds().contains(nodeId));
+    return nodeIds.stream()
+        .anyMatch(
+            nodeId -> status.layout().hasNode(nodeId) || status.awaitedNodeIds().contains(nodeId));
   }
 
   /** The cluster file may have replaced a member already. */

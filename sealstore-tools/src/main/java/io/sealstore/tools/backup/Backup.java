@@ -2,7 +2,6 @@ package io.sealstore.tools.backup;
 
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.SealstoreClient;
-import io.sealstore.protocol.Topology;
 import io.sealstore.tools.admin.ClusterAdmin;
 import io.sealstore.tools.bulk.Progress;
 import java.io.IOException;
@@ -65,8 +64,7 @@ public final class Backup {
     try (var client = SealstoreClient.connect(config);
         var admin = new ClusterAdmin(config);
         var writer =
-            BackupWriter.startWriter(
-                config, directory, progress, LogEnd.fetchEnd(client, admin))) {
+            BackupWriter.startWriter(config, directory, progress, LogEnd.fetchEnd(client, admin))) {
       manifest = writer.syncThrough(LogEnd.fetchEnd(client, admin));
     }
     directory.truncateLastSegment(manifest);

@@ -1,11 +1,11 @@
 package io.sealstore.tools.backup;
 
-import io.sealstore.tools.backup.BackupManifest.Version2;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.log.disk.Envelope;
 import io.sealstore.tools.backup.BackupManifest.Version1;
+import io.sealstore.tools.backup.BackupManifest.Version2;
 import io.sealstore.tools.files.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -56,6 +56,12 @@ public record BackupDirectory(Path path) {
   @Override
   public String toString() {
     return path.toString();
+  }
+
+  IOException createForeignLogException(String clusterId) {
+    return new IOException(
+        "directory=%s holds a backup of another log, with clusterId=%s; use a new directory"
+            .formatted(path, clusterId));
   }
 
   Path getCheckpointFile() {

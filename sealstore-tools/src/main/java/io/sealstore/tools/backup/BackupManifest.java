@@ -1,6 +1,7 @@
 package io.sealstore.tools.backup;
 
 import io.sealstore.Position;
+import io.sealstore.protocol.log.LogIds;
 import io.sealstore.transaction.checkpoint.CheckpointSet;
 import java.time.Instant;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.List;
  * Describes a complete backup. It is written last, so files without it are an interrupted one.
  *
  * @param backupId random, and part of every checksum, so a file of another backup is rejected
+ * @param logId that of the source cluster's log
  * @param shardCount that of the source cluster
  * @param checkpoints an encoded {@link CheckpointSet}
  * @param checkpointBytes the size of the checkpoint file
@@ -20,6 +22,7 @@ import java.util.List;
 public record BackupManifest(
     long backupId,
     String clusterId,
+    long logId,
     int shardCount,
     byte[] checkpoints,
     long checkpointBytes,
@@ -49,7 +52,15 @@ public record BackupManifest(
       List<LogSegment> segments) {
     BackupManifest toManifest() {
       return new Version2(
-          backupId, clusterId, shardCount, checkpoints, checkpointBytes, segments, UNKNOWN_TIME, 0).toManifest();
+              backupId,
+              clusterId,
+              shardCount,
+              checkpoints,
+              checkpointBytes,
+              segments,
+              UNKNOWN_TIME,
+              0)
+          .toManifest();
     }
   }
 
@@ -67,8 +78,16 @@ public record BackupManifest(
     BackupManifest toManifest() {
       long manifestOffset = new CheckpointSet(checkpoints).getManifestOffset();
       return new BackupManifest(
-          backupId, clusterId, shardCount, checkpoints, checkpointBytes, segments,
-          LogSummary.createForTimes(manifestOffset, firstTimeMillis, lastTimeMillis), lastTimeMillis, 0);
+          backupId,
+          clusterId,
+          LogIds.LEGACY,
+          shardCount,
+          checkpoints,
+          checkpointBytes,
+          segments,
+          LogSummary.createForTimes(manifestOffset, firstTimeMillis, lastTimeMillis),
+          lastTimeMillis,
+          0);
     }
   }
 

@@ -126,7 +126,11 @@ public final class BackupSeries {
         directories.isEmpty()
             ? 0
             : Integer.parseInt(
-                directories.getLast().getFileName().toString().substring(GENERATION_PREFIX.length()));
+                directories
+                    .getLast()
+                    .getFileName()
+                    .toString()
+                    .substring(GENERATION_PREFIX.length()));
     Path directory =
         path.resolve(GENERATION_PREFIX + String.format(Locale.ROOT, "%09d", number + 1));
     DurableFiles.createDirectories(directory);

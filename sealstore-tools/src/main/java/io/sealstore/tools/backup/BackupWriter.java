@@ -85,12 +85,13 @@ final class BackupWriter implements Closeable {
       ClientConfig config, BackupDirectory directory, Progress progress, LogEnd currentEnd)
       throws IOException, InterruptedException {
     BackupManifest previous = directory.hasManifest() ? directory.readManifest() : null;
-    if (previous != null
-        && (!previous.clusterId().equals(config.cluster().clusterId())
-            || previous.getLastPosition() > currentEnd.getPosition())) {
-      throw createForeignLogException(directory, previous);
+    if (previous != null) {
+      currentEnd.checkLog(directory, previous);
+      if (!previous.clusterId().equals(config.cluster().clusterId())) {
+        throw directory.createForeignLogException(previous.clusterId());
+      }
     }
-    var log = new LogConnection(config);
+    var log = new LogConnection(config, currentEnd.logId());
     try {
       var writer = new BackupWriter(config, directory, progress, log, previous);
       writer.startCopy(currentEnd.digests().offset());
@@ -123,6 +124,9 @@ final class BackupWriter implements Closeable {
    * Each {@code end} must have been fetched after the start and after the previous one.
    */
   BackupManifest syncThrough(LogEnd end) throws IOException, InterruptedException {
+    if (end.logId() != log.getLogId()) {
+      throw directory.createForeignLogException(topology.clusterId());
+    }
     long endOffset = end.digests().offset();
     log.waitForOffset(endOffset);
     BackupManifest manifest = createManifest(end);
@@ -162,10 +166,10 @@ final class BackupWriter implements Closeable {
   private synchronized void handleEntry(long offset, byte @Nullable [] entry) throws IOException {
     long fingerprint = computeFingerprint(entry);
     if (previous != null && copiedOffset < getPreviousOffset()) {
-      // The previous last offset is read again, because a cluster id can be reused for a new log.
+      // The previous last offset is read again, because all logs of version 0.2.0 have one id.
       if (offset != getPreviousOffset()
           || fingerprint != previous.segments().getLast().endFingerprint()) {
-        throw createForeignLogException(directory, previous);
+        throw directory.createForeignLogException(previous.clusterId());
       }
     } else if (entry != null && EntryKind.of(entry).isBatch()) {
       logFile.writeEntry(offset, entry);
@@ -199,13 +203,15 @@ final class BackupWriter implements Closeable {
     // The entries that were copied beyond the end must not change what this manifest reports.
     summary = summary.withFirstTimeOf(endSummary);
     boundariesByOffset.replaceAll((_, later) ->
-        new Boundary(later.sizeBytes(), later.fingerprint(), later.summary().withFirstTimeOf(endSummary)));
+        new Boundary(
+            later.sizeBytes(), later.fingerprint(), later.summary().withFirstTimeOf(endSummary)));
     if (previous == null && initialBytes == 0) {
       initialBytes = getCheckpointBytes() + boundary.sizeBytes();
     }
     return new BackupManifest(
         backupId,
         topology.clusterId(),
+        end.logId(),
         previous == null ? topology.shardCount() : previous.shardCount(),
         previous == null ? checkpoints.encode() : previous.checkpoints(),
         previous == null ? getCheckpointBytes() : previous.checkpointBytes(),
@@ -221,13 +227,6 @@ final class BackupWriter implements Closeable {
 
   private long getPreviousOffset() {
     return Objects.requireNonNull(previous).getLastOffset();
-  }
-
-  private static IOException createForeignLogException(
-      BackupDirectory directory, BackupManifest previous) {
-    return new IOException(
-        "directory=%s holds a backup of another log, with clusterId=%s; use a new directory"
-            .formatted(directory, previous.clusterId()));
   }
 
   /** The header of a batch includes the random incarnation of its gateway. */

@@ -1,21 +1,21 @@
 package io.sealstore.tools.backup;
 
-import java.io.UncheckedIOException;
-import java.util.Objects;
-import io.sealstore.protocol.message.AdminMessage.TrimLease;
-import io.sealstore.tools.backup.BackupSeries.Generation;
 import static java.util.Objects.requireNonNull;
 
 import io.sealstore.client.ClientConfig;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.SealstoreException;
+import io.sealstore.protocol.message.AdminMessage.TrimLease;
 import io.sealstore.tools.admin.ClusterAdmin;
+import io.sealstore.tools.backup.BackupSeries.Generation;
 import io.sealstore.tools.backup.LogConnection.TrimmedException;
 import io.sealstore.tools.backup.LogConnection.UnavailableException;
 import io.sealstore.tools.bulk.Progress;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -157,7 +157,12 @@ public final class ContinuousBackup {
       }
       LogEnd end = fetchEnd();
       hasReachedCluster = true;
-      current = startWriter(continuedDirectory == null ? series.createGeneration() : continuedDirectory, end);
+      if (newest != null) {
+        end.checkLog(newest.directory(), newest.manifest());
+      }
+      current =
+          startWriter(
+              continuedDirectory == null ? series.createGeneration() : continuedDirectory, end);
       do {
         LogEnd previousEnd = end;
         end = fetchEnd();
@@ -191,7 +196,9 @@ public final class ContinuousBackup {
       }
     }
 
-    /** The lease lasts for long enough to restart the process, which reads the last offset again. */
+    /**
+     * The lease lasts for long enough to restart the process, which reads the last offset again.
+     */
     private void keepLogAfter(BackupManifest manifest) {
       resumeLease.setLease(
           new TrimLease(manifest.backupId(), manifest.getLastOffset(), TrimLease.RESTART_MILLIS));
@@ -221,7 +228,7 @@ public final class ContinuousBackup {
 
     private boolean isTooLong(BackupManifest manifest) {
       return manifest.getSizeBytes()
- > settings.computeMaxGenerationBytes(manifest.checkpointBytes(), manifest.initialBytes());
+          > settings.computeMaxGenerationBytes(manifest.checkpointBytes(), manifest.initialBytes());
     }
 
     private LogEnd fetchEnd() throws UnavailableException, InterruptedException {

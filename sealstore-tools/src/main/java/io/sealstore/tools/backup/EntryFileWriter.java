@@ -1,8 +1,5 @@
 package io.sealstore.tools.backup;
 
-import java.util.concurrent.CompletionException;
-import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 import io.sealstore.protocol.log.Entries;
 import io.sealstore.tools.files.DurableFiles;
 import java.io.BufferedOutputStream;
@@ -16,7 +13,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.UnaryOperator;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes log entries to a file of a backup. After a failed write or sync, every later sync fails.
@@ -53,7 +53,8 @@ final class EntryFileWriter implements Closeable {
   EntryFileWriter(FileChannel channel, UnaryOperator<OutputStream> filter, long backupId) {
     this.backupId = backupId;
     this.channel = channel;
-    this.output = new BufferedOutputStream(filter.apply(Channels.newOutputStream(channel)), BUFFER_BYTES);
+    this.output =
+        new BufferedOutputStream(filter.apply(Channels.newOutputStream(channel)), BUFFER_BYTES);
   }
 
   private static FileChannel replaceFile(Path file) throws IOException {
@@ -119,7 +120,9 @@ final class EntryFileWriter implements Closeable {
     try {
       sync.join();
     } catch (CompletionException e) {
-      throw e.getCause() instanceof UncheckedIOException cause ? cause.getCause() : new IOException(e);
+      throw e.getCause() instanceof UncheckedIOException cause
+          ? cause.getCause()
+          : new IOException(e);
     }
   }
 

@@ -1,6 +1,5 @@
 package io.sealstore.tools.backup;
 
-import java.security.SecureRandom;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -22,6 +21,7 @@ import io.sealstore.transaction.checkpoint.CheckpointSet;
 import io.sealstore.transport.EventLoops;
 import io.sealstore.transport.NetworkHost;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -66,6 +66,7 @@ final class LogConnection implements AutoCloseable {
 
   private final EventLoopGroup eventLoops = EventLoops.createGroup("sealstore-backup", 1);
   private final NetworkHost host;
+  private final long logId;
   private final LeaseRenewer lease;
   private final long leaseId = new SecureRandom().nextLong();
   private final CompletableFuture<LogClients> clients;
@@ -76,7 +77,9 @@ final class LogConnection implements AutoCloseable {
   private long copiedOffset;
   private @Nullable Waiter waiter;
 
-  LogConnection(ClientConfig config) {
+  /** The connection reads nothing from a log other than {@code logId}. */
+  LogConnection(ClientConfig config, long logId) {
+    this.logId = logId;
     host = new NetworkHost(eventLoops.next(), "(backup)", config.toClusterAddresses());
     lease = new LeaseRenewer(config);
     clients =
@@ -121,6 +124,10 @@ final class LogConnection implements AutoCloseable {
     }
   }
 
+  long getLogId() {
+    return logId;
+  }
+
   long getTrimOffset() {
     return CompletableFuture.supplyAsync(clients.join().releases()::getTrimOffset, host).join();
   }
@@ -135,6 +142,7 @@ final class LogConnection implements AutoCloseable {
   /** Layouts are pushed to nodes only, so this connection polls the layout servers in turn. */
   private LogClients createClients(Topology topology) {
     Environment environment = host.getEnvironment();
+    environment.setLogId(logId);
     var context = NodeContext.create(environment, topology);
     Queue<String> nodeIds = new ArrayDeque<>(topology.getNodeIds(Role.LAYOUT));
     Runnable poll =

@@ -2,7 +2,7 @@ package io.sealstore.tools.backup;
 
 import io.sealstore.Position;
 import io.sealstore.client.SealstoreClient;
-import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.log.LogIds;
 import io.sealstore.tools.admin.ClusterAdmin;
 import java.io.IOException;
 
@@ -10,12 +10,24 @@ import java.io.IOException;
  * A position that includes every commit that was acknowledged until {@code timeMillis}. That is the
  * cluster's time, like commit times, so the clock of this host affects no restore.
  */
-record LogEnd(long timeMillis, ClusterDigests digests) {
+record LogEnd(long timeMillis, ClusterDigests digests, long logId) {
   static LogEnd fetchEnd(SealstoreClient client, ClusterAdmin admin)
       throws IOException, InterruptedException {
     long timeMillis = admin.fetchTimeMillis();
-    return new LogEnd(
-        timeMillis, ClusterDigests.fetchDigests(admin, client.fetchLatestPosition()));
+    ClusterDigests digests = ClusterDigests.fetchDigests(admin, client.fetchLatestPosition());
+    // The id is read last, so it reveals a cluster that was created anew during this call.
+    long logId = admin.fetchLayout().logId();
+    if (logId == LogIds.NONE) {
+      throw new IOException("no layout server that answers knows a log");
+    }
+    return new LogEnd(timeMillis, digests, logId);
+  }
+
+  /** Throws unless the backup in {@code directory} is one of this log. */
+  void checkLog(BackupDirectory directory, BackupManifest manifest) throws IOException {
+    if (manifest.logId() != logId || manifest.getLastPosition() > getPosition()) {
+      throw directory.createForeignLogException(manifest.clusterId());
+    }
   }
 
   long getPosition() {

@@ -28,7 +28,8 @@ public record LogSummary(
     long restoreBaseBound) {
   /** {@code manifestOffset} is that of the backup's last checkpoint, or 0. */
   static LogSummary createEmpty(long manifestOffset) {
-    return new LogSummary(manifestOffset, manifestOffset == 0 ? 0 : UNKNOWN_TIME, false, 0, 0, Long.MAX_VALUE);
+    return new LogSummary(
+        manifestOffset, manifestOffset == 0 ? 0 : UNKNOWN_TIME, false, 0, 0, Long.MAX_VALUE);
   }
 
   /** For a manifest of format version 1 or 2, which has no summary. */
@@ -80,11 +81,6 @@ public record LogSummary(
 
   private LogSummary withFinalTime(long timeMillis) {
     return new LogSummary(
-        firstOffset,
-        timeMillis,
-        true,
-        highestTimeMillis,
-        lastCommitTimeMillis,
-        restoreBaseBound);
+        firstOffset, timeMillis, true, highestTimeMillis, lastCommitTimeMillis, restoreBaseBound);
   }
 }

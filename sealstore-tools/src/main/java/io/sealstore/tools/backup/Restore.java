@@ -1,7 +1,5 @@
 package io.sealstore.tools.backup;
 
-import java.security.SecureRandom;
-import io.sealstore.protocol.log.Layout;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.ClientConfig;
@@ -9,6 +7,7 @@ import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.Transaction;
 import io.sealstore.client.TransactionOptions;
+import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.tools.admin.ClusterAdmin;
 import io.sealstore.tools.bulk.BulkRecord;
@@ -19,6 +18,7 @@ import io.sealstore.transaction.store.RecordCursor;
 import io.sealstore.transaction.store.RecordStore;
 import io.sealstore.transaction.store.RecordVisitor;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -183,8 +183,7 @@ public final class Restore {
 
   private long fetchRecordDigest(ClusterAdmin admin, long position)
       throws IOException, InterruptedException {
-    return ClusterDigests.fetchDigests(admin, new Position(position))
-        .recordDigest();
+    return ClusterDigests.fetchDigests(admin, new Position(position)).recordDigest();
   }
 
   private static long computeDigest(BulkRecord record, long version) {

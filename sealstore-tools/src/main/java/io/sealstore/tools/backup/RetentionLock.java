@@ -25,7 +25,9 @@ final class RetentionLock {
     }
   }
 
-  /** Waits for a running deletion. Only a series has the file, and a reader may lack write access. */
+  /**
+   * Waits for a running deletion. Only a series has the file, and a reader may lack write access.
+   */
   Closeable lockShared() throws IOException {
     if (!Files.exists(file)) {
       return () -> {};

@@ -1,6 +1,5 @@
 package io.sealstore.tools.bulk;
 
-import java.util.function.Function;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
@@ -26,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /**
  * Writes records in large transactions, several at a time. A key always uses the same queue, and a
@@ -58,7 +58,9 @@ public final class BulkWriter implements AutoCloseable {
   private final BiConsumer<List<BulkRecord>, Position> commitListener;
   private final List<WriteQueue> queues = new ArrayList<>();
 
-  /** The value of the {@link RestoreFence} that each transaction requires, or 0 outside a restore. */
+  /**
+   * The value of the {@link RestoreFence} that each transaction requires, or 0 outside a restore.
+   */
   private volatile long fenceValue;
 
   /**
@@ -66,9 +68,7 @@ public final class BulkWriter implements AutoCloseable {
    *
    * @param commitListener receives each committed batch, on any thread
    */
-  public BulkWriter(
-      ClientConfig config,
-      BiConsumer<List<BulkRecord>, Position> commitListener) {
+  public BulkWriter(ClientConfig config, BiConsumer<List<BulkRecord>, Position> commitListener) {
     this.pool = ClientPool.open(config, THREAD_COUNT);
     this.commitListener = commitListener;
     for (int index = 0; index < QUEUE_COUNT; index++) {
@@ -125,12 +125,17 @@ public final class BulkWriter implements AutoCloseable {
     queue.sizeBytes = 0;
     queue.lastCommit =
         CompletableFuture.runAsync(
-            () -> commitListener.accept(records, commitWithRetries(queue.client, transaction -> writeRecords(transaction, records))),
+            () ->
+                commitListener.accept(
+                    records,
+                    commitWithRetries(
+                        queue.client, transaction -> writeRecords(transaction, records))),
             Thread::startVirtualThread);
   }
 
   /** The client's retry budget suits interactive traffic; a bulk write should wait instead. */
-  private Position commitWithRetries(AsyncSealstoreClient client, Function<AsyncTransaction, CompletableFuture<Boolean>> body) {
+  private Position commitWithRetries(
+      AsyncSealstoreClient client, Function<AsyncTransaction, CompletableFuture<Boolean>> body) {
     for (int attempt = 1; ; attempt++) {
       try {
         return commitRecords(client, body);
@@ -145,11 +150,11 @@ public final class BulkWriter implements AutoCloseable {
     }
   }
 
-  private Position commitRecords(AsyncSealstoreClient client, Function<AsyncTransaction, CompletableFuture<Boolean>> body) {
+  private Position commitRecords(
+      AsyncSealstoreClient client, Function<AsyncTransaction, CompletableFuture<Boolean>> body) {
     TransactionResult<Boolean> result;
     do {
-      result =
-          client.runTransaction(OPTIONS, body::apply).join();
+      result = client.runTransaction(OPTIONS, body::apply).join();
     } while (!result.value());
     return result.position();
   }

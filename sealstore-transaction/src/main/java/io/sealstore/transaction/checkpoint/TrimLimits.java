@@ -30,7 +30,9 @@ final class TrimLimits {
                 new Report(limit.offset(), environment.getNanoTime() + Timing.MAX_LAG_NANOS)));
   }
 
-  /** Returns the highest trim offset up to {@code trimOffset} that every lease is known to allow. */
+  /**
+   * Returns the highest trim offset up to {@code trimOffset} that every lease is known to allow.
+   */
   long limitTrimOffset(long trimOffset) {
     long nowNanos = environment.getNanoTime();
     reportsByNodeId.values().removeIf(report -> nowNanos - report.expiryNanos() >= 0);

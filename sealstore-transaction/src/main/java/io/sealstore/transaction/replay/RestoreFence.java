@@ -1,10 +1,10 @@
 package io.sealstore.transaction.replay;
 
-import io.sealstore.transaction.format.ConflictSection;
 import io.sealstore.Key;
 import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Verdict;
+import io.sealstore.transaction.format.ConflictSection;
 import io.sealstore.transaction.format.RecordView;
 import java.util.List;
 import java.util.OptionalLong;

@@ -1,7 +1,5 @@
 package io.sealstore.log.layout.cluster;
 
-import java.util.function.Function;
-
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -21,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -132,12 +131,13 @@ public final class ClusterView {
 
   /**
    * Returns the spare layout nodes that restarted layout servers still wait for (rule 3). Their
-   * whole group may have been replaced, by one of which only f+1 disks know that. So all but f
-   * must have replied, unless f+1 named incarnations have.
+   * whole group may have been replaced, by one of which only f+1 disks know that. So all but f must
+   * have replied, unless f+1 named incarnations have.
    */
   public List<String> listAwaitedSpareIds(Function<String, @Nullable Member> findReplier) {
     Layout layout = getLayout();
-    if (!layout.isBootstrapped() || RecoveryQuorum.hasNamedQuorum(layout, layout.layoutServers(), findReplier)) {
+    if (!layout.isBootstrapped()
+        || RecoveryQuorum.hasNamedQuorum(layout, layout.layoutServers(), findReplier)) {
       return List.of();
     }
     List<String> nodeIds =

@@ -45,11 +45,14 @@ public final class RecoveryQuorum {
       Layout layout, Group group, Function<String, @Nullable Member> findReplier) {
     return hasNamedQuorum(layout, group, findReplier)
         || group.getNodeIds().stream()
-            .allMatch(nodeId -> findReplier.apply(nodeId) != null || isDeclaredLost(layout, nodeId));
+            .allMatch(
+                nodeId -> findReplier.apply(nodeId) != null || isDeclaredLost(layout, nodeId));
   }
 
-  static boolean hasNamedQuorum(Layout layout, Group group, Function<String, @Nullable Member> findReplier) {
-    return group.selectNodeIds(member -> member.equals(findReplier.apply(member.nodeId()))).size() > layout.tolerance();
+  static boolean hasNamedQuorum(
+      Layout layout, Group group, Function<String, @Nullable Member> findReplier) {
+    return group.selectNodeIds(member -> member.equals(findReplier.apply(member.nodeId()))).size()
+        > layout.tolerance();
   }
 
   /**

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a layout server that the layout names with another incarnation from voting, until a
- * recovery quorum and enough spares have reported no later layout (rule 3). Its disk may be old, and it would
- * otherwise help to decide an old instance a second time.
+ * recovery quorum and enough spares have reported no later layout (rule 3). Its disk may be old,
+ * and it would otherwise help to decide an old instance a second time.
  */
 public final class RestartQuery {
   private final Environment environment;

@@ -27,7 +27,9 @@ final class QuorumReporter {
 
   /** Returns the members that are down in groups without a recovery quorum, and awaited spares. */
   List<String> listAwaitedNodeIds() {
-    return Stream.concat(streamGroupsWithoutQuorum().flatMap(group -> listDownIds(group).stream()), listAwaitedSpareIds().stream())
+    return Stream.concat(
+            streamGroupsWithoutQuorum().flatMap(group -> listDownIds(group).stream()),
+            listAwaitedSpareIds().stream())
         .distinct()
         .toList();
   }
@@ -36,9 +38,11 @@ final class QuorumReporter {
     List<String> spareIds = listAwaitedSpareIds();
     return spareIds.isEmpty()
         ? Optional.empty()
-        : Optional.of(new Problem(
-            "The layout servers have restarted, and wait for the spare layout nodes=%s, which may know a later epoch.".formatted(spareIds),
-            describeStart(spareIds) + describeLossDeclaration()));
+        : Optional.of(
+            new Problem(
+                "The layout servers have restarted, and wait for the spare layout nodes=%s, which may know a later epoch."
+                    .formatted(spareIds),
+                describeStart(spareIds) + describeLossDeclaration()));
   }
 
   private List<String> listAwaitedSpareIds() {
@@ -64,7 +68,10 @@ final class QuorumReporter {
     if (!planner.canSeal()) {
       return Optional.of("The epoch changes once every group has a recovery quorum.");
     }
-    return findMissingSpares().map(_ -> "The epoch changes once enough spare layout nodes run.").or(() -> findVacancyRemedy().map(remedy -> "Too few nodes run for the next epoch. " + remedy));
+    return findMissingSpares()
+        .map(_ -> "The epoch changes once enough spare layout nodes run.")
+        .or(() ->
+            findVacancyRemedy().map(remedy -> "Too few nodes run for the next epoch. " + remedy));
   }
 
   /** Returns how a group of {@code role} gets another member. */

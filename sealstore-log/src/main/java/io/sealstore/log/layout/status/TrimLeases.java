@@ -3,6 +3,7 @@ package io.sealstore.log.layout.status;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.sealstore.log.NodeContext;
+import io.sealstore.log.layout.cluster.ClusterView;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.Layout;
@@ -11,7 +12,6 @@ import io.sealstore.protocol.message.LayoutMessage.Heartbeat;
 import io.sealstore.protocol.message.LayoutMessage.TrimLimit;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
-import io.sealstore.log.layout.cluster.ClusterView;
 import java.util.LinkedHashMap;
 import java.util.Map;
 

@@ -32,7 +32,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The acceptor on node a, driven by a proposer whose node plays the layout servers b and c, and the spares d and e. */
+/**
+ * The acceptor on node a, driven by a proposer whose node plays the layout servers b and c, and the
+ * spares d and e.
+ */
 class AcceptorTest {
   private static final Ballot LOW = new Ballot(1, 7);
   private static final Ballot HIGH = new Ballot(1, 8);
