@@ -82,22 +82,25 @@ class BackupSeriesTest {
     waitUntilCovered(putSeat(source, "a", 1));
     stopBackups();
 
-    try (var other = ProcessCluster.startCluster(directory.resolve("other"), 0)) {
-      putSeat(other, "b", 1);
-      putSeat(other, "c", 1);
-      other.runSubcommand("checkpoint").assertSuccess();
-      other.stopNodes().assertSuccess();
-      other.startNodes();
-      Process backup = startBackup(other);
-      Polling.waitUntil(
-          ProcessCluster.TIMEOUT,
-          () ->
-              Optional.of("the backup runs")
-                  .filter(_ -> backup.isAlive() && !Files.exists(getGeneration(2))));
+    source.killNodes();
+    Files.move(directory.resolve("source/data"), directory.resolve("lost-data"));
+    Files.createFile(directory.resolve("source/bootstrap.pending"));
+    source.startNodes();
+    putSeat(source, "b", 1);
+    putSeat(source, "c", 1);
+    source.runSubcommand("checkpoint").assertSuccess();
+    source.stopNodes().assertSuccess();
+    source.startNodes();
 
-      assertThat(getGeneration(2)).doesNotExist();
-      other.runSubcommand("backup", "--to", series, "--continuous").assertFailure("another log");
-    }
+    Process backup = startBackup(source);
+    Polling.waitUntil(
+        ProcessCluster.TIMEOUT,
+        () ->
+            Optional.of("the backup runs")
+                .filter(_ -> backup.isAlive() && !Files.exists(getGeneration(2))));
+
+    assertThat(getGeneration(2)).doesNotExist();
+    source.runSubcommand("backup", "--to", series, "--continuous").assertFailure("another log");
   }
 
   /** No manifest is written meanwhile, for longer than a stopped backup's lease lasts. */
