@@ -280,9 +280,16 @@ public sealed interface ClientMessage extends Message {
   /**
    * A reader's answer to {@link ReaderMessage.VerdictRequest}, which no client receives. {@code
    * range} is empty if the reader has not applied the offset or it is below {@code firstOffset}.
+   * Below {@code firstClusterOffset}, no other reader has the verdicts either.
    */
   @WireId(16)
-  record VerdictReply(long requestId, long snapshot, long firstOffset, VerdictRange range)
+  record VerdictReply(
+      long requestId,
+      String readerId,
+      long snapshot,
+      long firstOffset,
+      long firstClusterOffset,
+      VerdictRange range)
       implements ClientMessage {}
 
   /**

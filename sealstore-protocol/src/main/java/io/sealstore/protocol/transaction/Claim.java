@@ -11,8 +11,11 @@ import java.util.List;
  * @param writes some of the keys that it will write, so that it waits for their readers
  * @param attemptMicros the time from the first read to the commit request
  * @param isStarving whether the transaction has lost often, and not just met a reservation
+ * @param isExpiry whether a reader deletes expired records, which waits only for the current
+ *     holders
  */
-public record Claim(ReadSet reads, List<Key> writes, int attemptMicros, boolean isStarving) {
+public record Claim(
+    ReadSet reads, List<Key> writes, int attemptMicros, boolean isStarving, boolean isExpiry) {
   /** A longer attempt would make the writers that wait for it time out. */
   public static final int MAX_ATTEMPT_MICROS = 2_000_000;
 
@@ -29,6 +32,11 @@ public record Claim(ReadSet reads, List<Key> writes, int attemptMicros, boolean 
       throw new IllegalArgumentException(
           "attemptMicros=" + attemptMicros + " is outside 0 to " + MAX_ATTEMPT_MICROS);
     }
+  }
+
+  /** Creates the claim of a client's transaction. */
+  public Claim(ReadSet reads, List<Key> writes, int attemptMicros, boolean isStarving) {
+    this(reads, writes, attemptMicros, isStarving, /* isExpiry= */ false);
   }
 
   /** Returns whether an attempt with these properties may reserve its reads. */

@@ -19,10 +19,13 @@ import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.transaction.format.BatchEntry;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -38,6 +41,18 @@ final class ChangeFeedService {
   private static final long MAX_STEP_BYTES = 128 << 10;
 
   private static final long MAX_WAITING_BYTES = 16 << 20;
+
+  /** After that, an untrimmed position that only the absent reader may know counts as trimmed. */
+  private static final long MAX_READER_ABSENCE_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  private static final class HistorySearch {
+    final Set<String> askedIds = new HashSet<>();
+
+    /** The readers that lack the verdicts, and the lowest offset that any of them knows. */
+    final Set<String> missingIds = new HashSet<>();
+
+    long firstOffset = Long.MAX_VALUE;
+  }
 
   private final Environment environment;
   private final ReaderPool readers;
@@ -76,14 +91,14 @@ final class ChangeFeedService {
   void readChanges(ChangeRequest request, Consumer<ClientMessage> onReply) {
     Consumer<ClientMessage> onCountedReply = reply -> onReply.accept(countReply(reply));
     if (request.afterPosition() <= readers.getNewestSnapshot()) {
-      requestVerdicts(request, readers.listServingReaders(), Long.MAX_VALUE, onCountedReply);
+      requestVerdicts(request, new HistorySearch(), onCountedReply);
       return;
     }
     // Waiting for a position of another cluster would silently skip the changes below it.
     barrier.requestBarrier(offset -> {
       long snapshot = Position.getSnapshotAt(offset);
       if (request.afterPosition() <= snapshot) {
-        requestVerdicts(request, readers.listServingReaders(), Long.MAX_VALUE, onCountedReply);
+        requestVerdicts(request, new HistorySearch(), onCountedReply);
       } else {
         String detail =
             "position=%d is above the latest position=%d of this cluster"
@@ -94,22 +109,29 @@ final class ChangeFeedService {
   }
 
   /**
-   * Asks {@code candidates} in turn, because a reader knows only the verdicts above the checkpoint
-   * that it restored. {@code firstOffset} is the lowest offset that those asked so far know.
+   * Asks the readers in turn, because each knows only the verdicts above the checkpoint that it
+   * restored.
    */
   private void requestVerdicts(
-      ChangeRequest request,
-      Queue<RemoteReader> candidates,
-      long firstOffset,
-      Consumer<ClientMessage> onReply) {
-    RemoteReader reader = candidates.poll();
+      ChangeRequest request, HistorySearch search, Consumer<ClientMessage> onReply) {
+    List<RemoteReader> candidates =
+        readers.listRecentReaders(MAX_READER_ABSENCE_NANOS).stream()
+            .filter(candidate -> !search.missingIds.contains(candidate.nodeId))
+            .toList();
+    RemoteReader reader =
+        candidates.stream()
+            .filter(candidate -> candidate.isServing && !search.askedIds.contains(candidate.nodeId))
+            .findFirst()
+            .orElse(null);
     if (reader == null) {
+      String detail = "no reader that may have the verdicts is serving";
       onReply.accept(
-          firstOffset != Long.MAX_VALUE && readers.hasReaderForEveryShard()
-              ? ChangePageRead.createTrimmedRefusal(request, firstOffset)
-              : new Refusal(0, Refusal.Reason.UNAVAILABLE, "a shard has no serving reader"));
+          candidates.isEmpty() && !search.missingIds.isEmpty()
+              ? ChangePageRead.createTrimmedRefusal(request, search.firstOffset)
+              : new Refusal(0, Refusal.Reason.UNAVAILABLE, detail));
       return;
     }
+    search.askedIds.add(reader.nodeId);
     long fromOffset =
         Math.max(Layout.FIRST_OFFSET, Position.getOffset(request.afterPosition() + 1));
     long id = environment.createRequestId();
@@ -120,10 +142,14 @@ final class ChangeFeedService {
         message -> {
           if (!(message instanceof VerdictReply reply)) {
             onReply.accept(message);
+          } else if (fromOffset < reply.firstClusterOffset()) {
+            onReply.accept(ChangePageRead.createTrimmedRefusal(request, reply.firstOffset()));
           } else if (fromOffset < reply.firstOffset()) {
             historyMissCount.increment();
-            requestVerdicts(
-                request, candidates, Math.min(firstOffset, reply.firstOffset()), onReply);
+            // The call may have moved to another replica.
+            search.missingIds.add(reply.readerId());
+            search.firstOffset = Math.min(search.firstOffset, reply.firstOffset());
+            requestVerdicts(request, search, onReply);
           } else if (reply.range().isEmpty()) {
             onReply.accept(
                 new ChangeReply(

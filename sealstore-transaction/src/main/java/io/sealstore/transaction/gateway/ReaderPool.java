@@ -12,14 +12,12 @@ import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.transaction.gateway.RemoteReader.Health;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -113,9 +111,15 @@ final class ReaderPool {
     return bestShard;
   }
 
-  /** Returns the serving readers, as of the last poll with the healthiest first. */
-  Queue<RemoteReader> listServingReaders() {
-    return new ArrayDeque<>(readers.stream().filter(reader -> reader.isServing).toList());
+  /**
+   * Returns the readers that have served within {@code ageNanos}, as of the last poll with the
+   * healthiest first.
+   */
+  List<RemoteReader> listRecentReaders(long ageNanos) {
+    return readers.stream()
+        .filter(reader ->
+            reader.isResponsive() || reader.unresponsiveTickCount < ageNanos / Timing.TICK_NANOS)
+        .toList();
   }
 
   /** Returns a reader that has no memory for one of the puts among {@code mutations}, or null. */
@@ -253,6 +257,7 @@ final class ReaderPool {
   private void checkReaders() {
     for (RemoteReader reader : readers) {
       reader.updateLag(history);
+      reader.unresponsiveTickCount = reader.isResponsive() ? 0 : reader.unresponsiveTickCount + 1;
     }
     history.addSnapshot(newestSnapshot);
     // The sort is stable, so the sources change only when a healthier reader exists.

@@ -35,6 +35,10 @@ final class RemoteReader {
   boolean hasNewReport;
   int unansweredPollCount;
   int lagPollCount;
+
+  /** The ticks since this reader last served and answered. */
+  long unresponsiveTickCount;
+
   int callCount;
 
   RemoteReader(String nodeId, Peer peer) {

@@ -9,7 +9,6 @@ import io.sealstore.log.OnDemandTimer;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
-import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
@@ -17,20 +16,18 @@ import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
-import io.sealstore.protocol.transaction.Priority;
-import io.sealstore.protocol.transaction.ReadSet;
-import io.sealstore.protocol.transaction.RetryRead;
 import io.sealstore.protocol.transaction.TransactionId;
-import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.store.RecordStore;
 import io.sealstore.transaction.time.ClusterClock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,28 +39,31 @@ final class ExpirySweeper {
   /** A backlog is deleted at 256,000 records per second, which leaves time for other work. */
   private static final long BACKLOG_INTERVAL_NANOS = MILLISECONDS.toNanos(4);
 
-  /** A concurrent write of one key delays the others of its transaction by a round. */
+  /** A conflict of one key delays the others of its transaction by a round. */
   private static final int KEYS_PER_TRANSACTION = 128;
 
   private static final int TRANSACTIONS_PER_ROUND = 8;
   private static final int MAX_OPEN_ROUND_COUNT = 64;
+  private static final int MAX_AWAITED_KEY_COUNT = 4096;
 
   /** Records that have left the store's expiry queue, to which those that remain must return. */
   private static final class Round {
     final Map<Key, Long> records;
     final long deadlineNanos;
+    final long firstExpiryMillis;
     final int gatewayIndex;
     final List<Long> unansweredRequestIds = new ArrayList<>();
     long lastCommitPosition;
 
     Round(Map<Key, Long> records, long deadlineNanos, int gatewayIndex) {
       this.records = records;
+      this.firstExpiryMillis = records.values().stream().min(Long::compare).orElse(Long.MAX_VALUE);
       this.deadlineNanos = deadlineNanos;
       this.gatewayIndex = gatewayIndex;
     }
   }
 
-  private record OpenTransaction(Round round, int keyCount) {}
+  private record OpenTransaction(Round round, List<Key> keys) {}
 
   private final NodeContext context;
   private final Environment environment;
@@ -73,12 +73,22 @@ final class ExpirySweeper {
   private final Version1IdempotencyScan version1Scan;
   private final Metrics.Counter expiredCounter;
   private final long clientId;
+  private final SweepGateway gateway;
+  private final ReservedSweeps reservedSweeps;
+
+  /** The overdue records that reads wait for. The next round deletes them ahead of a backlog. */
+  private final Set<Key> awaitedKeys = new LinkedHashSet<>();
+
   private final Queue<Round> rounds = new ArrayDeque<>();
   private final Map<Long, OpenTransaction> transactionsByRequestId = new HashMap<>();
   private long roundSequence;
   private long resumeNanos;
-  private int gatewayIndex;
   private boolean isRoundDue = true;
+
+  /** The time by which a record is overdue, or 0 while none is or the disks refuse deletes. */
+  private long overdueMillis;
+
+  private long diskFullEndNanos = Long.MIN_VALUE;
 
   ExpirySweeper(NodeContext context, Shard shard) {
     this.context = context;
@@ -92,11 +102,28 @@ final class ExpirySweeper {
             .getMetrics()
             .getCounter("reader_expired_records", "Records that this reader's sweeps deleted");
     this.clientId = environment.getRandom().nextLong();
-    this.gatewayIndex = shard.index();
+    this.gateway = new SweepGateway(context, shard.index());
+    this.reservedSweeps = new ReservedSweeps(environment, gateway, expiredCounter);
     environment.addMessageHandler(
         CommitReply.class, (_, reply) -> handleReply(reply.requestId(), reply.outcome()));
-    environment.addMessageHandler(
-        Refusal.class, (_, refusal) -> handleReply(refusal.requestId(), null));
+    environment.addMessageHandler(Refusal.class, (_, refusal) -> handleRefusal(refusal));
+  }
+
+  /** Returns whether {@link #checkOverdueRecord} can return true for any key. */
+  boolean hasOverdueRecords() {
+    return overdueMillis != 0;
+  }
+
+  /**
+   * Returns whether the live record {@code key} expired over a second ago, and then deletes it
+   * soon.
+   */
+  boolean checkOverdueRecord(RecordStore store, Key key) {
+    boolean isOverdue = hasExpired(store.getExpiryMillis(key), overdueMillis);
+    if (isOverdue && awaitedKeys.size() < MAX_AWAITED_KEY_COUNT) {
+      awaitedKeys.add(key);
+    }
+    return isOverdue;
   }
 
   /** Advances the sweep of {@code state}, which must be readable and recent. */
@@ -106,15 +133,31 @@ final class ExpirySweeper {
       round.records.forEach(state.getStore()::requeueExpiry);
       round.unansweredRequestIds.forEach(transactionsByRequestId::remove);
       if (!round.unansweredRequestIds.isEmpty()) {
-        changeGateway(round);
+        gateway.leaveGateway(round.gatewayIndex);
       }
     }
-    if (isRoundDue && rounds.size() < MAX_OPEN_ROUND_COUNT) {
+    if (isRoundDue) {
       isRoundDue = false;
-      if (environment.getNanoTime() >= resumeNanos && startRound(state)) {
+      updateOverdueTime(state.getStore());
+      if (rounds.size() == MAX_OPEN_ROUND_COUNT
+          || (environment.getNanoTime() >= resumeNanos && startRound(state))) {
         backlogTimer.arm(BACKLOG_INTERVAL_NANOS);
       }
     }
+    reservedSweeps.continueSweeps(state);
+  }
+
+  private void updateOverdueTime(RecordStore store) {
+    long timeMillis = clock.getPassedMillis() - NANOSECONDS.toMillis(Timing.MAX_LAG_NANOS);
+    boolean hasRecord =
+        store.hasDueExpiry(timeMillis)
+            || rounds.stream().anyMatch(round -> round.firstExpiryMillis <= timeMillis)
+            || reservedSweeps.hasRecordExpiringBy(timeMillis);
+    overdueMillis = hasRecord && environment.getNanoTime() >= diskFullEndNanos ? timeMillis : 0;
+  }
+
+  private static boolean hasExpired(long expiryMillis, long timeMillis) {
+    return expiryMillis != Mutation.NO_EXPIRY && expiryMillis <= timeMillis;
   }
 
   /** Until this reader has applied a round's commits, their records would be swept again. */
@@ -130,14 +173,28 @@ final class ExpirySweeper {
     long nowMillis = clock.getPassedMillis() - NANOSECONDS.toMillis(getReplicaDelayNanos());
     Map<Key, Long> records =
         store.takeExpiredRecords(nowMillis, TRANSACTIONS_PER_ROUND * KEYS_PER_TRANSACTION);
+    records
+        .entrySet()
+        .removeIf(record -> reservedSweeps.tryAddRecord(record.getKey(), record.getValue()));
     List<Key> keys = new ArrayList<>(records.keySet());
+    // These stay in the expiry queue.
+    for (Key key : awaitedKeys) {
+      long expiryMillis = store.getExpiryMillis(key);
+      if (hasExpired(expiryMillis, overdueMillis)
+          && !records.containsKey(key)
+          && !isInOpenRound(key)
+          && !reservedSweeps.tryAddRecord(key, expiryMillis)) {
+        keys.add(key);
+      }
+    }
+    awaitedKeys.clear();
     boolean hasBacklog = store.hasDueExpiry(nowMillis);
     if (!hasBacklog) {
       keys.addAll(version1Scan.findExpiredKeys(store, state.getAppliedSnapshot(), nowMillis));
     }
     if (!keys.isEmpty()) {
       var round =
-          new Round(records, environment.getNanoTime() + Timing.MAX_LAG_NANOS, gatewayIndex);
+          new Round(records, environment.getNanoTime() + Timing.MAX_LAG_NANOS, gateway.getIndex());
       rounds.add(round);
       roundSequence++;
       for (int start = 0; start < keys.size(); start += KEYS_PER_TRANSACTION) {
@@ -150,31 +207,26 @@ final class ExpirySweeper {
     return hasBacklog;
   }
 
+  private boolean isInOpenRound(Key key) {
+    return rounds.stream().anyMatch(round -> round.records.containsKey(key));
+  }
+
   private void sendTransaction(Round round, long snapshot, List<Key> keys) {
     // Rounds end in order, so the open ones use distinct slots.
     int slot =
         round.unansweredRequestIds.size() * MAX_OPEN_ROUND_COUNT
             + (int) (roundSequence % MAX_OPEN_ROUND_COUNT);
     var id = new TransactionId(clientId, slot, roundSequence);
-    var reads = new ReadSet(keys.stream().mapToLong(Key::getHash).toArray(), List.of());
-    List<Mutation> deletes = keys.stream().map(Mutation::ofExpiry).toList();
-    var transaction = new TransactionRecord(id, snapshot, snapshot, reads, deletes, List.of());
-    long requestId = environment.createRequestId();
+    long requestId = gateway.sendDeletes(id, snapshot, keys, Contention.NONE);
     round.unansweredRequestIds.add(requestId);
-    transactionsByRequestId.put(requestId, new OpenTransaction(round, keys.size()));
-    List<String> gatewayIds = context.getTopology().getNodeIds(Role.GATEWAY);
-    environment
-        .getPeer(gatewayIds.get(Math.floorMod(gatewayIndex, gatewayIds.size())))
-        .send(
-            new CommitRequest(
-                requestId,
-                Priority.NORMAL,
-                /* isResubmission= */ false,
-                transaction,
-                List.of(),
-                Contention.NONE,
-                RetryRead.NONE,
-                /* isBarrierFirst= */ false));
+    transactionsByRequestId.put(requestId, new OpenTransaction(round, keys));
+  }
+
+  private void handleRefusal(Refusal refusal) {
+    if (refusal.reason() == Refusal.Reason.DISK_FULL) {
+      diskFullEndNanos = environment.getNanoTime() + Timing.LOSS_TIMEOUT_NANOS;
+    }
+    handleReply(refusal.requestId(), null);
   }
 
   /** {@code outcome} is null for a refusal. */
@@ -186,19 +238,33 @@ final class ExpirySweeper {
     Round round = transaction.round();
     round.unansweredRequestIds.remove(requestId);
     if (outcome == null) {
-      changeGateway(round);
+      gateway.leaveGateway(round.gatewayIndex);
       pauseSweep(Timing.RETRY_INTERVAL_NANOS);
     } else if (outcome.verdict() == Verdict.COMMITTED) {
-      expiredCounter.add(transaction.keyCount());
+      expiredCounter.add(transaction.keys().size());
       round.lastCommitPosition = Math.max(round.lastCommitPosition, outcome.position());
     } else {
-      // For any replica but the first, the likely cause is that an earlier one is sweeping too.
-      pauseSweep(getReplicaDelayNanos());
+      separateCause(transaction, outcome.causeHash());
+      if (!outcome.isReserved()) {
+        // For any replica but the first, the likely cause is that an earlier one is sweeping too.
+        pauseSweep(getReplicaDelayNanos());
+      }
     }
   }
 
-  private void changeGateway(Round failedRound) {
-    gatewayIndex = Math.max(gatewayIndex, failedRound.gatewayIndex + 1);
+  /** Moves the partition that caused a conflict out of the rounds, so that it blocks no others. */
+  private void separateCause(OpenTransaction transaction, long causeHash) {
+    for (Key key : transaction.keys()) {
+      if (key.getHash() == causeHash || key.getPartitionHash() == causeHash) {
+        reservedSweeps.addPartition(key.getPartitionHash());
+        backlogTimer.arm(BACKLOG_INTERVAL_NANOS);
+      }
+    }
+    transaction
+        .round()
+        .records
+        .entrySet()
+        .removeIf(record -> reservedSweeps.tryAddRecord(record.getKey(), record.getValue()));
   }
 
   private void pauseSweep(long durationNanos) {

@@ -8,6 +8,7 @@ import io.sealstore.protocol.message.ClientMessage.CompareQuery;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.Refusal.Reason;
+import io.sealstore.protocol.message.ClientMessage.ScanReply;
 import io.sealstore.protocol.message.ClientMessage.ScanRequest;
 import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
 import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
@@ -53,6 +54,7 @@ final class ReadService {
   private final Shard shard;
   private final long maxQueuedBytes;
   private final ReadExecutor executor;
+  private final ExpirySweeper sweeper;
   private final RequestQueue<ReadQuery> queue;
   private final FairScheduler<Waiter<ReadQuery>> scheduler;
   private final Counter scheduledCounter;
@@ -60,11 +62,16 @@ final class ReadService {
   private final List<Key> prefetchedKeys = new ArrayList<>();
 
   ReadService(
-      Environment environment, ReaderSettings settings, Shard shard, ReadExecutor executor) {
+      Environment environment,
+      ReaderSettings settings,
+      Shard shard,
+      ReadExecutor executor,
+      ExpirySweeper sweeper) {
     this.tracer = environment.getTracer();
     this.shard = shard;
     this.maxQueuedBytes = settings.maxQueuedBytes();
     this.executor = executor;
+    this.sweeper = sweeper;
     this.queue = new RequestQueue<>(environment, maxQueuedBytes, this::handleTimeout);
     this.scheduler = new FairScheduler<>(environment, maxQueuedBytes, this::refuseExpensiveRequest);
     this.scheduledCounter =
@@ -260,9 +267,32 @@ final class ReadService {
       if (reply == null) {
         return false;
       }
-      sendReply(peer, reply);
+      if (sweeper.hasOverdueRecords() && checkOverdueRecords(state, listReadKeys(request, reply))) {
+        refuseRequest(peer, request, Reason.UNAVAILABLE, "an expired record awaits its deletion");
+      } else {
+        sendReply(peer, reply);
+      }
     }
     return true;
+  }
+
+  /** A transaction would commit on such a record, because replay knows no expiry time (rule 13). */
+  private boolean checkOverdueRecords(ShardState state, List<Key> keys) {
+    boolean hasOverdueRecord = false;
+    for (Key key : keys) {
+      hasOverdueRecord |= sweeper.checkOverdueRecord(state.getStore(), key);
+    }
+    return hasOverdueRecord;
+  }
+
+  private static List<Key> listReadKeys(ClientMessage request, ClientMessage reply) {
+    return switch (request) {
+      case ReadRequest read -> read.keys();
+      case CompareQuery compare -> compare.conditions().stream().map(Condition::key).toList();
+      case ScanRequest scan when reply instanceof ScanReply page ->
+          page.rows().stream().map(row -> scan.partition().withSortKey(row.sortKey())).toList();
+      default -> List.of();
+    };
   }
 
   private void scheduleRequest(Waiter<ReadQuery> waiter) {

@@ -56,10 +56,11 @@ public final class Reader {
     this.lagMonitor = new LagMonitor(environment);
     var executor =
         new ReadExecutor(environment.getMetrics(), shard, settings.maxReplyBytes(), retention);
-    this.reads = new ReadService(environment, settings, shard, executor);
+    this.sweeper = new ExpirySweeper(context, shard);
+    this.reads = new ReadService(environment, settings, shard, executor, sweeper);
     this.inspections = new InspectionService(environment, () -> state);
     this.verdicts = new VerdictPublisher(environment);
-    this.sweeper = new ExpirySweeper(context, shard);
+
     var auditor = new DigestAuditor(context, () -> state, () -> reloadState(Layout.FIRST_OFFSET));
     environment.addFlushHandler(FlushStage.READ_REPLIES, this::answerRequests);
     this.releases = new ReleaseTracker(context, /* isContinuous= */ true);

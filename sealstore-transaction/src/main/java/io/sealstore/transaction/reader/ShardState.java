@@ -43,7 +43,7 @@ final class ShardState implements AutoCloseable {
   void finishRestore(long restoredOffset, long readableOffset) {
     firstReadableOffset = readableOffset;
     store.discardSnapshotsBelow(Position.getSnapshotAt(readableOffset));
-    history.discardBelow(restoredOffset + 1);
+    history.setFirstReplayedOffset(restoredOffset + 1);
     recordAppliedOffset(restoredOffset);
   }
 

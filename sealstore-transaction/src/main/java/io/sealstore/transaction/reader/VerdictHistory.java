@@ -13,15 +13,28 @@ final class VerdictHistory {
   private final long maxBytes;
   private final NavigableMap<Long, EntryVerdicts> verdictsByOffset = new TreeMap<>();
   private long firstOffset;
+  private long firstReplayedOffset;
   private long sizeBytes;
 
   VerdictHistory(long maxBytes) {
     this.maxBytes = maxBytes;
   }
 
-  /** Returns the lowest offset whose verdicts are known. */
-  long getFirstOffset() {
+  /** Returns the offset below which every reader has discarded the verdicts. */
+  long getFirstClusterOffset() {
     return firstOffset;
+  }
+
+  /**
+   * Returns the lowest offset whose verdicts are known, which is higher after a restored
+   * checkpoint.
+   */
+  long getFirstOffset() {
+    return Math.max(firstOffset, firstReplayedOffset);
+  }
+
+  void setFirstReplayedOffset(long offset) {
+    firstReplayedOffset = offset;
   }
 
   long getSizeBytes() {

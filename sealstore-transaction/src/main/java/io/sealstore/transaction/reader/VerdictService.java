@@ -25,12 +25,14 @@ final class VerdictService {
   private static final long MAX_PAGE_BYTES = 256 << 10;
   private static final int MAX_PAGE_OFFSETS = 1024;
 
+  private final String readerId;
   private final ReleaseTracker releases;
   private final Supplier<ShardState> currentState;
   private final RequestQueue<VerdictRequest> queue;
 
   VerdictService(
       Environment environment, ReleaseTracker releases, Supplier<ShardState> currentState) {
+    this.readerId = environment.getSelf().nodeId();
     this.releases = releases;
     this.currentState = currentState;
     this.queue = new RequestQueue<>(environment, MAX_QUEUED_BYTES, this::answerRequest);
@@ -46,7 +48,7 @@ final class VerdictService {
   /** Answers the requests whose offset has been applied. */
   void answerRequests() {
     ShardState state = currentState.get();
-    if (state.getHistory().getFirstOffset() < releases.getTrimOffset()) {
+    if (state.getHistory().getFirstClusterOffset() < releases.getTrimOffset()) {
       state.getHistory().discardBelow(releases.getTrimOffset());
     }
     List<Waiter<VerdictRequest>> waiters = queue.removeReady(state.getAppliedSnapshot());
@@ -72,10 +74,12 @@ final class VerdictService {
       return;
     }
     long fromOffset = waiter.request.fromOffset();
-    long firstOffset = Math.max(state.getHistory().getFirstOffset(), releases.getTrimOffset());
+    long firstClusterOffset =
+        Math.max(state.getHistory().getFirstClusterOffset(), releases.getTrimOffset());
     if (hasTrimmedPart(state.getHistory().findVerdicts(fromOffset))) {
-      firstOffset = Math.max(firstOffset, fromOffset + 1);
+      firstClusterOffset = Math.max(firstClusterOffset, fromOffset + 1);
     }
+    long firstOffset = Math.max(firstClusterOffset, state.getHistory().getFirstOffset());
     // A restored checkpoint can be ahead of the releases that this node has received.
     long endOffset = Math.min(state.getAppliedOffset() + 1, releases.getEndOffset());
     endOffset = Math.min(endOffset - 1, waiter.request.lastOffset()) + 1;
@@ -86,7 +90,12 @@ final class VerdictService {
             : VerdictRange.ofEmpty(fromOffset);
     waiter.peer.send(
         new VerdictReply(
-            waiter.request.requestId(), state.getAppliedSnapshot(), firstOffset, range));
+            waiter.request.requestId(),
+            readerId,
+            state.getAppliedSnapshot(),
+            firstOffset,
+            firstClusterOffset,
+            range));
   }
 
   private boolean hasTrimmedPart(@Nullable EntryVerdicts verdicts) {

@@ -44,7 +44,10 @@ final class Reservation {
 
   final long id;
 
-  /** A reservation waits only for those of a lower rank, so there is no deadlock. */
+  /**
+   * A reservation waits only for those of a lower rank, so there is no deadlock. An odd rank is
+   * that of an expiry, between two others.
+   */
   long rank;
 
   final long arrivalIndex;
@@ -78,7 +81,7 @@ final class Reservation {
   Reservation(Peer gateway, ReserveRequest request, long arrivalIndex) {
     this.id = request.reservationId();
     this.priorityLevel = request.priority().ordinal();
-    this.rank = computeRank(priorityLevel, arrivalIndex);
+    this.rank = computeRank(priorityLevel, 2 * arrivalIndex);
     this.arrivalIndex = arrivalIndex;
     this.claim = request.claim();
     this.gateway = gateway;
@@ -99,6 +102,11 @@ final class Reservation {
   /** Returns the rank of a record without a reservation. */
   static long computeLastRank(int priorityLevel) {
     return computeRank(priorityLevel, LAST_ARRIVAL);
+  }
+
+  /** Moves this reservation directly behind {@code holder}, or before all others. */
+  void moveBehind(@Nullable Reservation holder) {
+    rank = holder == null ? Long.MIN_VALUE : holder.rank | 1;
   }
 
   boolean isHolder() {

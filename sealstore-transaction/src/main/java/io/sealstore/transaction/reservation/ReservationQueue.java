@@ -146,7 +146,11 @@ public final class ReservationQueue {
             + MILLISECONDS.toNanos(request.remainingMillis())
             - reservation.getAttemptNanos()
             - slackNanos;
-    joinWaitingReaders(reservation);
+    if (request.claim().isExpiry()) {
+      reservation.moveBehind(heldReads.findLastReader(reservation.writes));
+    } else {
+      joinWaitingReaders(reservation);
+    }
     Reservation blocker = findBlocker(reservation);
     if (blocker == null && !mayHold(reservation)) {
       sendDecision(reservation, Status.DISMISSED);

@@ -5,6 +5,7 @@ import static io.sealstore.transaction.store.NativeMemory.NULL;
 import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.SortKeyRange;
 import io.sealstore.protocol.transaction.VersionedValue;
 import io.sealstore.transaction.format.MutationSink;
@@ -284,6 +285,15 @@ public final class RecordStore implements MutationSink, AutoCloseable {
         && Records.getExpiryMillis(record) == expiryMillis) {
       expiries.addElement(expiryMillis, readKey, Records.getVersion(record));
     }
+  }
+
+  /** Returns the expiry time of the live record {@code key}, or {@link Mutation#NO_EXPIRY}. */
+  public long getExpiryMillis(Key key) {
+    flushWrites();
+    long record = index.findRecord(readKey.wrapKey(key));
+    return record == NULL || Records.isTombstone(record)
+        ? Mutation.NO_EXPIRY
+        : Records.getExpiryMillis(record);
   }
 
   /** Returns the number of live records with an expiry time, without the buffered writes. */

@@ -1,0 +1,180 @@
+package io.sealstore.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.Key;
+import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.AsyncTransaction;
+import io.sealstore.client.Precondition;
+import io.sealstore.client.ScanQuery;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.WriteOperations;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.server.NodeSettings;
+import io.sealstore.simulator.runtime.MessageRule;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Contention does not delay expiry, and nothing is decided on a record that is long overdue. */
+class OverdueExpiryScenarioTest {
+  private static final Key PRESALE = Key.of("presale", "event");
+  private static final Key TICKET = Key.of("ticket", "number");
+  private static final Duration MAX_LATENESS = Duration.ofMillis(400);
+
+  @AutoClose
+  private final SimulatedCluster cluster =
+      SimulatedCluster.startCluster(
+          1, ClusterSpec.of(1, 1, 1, 0).withSettings(NodeSettings.DEFAULT));
+
+  private final AsyncSealstoreClient client = cluster.connectClient().getApi();
+  private int commitCount;
+  private int failureCount;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiresRecordThatContendingTransactionsReadAndItsNeighbours(boolean isRewritten) {
+    Instant expiryTime = getTime().plusSeconds(3);
+    commitWrites(writes -> {
+      writes.put(PRESALE, new byte[1], expiryTime);
+      IntStream.range(0, 100)
+          .forEach(index -> writes.put(Key.of("hold", "p" + index), new byte[1], expiryTime));
+    });
+    startBuyers(
+        /* buyerCount= */ 16,
+        Duration.ZERO,
+        transaction ->
+            transaction
+                .getAll(List.of(PRESALE, TICKET))
+                .thenApply(values -> {
+                  transaction.put(TICKET, new byte[1]);
+                  if (isRewritten && values.getFirst().isPresent()) {
+                    transaction.put(PRESALE, new byte[1], expiryTime);
+                  }
+                  return true;
+                }));
+
+    cluster.runFor(Duration.between(getTime(), expiryTime).plus(MAX_LATENESS));
+
+    assertThat(hasRecordExpiringBy(expiryTime)).isFalse();
+    assertThat(commitCount).isPositive();
+    assertThat(failureCount).isZero();
+  }
+
+  /** The queue is seconds long, and holds expire during each attempt. */
+  @Test
+  void alternatesExpiryWithSlowScansOfItsSection() {
+    Duration attemptDuration = Duration.ofMillis(300);
+    Instant startTime = getTime();
+    commitWrites(writes ->
+        IntStream.range(0, 400)
+            .forEach(index ->
+                writes.put(
+                    Key.of("hold", "section", "s" + index),
+                    new byte[1],
+                    startTime.plusMillis(50L * index))));
+    startBuyers(
+        /* buyerCount= */ 8,
+        attemptDuration,
+        transaction ->
+            transaction
+                .scan(ScanQuery.ofPartition("hold", "section").withLimit(1000))
+                .thenApply(_ -> {
+                  transaction.put(Key.of("hold", "section", "t"), new byte[1]);
+                  return true;
+                }));
+
+    for (int step = 0; step < 150; step++) {
+      cluster.runFor(Duration.ofMillis(100));
+      assertThat(hasRecordExpiringBy(getTime().minus(MAX_LATENESS).minus(attemptDuration)))
+          .isFalse();
+    }
+    assertThat(commitCount).isGreaterThan(30);
+    assertThat(failureCount).isZero();
+  }
+
+  @Test
+  void answersReadsOfOverdueRecordOnlyAfterItsExpiry() {
+    Key hold = Key.of("hold", "section", "1");
+    var options = TransactionOptions.DEFAULT;
+    commitWrites(writes -> writes.put(hold, new byte[1], Duration.ofSeconds(1)));
+    MessageRule sweeps =
+        cluster
+            .getNetwork()
+            .holdMessages(sent ->
+                sent.message() instanceof CommitRequest && sent.senderId().startsWith("reader"));
+    cluster.runFor(Duration.ofSeconds(3));
+
+    var read = client.runReadOnly(view -> view.get(hold));
+    var scan = client.runReadOnly(view -> view.scan(ScanQuery.ofPartition("hold", "section")));
+    var purchase =
+        client.commitConditionally(
+            options,
+            List.of(Precondition.ofValue(hold, new byte[1])),
+            writes -> writes.put(TICKET, new byte[1]));
+    cluster.runFor(Duration.ofMillis(500));
+    assertThat(cluster.waitForResult(client.runReadOnly(view -> view.get(TICKET))).value())
+        .isEmpty();
+    sweeps.dropMessages();
+    cluster.waitUntil(
+        () -> read.isDone() && scan.isDone() && purchase.isDone(), Duration.ofSeconds(5));
+
+    assertThat(read.join().value()).isEmpty();
+    assertThat(scan.join().value().records()).isEmpty();
+    assertThat(purchase).isCompletedExceptionally();
+  }
+
+  private void startBuyers(
+      int buyerCount,
+      Duration attemptDuration,
+      Function<AsyncTransaction, CompletableFuture<Boolean>> body) {
+    for (int index = 0; index < buyerCount; index++) {
+      SimulatedClient buyer = cluster.connectClient();
+      runRepeatedly(
+          buyer,
+          transaction ->
+              body.apply(transaction)
+                  .thenCompose(result -> {
+                    var delayed = new CompletableFuture<Boolean>();
+                    buyer
+                        .getProcess()
+                        .schedule(attemptDuration.toNanos(), () -> delayed.complete(result));
+                    return delayed;
+                  }));
+    }
+  }
+
+  private void runRepeatedly(
+      SimulatedClient buyer, Function<AsyncTransaction, CompletableFuture<Boolean>> body) {
+    var _ =
+        buyer
+            .getApi()
+            .runTransaction(TransactionOptions.DEFAULT.withMaxAttemptCount(3), body::apply)
+            .whenComplete((_, failure) -> {
+              commitCount += failure == null ? 1 : 0;
+              failureCount += failure == null ? 0 : 1;
+              buyer.getProcess().schedule(0, () -> runRepeatedly(buyer, body));
+            });
+  }
+
+  private Instant getTime() {
+    return Instant.ofEpochMilli(cluster.getSimulation().getWallClockMillis());
+  }
+
+  private boolean hasRecordExpiringBy(Instant time) {
+    return cluster.getVerdictOracle().getExpiryOracle().hasRecordExpiringBy(time.toEpochMilli());
+  }
+
+  private void commitWrites(Consumer<WriteOperations> writer) {
+    cluster.waitForResult(client.commitConditionally(TransactionOptions.DEFAULT, Map.of(), writer));
+  }
+}
