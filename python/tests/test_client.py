@@ -185,6 +185,14 @@ class ClientTest(unittest.TestCase):
         position = self.client.run_transaction(rewrite_records).position
         self.assertEqual(self.client.get_records(keys[-1:])[0].version, position)
 
+    @unittest.expectedFailure
+    def test_validates_maximum_read_count_with_idempotency_key(self):
+        keys = [self.create_key(str(index)) for index in range(20_000)]
+        self.client.run_transaction(
+            lambda tx: [tx.get_all(keys[start : start + 1000]) for start in range(0, len(keys), 1000)],
+            idempotency_key=IdempotencyKey(self.partition),
+        )
+
     def test_reads_expiry_time_after_year_9999(self):
         last_time = datetime.max.replace(tzinfo=timezone.utc)
         self.client.run_transaction(lambda tx: tx.put(self.seat, "held", last_time))

@@ -208,6 +208,28 @@ class HttpApiTest {
     assertThat(page.findValuesAsString("sortKey")).containsExactly("a", "c");
   }
 
+  /** The commit uses another client, so no thread of the gateway has seen its position. */
+  @ParameterizedTest
+  @CsvSource({"scan", "scan-counters", "delete-range"})
+  void answersEmptyRangeAtPositionOfEarlierCommit(String path) throws Exception {
+    long position;
+    try (SealstoreClient client = cluster.connectClient()) {
+      position =
+          client
+              .runTransaction(tx -> {
+                tx.put(Key.of(table, "p"), new byte[0]);
+                return true;
+              })
+              .position()
+              .value();
+    }
+    var range = Map.of("table", table, "partitionKey", "p", "from", "a", "to", "a");
+
+    JsonNode page = gateway.postJson("/v1/" + path, range).parseJson(200);
+
+    assertThat(Long.parseLong(page.get("position").asString())).isGreaterThanOrEqualTo(position);
+  }
+
   @Test
   void keepsFuturePositionFromOtherRequests() throws Exception {
     var options = Map.of("minimumPosition", "999999999999999", "timeoutMillis", 100);
