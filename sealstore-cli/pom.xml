@@ -77,6 +77,21 @@
               <outputDirectory>${library.directory}</outputDirectory>
             </configuration>
           </execution>
+          <!-- Otherwise each start extracts them to the temporary directory, which may be noexec. -->
+          <execution>
+            <id>unpack-native-libraries</id>
+            <phase>prepare-package</phase>
+            <goals>
+              <goal>unpack-dependencies</goal>
+            </goals>
+            <configuration>
+              <includeScope>runtime</includeScope>
+              <includeArtifactIds>zstd-jni,netty-transport-native-epoll,netty-tcnative-boringssl-static</includeArtifactIds>
+              <includes>linux/amd64/*.so,linux/aarch64/*.so,META-INF/native/*.so</includes>
+              <outputDirectory>${library.directory}/native</outputDirectory>
+              <markersDirectory>${library.directory}/native/markers</markersDirectory>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
       <!-- Written last: bin/sealstore treats this jar as the marker of a complete build. -->

@@ -33,6 +33,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -48,6 +49,13 @@ import org.slf4j.LoggerFactory;
 public final class NodeServer {
   private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
   private static final int RESERVED_DESCRIPTOR_COUNT = 512;
+
+  /** The warm-up holds both ends of the connections of its cluster, up to about 500. */
+  private static final int WARM_UP_DESCRIPTOR_COUNT = 768;
+
+  /** From this limit on, both reserves leave most descriptors to connections. */
+  private static final int MIN_WARM_UP_DESCRIPTOR_LIMIT = 4096;
+
   private static final int MIN_IO_THREAD_CPU_COUNT = 4;
 
   private final ClusterAddresses addresses;
@@ -63,6 +71,7 @@ public final class NodeServer {
   private final CountDownLatch stopRequest = new CountDownLatch(1);
   private volatile Runnable gracefulStopTask = () -> {};
   private long restartCount;
+  private boolean hasDiskFailed;
 
   /**
    * Validates the configuration of {@code nodeId}.
@@ -93,7 +102,8 @@ public final class NodeServer {
    * Serves until the node has stopped after {@link #requestStop} or a {@link RestartRequest}, or
    * the calling thread is interrupted.
    *
-   * @throws IOException if the port or the data directory cannot be opened
+   * @throws IOException if the port or a native library cannot be opened, or the data directory is
+   *     locked or unusable at the first start
    * @throws IncompatibleDiskException if the data belongs to another node, cluster or format
    */
   public void serveUntilStopped() throws IOException, InterruptedException {
@@ -121,6 +131,9 @@ public final class NodeServer {
         }
         if (failure instanceof IncompatibleDiskException incompatibility) {
           throw incompatibility;
+        }
+        if (failure instanceof UnsatisfiedLinkError) {
+          throw new IOException("cannot load a native library: " + failure.getMessage(), failure);
         }
         boolean isRepeated = System.nanoTime() - startNanos <= Timing.FAULT_BACKOFF.maximumNanos();
         backoffNanos = Timing.FAULT_BACKOFF.getNextDelayNanos(isRepeated ? backoffNanos : 0);
@@ -150,8 +163,49 @@ public final class NodeServer {
    */
   private @Nullable Throwable runIncarnation(EventLoop eventLoop, EventLoop ioLoop)
       throws IOException, InterruptedException {
-    try (var host = new NetworkHost(eventLoop, node.id(), addresses);
-        var disk = new FileDisk(dataDirectory, host, host::abort)) {
+    try (var host = new NetworkHost(eventLoop, node.id(), addresses)) {
+      FileDisk disk;
+      try {
+        disk = openDisk(host);
+      } catch (IOException e) {
+        if (restartCount == 0 || e.getCause() instanceof OverlappingFileLockException) {
+          throw e;
+        }
+        hasDiskFailed = true;
+        return e;
+      }
+      try {
+        return runHost(host, disk, ioLoop);
+      } finally {
+        closeDisk(disk);
+      }
+    }
+  }
+
+  /** While a failed file system is unmounted, the node must not fill the one below it. */
+  private FileDisk openDisk(NetworkHost host) throws IOException {
+    if (hasDiskFailed && !FileDisk.hasBeenUsed(dataDirectory)) {
+      throw new IOException(
+          "dataDirectory=%s is unreadable or empty after an I/O error; mount it again, or restart the process to use an empty one"
+              .formatted(dataDirectory));
+    }
+    var disk = new FileDisk(dataDirectory, host, host::abort);
+    hasDiskFailed = false;
+    return disk;
+  }
+
+  /** Everything that was acknowledged has been synced, so a failure here loses nothing. */
+  private static void closeDisk(FileDisk disk) {
+    try {
+      disk.close();
+    } catch (IOException e) {
+      LOG.warn("Could not close the files of the data directory", e);
+    }
+  }
+
+  private @Nullable Throwable runHost(NetworkHost host, FileDisk disk, EventLoop ioLoop)
+      throws IOException, InterruptedException {
+    try {
       if (usesIoThread(reloader.getCluster(), node)) {
         host.offloadSockets(ioLoop);
       }
@@ -186,9 +240,19 @@ public final class NodeServer {
         .getMaxFileDescriptorCount();
   }
 
-  /** Leaves file descriptors for files, for HTTP and for a connection to every other node. */
+  /** Returns whether file descriptors are reserved for a warm-up, which may run only then. */
+  public static boolean hasWarmUpDescriptors() {
+    return getDescriptorCount() >= MIN_WARM_UP_DESCRIPTOR_LIMIT;
+  }
+
+  /**
+   * Leaves file descriptors for files, the warm-up, HTTP and for a connection to every other node.
+   */
   private long getMaxConnectionCount() {
-    long descriptorCount = getDescriptorCount() - httpLimits.maxConnectionCount();
+    long descriptorCount =
+        getDescriptorCount()
+            - httpLimits.maxConnectionCount()
+            - (hasWarmUpDescriptors() ? WARM_UP_DESCRIPTOR_COUNT : 0);
     return Math.max(
         descriptorCount / 2,
         descriptorCount - RESERVED_DESCRIPTOR_COUNT - reloader.getCluster().nodes().size());

@@ -13,11 +13,15 @@ import io.sealstore.log.disk.IncompatibleDiskException;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Member;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -46,6 +50,52 @@ class NodeServerTest {
     assertThatThrownBy(server::serveUntilStopped).isInstanceOf(IncompatibleDiskException.class);
 
     assertThat(startedMembers).hasSize(3).doesNotHaveDuplicates().isEqualTo(stoppedMembers);
+  }
+
+  /** A directory in place of the lock file fails each open, as a broken file system does. */
+  @Test
+  void keepsRestartingWhileDataDirectoryCannotBeOpened() throws Exception {
+    Path lockFile = directory.resolve("data").resolve("lock");
+    var startCount = new AtomicInteger();
+    NodeServer server =
+        createServer((_, disk) -> {
+          if (startCount.incrementAndGet() > 1) {
+            throw new IncompatibleDiskException("injected incompatibility");
+          }
+          disk.submit(
+              Disk.Queue.LOG,
+              _ -> {
+                Files.delete(lockFile);
+                Files.createDirectory(lockFile);
+                CompletableFuture.delayedExecutor(1, SECONDS)
+                    .execute(() -> replaceByFile(lockFile));
+                throw new IOException("injected fsync failure");
+              },
+              _ -> {});
+        });
+
+    assertThatThrownBy(server::serveUntilStopped).isInstanceOf(IncompatibleDiskException.class);
+  }
+
+  @Test
+  void exitsIfNativeLibraryCannotBeLoaded() throws Exception {
+    NodeServer server =
+        createServer((_, _) -> {
+          throw new UnsatisfiedLinkError("injected");
+        });
+
+    assertThatThrownBy(server::serveUntilStopped)
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("native library");
+  }
+
+  private static void replaceByFile(Path path) {
+    try {
+      Files.delete(path);
+      Files.createFile(path);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static void submitFailingTask(Disk disk) {

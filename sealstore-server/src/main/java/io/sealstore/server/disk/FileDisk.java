@@ -71,6 +71,11 @@ public final class FileDisk implements Disk, Closeable {
     }
   }
 
+  /** Returns whether {@code path} is readable and a node has run in it. */
+  public static boolean hasBeenUsed(Path path) {
+    return Files.exists(path.resolve(LOCK_FILE_NAME));
+  }
+
   @Override
   public synchronized <T> void submit(Queue queue, Task<T> task, Consumer<T> onCompletion) {
     ExecutorService executor = executors.get(queue);

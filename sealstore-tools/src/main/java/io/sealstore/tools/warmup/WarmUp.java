@@ -8,6 +8,7 @@ import io.sealstore.log.NodeContext;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.server.NodeServer;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -49,12 +50,14 @@ public final class WarmUp {
   }
 
   /**
-   * Starts the warm-up of {@code node}, unless it is disabled, useless or too large for the heap.
+   * Starts the warm-up of {@code node}, unless it is disabled, useless or too large for the heap or
+   * the limit of file descriptors.
    */
   public static WarmUp startWarmUp(ClusterConfig cluster, NodeConfig node) {
     boolean isNeeded =
         parseSetting(System.getenv(VARIABLE_NAME))
             && !node.roles().equals(List.of(Role.LAYOUT))
+            && NodeServer.hasWarmUpDescriptors()
             && Runtime.getRuntime().maxMemory() >= MIN_HEAP_BYTES;
     var warmUp = new WarmUp(cluster, node, isNeeded);
     if (isNeeded) {
