@@ -129,6 +129,8 @@ class FormerLogScenarioTest {
       node.getDirectory().removeFile("owner"::equals);
       node.getDirectory().removeFile("owner.copy"::equals);
     }
+    // As at an upgrade, these must write the files before they can vote.
+    cluster.getNodes(Role.LAYOUT).forEach(node -> node.getDirectory().limitFreeBytes(0));
 
     cluster.getNodes().forEach(SimulatedNode::start);
 

@@ -18,6 +18,15 @@ public record ReserveFile(String name, int sizeBytes) {
     }
   }
 
+  /** Deletes the reserve files of all roles, for a write that they all wait for. */
+  public static void releaseAll(Directory directory) throws IOException {
+    for (String fileName : directory.listFiles()) {
+      if (fileName.endsWith(".reserve")) {
+        directory.deleteFile(fileName);
+      }
+    }
+  }
+
   /** Deletes the file if less than its size is free. Returns the free space before that. */
   public long releaseIfExhausted(Directory directory) throws IOException {
     long freeBytes = directory.getFreeBytes();

@@ -2,6 +2,7 @@ package io.sealstore.server.identity;
 
 import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.DiskOwner;
+import io.sealstore.log.disk.ReserveFile;
 import io.sealstore.log.disk.StateFile;
 import io.sealstore.log.layout.paxos.AcceptorState;
 import io.sealstore.log.storage.file.LegacyStorage;
@@ -57,9 +58,15 @@ public final class OwnerFile {
     return new Reading(copyCount > 0 ? logId : readRoleStates(directory), copyCount);
   }
 
-  /** Returns false, and writes nothing, if the file system is full. */
+  /**
+   * Returns false, and writes nothing, if the file system is full even without the reserve files.
+   */
   boolean tryWrite(Directory directory, long logId) throws IOException {
-    if (directory.getFreeBytes() < (long) copies.size() * Directory.BLOCK_BYTES) {
+    long requiredBytes = (long) copies.size() * Directory.BLOCK_BYTES;
+    if (directory.getFreeBytes() < requiredBytes) {
+      ReserveFile.releaseAll(directory);
+    }
+    if (directory.getFreeBytes() < requiredBytes) {
       return false;
     }
     for (StateFile<Contents> copy : copies) {
