@@ -1,5 +1,6 @@
 """Measures hot records, one hot counter, read-only load and overload."""
 
+import math
 import os
 
 from .cluster import read_memory_bytes
@@ -23,7 +24,7 @@ def add_arguments(parser):
 
 
 def print_report(label, report, details):
-    records = f"{report['logRecordsPerCommit']:.3f} records/commit"
+    records = f"{report['logRecordsPerCommit'] or math.nan:.3f} records/commit"
     print(f"{label}: {details}, {records}, {format_outcomes(report)}")
 
 

@@ -3,6 +3,7 @@
 import argparse
 import collections
 import json
+import math
 import os
 import shutil
 import statistics
@@ -147,7 +148,7 @@ def print_result(report, cpu_micros, duration_seconds):
     print(
         "CPU per commit, us:",
         ", ".join(f"{role} {micros / commit_count:.1f}" for role, micros in cpu_micros.items()),
-        f"; servers {report['serverCpuMicrosPerCommit']:.1f}",
+        f"; servers {report['serverCpuMicrosPerCommit'] or math.nan:.1f}",
     )
     is_met = meets_objective({**report, "commitCount": report["commitsPerSecond"]})
     print(

@@ -6,6 +6,7 @@ import io.sealstore.bench.store.Store.Result;
 import io.sealstore.bench.trace.LatencyBudget;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The result of a run. A transaction that was refused or never answered has a latency of one hour,
@@ -15,7 +16,9 @@ import java.util.Locale;
  * @param readToCommitMillis the mean time from a hot transaction's last read to its acknowledgement
  * @param connectMillis the time until all clients, connecting at once, had read a record
  * @param minCommitsPerClient the fewest commits of any client
- * @param commitGaps the longest gap that began in each second
+ * @param logRecordsPerCommit null if no reader served throughout
+ * @param serverCpuMicrosPerCommit null if a node started or stopped
+ * @param commitGaps the longest gap of any generator that began in each second
  * @param commitGapsByThread the same for the clients of each event loop of the first generator
  */
 public record BenchReport(
@@ -43,8 +46,8 @@ public record BenchReport(
     long connectMillis,
     long minCommitsPerClient,
     long maxCommitGapMillis,
-    double logRecordsPerCommit,
-    double serverCpuMicrosPerCommit,
+    @Nullable Double logRecordsPerCommit,
+    @Nullable Double serverCpuMicrosPerCommit,
     boolean auditPassed,
     List<String> violations,
     List<CommitGap> commitGaps,
@@ -115,7 +118,7 @@ public record BenchReport(
         hot            %,d commits/s, %.2f ms from read to commit
         read-only      %,d/s, p99 %s
         progress       connected in %,d ms, longest gap %,d ms, at least %,d commits per client
-        per commit     %.3f log records, %.1f us of server CPU
+        per commit     %s log records, %s us of server CPU
         audit          %s\
         """,
         form,
@@ -141,14 +144,18 @@ public record BenchReport(
         connectMillis,
         maxCommitGapMillis,
         minCommitsPerClient,
-        logRecordsPerCommit,
-        serverCpuMicrosPerCommit,
+        formatUsage("%.3f", logRecordsPerCommit),
+        formatUsage("%.1f", serverCpuMicrosPerCommit),
         auditPassed ? "passed" : "FAILED\n  " + String.join("\n  ", violations));
   }
 
   /** Returns whether a percentile of {@code millis} falls among the unanswered transactions. */
   public static boolean isUnbounded(double millis) {
     return millis * 1000 >= Statistics.INFINITE_MICROS;
+  }
+
+  private static String formatUsage(String format, @Nullable Double value) {
+    return value == null ? "unknown" : String.format(Locale.ROOT, format, value);
   }
 
   private static String formatLatency(double millis) {

@@ -2,14 +2,11 @@ package io.sealstore.bench;
 
 import io.sealstore.bench.BenchReport.CommitGap;
 import io.sealstore.bench.store.Store.Result;
+import io.sealstore.bench.store.Store.Usage;
 import io.sealstore.bench.trace.LatencyBudget;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Computes the report of a run from the histograms and commit times of all its generators. */
 final class ReportMerger {
@@ -37,7 +34,7 @@ final class ReportMerger {
     double seconds = leader.durationMillis() / 1e3;
     double commitCount = Math.max(1, measured.getCount(Result.COMMITTED));
     int endMillis = (int) leader.durationMillis();
-    List<CommitGap> commitGaps = findCommitGaps(total.commitMillisByThread(), endMillis);
+    List<CommitGap> commitGaps = total.commitGaps();
     List<String> violations = total.violations();
     return new BenchReport(
         isOneRoundTrip ? "one-round-trip" : "interactive",
@@ -64,33 +61,19 @@ final class ReportMerger {
         total.connectMillis(),
         total.minCommitCount(),
         commitGaps.stream().mapToLong(CommitGap::durationMillis).max().orElse(0),
-        leader.usage().logRecordCount() / commitCount,
-        leader.usage().cpuMicros() / commitCount,
+        computePerCommit(leader.usage().logRecordCount(), commitCount),
+        computePerCommit(leader.usage().cpuMicros(), commitCount),
         violations.isEmpty(),
         violations,
         commitGaps,
         leader.commitMillisByThread().stream()
-            .map(commitMillis -> findCommitGaps(List.of(commitMillis), endMillis))
+            .map(commitMillis -> CommitGaps.findGaps(List.of(commitMillis), endMillis))
             .toList(),
         timeline,
         budgets);
   }
 
-  private static List<CommitGap> findCommitGaps(List<BitSet> commitMillisByThread, int endMillis) {
-    var commitMillis = new BitSet();
-    commitMillisByThread.forEach(commitMillis::or);
-    commitMillis.set(endMillis);
-    Map<Long, CommitGap> gapsBySecond = new LinkedHashMap<>();
-    int millis = 0;
-    while (millis < endMillis) {
-      int nextMillis = commitMillis.nextSetBit(millis + 1);
-      var gap = new CommitGap(millis, nextMillis - millis);
-      gapsBySecond.merge(
-          gap.startMillis() / 1000,
-          gap,
-          BinaryOperator.maxBy(Comparator.comparingLong(CommitGap::durationMillis)));
-      millis = nextMillis;
-    }
-    return List.copyOf(gapsBySecond.values());
+  private static @Nullable Double computePerCommit(long usage, double commitCount) {
+    return usage == Usage.UNKNOWN ? null : usage / commitCount;
   }
 }

@@ -150,7 +150,21 @@ class GeneratorsTest {
     assertThat(report.coldP99Millis()).isBetween(1.0, 1.01);
     assertThat(report.timeline().getFirst().coldP99Millis()).isBetween(1.0, 1.01);
     assertThat(report.p999Millis()).isBetween(900.0, 909.0);
-    assertThat(report.maxCommitGapMillis()).isEqualTo(400);
+    assertThat(report.maxCommitGapMillis()).isEqualTo(700);
+  }
+
+  @Test
+  void reportsWholeGapThatGeneratorsSeeAtDifferentTimes() {
+    Measurement followers =
+        Measurement.addAll(
+            List.of(createMeasurement(1, 1, 300, 700), createMeasurement(1, 1, 350, 750)));
+    BenchReport report =
+        ReportMerger.mergeMeasurements(
+            OPTIONS,
+            false,
+            List.of(createMeasurement(1, 1, 250, 640), Measurement.decode(followers.encode())),
+            List.of());
+    assertThat(report.commitGaps()).containsExactly(new CommitGap(300, 400));
   }
 
   @Test

@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /**
@@ -27,6 +26,11 @@ final class OnsaleAudit {
   /** By seat, the hold that lists it. */
   private final long[] holdIds;
 
+  /** By seat, the fields of its record, which may arrive before its hold. */
+  private final long[] seatHoldIds;
+
+  private final Status[] seatStatuses;
+  private final LongStream.Builder paymentIds = LongStream.builder();
   private final BitSet paidSeats = new BitSet();
   private final BitSet seenSeats = new BitSet();
   private final LongStream.Builder paidHoldIds = LongStream.builder();
@@ -40,40 +44,37 @@ final class OnsaleAudit {
     this.runNumbers = runNumbers;
     this.violations = violations;
     this.holdIds = new long[eventCount * Stadium.SEATS_PER_EVENT];
+    this.seatHoldIds = new long[holdIds.length];
+    this.seatStatuses = new Status[holdIds.length];
     expectations.forEach(
         expected -> unseenExpectations.put(expected.holdId(), expected.statuses()));
   }
 
   void auditStore(Store store) {
-    scanBookings(store, Booking.HOLD_TABLE, value -> checkHold(Booking.Hold.decode(value)));
+    store.scanTables(
+        List.of(Booking.HOLD_TABLE, Booking.PAYMENT_TABLE, Stadium.SEAT_TABLE), this::visitRecord);
     unseenExpectations.forEach(
         (holdId, statuses) -> checkExpectation(holdId, Status.FREE, statuses));
-
-    LongStream.Builder paymentIds = LongStream.builder();
-    scanBookings(
-        store, Booking.PAYMENT_TABLE, value -> paymentIds.add(Booking.decodePayment(value)));
     checkPayments(paidHoldIds.build().sorted().toArray(), paymentIds.build().sorted().toArray());
-
-    store.scanTable(
-        Stadium.SEAT_TABLE,
-        (key, value) -> {
-          if (isOwnSeat(key, value)) {
-            checkSeat(SeatValue.decode(value));
-          }
-        });
+    seenSeats.stream()
+        .forEach(seat -> checkSeat(new SeatValue(seat, seatStatuses[seat], seatHoldIds[seat])));
     if (seenSeats.nextClearBit(0) < holdIds.length) {
       violations.addViolation("seat=" + seenSeats.nextClearBit(0) + " is missing");
     }
   }
 
-  private static void scanBookings(Store store, String table, Consumer<byte[]> visitor) {
-    store.scanTable(
-        table,
-        (key, value) -> {
-          if (Booking.isBookingKey(key)) {
-            visitor.accept(value);
-          }
-        });
+  private void visitRecord(Key key, byte[] value) {
+    String table = key.getTable();
+    if (table.equals(Stadium.SEAT_TABLE) && isOwnSeat(key, value)) {
+      SeatValue seat = SeatValue.decode(value);
+      seenSeats.set(seat.seat());
+      seatStatuses[seat.seat()] = seat.status();
+      seatHoldIds[seat.seat()] = seat.holdId();
+    } else if (table.equals(Booking.HOLD_TABLE) && Booking.isBookingKey(key)) {
+      checkHold(Booking.Hold.decode(value));
+    } else if (table.equals(Booking.PAYMENT_TABLE) && Booking.isBookingKey(key)) {
+      paymentIds.add(Booking.decodePayment(value));
+    }
   }
 
   /** A seat of the workload whose value fails this test is reported as missing. */
@@ -123,7 +124,6 @@ final class OnsaleAudit {
 
   private void checkSeat(SeatValue actual) {
     int seat = actual.seat();
-    seenSeats.set(seat);
     Status status =
         holdIds[seat] == 0 ? Status.FREE : paidSeats.get(seat) ? Status.PAID : Status.HELD;
     var expected = new SeatValue(seat, status, holdIds[seat]);

@@ -59,8 +59,16 @@ public final class SealstoreStore implements Store {
 
   @Override
   public void scanTable(String table, BiConsumer<Key, byte[]> visitor) {
+    scanTables(List.of(table), visitor);
+  }
+
+  @Override
+  public void scanTables(List<String> tables, BiConsumer<Key, byte[]> visitor) {
     try (SealstoreClient client = SealstoreClient.connect(config)) {
-      client.scanTable(table, page -> page.forEach(row -> visitor.accept(row.key(), row.value())));
+      client.scanTables(
+          TransactionOptions.DEFAULT,
+          tables,
+          page -> page.forEach(row -> visitor.accept(row.key(), row.value())));
     }
   }
 

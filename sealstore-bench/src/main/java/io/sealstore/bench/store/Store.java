@@ -87,7 +87,10 @@ public interface Store extends AutoCloseable {
   }
 
   /** What the servers have done between two calls of {@link #measureUsage}. */
-  record Usage(long cpuMicros, long logRecordCount) {}
+  record Usage(long cpuMicros, long logRecordCount) {
+    /** The value of a component that was lost with a server. */
+    public static final long UNKNOWN = -1;
+  }
 
   Connection createConnection();
 
@@ -98,6 +101,11 @@ public interface Store extends AutoCloseable {
 
   /** Visits every record of {@code table} on the calling thread. */
   void scanTable(String table, BiConsumer<Key, byte[]> visitor);
+
+  /** Like {@link #scanTable}, in any order, and at one snapshot if the store has snapshots. */
+  default void scanTables(List<String> tables, BiConsumer<Key, byte[]> visitor) {
+    tables.forEach(table -> scanTable(table, visitor));
+  }
 
   /** Returns the current value of a counter. */
   default long readCounter(Key key) {

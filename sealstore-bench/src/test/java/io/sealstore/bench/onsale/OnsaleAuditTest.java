@@ -50,6 +50,16 @@ class OnsaleAuditTest {
   }
 
   @Test
+  void passesWhileAnotherWriterCancelsBooking() throws InterruptedException {
+    long holdId = OnsaleData.getInitialHoldId(findPaidSeat());
+    store.setActionAfterScan(() -> {
+      store.getRecords().remove(Booking.createKey(Booking.HOLD_TABLE, holdId));
+      store.getRecords().remove(Booking.createKey(Booking.PAYMENT_TABLE, holdId));
+    });
+    assertThat(runBenchmark().violations()).isEmpty();
+  }
+
+  @Test
   void detectsSeatWithValueOfAnotherSeat() throws InterruptedException {
     loadData();
     int seat = findPaidSeat();

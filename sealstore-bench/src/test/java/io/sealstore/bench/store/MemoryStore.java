@@ -27,6 +27,7 @@ public final class MemoryStore implements Store {
   /** The keys of the scanned partitions, in which no workload inserts or deletes. */
   private final Map<Long, List<Key>> partitions = new HashMap<>();
 
+  private Runnable afterScan = () -> {};
   private final Map<Key, Long> counters = new HashMap<>();
   private volatile UnaryOperator<Map<Key, byte[]>> snapshotPolicy = UnaryOperator.identity();
   private volatile boolean checksBounds = true;
@@ -107,11 +108,22 @@ public final class MemoryStore implements Store {
 
   @Override
   public void scanTable(String table, BiConsumer<Key, byte[]> visitor) {
+    scanTables(List.of(table), visitor);
+  }
+
+  @Override
+  public void scanTables(List<String> tables, BiConsumer<Key, byte[]> visitor) {
     records.forEach((key, value) -> {
-      if (key.getTable().equals(table)) {
+      if (tables.contains(key.getTable())) {
         visitor.accept(key, value);
       }
     });
+    afterScan.run();
+  }
+
+  /** Lets {@code action} write after each scan, like another application. */
+  public void setActionAfterScan(Runnable action) {
+    afterScan = action;
   }
 
   @Override
