@@ -32,6 +32,10 @@ public final class Bytes {
     INTS.set(bytes, offset, value);
   }
 
+  public static void putUnsignedShort(byte[] bytes, int offset, char value) {
+    CHARS.set(bytes, offset, value);
+  }
+
   private static VarHandle createView(Class<?> arrayType) {
     return MethodHandles.byteArrayViewVarHandle(arrayType, ByteOrder.LITTLE_ENDIAN);
   }

@@ -83,7 +83,7 @@ final class DigestAuditor implements StateAuditor {
 
   @Override
   public void reportCorruptRecords() {
-    reloadState("The records in memory do not have the digest of their writes");
+    reloadState("The records in memory differ from their writes");
   }
 
   /** Takes the readers of other shards that follow this one, which spreads the requests evenly. */

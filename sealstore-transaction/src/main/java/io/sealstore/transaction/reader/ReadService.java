@@ -31,6 +31,7 @@ import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
 import io.sealstore.protocol.transaction.SortKeyRange;
 import io.sealstore.transaction.reader.RequestQueue.Waiter;
 import io.sealstore.transaction.store.ConditionCheck;
+import io.sealstore.transaction.store.CorruptRecordException;
 import io.sealstore.transaction.store.ReadSetCheck;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -260,10 +261,7 @@ final class ReadService {
           Reason.SNAPSHOT_TOO_OLD,
           "snapshot=" + new Position(snapshot) + " is below horizon=" + new Position(horizon));
     } else {
-      ClientMessage reply =
-          isScheduled
-              ? executor.executeRequest(state, waiter.request, snapshot)
-              : executor.tryCheapRequest(state, waiter.request, snapshot);
+      ClientMessage reply = executeRequest(state, waiter.request, snapshot, isScheduled);
       if (reply == null) {
         return false;
       }
@@ -293,6 +291,21 @@ final class ReadService {
           page.rows().stream().map(row -> scan.partition().withSortKey(row.sortKey())).toList();
       default -> List.of();
     };
+  }
+
+  private @Nullable ClientMessage executeRequest(
+      ShardState state, ReadQuery query, long snapshot, boolean isScheduled) {
+    try {
+      return isScheduled
+          ? executor.executeRequest(state, query, snapshot)
+          : executor.tryCheapRequest(state, query, snapshot);
+    } catch (CorruptRecordException e) {
+      state.markCorrupt();
+      return new Refusal(
+          query.request().requestId(),
+          Reason.UNAVAILABLE,
+          "the reader reloads, because " + e.getMessage());
+    }
   }
 
   private void scheduleRequest(Waiter<ReadQuery> waiter) {

@@ -42,6 +42,7 @@ public final class Reader {
   private final Checkpoints checkpoints;
   private final ExpirySweeper sweeper;
   private final MemoryReclaimer memory;
+  private final DigestAuditor auditor;
   private ShardState state;
   private boolean isServing;
 
@@ -60,8 +61,7 @@ public final class Reader {
     this.reads = new ReadService(environment, settings, shard, executor, sweeper);
     this.inspections = new InspectionService(environment, () -> state);
     this.verdicts = new VerdictPublisher(environment);
-
-    var auditor = new DigestAuditor(context, () -> state, () -> reloadState(Layout.FIRST_OFFSET));
+    this.auditor = new DigestAuditor(context, () -> state, () -> reloadState(Layout.FIRST_OFFSET));
     environment.addFlushHandler(FlushStage.READ_REPLIES, this::answerRequests);
     this.releases = new ReleaseTracker(context, /* isContinuous= */ true);
     this.verdictService = new VerdictService(environment, releases, () -> state);
@@ -132,6 +132,9 @@ public final class Reader {
       reads.answerRequests(state);
     } else {
       reads.refuseRequests();
+    }
+    if (state.isCorrupt()) {
+      auditor.reportCorruptRecords();
     }
     inspections.answerRequests();
     verdictService.answerRequests();

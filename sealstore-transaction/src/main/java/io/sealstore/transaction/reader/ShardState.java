@@ -21,6 +21,7 @@ final class ShardState implements AutoCloseable {
   private final long[] verdictDigests;
 
   private final long[] recordDigests;
+  private boolean isCorrupt;
   private long appliedOffset;
   private long firstReadableOffset = Long.MAX_VALUE;
   private long firstServedSnapshot = Long.MAX_VALUE;
@@ -69,6 +70,15 @@ final class ShardState implements AutoCloseable {
 
   boolean isReadable() {
     return appliedOffset >= firstReadableOffset;
+  }
+
+  void markCorrupt() {
+    isCorrupt = true;
+  }
+
+  /** Returns whether a read has found a record that changed in memory. */
+  boolean isCorrupt() {
+    return isCorrupt;
   }
 
   void recordServing() {

@@ -1,5 +1,6 @@
 package io.sealstore.transaction.replay;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.sealstore.Key;
 import io.sealstore.transaction.format.Bytes;
 import java.util.Arrays;
@@ -11,12 +12,15 @@ import java.util.TreeMap;
  * drops those that are 0 or superseded.
  *
  * <pre>
- * row = i64 value, i32 hash, i32 keySize, key
+ * row = i64 value, i32 hash, u16 keySize, u16 checksum, key
  * </pre>
+ *
+ * A row that fails its checksum throws, so that neither a verdict nor a checkpoint depends on it.
  */
 final class CounterSegment {
   private static final int HASH_OFFSET = 8;
   private static final int KEY_SIZE_OFFSET = 12;
+  private static final int CHECKSUM_OFFSET = 14;
   private static final int KEY_OFFSET = 16;
   private static final int NO_ROW = 0;
   private static final int FIRST_ROW = 1;
@@ -29,8 +33,8 @@ final class CounterSegment {
     Map<Key, Long> collectCounters() {
       Map<Key, Long> counters = new TreeMap<>();
       for (int row = FIRST_ROW; row < endOffset; row = getRowEnd(rows, row)) {
-        Key key = Key.wrapEncoded(Arrays.copyOfRange(rows, row + KEY_OFFSET, getRowEnd(rows, row)));
-        counters.put(key, Bytes.getLong(rows, row));
+        Key key = copyKey(rows, row);
+        counters.put(key, readValue(rows, row, key));
       }
       counters.values().removeIf(value -> value == 0);
       return counters;
@@ -52,16 +56,16 @@ final class CounterSegment {
 
   long getValue(Key key) {
     int row = slots[findSlot(key)];
-    return row == NO_ROW ? 0 : Bytes.getLong(rows, row);
+    return row == NO_ROW ? 0 : readValue(rows, row, key);
   }
 
   /** Returns the previous value. */
   long setValue(Key key, long value) {
     int row = slots[findSlot(key)];
-    long previous = row == NO_ROW ? 0 : Bytes.getLong(rows, row);
+    long previous = row == NO_ROW ? 0 : readValue(rows, row, key);
     int rowBytes = KEY_OFFSET + key.getEncoded().length;
     if (row != NO_ROW && row >= sharedEndOffset) {
-      Bytes.putLong(rows, row, value);
+      writeValue(row, key, value);
     } else if (value != previous) {
       if (endOffset + rowBytes > rows.length || 4 * (usedSlotCount + 1) > 3 * slots.length) {
         rebuildTable(rowBytes);
@@ -95,11 +99,15 @@ final class CounterSegment {
     int hash = (int) key.getHash();
     for (int slot = hash & (slots.length - 1); ; slot = (slot + 1) & (slots.length - 1)) {
       int row = slots[slot];
-      if (row == NO_ROW
-          || (Bytes.getInt(rows, row + HASH_OFFSET) == hash
-              && Arrays.equals(
-                  rows, row + KEY_OFFSET, getRowEnd(rows, row), encoded, 0, encoded.length))) {
+      if (row == NO_ROW) {
         return slot;
+      }
+      if (Bytes.getInt(rows, row + HASH_OFFSET) == hash) {
+        if (Arrays.equals(
+            rows, row + KEY_OFFSET, getRowEnd(rows, row), encoded, 0, encoded.length)) {
+          return slot;
+        }
+        var _ = readValue(rows, row, copyKey(rows, row)); // A damaged key must not read as 0.
       }
     }
   }
@@ -109,9 +117,9 @@ final class CounterSegment {
     usedSlotCount += slots[slot] == NO_ROW ? 1 : 0;
     slots[slot] = endOffset;
     byte[] encoded = key.getEncoded();
-    Bytes.putLong(rows, endOffset, value);
+    writeValue(endOffset, key, value);
     Bytes.putInt(rows, endOffset + HASH_OFFSET, (int) key.getHash());
-    Bytes.putInt(rows, endOffset + KEY_SIZE_OFFSET, encoded.length);
+    Bytes.putUnsignedShort(rows, endOffset + KEY_SIZE_OFFSET, (char) encoded.length);
     System.arraycopy(encoded, 0, rows, endOffset + KEY_OFFSET, encoded.length);
     endOffset += KEY_OFFSET + encoded.length;
   }
@@ -140,7 +148,29 @@ final class CounterSegment {
     }
   }
 
+  private void writeValue(int row, Key key, long value) {
+    Bytes.putLong(rows, row, value);
+    Bytes.putUnsignedShort(rows, row + CHECKSUM_OFFSET, computeChecksum(key, value));
+  }
+
+  private static long readValue(byte[] rows, int row, Key key) {
+    long value = Bytes.getLong(rows, row);
+    if (Bytes.getUnsignedShort(rows, row + CHECKSUM_OFFSET) != computeChecksum(key, value)) {
+      throw new IllegalStateException(
+          "value=" + value + " of counter=" + key + " fails its checksum");
+    }
+    return value;
+  }
+
+  private static Key copyKey(byte[] rows, int row) {
+    return Key.wrapEncoded(Arrays.copyOfRange(rows, row + KEY_OFFSET, getRowEnd(rows, row)));
+  }
+
+  private static char computeChecksum(Key key, long value) {
+    return (char) Hashing.xxh3_64().hashLongLongToLong(key.getHash(), value);
+  }
+
   private static int getRowEnd(byte[] rows, int row) {
-    return row + KEY_OFFSET + Bytes.getInt(rows, row + KEY_SIZE_OFFSET);
+    return row + KEY_OFFSET + Bytes.getUnsignedShort(rows, row + KEY_SIZE_OFFSET);
   }
 }

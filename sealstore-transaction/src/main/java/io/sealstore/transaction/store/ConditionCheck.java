@@ -6,12 +6,12 @@ import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Mismatch;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compares conditions with the records at one snapshot, in as many calls as their cost requires. It
- * compares values in place, and copies only those of mismatches.
+ * Compares conditions with the records at one snapshot, in as many calls as their cost requires.
  */
 public final class ConditionCheck {
   /** The snapshot before the first call of {@link #compareConditions}. */
@@ -68,8 +68,7 @@ public final class ConditionCheck {
 
   private void compareRecord(RecordStore store, Condition condition) {
     long version = store.findVersion(condition.key(), snapshot);
-    store.getReadCost().addSteps(condition.value().length / COMPARED_BYTES_PER_STEP);
-    if (isMatch(condition, version)) {
+    if (isMatch(condition, version, store.getReadCost())) {
       return;
     }
     if (version == NULL) {
@@ -77,7 +76,7 @@ public final class ConditionCheck {
       return;
     }
     boolean hasValue = Records.getValueSize(version) <= remainingValueBytes;
-    byte[] value = hasValue ? Records.copyValue(version) : KeySlice.NO_BYTES;
+    byte[] value = hasValue ? RecordChecksums.copyValue(version) : KeySlice.NO_BYTES;
     remainingValueBytes -= value.length;
     store.getReadCost().addSteps(value.length / COPIED_BYTES_PER_STEP);
     var record =
@@ -85,7 +84,7 @@ public final class ConditionCheck {
     mismatches.add(new Mismatch(conditionIndex, record, hasValue));
   }
 
-  private static boolean isMatch(Condition condition, long version) {
+  private static boolean isMatch(Condition condition, long version, ReadCost cost) {
     if (condition.kind() == Condition.Kind.VERSION) {
       return condition.version() == (version == NULL ? 0 : Records.getVersion(version));
     }
@@ -93,12 +92,13 @@ public final class ConditionCheck {
       return false;
     }
     byte[] expected = condition.value();
-    int sizeBytes = Records.getValueSize(version);
+    byte[] value = RecordChecksums.copyValue(version);
+    int sizeBytes = value.length;
+    cost.addSteps(sizeBytes / COMPARED_BYTES_PER_STEP);
     return (condition.kind() == Condition.Kind.PREFIX
             ? sizeBytes >= expected.length
             : sizeBytes == expected.length)
-        && NativeMemory.compareBytes(expected, 0, Records.getValueAddress(version), expected.length)
-            == 0;
+        && Arrays.equals(expected, 0, expected.length, value, 0, expected.length);
   }
 
   private void compareRange(RecordStore store, Condition condition, long endStepCount) {
@@ -117,7 +117,7 @@ public final class ConditionCheck {
     KeySlice from = KeySlice.ofBound(condition.key(), fromSortKey);
     KeySlice to = KeySlice.ofBound(condition.key(), condition.range().to());
     // The record without a sort key precedes all others and is not in the tree.
-    long firstRecord = from.hasSortKey() ? NULL : index.findRecord(from);
+    long firstRecord = from.hasSortKey() ? NULL : index.findRecordForRead(from);
     long root = index.findRoot(from);
     if ((firstRecord != NULL && !compareRangeRecord(store, condition, firstRecord))
         || root == NULL) {
@@ -131,6 +131,7 @@ public final class ConditionCheck {
             /* isReverse= */ false,
             deletePosition,
             record -> {
+              RecordChecksums.verifyHeader(record);
               if (to.hasSortKey() && to.compareSortKey(record) <= 0) {
                 return false;
               }
@@ -147,7 +148,8 @@ public final class ConditionCheck {
 
   /** Adds a mismatch and returns false if {@code record} violates {@code condition}. */
   private boolean compareRangeRecord(RecordStore store, Condition condition, long record) {
-    long write = store.getUndoLog().findLastWrite(record, snapshot);
+    KeySlice key = new KeySlice().wrapRecord(record);
+    long write = store.getUndoLog().findLastWrite(record, key, snapshot);
     boolean isMatch =
         write == NULL
             || (condition.kind() == Condition.Kind.EMPTY_RANGE

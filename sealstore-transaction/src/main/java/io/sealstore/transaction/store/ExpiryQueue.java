@@ -70,6 +70,7 @@ final class ExpiryQueue {
     for (int count = 0; count < maxCount && hasDueElement(nowMillis); count++) {
       findRecords(0);
       for (int matchIndex = 0; matchIndex < matches.size; matchIndex++) {
+        RecordChecksums.verifyHeader(matches.values[matchIndex]);
         records.put(
             Key.wrapEncoded(Records.copyEncodedKey(matches.values[matchIndex])), getMillis(0));
       }

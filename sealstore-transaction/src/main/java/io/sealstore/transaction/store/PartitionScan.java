@@ -19,6 +19,7 @@ final class PartitionScan {
   private final @Nullable KeySlice to;
   private final boolean isReverse;
   private final List<Row> rows = new ArrayList<>();
+  private final KeySlice visitedKey = new KeySlice();
   private int remainingRowCount;
   private long remainingBytes;
   private boolean hasMore;
@@ -39,7 +40,7 @@ final class PartitionScan {
     remainingRowCount = limit;
     remainingBytes = maxBytes;
     // The record without a sort key precedes all others and is not in the tree.
-    long firstRecord = from.hasSortKey() ? NULL : index.findRecord(from);
+    long firstRecord = from.hasSortKey() ? NULL : index.findRecordForRead(from);
     if (!isReverse && firstRecord != NULL) {
       visitRecord(firstRecord);
     }
@@ -57,13 +58,15 @@ final class PartitionScan {
   }
 
   private boolean visitRecord(long record) {
+    // A damaged sort key must not end the scan, so the verification precedes the comparisons.
+    RecordChecksums.verifyHeader(record, visitedKey.wrapRecord(record));
     if (from.hasSortKey() && from.compareSortKey(record) > 0) {
       return !isReverse;
     }
     if (to != null && to.compareSortKey(record) <= 0) {
       return isReverse;
     }
-    long version = undoLog.findVersion(record, snapshot);
+    long version = undoLog.findVersion(record, visitedKey, snapshot);
     if (version == NULL) {
       if (cost.getStepCount() >= endStepCount) {
         hasMore = true;
@@ -76,7 +79,7 @@ final class PartitionScan {
       return false;
     }
     byte[] sortKey = Records.copySortKey(record);
-    byte[] value = Records.copyValue(version);
+    byte[] value = RecordChecksums.copyValue(version);
     rows.add(
         new Row(sortKey, Records.getVersion(version), value, Records.getExpiryMillis(version)));
     lastSortKey = sortKey;

@@ -82,6 +82,7 @@ public final class ReadSetCheck {
               /* isReverse= */ false,
               snapshot,
               record -> {
+                RecordChecksums.verifyHeader(record);
                 if (to.hasSortKey() && to.compareSortKey(record) <= 0) {
                   return false;
                 }

@@ -32,6 +32,7 @@ public final class RecordCursor {
   private final long snapshot;
   private final @Nullable Key table;
   private final LongList blocks = new LongList();
+  private final KeySlice visitedKey = new KeySlice();
   private byte[] buffer = KeySlice.NO_BYTES;
   private int remainingVisitCount;
   private boolean isFinished;
@@ -155,6 +156,7 @@ public final class RecordCursor {
     List<Head> heads = new ArrayList<>(blocks.size);
     for (int index = 0; index < blocks.size; index++) {
       KeySlice key = new KeySlice().wrapRecord(blocks.values[index]);
+      RecordChecksums.verifyHeader(blocks.values[index], key);
       if (Long.compareUnsigned(key.partitionHash, nextHash) >= 0
           && Long.compareUnsigned(key.partitionHash, lastHash) <= 0) {
         heads.add(new Head(blocks.values[index], key));
@@ -188,7 +190,7 @@ public final class RecordCursor {
   /** Returns whether to continue, and otherwise saves the position. */
   private boolean visitRecord(long record, int bucket, RecordVisitor visitor) {
     long startStepCount = store.getReadCost().getStepCount();
-    long version = store.getUndoLog().findVersion(record, snapshot);
+    long version = store.getUndoLog().findVersion(record, visitedKey.wrapRecord(record), snapshot);
     remainingVisitCount -= (int) (store.getReadCost().getStepCount() - startStepCount);
     boolean shouldContinue = remainingVisitCount > 0;
     if (version != NULL) {
@@ -199,6 +201,7 @@ public final class RecordCursor {
       }
       Records.copyEncodedKey(record, buffer);
       NativeMemory.copyToArray(Records.getValueAddress(version), buffer, keySize, valueSize);
+      RecordChecksums.verifyValue(version, buffer, keySize);
       shouldContinue &=
           visitor.visitRecord(
               bucket,

@@ -114,6 +114,21 @@ final class RecordIndex {
     return slot == NULL ? NULL : getBlock(slot);
   }
 
+  /** As {@link #findRecord}, but verifies that a damaged key is not the cause of a miss. */
+  long findRecordForRead(KeySlice key) {
+    long record = findRecord(key);
+    if (record == NULL) {
+      verifyBlocks(getLocator(key));
+    }
+    return record;
+  }
+
+  private void verifyBlocks(long locator) {
+    for (long slot = hashIndex.findFirstSlot(locator); slot != NULL; slot = findNextSlot(slot)) {
+      RecordChecksums.verifyHeader(getBlock(slot));
+    }
+  }
+
   /**
    * As {@link #findRecord}, but faster if {@code key} had {@code prefetchIndex} in the last
    * prefetch.
@@ -159,6 +174,7 @@ final class RecordIndex {
   private static long findVersionAbove(long firstSlot, long keyHash, long snapshot) {
     long highestVersion = 0;
     for (long slot = firstSlot; slot != NULL; slot = findNextSlot(slot)) {
+      RecordChecksums.verifyHeader(getBlock(slot));
       long version = Records.getVersion(getBlock(slot));
       if (version > snapshot && copyKey(getBlock(slot)).getHash() == keyHash) {
         highestVersion = Math.max(highestVersion, version);
@@ -173,6 +189,7 @@ final class RecordIndex {
     long firstSlot = hashIndex.findFirstSlot(partitionHash & ~SORT_KEY_BIT);
     for (long slot = firstSlot; slot != NULL; slot = findNextSlot(slot)) {
       long block = getBlock(slot);
+      RecordChecksums.verifyHeader(block);
       if (isPartitionHeader(block) && copyKey(block).getPartitionHash() == partitionHash) {
         partitions.add(copyKey(block));
       }
@@ -187,7 +204,11 @@ final class RecordIndex {
   /** Returns the root of the ordered index of the partition of {@code key}, or {@code NULL}. */
   long findRoot(KeySlice key) {
     long slot = findHeaderSlot(key);
-    return slot == NULL ? NULL : getRoot(getBlock(slot));
+    if (slot == NULL) {
+      verifyBlocks(key.partitionHash & ~SORT_KEY_BIT);
+      return NULL;
+    }
+    return getRoot(getBlock(slot));
   }
 
   /** Writes {@code key}, which is absent, into {@code record} and inserts it. */
@@ -283,6 +304,7 @@ final class RecordIndex {
     NativeMemory.copyFromArray(
         key.bytes, key.prefixOffset, Records.getKeyAddress(header), key.prefixSize);
     setRoot(header, NULL);
+    RecordChecksums.writeChecksums(header, new KeySlice().wrapRecord(header), /* valueHash= */ 0);
     hashIndex.insertBlock(key.partitionHash & ~SORT_KEY_BIT, header);
     return header;
   }

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A single-threaded multi-version map from keys to values, outside the heap. A write overwrites the
  * record in place and moves the old version to a bounded undo log. Every snapshot at or above the
- * {@linkplain #getHorizon horizon} is readable, and a read below it throws.
+ * {@linkplain #getHorizon horizon} is readable, and a read below it throws. A read of a record that
+ * has changed in memory throws {@link CorruptRecordException}.
  *
  * <p>A write takes a key's prefix, its sort key and a value as parts of an array, which must not
  * change until {@link #flushWrites} or a read. The positions of puts and deletes must not decrease,
@@ -207,7 +208,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
         ? VersionedValue.OMITTED
         : new VersionedValue(
             Records.getVersion(version),
-            Records.copyValue(version),
+            RecordChecksums.copyValue(version),
             Records.getExpiryMillis(version));
   }
 
@@ -369,8 +370,8 @@ public final class RecordStore implements MutationSink, AutoCloseable {
   long findVersion(Key key, long snapshot) {
     prepareRead(snapshot);
     readCost.addSteps(ReadCost.ROW_STEP_COUNT);
-    long record = index.findRecord(readKey.wrapKey(key));
-    return record == NULL ? NULL : undoLog.findVersion(record, snapshot);
+    long record = index.findRecordForRead(readKey.wrapKey(key));
+    return record == NULL ? NULL : undoLog.findVersion(record, readKey, snapshot);
   }
 
   private void checkOpen() {

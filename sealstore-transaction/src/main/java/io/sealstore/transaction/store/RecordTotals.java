@@ -42,12 +42,16 @@ final class RecordTotals {
       int valueOffset,
       int valueSize,
       long expiryMillis) {
-    long valueHash = HASHER.hashBytesToLong(source, valueOffset, valueSize);
+    return hashRecord(
+        key, version, RecordChecksums.hashValue(source, valueOffset, valueSize), expiryMillis);
+  }
+
+  private static long hashRecord(KeySlice key, long version, long valueHash, long expiryMillis) {
     return HASHER.hashLongLongLongToLong(key.indexHash, version, valueHash + expiryMillis);
   }
 
-  void addRecord(KeySlice key, long version, int valueOffset, int valueSize, long expiryMillis) {
-    updateTotals(1, key, version, key.bytes, valueOffset, valueSize, expiryMillis);
+  void addRecord(KeySlice key, long version, long valueHash, int valueSize, long expiryMillis) {
+    updateTotals(1, key, version, valueHash, valueSize, expiryMillis);
   }
 
   /** Hashes the stored value, so a value that was corrupted in memory changes the digest. */
@@ -61,8 +65,7 @@ final class RecordTotals {
         -1,
         key,
         Records.getVersion(record),
-        valueBuffer,
-        0,
+        RecordChecksums.hashValue(valueBuffer, 0, valueSize),
         valueSize,
         Records.getExpiryMillis(record));
   }
@@ -98,15 +101,8 @@ final class RecordTotals {
   }
 
   private void updateTotals(
-      long sign,
-      KeySlice key,
-      long version,
-      byte[] source,
-      int valueOffset,
-      int valueSize,
-      long expiryMillis) {
-    long digestDelta =
-        sign * hashRecord(key, version, source, valueOffset, valueSize, expiryMillis);
+      long sign, KeySlice key, long version, long valueHash, int valueSize, long expiryMillis) {
+    long digestDelta = sign * hashRecord(key, version, valueHash, expiryMillis);
     digest += digestDelta;
     int bucket = BucketRange.getBucket(key.partitionHash);
     for (int index = 0; index < cursors.size(); index++) {

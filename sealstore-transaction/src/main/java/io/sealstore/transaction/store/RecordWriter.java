@@ -150,6 +150,7 @@ final class RecordWriter {
       Records.setExpiryMillis(record, expiryMillis);
       expiries.updateExpiry(write.key, write.position, expiryMillis, NO_EXPIRY);
     }
+    RecordChecksums.writeChecksums(record, write.key, /* valueHash= */ 0);
   }
 
   private void applyPut(Write write, long oldRecord) {
@@ -201,7 +202,9 @@ final class RecordWriter {
     if (write.expiryMillis != NO_EXPIRY) {
       Records.setExpiryMillis(record, write.expiryMillis);
     }
-    totals.addRecord(key, write.position, write.valueOffset, write.valueSize, write.expiryMillis);
+    long valueHash = RecordChecksums.hashValue(key.bytes, write.valueOffset, write.valueSize);
+    RecordChecksums.writeChecksums(record, key, valueHash);
+    totals.addRecord(key, write.position, valueHash, write.valueSize, write.expiryMillis);
     expiries.updateExpiry(key, write.position, oldExpiryMillis, write.expiryMillis);
   }
 }

@@ -11,8 +11,8 @@ import io.sealstore.protocol.transaction.Mutation;
  *
  * <pre>
  * record = i64 (version:63, hasExpiry:1),
- *          u64 (undoReference:30, isTombstone:1, hasSortKey:1, keySize:11, valueSize:21), key, value,
- *          [i64 expiryMillis]
+ *          u64 (undoReference:30, isTombstone:1, hasSortKey:1, keySize:11, valueSize:21),
+ *          u32 checksums, key, value, [i64 expiryMillis]
  * key    = prefix | u48 partitionHeader, sortKey
  * </pre>
  *
@@ -21,13 +21,14 @@ import io.sealstore.protocol.transaction.Mutation;
  * block.
  */
 final class Records {
-  static final int HEADER_BYTES = 16;
+  static final int HEADER_BYTES = 20;
   static final int UNDO_REFERENCE_BITS = 30;
 
   /** The {@code undoReference} of a version before which the key was absent. */
   static final int NO_UNDO = (1 << UNDO_REFERENCE_BITS) - 1;
 
   private static final int FIELDS = 8;
+  private static final int CHECKSUMS = 16;
   private static final int KEY_SIZE_SHIFT = 21;
   private static final int SORT_KEY_FLAG_SHIFT = 32;
   private static final int TOMBSTONE_SHIFT = 33;
@@ -83,6 +84,15 @@ final class Records {
 
   static long getVersion(long record) {
     return getLong(record) >> 1;
+  }
+
+  /** See {@link RecordChecksums}. */
+  static int getChecksums(long record) {
+    return NativeMemory.getInt(record + CHECKSUMS);
+  }
+
+  static void setChecksums(long record, int checksums) {
+    NativeMemory.setInt(record + CHECKSUMS, checksums);
   }
 
   static boolean hasExpiry(long record) {

@@ -117,15 +117,19 @@ final class UndoLog {
     return segmentCount > 0 && segments[oldestIndex].lastPosition <= snapshot;
   }
 
-  /** Returns the version of {@code record} at {@code snapshot}, or {@code NULL} if it is absent. */
-  long findVersion(long record, long snapshot) {
-    long version = findLastWrite(record, snapshot);
+  /**
+   * Returns the version of {@code record} at {@code snapshot}, or {@code NULL} if it is absent. It
+   * verifies each header that it follows against {@code key}.
+   */
+  long findVersion(long record, KeySlice key, long snapshot) {
+    long version = findLastWrite(record, key, snapshot);
     return version == NULL || Records.isTombstone(version) ? NULL : version;
   }
 
   /** As {@link #findVersion}, but returns a tombstone too. */
-  long findLastWrite(long record, long snapshot) {
+  long findLastWrite(long record, KeySlice key, long snapshot) {
     long version = record;
+    RecordChecksums.verifyHeader(version, key);
     cost.addSteps(1);
     while (Records.getVersion(version) > snapshot) {
       boolean isJumpUseful =
@@ -136,6 +140,7 @@ final class UndoLog {
         return NULL;
       }
       version = getAddress(reference);
+      RecordChecksums.verifyHeader(version, key);
       cost.addSteps(1);
     }
     return version;
@@ -167,6 +172,7 @@ final class UndoLog {
         isTombstone,
         jumpBytes,
         valueSize);
+    Records.setChecksums(copy, Records.getChecksums(record));
     NativeMemory.copyBytes(
         Records.getValueAddress(record), copy + Records.HEADER_BYTES + jumpBytes, valueSize);
     if (expiryBytes > 0) {

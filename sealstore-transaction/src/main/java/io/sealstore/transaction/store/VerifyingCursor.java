@@ -4,8 +4,8 @@ import io.sealstore.protocol.BucketRange;
 
 /**
  * A cursor over the records of some buckets that checks what it yields against the store's digest,
- * while writes continue. The digest is computed from the writes, so only this reveals a record that
- * changed in memory and was never overwritten.
+ * while writes continue. The digest is computed from the writes, so this also reveals a record that
+ * an index has lost.
  */
 public final class VerifyingCursor {
   private final RecordCursor cursor;
@@ -16,6 +16,7 @@ public final class VerifyingCursor {
   private long unvisitedDigest;
 
   private boolean hasMoreRecords = true;
+  private boolean isCorrupt;
 
   VerifyingCursor(RecordCursor cursor, BucketRange buckets, long bucketsDigest) {
     this.cursor = cursor;
@@ -25,22 +26,29 @@ public final class VerifyingCursor {
 
   /** See {@link RecordCursor#visitRecords}. */
   public boolean visitRecords(int maxVisitCount, RecordVisitor visitor) {
-    hasMoreRecords =
-        cursor.visitRecords(
-            maxVisitCount,
-            (bucket, bytes, keySize, valueSize, version, expiryMillis) -> {
-              visitedKey.wrapEncoded(bytes, keySize);
-              unvisitedDigest -=
-                  RecordTotals.hashRecord(
-                      visitedKey, version, bytes, keySize, valueSize, expiryMillis);
-              return visitor.visitRecord(bucket, bytes, keySize, valueSize, version, expiryMillis);
-            });
+    try {
+      hasMoreRecords = visitAndHashRecords(maxVisitCount, visitor);
+    } catch (CorruptRecordException _) {
+      hasMoreRecords = false;
+      isCorrupt = true;
+    }
     return hasMoreRecords;
+  }
+
+  private boolean visitAndHashRecords(int maxVisitCount, RecordVisitor visitor) {
+    return cursor.visitRecords(
+        maxVisitCount,
+        (bucket, bytes, keySize, valueSize, version, expiryMillis) -> {
+          visitedKey.wrapEncoded(bytes, keySize);
+          unvisitedDigest -=
+              RecordTotals.hashRecord(visitedKey, version, bytes, keySize, valueSize, expiryMillis);
+          return visitor.visitRecord(bucket, bytes, keySize, valueSize, version, expiryMillis);
+        });
   }
 
   /** After the last record, returns whether exactly the records that were written were visited. */
   public boolean matchesDigest() {
-    return unvisitedDigest == 0;
+    return !isCorrupt && unvisitedDigest == 0;
   }
 
   boolean isFinished() {

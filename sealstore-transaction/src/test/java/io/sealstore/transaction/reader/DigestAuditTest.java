@@ -6,10 +6,13 @@ import io.sealstore.Position;
 import io.sealstore.protocol.message.AdminMessage.AdminFailure;
 import io.sealstore.protocol.message.AdminMessage.DigestReply;
 import io.sealstore.protocol.message.AdminMessage.DigestRequest;
+import io.sealstore.protocol.message.ClientMessage.ReadReply;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.transaction.StateDigests;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.transaction.format.BatchEntry;
+import io.sealstore.transaction.store.StoreFaults;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -61,6 +64,20 @@ class DigestAuditTest extends ReaderFixture {
 
     assertThat(getReloadCounts(3)).containsExactly(1L, 0L, 0L);
     assertThat(cluster.getState(0).findDigests(3)).isEqualTo(cluster.getState(1).findDigests(3));
+  }
+
+  @Test
+  void refusesValueThatChangedInMemoryAndReloadsWithoutOtherReader() {
+    cluster = new ReaderCluster(0);
+    writeValue(4, KEY);
+    StoreFaults.flipValueBit(cluster.getState(0).getStore(), KEY);
+
+    assertRefused(createRead(selectAtLeast(0, 0), KEY), Refusal.Reason.UNAVAILABLE);
+    cluster.advanceMillis(500);
+
+    assertThat(getReloadCounts(1)).containsExactly(1L);
+    ReadReply reply = sendRequest(createRead(selectAtLeast(0, 0), KEY), ReadReply.class);
+    assertThat(reply.values().getFirst().value()).isEqualTo(new byte[4]);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.sealstore.transaction.replay;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.sealstore.Key;
 import io.sealstore.protocol.BucketRange;
@@ -95,6 +96,22 @@ class CounterTest {
           .isEqualTo(fullBytes / keys.size() * (keys.size() - index - 1));
       assertThat(segment.getMemoryBytes()).isLessThan(table.getMemoryBytes() * 3 / 2 + 200);
     }
+  }
+
+  @Test
+  void usesNoCounterThatChangedInMemory() {
+    var segment = new CounterSegment();
+    Key key = createKey(1);
+    segment.setValue(key, 100);
+    CounterSegment.Snapshot snapshot = segment.takeSnapshot();
+
+    for (int offset : new int[] {1, snapshot.endOffset() - 1}) {
+      snapshot.rows()[offset] ^= 1;
+      assertThatIllegalStateException().isThrownBy(() -> segment.getValue(key));
+      assertThatIllegalStateException().isThrownBy(snapshot::collectCounters);
+      snapshot.rows()[offset] ^= 1;
+    }
+    assertThat(segment.getValue(key)).isEqualTo(100);
   }
 
   private byte[] encodeAddition(int index, long delta, boolean isMemoryFull) {

@@ -1,0 +1,75 @@
+package io.sealstore.transaction.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.sealstore.Key;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.protocol.transaction.SortKeyRange;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class RecordChecksumsTest {
+  private static final Key KEY = Key.of("seat", "section", "17");
+  private static final byte[] VALUE = {1, 2, 3, 4};
+  private static final long VERSION = 10;
+
+  @AutoClose
+  private final RecordStore store =
+      new RecordStore(StoreSettings.ofTinySizes(/* maxUndoBytes= */ 4096));
+
+  /** The value, the sort key, the partition key, the version and the tombstone flag. */
+  static Stream<LongUnaryOperator> listAddressGetters() {
+    return Stream.of(
+        Records::getValueAddress,
+        Records::getSortKeyAddress,
+        record -> Records.getValueAddress(Records.getPartitionHeader(record)) - 1,
+        record -> record,
+        record -> record + Long.BYTES + Integer.BYTES);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listAddressGetters")
+  void failsEveryReadOfRecordWithFlippedBit(LongUnaryOperator addressGetter) {
+    store.applyMutation(VERSION, KEY, VALUE);
+    store.flushWrites();
+    long address =
+        addressGetter.applyAsLong(store.getIndex().findRecord(new KeySlice().wrapKey(KEY)));
+    NativeMemory.setInt(address, NativeMemory.getInt(address) ^ 2);
+
+    assertReadsFail();
+  }
+
+  @Test
+  void failsReadsOfDamagedVersionAfterItIsOverwritten() {
+    store.applyMutation(VERSION, KEY, VALUE);
+    StoreFaults.flipValueBit(store, KEY);
+    store.applyMutation(VERSION + 1, KEY, VALUE);
+
+    assertReadsFail();
+    assertThat(store.getValue(KEY, VERSION + 1).value()).isEqualTo(VALUE);
+  }
+
+  private void assertReadsFail() {
+    List<ThrowingCallable> reads =
+        List.of(
+            () -> store.getValue(KEY, VERSION),
+            () -> store.scanPartition(KEY, SortKeyRange.ALL, false, VERSION, 10, 1000),
+            () ->
+                store
+                    .openTableCursor(BucketRange.ALL, KEY, VERSION, new byte[0])
+                    .visitRecords(1000, (_, _, _, _, _, _) -> true),
+            () ->
+                new ConditionCheck(List.of(Condition.ofPrefix(KEY, VALUE)))
+                    .compareConditions(store, VERSION, 1000));
+    assertThat(reads)
+        .allSatisfy(read -> assertThatThrownBy(read).isInstanceOf(CorruptRecordException.class));
+  }
+}
