@@ -9,6 +9,7 @@ import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.format.ConflictSection;
+import io.sealstore.transaction.format.EntryKind;
 import io.sealstore.transaction.format.FilterFormat;
 import io.sealstore.transaction.format.FilterFormat.Refusal;
 import io.sealstore.transaction.format.RecordView;
@@ -148,7 +149,7 @@ public final class ConflictFilter implements GrantFilter {
   }
 
   private @Nullable Outcome findConflict(ConflictSection section, RecordView record) {
-    Outcome outcome = writes.findConflict(section, record);
+    Outcome outcome = writes.findConflict(section, record, EntryKind.FORMAT_VERSION);
     return outcome == null || outcome.verdict() != Verdict.CONFLICT || isHole(outcome.position())
         ? null
         : outcome;

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** The recent writes, against which replay and the sequencer's filter check reads (rule 8). */
 final class ConflictTable {
 
+  private static final int FIRST_GROUPING_VERSION = 3;
   private static final long NO_WRITE = 0;
   private static final byte[] EMPTY_SORT_KEY = {};
 
@@ -68,7 +69,7 @@ final class ConflictTable {
   }
 
   /** As the other overload, for a record of the current section. */
-  @Nullable Outcome findConflict(ConflictSection section, RecordView record) {
+  @Nullable Outcome findConflict(ConflictSection section, RecordView record, int formatVersion) {
     long snapshot = record.getSnapshot();
     long[] hashes = section.getHashes();
     int end = record.getReadEnd();
@@ -84,7 +85,8 @@ final class ConflictTable {
         return null;
       }
     }
-    return findConflict(snapshot, hashes, record.getReadStart(), end, record.getRanges());
+    return findConflict(
+        snapshot, hashes, record.getReadStart(), end, record.getRanges(), formatVersion);
   }
 
   /**
@@ -94,7 +96,7 @@ final class ConflictTable {
    *     with position 0 if the ranges need more than {@code maxRangeSteps}
    */
   @Nullable Outcome findConflict(
-      long snapshot, long[] hashes, int start, int end, List<RangeRead> ranges) {
+      long snapshot, long[] hashes, int start, int end, List<RangeRead> ranges, int formatVersion) {
     // The latest conflict is reported, so that a retry that waits for it sees all of them.
     long latestPosition = snapshot;
     long causeHash = 0;
@@ -110,11 +112,12 @@ final class ConflictTable {
       }
     }
     remainingRangeSteps = maxRangeSteps;
-    for (int index = 0; index < ranges.size() && remainingRangeSteps >= 0; index++) {
-      long position = findRangeWrite(ranges.get(index), latestPosition);
+    List<PartitionRanges> groups = groupRanges(ranges, formatVersion);
+    for (int index = 0; index < groups.size() && remainingRangeSteps >= 0; index++) {
+      long position = findRangeWrite(groups.get(index), latestPosition);
       if (position != NO_WRITE) {
         latestPosition = position;
-        causeHash = ranges.get(index).partitionHash();
+        causeHash = groups.get(index).getPartitionHash();
       }
     }
     if (latestPosition > snapshot) {
@@ -167,19 +170,29 @@ final class ConflictTable {
     return row == HashGeneration.NO_ROW ? NO_WRITE : generation.getPosition(row);
   }
 
-  private long findRangeWrite(RangeRead read, long snapshot) {
+  /** Entries of earlier versions spend the steps of a partition's writes on each of its ranges. */
+  private static List<PartitionRanges> groupRanges(List<RangeRead> ranges, int formatVersion) {
+    if (ranges.isEmpty()) {
+      return List.of();
+    }
+    return formatVersion >= FIRST_GROUPING_VERSION
+        ? PartitionRanges.groupReads(ranges)
+        : ranges.stream().map(PartitionRanges::wrapRead).toList();
+  }
+
+  private long findRangeWrite(PartitionRanges read, long snapshot) {
     long position = findSortKeyWrite(read, snapshot);
-    if (!read.range().contains(EMPTY_SORT_KEY, 0, 0)) {
+    if (!read.containsEmptySortKey()) {
       return position;
     }
-    long hash = KeyHashes.hashKey(read.partitionHash(), EMPTY_SORT_KEY, 0, 0);
+    long hash = KeyHashes.hashKey(read.getPartitionHash(), EMPTY_SORT_KEY, 0, 0);
     return Math.max(position, findWrite(hash, snapshot));
   }
 
-  private long findSortKeyWrite(RangeRead read, long snapshot) {
+  private long findSortKeyWrite(PartitionRanges read, long snapshot) {
     for (int age = 0; sortKeys.hasRowsAbove(age, snapshot); age++) {
       SortKeyGeneration generation = sortKeys.getGeneration(age);
-      int node = generation.getNewestNode(read.partitionHash());
+      int node = generation.getNewestNode(read.getPartitionHash());
       for (; node != SortKeyGeneration.NO_NODE; node = generation.getPreviousNode(node)) {
         if (generation.getPosition(node) <= snapshot) {
           return NO_WRITE;

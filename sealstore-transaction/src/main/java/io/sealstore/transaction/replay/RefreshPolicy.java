@@ -3,6 +3,7 @@ package io.sealstore.transaction.replay;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.format.ConflictSection;
+import io.sealstore.transaction.format.EntryKind;
 import io.sealstore.transaction.format.RecordView;
 import java.util.List;
 
@@ -54,7 +55,7 @@ final class RefreshPolicy {
       return record.getSnapshot() < generationPositions[oldestIndex] && record.hasKeyReads();
     }
     for (ConflictTable table : tables) {
-      Outcome outcome = table.findConflict(section, record);
+      Outcome outcome = table.findConflict(section, record, EntryKind.FORMAT_VERSION);
       if (table.isSnapshotTooOld(record.getSnapshot(), record.hasKeyReads(), true)
           || (outcome != null && outcome.verdict() == Verdict.SNAPSHOT_TOO_OLD)) {
         return true;

@@ -164,7 +164,9 @@ public final class Replayer {
     if (conflicts.isSnapshotTooOld(snapshot, hashes.length > 0, !reads.ranges().isEmpty())) {
       return new Outcome(Verdict.SNAPSHOT_TOO_OLD, 0, 0);
     }
-    Outcome failure = conflicts.findConflict(snapshot, hashes, 0, hashes.length, reads.ranges());
+    Outcome failure =
+        conflicts.findConflict(
+            snapshot, hashes, 0, hashes.length, reads.ranges(), EntryKind.FORMAT_VERSION);
     return failure != null ? failure : new Outcome(Verdict.COMMITTED, 0, 0);
   }
 
@@ -311,7 +313,7 @@ public final class Replayer {
         record.getSnapshot(), record.hasKeyReads(), !record.getRanges().isEmpty())) {
       return new Outcome(Verdict.SNAPSHOT_TOO_OLD, position, 0);
     }
-    Outcome failure = conflicts.findConflict(section, record);
+    Outcome failure = conflicts.findConflict(section, record, batch.getFormatVersion());
     return failure == null || failure.verdict() == Verdict.CONFLICT
         ? failure
         : new Outcome(failure.verdict(), position, 0);

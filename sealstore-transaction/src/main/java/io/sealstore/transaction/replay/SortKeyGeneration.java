@@ -1,6 +1,5 @@
 package io.sealstore.transaction.replay;
 
-import io.sealstore.protocol.transaction.RangeRead;
 import io.sealstore.transaction.format.Bytes;
 import io.sealstore.transaction.format.ConflictSection;
 import io.sealstore.transaction.format.SortKeyLists;
@@ -85,10 +84,10 @@ final class SortKeyGeneration extends Generation {
   }
 
   /**
-   * Returns {@link #IN_RANGE} if {@code node} has a key of {@code read}, or else the steps taken.
+   * Returns {@link #IN_RANGE} if {@code node} has a key of {@code ranges}, or else the steps taken.
    */
-  int searchNode(int node, RangeRead read) {
-    if (SortKeyLists.getPartitionHash(nodes, node + LIST_OFFSET) != read.partitionHash()) {
+  int searchNode(int node, PartitionRanges ranges) {
+    if (SortKeyLists.getPartitionHash(nodes, node + LIST_OFFSET) != ranges.getPartitionHash()) {
       return 1;
     }
     int keyCount = 0;
@@ -98,7 +97,7 @@ final class SortKeyGeneration extends Generation {
         keyCount++) {
       // Only the shard that stores a list has validated the sizes in it.
       int keyEnd = Math.min(end, SortKeyLists.getEndOffset(nodes, key));
-      if (read.range().contains(nodes, key + Short.BYTES, keyEnd - key - Short.BYTES)) {
+      if (ranges.containsSortKey(nodes, key + Short.BYTES, keyEnd - key - Short.BYTES)) {
         return IN_RANGE;
       }
       key = keyEnd;
