@@ -53,7 +53,8 @@ final class UsageMeter {
       cpuMicros += getIncrease(start, end, "process_cpu_micros_total");
       // Every reader replays every record. One that was loading has also replayed older ones.
       if (getValue(start, "reader_serving") == 1
-          && getIncrease(start, end, "restore_starts_total") == 0) {
+          && getIncrease(start, end, "restore_starts_total") == 0
+          && getIncrease(start, end, "reader_divergences_total") == 0) {
         logRecordCount = Math.max(logRecordCount, getIncrease(start, end, "replay_records_total"));
       }
     }

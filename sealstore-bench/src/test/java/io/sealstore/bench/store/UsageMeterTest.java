@@ -36,6 +36,7 @@ class UsageMeterTest {
     metrics.getCounter("restore_starts", "").add(restoreCount);
     metrics.getCounter("replay_records", "").add(recordCount);
     metrics.getCounter("process_cpu_micros", "").add(recordCount);
-    return new MetricsReply(1, new Member(nodeId, incarnation), "", metrics.collectSamples(), List.of());
+    return new MetricsReply(
+        1, new Member(nodeId, incarnation), "", metrics.collectSamples(), List.of());
   }
 }
