@@ -30,6 +30,7 @@ public record NodeSettings(
 
   private static final String MEMORY_LIMIT_PROPERTY = "sealstore.readerMemoryLimitMiB";
   private static final long READER_HEAP_BYTES = 2L << 30;
+  private static final long MARGIN_BYTES = 512 << 20;
 
   /** During a checkpoint, the counters and the other replay tables can double in size. */
   private static final int COUNTER_HEAP_DIVISOR = 4;
@@ -41,15 +42,23 @@ public record NodeSettings(
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     Executor populator =
         Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("populator").factory());
+    long limitBytes =
+        computeMemoryLimitBytes(
+            totalBytes,
+            countHostReaders(cluster, nodeId),
+            System.getProperty(MEMORY_LIMIT_PROPERTY));
     ReaderSettings reader =
         DEFAULT
             .reader
             .withMemory(
-                DEFAULT.reader.store().withPopulator(populator::execute),
-                computeMemoryLimitBytes(
-                    totalBytes,
-                    countHostReaders(cluster, nodeId),
-                    System.getProperty(MEMORY_LIMIT_PROPERTY)))
+                DEFAULT
+                    .reader
+                    .store()
+                    .withPopulator(populator::execute)
+                    .withMaxMemory(() ->
+                        computeMaxStoreBytes(
+                            totalBytes, Runtime.getRuntime().totalMemory(), limitBytes)),
+                limitBytes)
             .withCounterLimit(Runtime.getRuntime().maxMemory() / COUNTER_HEAP_DIVISOR);
     return new NodeSettings(DEFAULT.layout, DEFAULT.storage, reader, DEFAULT.gateway)
         .withCluster(cluster);
@@ -83,6 +92,12 @@ public record NodeSettings(
         cluster.nodes().stream()
             .filter(node -> node.hasRole(Role.READER) && node.address().host().equals(host))
             .count();
+  }
+
+  /** A store within {@code limitBytes} always fits, with its old versions and free blocks. */
+  static long computeMaxStoreBytes(long totalBytes, long heapBytes, long limitBytes) {
+    return Math.max(
+        totalBytes - heapBytes - MARGIN_BYTES, limitBytes + limitBytes / 4 + MARGIN_BYTES);
   }
 
   /** The rest of {@code totalBytes} is for the undo log, free blocks, buffers and other roles. */

@@ -9,12 +9,14 @@ import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.Role;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.transaction.reader.ReaderSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -131,6 +133,40 @@ class FullMemoryScenarioTest {
         cluster.runFor(Duration.ofMillis(10));
       }
       assertThat(restarted.getHealth().isReaderServing()).isTrue();
+    }
+  }
+
+  @Test
+  void stopsReaderWhoseRecordsExceedItsMachineUntilSmallerCheckpoint() {
+    var maxMemoryBytes = new AtomicLong(Long.MAX_VALUE);
+    ClusterSpec spec = ClusterSpec.of(1, 1, 2, 0);
+    NodeSettings base = spec.settings();
+    ReaderSettings reader =
+        base.reader()
+            .withMemory(
+                base.reader().store().withMaxMemory(() -> maxMemoryBytes.getAndSet(Long.MAX_VALUE)),
+                Long.MAX_VALUE);
+    var settings = new NodeSettings(base.layout(), base.storage(), reader, base.gateway());
+    try (var cluster = SimulatedCluster.startCluster(1, spec.withSettings(settings))) {
+      var client = new ScenarioClient(cluster);
+      IntStream.range(0, 30).forEach(index -> client.commitRecord(index, VALUE_BYTES));
+
+      // Only the next reader that checks its memory sees this value.
+      maxMemoryBytes.set(VALUE_BYTES);
+      cluster.runFor(Duration.ofSeconds(5));
+      List<SimulatedNode> stopped =
+          cluster.getNodes(Role.READER).stream()
+              .filter(node -> !node.getHealth().isReaderServing())
+              .toList();
+      assertThat(stopped).hasSize(1);
+      assertThat(stopped.getFirst().getMetric("reader_records")).isZero();
+      assertThat(cluster.fetchStatus().orElseThrow().problems())
+          .anySatisfy(problem ->
+              assertThat(problem.cause()).contains(stopped.getFirst().getId(), "memory"));
+
+      IntStream.range(0, 300).forEach(index -> client.commitRecord(index % 30, VALUE_BYTES));
+      cluster.waitUntil(
+          () -> stopped.getFirst().getHealth().isReaderServing(), Duration.ofSeconds(70));
     }
   }
 

@@ -105,6 +105,15 @@ public final class Checkpoints {
     locator.startSearch(trimOffset);
   }
 
+  /** Stops using the state until the next {@link #startRestore}. The tailer must be stopped. */
+  public void releaseState() {
+    pipeline.cancelReads();
+    scheduler.stopWriting();
+    isRestoring = false;
+    state = null;
+    health.checkpointBytes = 0;
+  }
+
   /** Receives every replayed entry that is not an ordinary batch. */
   public void handleEntry(long epoch, long offset, byte[] entry) {
     switch (EntryKind.of(entry)) {

@@ -42,6 +42,7 @@ public final class Reader {
   private final Checkpoints checkpoints;
   private final ExpirySweeper sweeper;
   private final MemoryReclaimer memory;
+  private final MemoryGuard memoryGuard;
   private final DigestAuditor auditor;
   private ShardState state;
   private boolean isServing;
@@ -83,6 +84,13 @@ public final class Reader {
     environment.addMessageHandler(PollReader.class, (gateway, _) -> gateway.send(createProgress()));
     this.memory =
         new MemoryReclaimer(environment, settings, retention, () -> state, () -> isServing);
+    this.memoryGuard =
+        new MemoryGuard(
+            environment,
+            settings.store().maxMemoryBytes(),
+            () -> state,
+            releases::getTrimOffset,
+            listener);
     environment.addShutdownHandler(() -> state.close());
     registerGauges(environment.getMetrics());
     checkpoints.startRestore(Layout.FIRST_OFFSET, state.getReplayer(), state.getStore());
@@ -108,11 +116,20 @@ public final class Reader {
 
   /** Discards everything that was derived from the log and derives it again. */
   private void reloadState(long trimOffset) {
+    discardState();
+    loadState(trimOffset);
+  }
+
+  private void discardState() {
     tailer.stop();
+    checkpoints.releaseState();
     state.close();
     state = createEmptyState();
     isServing = false;
     lagMonitor.clearMeasurements();
+  }
+
+  private void loadState(long trimOffset) {
     checkpoints.startRestore(trimOffset, state.getReplayer(), state.getStore());
   }
 
@@ -125,7 +142,7 @@ public final class Reader {
             && lagMonitor.updateLag(appliedOffset + 1, releases.getEndOffset());
     context.health().appliedOffset = appliedOffset;
     context.health().isReaderServing = isServing;
-    context.health().isMemoryFull = memory.isMemoryFull();
+    context.health().isMemoryFull = memory.isMemoryFull() || memoryGuard.isStopped();
     context.health().hasIncompleteRestore = isServing && state.getReplayer().isFenced();
     if (isServing) {
       state.recordServing();
@@ -188,7 +205,18 @@ public final class Reader {
         () -> state.getStore().getExpiringRecordCount());
   }
 
-  private final class LogListener implements LogTailer.Listener, Checkpoints.Listener {
+  private final class LogListener
+      implements LogTailer.Listener, Checkpoints.Listener, MemoryGuard.Listener {
+    @Override
+    public void discardState() {
+      Reader.this.discardState();
+    }
+
+    @Override
+    public void loadState(long trimOffset) {
+      Reader.this.loadState(trimOffset);
+    }
+
     @Override
     public void handleEntry(long epoch, long offset, byte[] entry) {
       EntryKind kind = EntryKind.of(entry);

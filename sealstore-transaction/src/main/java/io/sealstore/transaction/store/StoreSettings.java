@@ -1,6 +1,7 @@
 package io.sealstore.transaction.store;
 
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * The sizes of a {@link RecordStore}. None of them affects its contents or its traversal order.
@@ -10,21 +11,29 @@ import java.util.function.Consumer;
  * @param treeNodeBytes the size of a node of an ordered index: a power of two, at least 64
  * @param maxUndoBytes the bound on the memory of overwritten versions, below 8 GiB
  * @param populator may run tasks on another thread, or drop them. They only map memory in advance
+ * @param maxMemoryBytes the most memory that the machine can give the store at present
  */
 public record StoreSettings(
     int pageBytes,
     int hashTableBits,
     int treeNodeBytes,
     long maxUndoBytes,
-    Consumer<Runnable> populator) {
+    Consumer<Runnable> populator,
+    LongSupplier maxMemoryBytes) {
   public static final StoreSettings DEFAULT = new StoreSettings(1 << 20, 12, 512, 4L << 30);
 
   public StoreSettings(int pageBytes, int hashTableBits, int treeNodeBytes, long maxUndoBytes) {
-    this(pageBytes, hashTableBits, treeNodeBytes, maxUndoBytes, _ -> {});
+    this(pageBytes, hashTableBits, treeNodeBytes, maxUndoBytes, _ -> {}, () -> Long.MAX_VALUE);
   }
 
   public StoreSettings withPopulator(Consumer<Runnable> newPopulator) {
-    return new StoreSettings(pageBytes, hashTableBits, treeNodeBytes, maxUndoBytes, newPopulator);
+    return new StoreSettings(
+        pageBytes, hashTableBits, treeNodeBytes, maxUndoBytes, newPopulator, maxMemoryBytes);
+  }
+
+  public StoreSettings withMaxMemory(LongSupplier newMaxMemoryBytes) {
+    return new StoreSettings(
+        pageBytes, hashTableBits, treeNodeBytes, maxUndoBytes, populator, newMaxMemoryBytes);
   }
 
   /** Returns settings with which a few dozen records cause resizes and splits. */

@@ -1,0 +1,17 @@
+# reader-out-of-memory-loop
+
+**Found in** the project's own records ([reader state](reader-state.md)).
+
+**Symptom.** A reader on a machine that is too small for its shard loaded until the kernel killed its process, with all other roles in it, at every start and without a message.
+
+**Cause.** Replay must apply the whole log, and nothing compared the store with the machine.
+
+**Fix.** `MemoryGuard` compares the store every 100 ms with the machine's or container's memory, less the heap and 512 MiB. Above that, the reader frees its state, logs how far it got,
+and reports full memory, so that `status` names it. It refuses no puts. It loads again after a trim, at most once a minute, because only a later checkpoint can be smaller.
+The configured limit is no such bound: a reader above it must go on serving, so that records can be deleted.
+
+**What remains.** The bound does not know other processes of the machine, and was tested in the simulator only, not against the kernel. The message gives a lower bound of the required size.
+
+**Cost.** A reader that would have survived in swap space stops.
+
+**Test.** `FullMemoryScenarioTest.stopsReaderWhoseRecordsExceedItsMachineUntilSmallerCheckpoint`.
