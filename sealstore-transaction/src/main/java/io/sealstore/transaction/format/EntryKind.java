@@ -26,7 +26,8 @@ public enum EntryKind {
   /** The size of the version and kind fields. */
   public static final int PREFIX_BYTES = 2;
 
-  static final byte FORMAT_VERSION = 3;
+  public static final byte FORMAT_VERSION = 3;
+
   private static final EntryKind[] KINDS = values();
 
   /**
