@@ -12,8 +12,10 @@ import io.sealstore.protocol.message.AdminMessage.CheckpointReply;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.AdminMessage.DigestReply;
 import io.sealstore.protocol.message.AdminMessage.DigestRequest;
+import io.sealstore.protocol.message.LayoutMessage.TrimLimit;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.StateDigests;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.transaction.TestNetwork;
@@ -50,6 +52,14 @@ final class ReaderCluster implements AutoCloseable {
     operator.addMessageHandler(DigestReply.class, (_, reply) -> replies.add(reply));
     operator.addMessageHandler(AdminFailure.class, (_, reply) -> replies.add(reply));
     operator.addMessageHandler(CheckpointReply.class, (_, reply) -> replies.add(reply));
+    // Stands for a layout node that knows of no backup.
+    operator.scheduleRepeatedly(
+        Timing.POLL_INTERVAL_NANOS,
+        () ->
+            topology
+                .getNodeIds(Role.READER)
+                .forEach(nodeId ->
+                    operator.getPeer(nodeId).send(new TrimLimit("layout", Long.MAX_VALUE))));
   }
 
   static String getReaderId(int shard, int replica) {
