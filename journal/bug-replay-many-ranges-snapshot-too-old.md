@@ -12,3 +12,4 @@ Entries of earlier versions keep their verdicts. The filter and validations use 
 **Cost.** A check sorts a partition's ranges if the partition has a later write.
 
 **Test.** `PartitionRangesTest`, whose case of version 2 shows the old verdict.
+`ExpensiveRequestScenarioTest.scanCommitsAfterAnyNumberOfWritesOutsideItsRanges` now needs 70,000 writes instead of 1,000 to require a refresh.

@@ -138,7 +138,8 @@ class ExpensiveRequestScenarioTest {
     AsyncTransaction validator = beginScans();
     writer.put(HOT_KEY, new byte[1]);
 
-    writeRows("b", 1000);
+    // More keys than replay visits for one record.
+    IntStream.range(0, 7).forEach(index -> writeRows("b" + index, 10_000));
 
     cluster.waitForResult(writer.commit());
     cluster.waitForResult(validator.commit());
