@@ -85,6 +85,11 @@ final class ClientThread implements ClientHost {
     return host.isAuthenticating(peer);
   }
 
+  @Override
+  public long getPartialFrameBytes(Peer peer) {
+    return NetworkHost.getPartialFrameBytes(peer);
+  }
+
   /** An address can lead to another node each time, so only the sender's own weight applies. */
   @Override
   public Pong translatePong(Peer sender, Pong pong) {

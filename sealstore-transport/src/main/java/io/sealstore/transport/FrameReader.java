@@ -26,6 +26,10 @@ final class FrameReader extends ChannelInboundHandlerAdapter implements TlsSocke
     return partialFrame == null ? 0 : partialFrame.capacity();
   }
 
+  int getPartialFrameBytes() {
+    return partialFrame == null ? 0 : partialFrame.readableBytes();
+  }
+
   static EOFException createEndOfInput() {
     return new EOFException("connection closed by the other end");
   }

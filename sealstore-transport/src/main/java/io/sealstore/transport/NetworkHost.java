@@ -212,6 +212,11 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
         && !outboundPeer.isEstablished();
   }
 
+  /** Returns how much of the next message has arrived from a result of {@link #createPeer}. */
+  public static int getPartialFrameBytes(Peer peer) {
+    return ((OutboundPeer) peer).getPartialFrameBytes();
+  }
+
   /** Returns the argument of the call of {@link #createPeer} that returned {@code peer}. */
   public static String getConfiguredId(Peer peer) {
     return ((OutboundPeer) peer).nodeId;

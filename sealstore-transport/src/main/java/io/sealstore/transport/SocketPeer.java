@@ -120,6 +120,10 @@ abstract class SocketPeer implements Peer {
         + (mayHaveUnsentBytes ? getUnsentBytes() : 0);
   }
 
+  final int getPartialFrameBytes() {
+    return frameReader == null ? 0 : frameReader.getPartialFrameBytes();
+  }
+
   /** Returns the size of the partial input frame and of the unsent output. */
   final long getBufferedBytes() {
     return getQueuedBytes() + (frameReader == null ? 0 : frameReader.getBufferBytes());

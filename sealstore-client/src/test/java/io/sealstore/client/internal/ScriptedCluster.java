@@ -63,7 +63,7 @@ public final class ScriptedCluster implements Scheduler, ClientHost {
 
     @Override
     public long getQueuedBytes() {
-      return 0;
+      return queuedBytes;
     }
 
     @Override
@@ -84,6 +84,8 @@ public final class ScriptedCluster implements Scheduler, ClientHost {
   private GatewayPeer lastPeer = new GatewayPeer("none");
   private long nowNanos;
   public boolean isHandshakePending;
+  public long queuedBytes;
+  public long partialFrameBytes;
 
   /** The peers that the client has created and not disconnected. */
   public final List<Peer> openPeers = new ArrayList<>();
@@ -129,6 +131,11 @@ public final class ScriptedCluster implements Scheduler, ClientHost {
   @Override
   public boolean isAuthenticating(Peer peer) {
     return isHandshakePending;
+  }
+
+  @Override
+  public long getPartialFrameBytes(Peer peer) {
+    return partialFrameBytes;
   }
 
   @Override

@@ -25,6 +25,11 @@ public interface ClientHost {
     return false;
   }
 
+  /** Returns how much of the next message from {@code peer} has arrived. */
+  default long getPartialFrameBytes(Peer peer) {
+    return 0;
+  }
+
   /** Returns {@code pong} with the ids under which this client knows the gateways. */
   default Pong translatePong(Peer sender, Pong pong) {
     return pong;

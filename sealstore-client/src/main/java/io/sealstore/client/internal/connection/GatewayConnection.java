@@ -64,6 +64,9 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
    */
   private static final int MAX_IMMEDIATE_FAILOVERS = 2;
 
+  /** A ping on a new connection follows the handshakes. */
+  private static final int PING_ROUND_TRIP_COUNT = 4;
+
   private static final long NO_PING = 0;
 
   private record Candidate(String gatewayId, Peer peer) {}
@@ -71,6 +74,7 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
   private final GatewayRegistry registry;
   private final Environment environment;
   private final Listener listener;
+  private final ConnectionActivity activity = new ConnectionActivity();
 
   private volatile boolean isClosed;
   private final int assignedIndex;
@@ -103,16 +107,19 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
   private boolean hasMigrated;
   private long lastMigrationNanos;
   private long nextMigrationNanos;
+  private long nextAvoidanceNanos = Long.MIN_VALUE;
 
   /** Until its first reply, such a gateway is probably busy with the handshakes of others. */
   private boolean wasHandshakeSlow;
+
+  /** The previous gateway runs, and this one may be on the machine that caused the outage. */
+  private boolean hasLeftUnavailableGateway;
 
   private long connectNanos;
   private long pingId = NO_PING;
 
   // By the pause-aware clock.
   private long connectTickNanos;
-  private long lastReplyTickNanos;
   private long pingTickNanos;
 
   /** Any thread may call this. */
@@ -158,6 +165,9 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
       getSelector().setWeights(List.of());
       transitionToConnected(newGatewayId, registry.openPeer(newGatewayId, this), nowNanos);
     } else if (state != State.DISCONNECTED && nowNanos >= nextMigrationNanos) {
+      if (failureCount == 0) {
+        getSelector().clearFailures(); // Those of avoidGateway.
+      }
       startMigration(nowNanos);
     }
     return peer;
@@ -196,10 +206,34 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
     return true;
   }
 
-  public void recordReply(long tickNanos, boolean isServed) {
+  /** Returns when a large message last advanced, behind which a request or its reply may wait. */
+  public long getLastTransferTickNanos() {
+    return activity.getLastTransferNanos();
+  }
+
+  /**
+   * Migrates from a gateway that is available, but has not served a request that another may serve.
+   * The connection returns less and less often.
+   */
+  public void avoidGateway(long nowNanos) {
+    if (state == State.CONNECTED && candidate == null && nowNanos >= nextAvoidanceNanos) {
+      nextAvoidanceNanos = nowNanos + HANDSHAKE_TIMEOUT.initialNanos();
+      getSelector().recordFailure(gatewayId);
+      startMigration(nowNanos);
+      failedMigrationCount += candidate != null ? 1 : 0;
+    }
+  }
+
+  /** Records the reply to a request that was sent at {@code sendTickNanos}. */
+  public void recordReply(long tickNanos, long sendTickNanos, boolean isServed) {
+    activity.recordDelay(tickNanos - sendTickNanos, timeoutCount > MAX_IMMEDIATE_FAILOVERS);
+    recordReply(tickNanos, isServed);
+  }
+
+  private void recordReply(long tickNanos, boolean isServed) {
     nextResendNanos = isServed ? Long.MIN_VALUE : nextResendNanos;
     wasLastReplyServed = isServed;
-    lastReplyTickNanos = tickNanos;
+    activity.recordActivity(tickNanos);
     wasHandshakeSlow = false;
     pingId = NO_PING;
     if (isServed && failureCount > 0 && state == State.CONNECTED) {
@@ -211,26 +245,31 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
   }
 
   /**
-   * Called for each slow request, which has been in flight since {@code sendTickNanos}. Returns for
-   * how long further calls would have no effect.
+   * Called for each slow or expiring request, which has been in flight since {@code sendTickNanos}.
+   * Returns for how long further calls would have no effect.
    */
   public long checkHealth(long tickNanos, long sendTickNanos) {
     int doublingCount = timeoutCount - MAX_IMMEDIATE_FAILOVERS;
+    if (peer != null
+        && activity.detectTransfer(
+            tickNanos, registry.host.getPartialFrameBytes(peer), peer.getQueuedBytes())) {
+      pingTickNanos = tickNanos;
+    }
     if (peer != null && registry.host.isAuthenticating(peer)) {
       wasHandshakeSlow = true;
-      if (tickNanos - connectTickNanos > HANDSHAKE_TIMEOUT.getDelayNanos(doublingCount)) {
+      if (tickNanos - connectTickNanos > getHandshakeTimeoutNanos(doublingCount)) {
         timeoutCount++;
         failOver("did not complete the TLS handshake");
       }
     } else if (pingId != NO_PING) {
       Backoff timeout = wasHandshakeSlow ? HANDSHAKE_TIMEOUT : PING_TIMEOUT;
-      if (tickNanos - pingTickNanos > timeout.getDelayNanos(doublingCount)) {
+      if (tickNanos - pingTickNanos > getPingTimeoutNanos(timeout, doublingCount)) {
         registry.counters.pingTimeouts().increment();
         timeoutCount++;
         failOver("did not answer a ping");
       }
     } else if (peer != null) {
-      long silenceNanos = tickNanos - Math.max(lastReplyTickNanos, sendTickNanos);
+      long silenceNanos = activity.measureSilence(tickNanos, sendTickNanos);
       if (silenceNanos <= PING_DELAY.getDelayNanos(doublingCount)) {
         return Math.max(0, PING_DELAY.initialNanos() - silenceNanos);
       }
@@ -241,13 +280,28 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
     return 0;
   }
 
+  private long getPingTimeoutNanos(Backoff timeout, int doublingCount) {
+    return Math.max(
+        timeout.getDelayNanos(doublingCount), PING_ROUND_TRIP_COUNT * activity.getRoundTripNanos());
+  }
+
+  private long getHandshakeTimeoutNanos(int doublingCount) {
+    return hasLeftUnavailableGateway
+        ? PING_DELAY.getDelayNanos(doublingCount) + getPingTimeoutNanos(PING_TIMEOUT, doublingCount)
+        : getPingTimeoutNanos(HANDSHAKE_TIMEOUT, doublingCount);
+  }
+
   @Override
   public void handlePong(Peer sender, Pong pong) {
     long nowNanos = environment.getNanoTime();
     if (candidate != null && sender.equals(candidate.peer())) {
       finishMigration(candidate, pong, nowNanos);
     } else if (isCurrent(sender)) {
-      recordReply(registry.clock.getTickNanos(), false);
+      long tickNanos = registry.clock.getTickNanos();
+      if (pingId != NO_PING && pong.requestId() == pingId) {
+        activity.recordDelay(tickNanos - pingTickNanos, /* wasTimeoutDoubled= */ false);
+      }
+      recordReply(tickNanos, false);
       getSelector().setWeights(pong.weights());
       state = getSelector().isUnavailable(gatewayId) ? State.UNAVAILABLE : State.CONNECTED;
       if (state == State.UNAVAILABLE) {
@@ -286,6 +340,7 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
     firstFailureNanos = failureCount == 0 ? environment.getNanoTime() : firstFailureNanos;
     pingId = NO_PING;
     wasHandshakeSlow = false;
+    hasLeftUnavailableGateway = false;
     generation++;
     nextResendNanos = Long.MIN_VALUE;
     wasLastReplyServed = true; // The next gateway gets the whole backlog.
@@ -314,6 +369,7 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
             : Math.min(connectNanos - firstFailureNanos, PING_TIMEOUT.maximumNanos());
     if (registry.getGatewayIds().size() > 1 && nowNanos - connectNanos >= minUseNanos) {
       failOver("cannot serve requests");
+      hasLeftUnavailableGateway = true;
     }
   }
 
@@ -376,6 +432,7 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
     peer = newPeer;
     state = State.CONNECTED;
     pingId = NO_PING;
+    activity.resetForNewPeer();
     connectTickNanos = registry.clock.getTickNanos();
     connectNanos = nowNanos;
     listener.handleGatewayChange(gatewayId);

@@ -46,6 +46,7 @@ public abstract class Request {
 
   private int connectionGeneration;
   private long sendTickNanos;
+  private int submissionCount;
   private int resendCount;
   private int refusalCount;
   private @Nullable Refusal lastRefusal;
@@ -67,6 +68,16 @@ public abstract class Request {
   /** Returns the log whose positions the message holds. It is never sent to another (rule 15). */
   protected long getLogId() {
     return LogIds.NONE;
+  }
+
+  /** Returns whether the reply to any copy answers the request, as it does for a read. */
+  protected boolean acceptsReplyToEarlierCopy() {
+    return false;
+  }
+
+  /** Returns whether a gateway can be unable to serve this request although it is available. */
+  protected boolean needsEveryStripe() {
+    return false;
   }
 
   /** Returns whether a refusal of one copy proves that the request had no effect. */
@@ -122,7 +133,12 @@ public abstract class Request {
     this.isThrottleable = isThrottleable;
   }
 
-  final void resetFailures() {
+  final int getSubmissionCount() {
+    return submissionCount;
+  }
+
+  final void startSubmission() {
+    submissionCount++;
     resendCount = 0;
     refusalCount = 0;
     lastRefusal = null;
@@ -146,15 +162,22 @@ public abstract class Request {
     return peer.equals(recipient);
   }
 
-  /** Returns whether the copy in flight can still be answered. If not, it must be sent again. */
-  final boolean checkReplyExpected(long tickNanos) {
-    if (recipient == null
-        || !requester.connection.canReceiveReply(recipient, connectionGeneration)) {
-      return false;
-    }
-    boolean isLost = tickNanos - sendTickNanos >= RESEND_TIMEOUT.getDelayNanos(resendCount);
+  /** Returns whether a copy is in flight on a connection that can still deliver its reply. */
+  final boolean canReceiveReply() {
+    return recipient != null
+        && requester.connection.canReceiveReply(recipient, connectionGeneration);
+  }
+
+  final boolean isInFlightToCurrentGateway() {
+    return recipient != null && requester.connection.isCurrent(recipient);
+  }
+
+  /** Returns whether the copy in flight has waited for so long that it must be sent again. */
+  final boolean checkLoss(long tickNanos) {
+    long startNanos = Math.max(sendTickNanos, requester.connection.getLastTransferTickNanos());
+    boolean isLost = tickNanos - startNanos >= RESEND_TIMEOUT.getDelayNanos(resendCount);
     resendCount += isLost ? 1 : 0;
-    return !isLost;
+    return isLost;
   }
 
   final void transitionToThrottled() {

@@ -49,6 +49,7 @@ public final class RequestDispatcher {
   private final ClientHost host;
   private final PauseAwareClock clock;
   private final RequestTable table;
+  private final EarlierCopies earlierCopies;
 
   /** These fail after the requests, which explain a failure better. */
   private final RequestTable stageWaits;
@@ -68,6 +69,7 @@ public final class RequestDispatcher {
     this.host = host;
     this.clock = clock;
     this.table = new RequestTable(environment);
+    this.earlierCopies = new EarlierCopies(table);
     this.stageWaits = new RequestTable(environment);
     Metrics metrics = environment.getMetrics();
     resentRequests = metrics.getCounter("client_resent_requests", "Unanswered requests sent again");
@@ -114,7 +116,7 @@ public final class RequestDispatcher {
   }
 
   public void submitRequest(Request request) {
-    request.resetFailures();
+    request.startSubmission();
     readClock();
     sendRequest(request);
   }
@@ -287,7 +289,12 @@ public final class RequestDispatcher {
 
   private void handleReply(Peer sender, ClientMessage reply) {
     Request request = table.findRequest(reply.requestId());
-    if (request == null || !request.isInFlightTo(sender)) {
+    if (request == null && !(reply instanceof Refusal)) {
+      request = earlierCopies.findRequest(reply.requestId());
+    } else if (request != null && !request.isInFlightTo(sender)) {
+      request = null;
+    }
+    if (request == null) {
       return;
     }
     table.removeRequest(request);
@@ -296,7 +303,13 @@ public final class RequestDispatcher {
     Refusal refusal = reply instanceof Refusal refused ? refused : null;
     // After a migration, the previous gateway's replies say nothing about the current one.
     if (requester.connection.isCurrent(sender)) {
-      requester.connection.recordReply(clock.getTickNanos(), refusal == null);
+      requester.connection.recordReply(
+          clock.getTickNanos(), request.getSendTickNanos(), refusal == null);
+      if (request.needsEveryStripe()
+          && refusal != null
+          && refusal.reason() == Refusal.Reason.UNAVAILABLE) {
+        requester.connection.avoidGateway(recentNanos);
+      }
     }
     if (request.isThrottleable()) {
       if (refusal == null) {
@@ -345,6 +358,8 @@ public final class RequestDispatcher {
     }
     if (!table.isEmpty() || !stageWaits.isEmpty()) {
       scheduleTick();
+    } else {
+      earlierCopies.purgeCopies();
     }
   }
 
@@ -359,16 +374,26 @@ public final class RequestDispatcher {
       request.handleFailure(Reason.OVERLOADED, "the gateway cannot take more new transactions");
       return;
     }
-    if (state == Request.State.IN_FLIGHT && isBeforeDeadline) {
-      if (request.checkReplyExpected(clock.getTickNanos())) {
+    if (request.canReceiveReply()) {
+      // The connection also counts the silence of requests that expire before it would ping.
+      GatewayConnection connection = request.requester.connection;
+      long idleNanos = connection.checkHealth(clock.getTickNanos(), request.getSendTickNanos());
+      // The connection may have migrated because the previous gateway cannot serve this request.
+      boolean mustMove = request.needsEveryStripe() && !request.isInFlightToCurrentGateway();
+      if (isBeforeDeadline && !mustMove && !request.checkLoss(clock.getTickNanos())) {
         // Under overload most requests are slow, and visiting each on every tick would add to it.
-        long idleNanos =
-            request.requester.connection.checkHealth(
-                clock.getTickNanos(), request.getSendTickNanos());
         long dueNanos = recentNanos + idleNanos;
         table.postponeRequest(request, Math.min(dueNanos, request.getDeadlineNanos()));
         return;
       }
+      if (request.acceptsReplyToEarlierCopy()) {
+        earlierCopies.addCopy(request);
+      }
+      if (isBeforeDeadline && !mustMove && request.needsEveryStripe()) {
+        connection.avoidGateway(recentNanos);
+      }
+    }
+    if (state == Request.State.IN_FLIGHT && isBeforeDeadline) {
       resentRequests.increment();
     }
     withdrawRequest(request);

@@ -31,6 +31,11 @@ abstract class AttemptRead<T> extends Request implements Runnable {
     return result;
   }
 
+  @Override
+  protected final boolean acceptsReplyToEarlierCopy() {
+    return true;
+  }
+
   /** The reads that dependent stages start are sent together. */
   @Override
   protected final void handleReply(ClientMessage reply) {

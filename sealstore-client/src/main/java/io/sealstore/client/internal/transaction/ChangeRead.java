@@ -42,6 +42,11 @@ final class ChangeRead extends SingleRequest<ChangePage> {
   }
 
   @Override
+  protected boolean needsEveryStripe() {
+    return true;
+  }
+
+  @Override
   protected void handleReply(ClientMessage message) {
     var reply = (ChangeReply) message;
     List<CommittedTransaction> transactions = new ArrayList<>();

@@ -22,6 +22,11 @@ abstract class SingleRequest<T> extends Request {
   }
 
   @Override
+  protected boolean acceptsReplyToEarlierCopy() {
+    return true;
+  }
+
+  @Override
   protected void handleFailure(Reason reason, String detail) {
     result.completeExceptionally(new NotAppliedException(reason, null, detail));
   }

@@ -184,6 +184,11 @@ final class TableScan {
       handlePage(this, (TableScanReply) message);
     }
 
+    @Override
+    protected boolean acceptsReplyToEarlierCopy() {
+      return true;
+    }
+
     /** The scan fails in turn, so that the handler is not running when its result completes. */
     @Override
     protected void handleFailure(Reason reason, String detail) {

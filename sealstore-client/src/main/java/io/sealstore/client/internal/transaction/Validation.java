@@ -47,6 +47,11 @@ final class Validation extends Request {
   }
 
   @Override
+  protected boolean acceptsReplyToEarlierCopy() {
+    return true;
+  }
+
+  @Override
   protected void handleFailure(Reason reason, String detail) {
     listener.handleFailure(new NotAppliedException(reason, null, detail));
   }

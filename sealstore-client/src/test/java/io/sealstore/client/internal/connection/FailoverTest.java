@@ -81,6 +81,21 @@ class FailoverTest {
   }
 
   @Test
+  void returnsToUnhealthyGatewayWithinOneSecondIfNextHandshakeStalls() {
+    var result = startRead("a");
+    cluster.receiveRequest(ReadRequest.class);
+    cluster.sendReply(createPong(cluster.receiveRequest(Ping.class).requestId(), "g0", 0));
+    cluster.isHandshakePending = true;
+    cluster.receiveRequest(ReadRequest.class);
+    assertThat(cluster.getLastGatewayId()).isEqualTo("g1");
+    cluster.answerRead(SNAPSHOT, createValue("v"));
+
+    assertThat(result).isCompleted();
+    assertThat(cluster.getLastGatewayId()).isEqualTo("g0");
+    assertThat(cluster.getNanoTime()).isLessThan(SECONDS.toNanos(1));
+  }
+
+  @Test
   void leavesUnavailableGateway() {
     var result = startRead("a");
     cluster.receiveRequest(ReadRequest.class);
@@ -239,7 +254,7 @@ class FailoverTest {
   }
 
   @Test
-  void resendsLostRequestToHealthyGatewayAndIgnoresLateReply() {
+  void resendsLostReadToHealthyGatewayAndUsesOnlyFirstReply() {
     var result = startRead("a");
     ReadRequest first = cluster.receiveRequest(ReadRequest.class);
     ClientMessage next = cluster.receiveRequest(Ping.class);
@@ -251,7 +266,7 @@ class FailoverTest {
     cluster.sendReply(new ReadReply(next.requestId(), SNAPSHOT, List.of(createValue("v"))));
 
     assertThat(cluster.getLastGatewayId()).isEqualTo("g0");
-    assertThat(getValue(result)).contains(encodeText("v"));
+    assertThat(getValue(result)).contains(encodeText("late"));
   }
 
   @Test
