@@ -9,5 +9,7 @@ only nodes that are down. Test: `LostHostScenarioTest.advisesNoStartOfRunningNod
 **An outage for 8 s after the first commit.** This was not reproduced. It followed a power loss, while the readers of several shards replayed. A
 commit needs only the readers of its shards, and `available` needs all, so the observation fits a correct status.
 
-**Faults that only a commit would show.** A replica that is cut off from the sequencer [is now reported](bug-false-health-of-cut-off-nodes.md) in an idle
-cluster too. A gateway that is cut off only from the storage nodes is found by the first commit.
+**Faults that only a commit would show.** Replicas that were cut off from the sequencer went unnoticed while the cluster was idle. Their
+[silence is now reported](bug-false-health-of-cut-off-nodes.md), and too many of them clear `available`. Probing with commits was not needed: the gateways'
+read barriers already test every other link of a commit. A disk that hangs shows at its next write, which the periodic rewrite of its state file provides.
+Test: `HealthScenarioTest.reportsOutageOfIdleClusterWhoseReplicasAreCutOff`.

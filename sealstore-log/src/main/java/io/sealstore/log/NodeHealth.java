@@ -4,6 +4,7 @@ import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.log.DiskSpace;
 import io.sealstore.protocol.log.GatewayState;
 import io.sealstore.protocol.log.Health;
+import java.util.function.BooleanSupplier;
 
 /** What the roles of one node report to the controllers in its heartbeats. */
 public final class NodeHealth {
@@ -12,6 +13,12 @@ public final class NodeHealth {
 
   /** Layout server: whether a write of its state waits for disk space. */
   public boolean isLayoutDiskFull;
+
+  /** Layout server: whether its disk hangs. */
+  public BooleanSupplier isLayoutDiskStalled = () -> false;
+
+  /** Storage: whether its disk hangs. */
+  public BooleanSupplier isStorageDiskStalled = () -> false;
 
   /** Sequencer: the lowest offset that has not been granted. */
   public long nextOffset;
@@ -88,10 +95,16 @@ public final class NodeHealth {
    */
   public long missedWatermark;
 
+  /** The roles of a node share one disk. */
+  public boolean isDiskStalled() {
+    return isLayoutDiskStalled.getAsBoolean() || isStorageDiskStalled.getAsBoolean();
+  }
+
   public Health createSnapshot() {
     return new Health(
         storedEpoch,
         isLayoutDiskFull,
+        isDiskStalled(),
         nextOffset,
         watermark,
         isStorageReady,

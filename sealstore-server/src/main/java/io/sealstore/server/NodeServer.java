@@ -35,6 +35,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BiConsumer;
@@ -177,7 +178,7 @@ public final class NodeServer {
       try {
         return runHost(host, disk, ioLoop);
       } finally {
-        closeDisk(disk);
+        closeDiskOrTimeOut(disk);
       }
     }
   }
@@ -192,6 +193,17 @@ public final class NodeServer {
     var disk = new FileDisk(dataDirectory, host, host::abort);
     hasDiskFailed = false;
     return disk;
+  }
+
+  /** A node that is asked to stop does not wait for a task that hangs. */
+  private void closeDiskOrTimeOut(FileDisk disk) throws InterruptedException {
+    Thread thread = Thread.ofPlatform().name("disk-close").daemon().start(() -> closeDisk(disk));
+    while (!thread.join(Duration.ofNanos(Timing.READ_TIMEOUT_NANOS))) {
+      if (stopRequest.getCount() == 0) {
+        LOG.error("Stopping although a task of dataDirectory={} hangs", dataDirectory);
+        return;
+      }
+    }
   }
 
   /** Everything that was acknowledged has been synced, so a failure here loses nothing. */

@@ -41,6 +41,7 @@ final class RoleReadiness {
   private static boolean isLayoutServerReady(Layout layout, Member self, NodeHealth health) {
     return health.storedEpoch >= 0
         && !health.isLayoutDiskFull
+        && !health.isDiskStalled()
         && layout.layoutServers().hasNode(self.nodeId()) == layout.layoutServers().isNamed(self);
   }
 
@@ -53,6 +54,7 @@ final class RoleReadiness {
         health.missingOffset == 0 && health.missedWatermark <= health.durableEndOffset;
     return health.isStorageReady
         && !health.isDiskFull
+        && !health.isDiskStalled()
         && (isSpare || (layout.findStripeIndex(self) >= 0 && isComplete));
   }
 }

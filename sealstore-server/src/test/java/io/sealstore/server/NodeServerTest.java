@@ -98,6 +98,22 @@ class NodeServerTest {
     }
   }
 
+  @Test
+  void stopsAlthoughDiskTaskHangs() throws Exception {
+    var started = new CompletableFuture<Boolean>();
+    var released = new CompletableFuture<Boolean>();
+    NodeServer server =
+        createServer((_, disk) ->
+            disk.submit(Disk.Queue.LOG, _ -> started.complete(true) && released.join(), _ -> {}));
+    var _ = started.thenRun(server::requestStop);
+    // Ends the task, so that the test fails instead of hanging.
+    var _ = released.completeOnTimeout(false, 25, SECONDS);
+
+    server.serveUntilStopped();
+
+    assertThat(released.complete(true)).as("the task still runs").isTrue();
+  }
+
   private static void submitFailingTask(Disk disk) {
     disk.submit(
         Disk.Queue.LOG,

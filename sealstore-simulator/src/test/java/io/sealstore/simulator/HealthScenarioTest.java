@@ -2,6 +2,7 @@ package io.sealstore.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.ClusterStatus.NodeStatus;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The status must not depend on what a node believes of itself. */
@@ -44,6 +46,23 @@ class HealthScenarioTest {
     heal.run();
     waitUntilHealthy();
     assertThat(cluster.getNode(nodeId).getMetric(getRole(nodeId) + "_ready")).isOne();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"SEQUENCER", "GATEWAY"})
+  void reportsOutageOfIdleClusterWhoseReplicasAreCutOff(Role role) {
+    waitUntilHealthy();
+    Topology topology = cluster.getSpec().topology();
+    Runnable heal =
+        cluster
+            .getNetwork()
+            .blockLinks(topology.getNodeIds(Role.STORAGE), topology.getNodeIds(role));
+
+    cluster.runFor(Duration.ofSeconds(3));
+
+    assertThat(fetchStatus().isAvailable()).isFalse();
+    heal.run();
+    waitUntilHealthy();
   }
 
   /** The node gets answers, but none that moves the end of its log. */

@@ -9,6 +9,7 @@ import io.sealstore.log.layout.placement.Planner;
 import io.sealstore.log.layout.reconfiguration.Controller;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
+import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.AdminMessage;
@@ -24,6 +25,8 @@ import io.sealstore.protocol.message.AdminMessage.DrainRequest;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -94,7 +97,9 @@ final class AdminHandler {
     if (!isDrained && !canReplaceNode(request)) {
       return new AdminFailure(
           request.requestId(),
-          "nodeId=" + nodeId + " cannot be drained, because too few other nodes are up");
+          "nodeId="
+              + nodeId
+              + " cannot be drained, because no other node can replace it; each of its groups needs a spare that is up, has disk space, and is in a failure domain of no other member");
     }
     if (!request.isSequencerOnly()) {
       selector.drainMember(monitor.getNodeStatus(nodeId).member());
@@ -154,7 +159,19 @@ final class AdminHandler {
                     member.nodeId().equals(request.nodeId())
                         ? request.isSequencerOnly() && role != Role.SEQUENCER
                         : !selector.isDrained(member))
+            .filter(next -> keepsGroupSizes(request.nodeId(), next))
             .isPresent();
+  }
+
+  private boolean keepsGroupSizes(String nodeId, Membership next) {
+    Layout layout = cluster.getLayout();
+    BiPredicate<Group, Group> keepsSize =
+        (group, nextGroup) ->
+            !group.hasNode(nodeId) || nextGroup.members().size() >= group.members().size();
+    return keepsSize.test(layout.layoutServers(), next.layoutServers())
+        && IntStream.range(0, layout.stripes().size())
+            .allMatch(
+                index -> keepsSize.test(layout.stripes().get(index), next.stripes().get(index)));
   }
 
   private Optional<String> findPendingBootstrapReason(Layout layout) {

@@ -2,6 +2,7 @@ package io.sealstore.log.layout;
 
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Disk;
+import io.sealstore.log.disk.MonitoredDisk;
 import io.sealstore.log.layout.cluster.ClusterView;
 import io.sealstore.log.layout.cluster.LayoutSettings;
 import io.sealstore.log.layout.detection.FailureDetector;
@@ -37,7 +38,9 @@ public final class LayoutServer {
   public LayoutServer(NodeContext context, Disk disk, LayoutSettings settings) {
     Environment environment = context.environment();
     var cluster = new ClusterView(context);
-    var store = new AcceptorStore(context, disk);
+    var monitoredDisk = new MonitoredDisk(environment, disk);
+    context.health().isLayoutDiskStalled = monitoredDisk::isStalled;
+    var store = new AcceptorStore(context, monitoredDisk);
     var restartQuery = new RestartQuery(context, cluster, store, settings);
     new Acceptor(environment, store, restartQuery);
 

@@ -3,6 +3,7 @@ package io.sealstore.log.storage;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.client.ReleaseTracker;
 import io.sealstore.log.disk.Disk;
+import io.sealstore.log.disk.MonitoredDisk;
 import io.sealstore.log.storage.file.LocalLog;
 
 /**
@@ -10,13 +11,15 @@ import io.sealstore.log.storage.file.LocalLog;
  * lost, and its sender retries.
  */
 public final class StorageNode {
-  public StorageNode(NodeContext context, Disk disk, StorageSettings settings) {
+  public StorageNode(NodeContext context, Disk unmonitoredDisk, StorageSettings settings) {
+    var disk = new MonitoredDisk(context.environment(), unmonitoredDisk);
     var publisher = new EntryPublisher(context.environment(), settings);
     LocalLog.open(
         context,
         disk,
         settings.files(),
         log -> {
+          HistoryCheck.watchLayouts(context, log.getDurableState().releasedEnd());
           var releases = new ReleaseTracker(context, /* isContinuous= */ false);
           var cache = new EntryCache(settings.cacheBytes());
           var writes = new WriteHandler(context, settings, log, cache, publisher);
@@ -27,6 +30,7 @@ public final class StorageNode {
           var scrubber = new LogScrubber(context, disk, settings, log);
           new LogRepairer(context, settings, log, releases, scrubber, writes::getReceivedBytes);
           context.health().isStorageReady = true;
+          context.health().isStorageDiskStalled = disk::isStalled;
         });
   }
 }

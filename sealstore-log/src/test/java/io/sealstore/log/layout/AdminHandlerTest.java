@@ -78,18 +78,50 @@ class AdminHandlerTest {
 
   @Test
   void avoidsDrainedNodeUntilItRestarts() {
-    var cluster = TestCluster.startBootstrapped(1, NODE_IDS);
+    var cluster = TestCluster.startBootstrapped(1, NODE_IDS + " s4");
 
-    List.of("l1", "l2", "l3")
-        .forEach(nodeId -> cluster.sendRequest(nodeId, new DrainRequest(1, "s1", false)));
+    requestDrain(cluster, "s1");
     cluster.network.advanceTime(10_000);
 
     assertThat(cluster.getLayout().epoch()).isEqualTo(2);
-    assertThat(cluster.getLayout().stripes().getFirst().getNodeIds()).containsExactly("s2", "s3");
+    assertThat(cluster.getLayout().stripes().getFirst().getNodeIds())
+        .containsExactlyInAnyOrder("s2", "s3", "s4");
     assertThat(cluster.sendRequest("l1", new DrainRequest(2, "s2", false)))
         .isInstanceOf(AdminFailure.class);
+    cluster.killNodes("s4");
+    cluster.network.advanceTime(10_000);
+    assertThat(cluster.getLayout().stripes().getFirst().getNodeIds())
+        .containsExactlyInAnyOrder("s2", "s3");
 
     cluster.restartNodes("s1");
-    cluster.waitForEpoch(3, 1100);
+    cluster.waitForEpoch(4, 1100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"l2", "s2"})
+  void refusesDrainThatWouldShrinkGroup(String nodeId) {
+    var cluster = TestCluster.startBootstrapped(1, NODE_IDS);
+
+    assertThat(cluster.sendRequest("l1", new DrainRequest(1, nodeId, false)))
+        .isInstanceOf(AdminFailure.class);
+
+    cluster.network.advanceTime(10_000);
+    assertThat(cluster.getLayout().epoch()).isOne();
+  }
+
+  @Test
+  void keepsDrainedMemberIfItsReplacementFails() {
+    var cluster = TestCluster.startBootstrapped(1, NODE_IDS + " s4");
+    cluster.network.getProcess("s4").pauseProcess(60_000);
+
+    requestDrain(cluster, "s1");
+    cluster.network.advanceTime(10_000);
+
+    assertThat(cluster.getLayout().stripes().getFirst().getNodeIds()).contains("s1").hasSize(3);
+  }
+
+  private static void requestDrain(TestCluster cluster, String nodeId) {
+    List.of("l1", "l2", "l3")
+        .forEach(serverId -> cluster.sendRequest(serverId, new DrainRequest(1, nodeId, false)));
   }
 }

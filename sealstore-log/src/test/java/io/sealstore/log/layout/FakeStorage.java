@@ -26,6 +26,8 @@ final class FakeStorage {
   /** The entries of epoch 1 by offset. */
   final TreeMap<Long, byte[]> entries = new TreeMap<>();
 
+  boolean acceptsCopies = true;
+
   private final Map<Long, List<Long>> sealingIncarnations = new HashMap<>();
   private long sealedEpoch = -1;
 
@@ -57,14 +59,17 @@ final class FakeStorage {
                         .toList())));
     environment.addMessageHandler(
         CopyEntry.class,
-        (sender, copy) ->
+        (sender, copy) -> {
+          if (acceptsCopies) {
             disk.submit(
                 Disk.Queue.LOG,
                 _ -> {
                   entries.put(copy.offset(), copy.entry());
                   return new Copied(copy.requestId(), copy.offset(), self);
                 },
-                sender::send));
+                sender::send);
+          }
+        });
   }
 
   private Sealed recordSeal(NodeContext context, Seal seal) {

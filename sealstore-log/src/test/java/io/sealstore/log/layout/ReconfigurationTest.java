@@ -40,6 +40,19 @@ class ReconfigurationTest {
   }
 
   @Test
+  void copiesUnreleasedEntryToSpareIfRemainingMemberIsFull() {
+    var large = TestCluster.startBootstrapped(1, NODE_IDS + " s4");
+    large.getStorage("s2").entries.put(1L, new byte[] {1});
+    large.getStorage("s3").acceptsCopies = false;
+
+    large.killNodes("q1 s1");
+    large.waitForEpoch(2, 500);
+
+    assertThat(large.getLayout().stripes().getFirst().getNodeIds()).contains("s4");
+    assertThat(large.getStorage("s4").entries).containsOnlyKeys(1L);
+  }
+
+  @Test
   void finishesDespiteMessageLoss() {
     for (long offset = 1; offset <= 500; offset++) {
       cluster.getStorage("s2").entries.put(offset, new byte[] {1});
@@ -167,6 +180,18 @@ class ReconfigurationTest {
         .containsExactly("l3", "l4", "l5", "l6", "l7");
     assertThat(large.getLayout().stripes().getFirst().getNodeIds())
         .containsExactly("s3", "s4", "s5", "s6", "s7");
+  }
+
+  @Test
+  void promotesLayoutSpareThatHasReceivedNoHeartbeats() {
+    var large = TestCluster.startBootstrapped(1, "l1 l2 l3 l4 l5 l6 l7 l8 l9 l10 q1 s1 s2 s3");
+
+    large.killNodes("l3 l4 l5 l6 l7 l8 l9");
+    large.network.advanceTime(5000);
+
+    assertThat(large.getLayout().epoch()).isEqualTo(2);
+    assertThat(large.getLayout().layoutServers().getNodeIds()).containsExactly("l1", "l2", "l10");
+    assertThat(large.getStatus("l10").isFullyReplicated()).isTrue();
   }
 
   @Test

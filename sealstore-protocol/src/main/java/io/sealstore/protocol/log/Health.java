@@ -1,12 +1,14 @@
 package io.sealstore.protocol.log;
 
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.Role;
 
 /**
  * What the roles of one node report in a heartbeat. The fields of roles that it lacks are unset.
  *
  * @param storedEpoch layout server: the epoch of the layout on its disk, or -1 until that is read
  * @param isLayoutDiskFull layout server: whether a write of its state waits for disk space
+ * @param isDiskStalled layout server or storage: whether its disk hangs
  * @param nextOffset sequencer: the lowest offset that has not been granted
  * @param watermark sequencer: the lowest offset that has not been released
  * @param isStorageReady storage: whether the disk has been opened
@@ -33,6 +35,7 @@ import io.sealstore.protocol.BucketRange;
 public record Health(
     long storedEpoch,
     boolean isLayoutDiskFull,
+    boolean isDiskStalled,
     long nextOffset,
     long watermark,
     boolean isStorageReady,
@@ -59,6 +62,7 @@ public record Health(
       new Health(
           -1,
           false,
+          false,
           0,
           0,
           false,
@@ -81,11 +85,21 @@ public record Health(
           0,
           0);
 
+  /** Returns false if the disk keeps the node from voting or sealing in {@code role}. */
+  public boolean canWriteState(Role role) {
+    return switch (role) {
+      case LAYOUT -> !isDiskStalled && !isLayoutDiskFull;
+      case STORAGE -> !isDiskStalled;
+      case SEQUENCER, READER, GATEWAY -> true;
+    };
+  }
+
   /** Returns this health with another judgment of the replica and of the reader. */
   public Health withProgress(long newRepairedEpoch, boolean isNowServing) {
     return new Health(
         storedEpoch,
         isLayoutDiskFull,
+        isDiskStalled,
         nextOffset,
         watermark,
         isStorageReady,

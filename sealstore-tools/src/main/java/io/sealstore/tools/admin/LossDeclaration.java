@@ -36,7 +36,7 @@ public final class LossDeclaration {
     nodeIds.forEach(nodeId -> checkNode(nodeId, initial.layout()));
     Function<ClusterStatus, Optional<String>> findPendingReason =
         includesAwaitedNode(nodeIds, initial)
-            ? status -> sendRequests(nodeIds, status)
+            ? status -> sendRequests(nodeIds, initial.layout().epoch(), status)
             : status -> checkFormerMembers(nodeIds, status);
     return admin.waitForStatus(timeout, findPendingReason).layout().epoch();
   }
@@ -71,11 +71,12 @@ public final class LossDeclaration {
   }
 
   /** A declaration holds for one epoch and one incarnation of a server, so each poll repeats it. */
-  private Optional<String> sendRequests(List<String> nodeIds, ClusterStatus status) {
+  private Optional<String> sendRequests(
+      List<String> nodeIds, long initialEpoch, ClusterStatus status) {
     if (!status.layout().isBootstrapped()) {
       return Optional.of("no layout server that answers knows a layout");
     }
-    if (!includesAwaitedNode(nodeIds, status)) {
+    if (status.layout().epoch() > initialEpoch && !includesAwaitedNode(nodeIds, status)) {
       return Optional.empty();
     }
     for (DeclareLostReply reply :

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 /** The configured nodes and the current layout, which in epoch 0 has the initial layout servers. */
 public final class ClusterView {
   /**
-   * Every node sends heartbeats to every layout node, so their count must not grow with the
-   * cluster.
+   * Every node sends heartbeats to these layout nodes, so their count must not grow with the
+   * cluster. Further ones get heartbeats once a layout names them.
    */
   private static final int MAX_LAYOUT_NODES_PER_MEMBER = 3;
 
@@ -73,8 +73,7 @@ public final class ClusterView {
             List.of());
     remainingNodes.removeAll(selectedNodes);
     selectedNodes.addAll(remainingNodes);
-    layoutNodes =
-        selectedNodes.stream().limit(MAX_LAYOUT_NODES_PER_MEMBER * (long) groupSize).toList();
+    layoutNodes = selectedNodes;
   }
 
   public RecoveryQuorum getRecoveryQuorum() {
@@ -141,18 +140,20 @@ public final class ClusterView {
       return List.of();
     }
     List<String> nodeIds =
-        getLayoutNodeIds().stream()
+        layoutNodes.stream()
+            .map(Topology.Node::id)
             .filter(nodeId -> !layout.layoutServers().hasNode(nodeId))
             .filter(nodeId -> findReplier.apply(nodeId) == null && !isDeclaredLost(nodeId))
             .toList();
     return nodeIds.size() > layout.tolerance() ? nodeIds : List.of();
   }
 
-  /** Returns the configured nodes that are layout servers or can become one. */
+  /** Returns the configured nodes that are layout servers, and the first spares. */
   public Set<String> getLayoutNodeIds() {
     Set<String> nodeIds = new LinkedHashSet<>(getLayout().layoutServers().getNodeIds());
     nodeIds.retainAll(nodesById.keySet());
-    layoutNodes.forEach(node -> nodeIds.add(node.id()));
+    long maxCount = MAX_LAYOUT_NODES_PER_MEMBER * (2L * getTopology().tolerance() + 1);
+    layoutNodes.stream().limit(maxCount).forEach(node -> nodeIds.add(node.id()));
     return nodeIds;
   }
 }

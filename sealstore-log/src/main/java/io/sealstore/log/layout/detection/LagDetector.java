@@ -64,7 +64,7 @@ public final class LagDetector {
         && isBehind(health, health.appliedOffset() + 1);
   }
 
-  private boolean isReplicaLagging(String nodeId) {
+  public boolean isReplicaLagging(String nodeId) {
     Health health = monitor.getHealth(nodeId);
     Member member = monitor.findRunningMember(nodeId);
     return member != null

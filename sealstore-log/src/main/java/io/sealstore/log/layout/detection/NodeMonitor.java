@@ -18,9 +18,11 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.PauseAwareClock;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +54,9 @@ public final class NodeMonitor {
     int heartbeatsWithoutAnswer;
     int heartbeatsWithoutOutboundAnswer;
     long disconnectNanos;
+    @Nullable Member stoppingMember;
+    long stopDeadlineNanos;
+    long stopNanos;
 
     Observation(String nodeId, Peer outboundPeer) {
       this.nodeId = nodeId;
@@ -70,6 +75,8 @@ public final class NodeMonitor {
 
   /** The last time at which this server heard fewer than f+1 layout servers. */
   private long isolatedNanos;
+
+  private long witnessedWatermark = Layout.FIRST_OFFSET;
 
   public NodeMonitor(
       Environment environment,
@@ -177,6 +184,19 @@ public final class NodeMonitor {
     return heartbeat != null && isUp(nodeId) ? heartbeat.node() : null;
   }
 
+  /** Returns the highest watermark that a sequencer or reader has shown to this incarnation. */
+  public long getWitnessedWatermark() {
+    return witnessedWatermark;
+  }
+
+  /** Returns how long ago {@code member} has stopped gracefully, or should have by its deadline. */
+  public OptionalLong findStopAgeNanos(Member member) {
+    Observation observation = observations.get(member.nodeId());
+    return observation != null && member.equals(observation.stoppingMember)
+        ? OptionalLong.of(clock.getNanoTime() - observation.stopNanos)
+        : OptionalLong.empty();
+  }
+
   public Health getHealth(String nodeId) {
     Heartbeat heartbeat = findHeartbeat(nodeId);
     return heartbeat == null ? Health.UNKNOWN : heartbeat.health();
@@ -237,6 +257,12 @@ public final class NodeMonitor {
       observation.outboundPeer.send(createProbe());
     }
     checkReachability(sender, observation, heartbeat);
+    recordStop(observation, heartbeat);
+    if (heartbeat.epoch() == layout.epoch()) {
+      Health health = heartbeat.health();
+      witnessedWatermark =
+          Math.max(witnessedWatermark, Math.max(health.watermark(), health.appliedOffset() + 1));
+    }
     observation.heartbeat = heartbeat;
     observation.heartbeatNanos = clock.getNanoTime();
     observation.disconnectCount = 0;
@@ -276,6 +302,16 @@ public final class NodeMonitor {
       observation.heartbeatsWithoutOutboundAnswer = 0;
     } else {
       observation.heartbeatsWithoutOutboundAnswer++;
+    }
+  }
+
+  private void recordStop(Observation observation, Heartbeat heartbeat) {
+    if (heartbeat.health().isStopping()) {
+      if (!heartbeat.node().equals(observation.stoppingMember)) {
+        observation.stoppingMember = heartbeat.node();
+        observation.stopDeadlineNanos = clock.getNanoTime() + Timing.READ_TIMEOUT_NANOS;
+      }
+      observation.stopNanos = Math.min(clock.getNanoTime(), observation.stopDeadlineNanos);
     }
   }
 

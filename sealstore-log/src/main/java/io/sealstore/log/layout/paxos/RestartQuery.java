@@ -3,6 +3,7 @@ package io.sealstore.log.layout.paxos;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.layout.cluster.ClusterView;
 import io.sealstore.log.layout.cluster.LayoutSettings;
+import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
@@ -83,7 +84,7 @@ public final class RestartQuery {
       return;
     }
     Layout layout = cluster.getLayout();
-    for (String nodeId : cluster.getLayoutNodeIds()) {
+    for (String nodeId : cluster.getTopology().getNodeIds(Role.LAYOUT)) {
       environment.getPeer(nodeId).send(new LayoutQuery(requestId, layout.epoch()));
     }
   }

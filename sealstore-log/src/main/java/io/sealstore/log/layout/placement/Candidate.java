@@ -6,14 +6,14 @@ import io.sealstore.protocol.log.Member;
  * An incarnation that the next layout may name in one role.
  *
  * @param isPreferred false if it may be named only when the role cannot be filled otherwise
- * @param isDiskFull whether it should give way to a spare that has disk space
+ * @param isUnsuitable whether a spare should replace it, because it is full or drained
  * @param lastStripeIndex the stripe whose entries it probably holds, or {@link #NO_STRIPE}
  */
 record Candidate(
     Member member,
     String failureDomain,
     boolean isPreferred,
-    boolean isDiskFull,
+    boolean isUnsuitable,
     int lastStripeIndex) {
   static final int NO_STRIPE = -1;
 }

@@ -66,7 +66,7 @@ public final class CandidateSelector {
         || Membership.of(layout).getMembers().stream().anyMatch(this::isDrained);
   }
 
-  /** Returns the running incarnation of {@code nodeId} if it has read the files of {@code role}. */
+  /** Returns the running incarnation of {@code nodeId} if its disk is ready for {@code role}. */
   @Nullable Member findReadyMember(String nodeId, Role role) {
     Health health = monitor.getHealth(nodeId);
     boolean isReady =
@@ -75,7 +75,7 @@ public final class CandidateSelector {
           case STORAGE -> health.isStorageReady();
           case SEQUENCER, READER, GATEWAY -> true;
         };
-    return isReady ? monitor.findRunningMember(nodeId) : null;
+    return isReady && health.canWriteState(role) ? monitor.findRunningMember(nodeId) : null;
   }
 
   /**
@@ -90,11 +90,16 @@ public final class CandidateSelector {
           named != null && cluster.getLayout().isBootstrapped() && !detector.isLost(named);
       Member member = isNamed ? named : findReadyMember(node.id(), role);
       Health health = monitor.getHealth(node.id());
-      if (member == null || detector.hasFailed(node.id()) || (!isNamed && health.isStopping())) {
+      if (member == null
+          || !health.canWriteState(role)
+          || detector.hasFailed(node.id())
+          || (!isNamed && health.isStopping())) {
         continue;
       }
+      // A group keeps a drained member until a spare replaces it.
+      boolean isLeavingGroup = isNamed && role != Role.SEQUENCER && isDrained(member);
       boolean isPreferred =
-          !isDrained(member)
+          (isLeavingGroup || !isDrained(member))
               && (isNamed
                   ? shouldKeepMember(role)
                   : shouldJoin(node.id(), role, named != null, isOutage));
@@ -103,7 +108,7 @@ public final class CandidateSelector {
               member,
               node.failureDomain(),
               isPreferred,
-              role == Role.STORAGE && health.isDiskFull(),
+              isLeavingGroup || (role == Role.STORAGE && health.isDiskFull()),
               role == Role.STORAGE ? history.getLastStripeIndex(node.id()) : Candidate.NO_STRIPE));
     }
     // A member that this server has no configuration for stays until f+1 servers lack it too.

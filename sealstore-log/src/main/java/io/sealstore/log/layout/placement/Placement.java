@@ -97,7 +97,8 @@ final class Placement {
 
   /**
    * Without a spare, such a member stays. A full one can still seal, trim and store checkpoints,
-   * and one in another member's failure domain still protects against the loss of one node.
+   * and one that is drained or in another member's failure domain still protects against the loss
+   * of one node.
    */
   private void replaceUnsuitableMembers() {
     for (int index = 0; index < groups.size(); index++) {
@@ -105,9 +106,9 @@ final class Placement {
       for (int memberIndex = 0; memberIndex < group.size(); memberIndex++) {
         Candidate member = group.remove(memberIndex);
         Candidate successor = member;
-        if (member.isDiskFull() || listDomains(index).contains(member.failureDomain())) {
+        if (member.isUnsuitable() || listDomains(index).contains(member.failureDomain())) {
           successor =
-              selectSpare(index, spare -> spare.isPreferred() && !spare.isDiskFull())
+              selectSpare(index, spare -> spare.isPreferred() && !spare.isUnsuitable())
                   .orElse(member);
         }
         group.add(memberIndex, successor);

@@ -1,5 +1,6 @@
 package io.sealstore.log.layout.placement;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.joining;
 
 import io.sealstore.log.layout.cluster.ClusterView;
@@ -7,7 +8,6 @@ import io.sealstore.log.layout.cluster.Membership;
 import io.sealstore.log.layout.detection.FailureDetector;
 import io.sealstore.log.layout.detection.NodeMonitor;
 import io.sealstore.protocol.Role;
-import io.sealstore.protocol.log.ClusterStatus.NodeStatus;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Health;
 import io.sealstore.protocol.log.Layout;
@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Decides whether the epoch should end, and which members the next layout should name. */
 public final class Planner {
@@ -36,7 +37,7 @@ public final class Planner {
   public record Plan(Urgency urgency, String reason, Membership membership) {}
 
   /** How long a member that stopped gracefully keeps its membership. */
-  private static final long RESTART_TIMEOUT_MILLIS = 15_000;
+  private static final long RESTART_TIMEOUT_NANOS = SECONDS.toNanos(15);
 
   private final ClusterView cluster;
   private final NodeMonitor monitor;
@@ -68,16 +69,16 @@ public final class Planner {
           .map(membership -> new Plan(Urgency.OUTAGE, outage.get(), membership));
     }
     Membership current = Membership.of(cluster.getLayout());
+    if (!isStoppingNodeWaiting() && current.getMembers().stream().anyMatch(this::isRestarting)) {
+      return Optional.empty();
+    }
     if (cluster.getLayout().startOffset() < minStartOffset) {
       return placeMembers(Urgency.DRAIN)
           .map(next -> new Plan(Urgency.DRAIN, "a restore advances the offsets", next));
     }
     boolean isOperatorWaiting = isOperatorWaiting();
-    if (!isOperatorWaiting && current.getMembers().stream().anyMatch(this::isRestarting)) {
-      return Optional.empty();
-    }
     return placeMembers(Urgency.REPAIR)
-        .filter(next -> !next.equals(current))
+        .filter(next -> isImprovement(current, next))
         .map(next ->
             new Plan(
                 isOperatorWaiting ? Urgency.DRAIN : Urgency.REPAIR,
@@ -211,20 +212,55 @@ public final class Planner {
         >= cluster.getLayout().getQuorumSize();
   }
 
-  /** A stopping node delays its exit while its group has no quorum without it. */
+  /** Returns whether a change for which no commit waits is worth its seal. */
+  private boolean isImprovement(Membership current, Membership next) {
+    if (next.equals(current)) {
+      return false;
+    }
+    // When all nodes stop one after another, a hand-over would only shrink the groups.
+    boolean keepsQuorums =
+        Stream.concat(Stream.of(next.layoutServers()), next.stripes().stream())
+            .allMatch(group ->
+                group.selectNodeIds(member -> !isStopping(member)).size()
+                    >= cluster.getLayout().getQuorumSize());
+    boolean isOnlyRemoval =
+        next.sequencer().equals(current.sequencer())
+            && current.layoutServers().members().containsAll(next.layoutServers().members())
+            && new HashSet<>(current.getReplicas()).containsAll(next.getReplicas());
+    // A seal stops reads too, until it has found the space to copy the unreleased entries.
+    return keepsQuorums && (!isOnlyRemoval || next.stripes().stream().allMatch(this::hasDiskSpace));
+  }
+
   private boolean isOperatorWaiting() {
-    Layout layout = cluster.getLayout();
     return selector.isDrainPending()
-        || layout.startOffset() < minStartOffset
-        || Membership.of(layout).getMembers().stream()
-            .anyMatch(
-                member -> isRestarting(member) && monitor.isUp(member) && layout.dependsOn(member));
+        || cluster.getLayout().startOffset() < minStartOffset
+        || isStoppingNodeWaiting();
+  }
+
+  /** A stopping node delays its exit while it is the sequencer, or its group depends on it. */
+  private boolean isStoppingNodeWaiting() {
+    Layout layout = cluster.getLayout();
+    return Membership.of(layout).getMembers().stream()
+        .anyMatch(member ->
+            isStopping(member) && (member.equals(layout.sequencer()) || layout.dependsOn(member)));
+  }
+
+  private boolean isStopping(Member member) {
+    return monitor.isUp(member) && monitor.getHealth(member.nodeId()).isStopping();
   }
 
   /** Replacing a member that is about to return would copy its whole stripe to a spare. */
   private boolean isRestarting(Member member) {
-    NodeStatus status = monitor.getNodeStatus(member.nodeId());
-    return status.health().isStopping() && status.silenceMillis() < RESTART_TIMEOUT_MILLIS;
+    if (monitor.findStopAgeNanos(member).orElse(RESTART_TIMEOUT_NANOS) >= RESTART_TIMEOUT_NANOS) {
+      return false;
+    }
+    Layout layout = cluster.getLayout();
+    String nodeId = member.nodeId();
+    return !monitor.hasRestarted(member)
+        || (layout.layoutServers().isNamed(member)
+            && selector.findReadyMember(nodeId, Role.LAYOUT) == null)
+        || (layout.findStripeIndex(member) >= 0
+            && selector.findReadyMember(nodeId, Role.STORAGE) == null);
   }
 
   private String describeChange(Membership current, Membership next) {
@@ -271,7 +307,10 @@ public final class Planner {
     if (health.isStopping()) {
       return member.nodeId() + " is stopping";
     }
-    if (health.isDiskFull()) {
+    if (health.isDiskStalled()) {
+      return member.nodeId() + " has a disk that hangs";
+    }
+    if (health.isDiskFull() || health.isLayoutDiskFull()) {
       return member.nodeId() + " has a full disk";
     }
     return member.nodeId()

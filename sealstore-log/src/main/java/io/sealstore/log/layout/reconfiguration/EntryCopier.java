@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,7 @@ final class EntryCopier {
   private final Environment environment;
   private final Layout layout;
   private final BiConsumer<String, Message> sender;
-  private final Predicate<String> isSealed;
+  private final LongFunction<List<String>> listTargets;
   private final Predicate<String> isDeclaredLost;
   private final long copyRequestId;
   private final Map<Long, Transfer> unreadTransfers = new TreeMap<>();
@@ -57,18 +58,18 @@ final class EntryCopier {
   private long bufferedBytes;
   private int remainingCountAtLastRetry;
 
-  /** Only nodes that pass {@code isSealed} receive copies. */
+  /** {@code listTargets} maps an offset to the sealed nodes that may store its copy. */
   EntryCopier(
       Environment environment,
       Layout layout,
       List<SealMerge.Copy> copies,
       BiConsumer<String, Message> sender,
-      Predicate<String> isSealed,
+      LongFunction<List<String>> listTargets,
       Predicate<String> isDeclaredLost) {
     this.environment = environment;
     this.layout = layout;
     this.sender = sender;
-    this.isSealed = isSealed;
+    this.listTargets = listTargets;
     this.isDeclaredLost = isDeclaredLost;
     copyRequestId = environment.createRequestId();
     copies.stream()
@@ -175,8 +176,8 @@ final class EntryCopier {
     var copy =
         new CopyEntry(
             copyRequestId, layout.epoch(), transfer.offset, Objects.requireNonNull(transfer.entry));
-    for (String nodeId : layout.getStripe(transfer.offset).getNodeIds()) {
-      if (isSealed.test(nodeId) && !transfer.holderIds.contains(nodeId)) {
+    for (String nodeId : listTargets.apply(transfer.offset)) {
+      if (!transfer.holderIds.contains(nodeId)) {
         sender.accept(nodeId, copy);
       }
     }

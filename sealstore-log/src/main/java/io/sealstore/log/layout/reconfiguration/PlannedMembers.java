@@ -4,6 +4,7 @@ import io.sealstore.log.layout.cluster.Membership;
 import io.sealstore.log.layout.detection.NodeMonitor;
 import io.sealstore.log.layout.paxos.Proposer;
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.Health;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.LayoutMessage.Heartbeat;
@@ -16,6 +17,7 @@ import java.util.stream.Stream;
 
 /** The members that a {@link Reconfiguration} plans for the next epoch, and which have answered. */
 final class PlannedMembers {
+  private final Layout layout;
   private final NodeMonitor monitor;
   private final Proposer proposer;
   private final SealRound sealRound;
@@ -31,6 +33,7 @@ final class PlannedMembers {
       Proposer proposer,
       SealRound sealRound,
       long probeId) {
+    this.layout = layout;
     this.planned = planned;
     this.monitor = monitor;
     this.proposer = proposer;
@@ -77,6 +80,31 @@ final class PlannedMembers {
             getServersWithoutPromise(),
             planned.getReplicas().stream().filter(member -> !sealRound.hasReplied(member)))
         .anyMatch(monitor::isUp);
+  }
+
+  /** Returns whether a replica of the sealed epoch can answer the seal, and has yet to. */
+  boolean isAwaitingLiveReplica() {
+    return namedReplicas.stream()
+        .map(Member::nodeId)
+        .anyMatch(nodeId -> {
+          Health health = monitor.getHealth(nodeId);
+          return !sealRound.hasReplied(nodeId)
+              && monitor.isUp(nodeId)
+              && health.isStorageReady()
+              && health.canWriteState(Role.STORAGE);
+        });
+  }
+
+  List<String> getLayoutServerIds() {
+    return planned.layoutServers().getNodeIds();
+  }
+
+  /** Returns the current and the planned members of the stripe of {@code offset}. */
+  Stream<String> listStripeNodeIds(long offset) {
+    int index = Layout.getStripeIndex(offset, layout.stripes().size());
+    return Stream.of(layout.stripes().get(index), planned.stripes().get(index))
+        .flatMap(stripe -> stripe.getNodeIds().stream())
+        .distinct();
   }
 
   /** Returns the storage nodes of the current and of the planned layout. */

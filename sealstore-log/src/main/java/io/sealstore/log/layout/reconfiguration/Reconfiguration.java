@@ -22,9 +22,11 @@ import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import io.sealstore.protocol.message.LogMessage.StoredEntries;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -205,11 +207,14 @@ final class Reconfiguration {
     }
     refusal = sealRound.findRefusal().orElse(null);
     if (refusal == null) {
-      merge = sealRound.mergeReplies();
+      merge = sealRound.mergeReplies(monitor.getWitnessedWatermark());
       refusal = merge.findRefusal().orElse(null);
     }
     if (refusal == null) {
       startCopying(Objects.requireNonNull(merge));
+    } else if (plannedMembers.isAwaitingLiveReplica()) {
+      // Its disk may hold what the others lack.
+      refusal = null;
     } else {
       enterPhase(Phase.ABORTED);
     }
@@ -224,17 +229,25 @@ final class Reconfiguration {
             layout,
             result.getCopies(),
             monitor::sendMessage,
-            sealRound::hasReplied,
+            this::listCopyTargets,
             cluster::isDeclaredLost);
-    // When the quorums were slow, the other nodes are probably slow for the same reason.
+    // When the quorums were slow, the other nodes are probably slow for the same reason. Outside an
+    // outage, a late member that is left out would need another repair, which could leave out
+    // another.
     long nowNanos = environment.getNanoTime();
     graceEndNanos =
         nowNanos
-            + Math.clamp(
-                nowNanos - progressNanos,
-                settings.sealGraceNanos(),
-                MAX_GRACE_FACTOR * settings.sealGraceNanos());
+            + (plan.urgency() == Planner.Urgency.OUTAGE
+                ? Math.clamp(
+                    nowNanos - progressNanos,
+                    settings.sealGraceNanos(),
+                    MAX_GRACE_FACTOR * settings.sealGraceNanos())
+                : settings.phaseTimeoutNanos() - settings.heartbeatIntervalNanos());
     enterPhase(Phase.COPYING);
+  }
+
+  private List<String> listCopyTargets(long offset) {
+    return plannedMembers.listStripeNodeIds(offset).filter(sealRound::hasReplied).toList();
   }
 
   private void finishCopying() {
@@ -272,7 +285,7 @@ final class Reconfiguration {
   private void sendRequests() {
     sentNanos = environment.getNanoTime();
     if (phase == Phase.PROBING || phase == Phase.SEALING || phase == Phase.COPYING) {
-      proposer.sendPrepare(cluster.getLayoutNodeIds());
+      sendPrepare();
     }
     if (phase == Phase.COPYING) {
       sealRound.sendSeal(getSealTargets());
@@ -280,9 +293,15 @@ final class Reconfiguration {
     sendPhaseRequests();
   }
 
+  private void sendPrepare() {
+    Set<String> nodeIds = new LinkedHashSet<>(cluster.getLayoutNodeIds());
+    nodeIds.addAll(plannedMembers.getLayoutServerIds());
+    proposer.sendPrepare(nodeIds);
+  }
+
   private void sendPhaseRequests() {
     switch (phase) {
-      case PREPARING -> proposer.sendPrepare(cluster.getLayoutNodeIds());
+      case PREPARING -> sendPrepare();
       case PROBING -> plannedMembers.sendProbes();
       case SEALING -> sealRound.sendSeal(getSealTargets());
       case COPYING -> Objects.requireNonNull(copier).sendRequests();

@@ -35,14 +35,19 @@ final class SealMerge {
   private final List<Copy> copies = new ArrayList<>();
   private final long trimOffset;
   private final long releasedOffset;
+  private final long witnessedOffset;
   private final long startOffset;
   private final long endOffset;
   private final long[] markerOffsets;
   private final long[] noOpOffsets;
   private @Nullable Problem refusal;
 
-  /** {@code repliesByStripe} holds the replies of the members of each stripe of {@code layout}. */
-  SealMerge(Layout layout, List<List<Sealed>> repliesByStripe) {
+  /**
+   * {@code repliesByStripe} holds the replies of the members of each stripe of {@code layout}.
+   * Nodes without these disks have seen the release of all offsets below {@code witnessedOffset}.
+   */
+  SealMerge(Layout layout, List<List<Sealed>> repliesByStripe, long witnessedOffset) {
+    this.witnessedOffset = witnessedOffset;
     this.layout = layout;
     stripeCount = repliesByStripe.size();
     List<Sealed> replies = repliesByStripe.stream().flatMap(List::stream).toList();
@@ -196,7 +201,7 @@ final class SealMerge {
   /** Returns whether {@code offset}, of which no replica reports a record, was never released. */
   private boolean checkAbsence(long offset, StripeDamage damage) {
     Optional<String> cause =
-        offset < releasedOffset
+        offset < Math.max(releasedOffset, witnessedOffset)
             ? Optional.of("No replica holds the released offset=" + offset + ".")
             : damage.findRefusalCause(offset);
     if (cause.isPresent() && refusal == null) {

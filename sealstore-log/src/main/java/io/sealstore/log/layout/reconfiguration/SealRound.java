@@ -88,14 +88,15 @@ final class SealRound {
         .findFirst();
   }
 
-  SealMerge mergeReplies() {
+  SealMerge mergeReplies(long witnessedOffset) {
     checkInvariant(hasRecoveryQuorums(), "replies=%s are no recovery quorum", replies.keySet());
     return new SealMerge(
         layout,
         layout.stripes().stream()
             .map(stripe ->
                 stripe.getNodeIds().stream().map(replies::get).filter(Objects::nonNull).toList())
-            .toList());
+            .toList(),
+        witnessedOffset);
   }
 
   private @Nullable Member findReplier(String nodeId) {

@@ -7,10 +7,12 @@ import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.AdminMessage.DeclareLostRequest;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Describes the groups that keep the epoch from changing, and what ends the wait. */
@@ -59,7 +61,7 @@ final class QuorumReporter {
                 group.selectNodeIds(monitor::hasRestarted),
                 cluster.getLayout().getQuorumSize()),
         downIds.stream().allMatch(cluster::isDeclaredLost)
-            ? "Wait until the restarted nodes have read their disks. If a disk hangs, stop its node and run 'sealstore status' again."
+            ? "Wait until the restarted nodes have read their disks. If a disk hangs or stays full, stop its node and run 'sealstore status' again."
             : describeStart(downIds) + describeLossDeclaration());
   }
 
@@ -104,7 +106,11 @@ final class QuorumReporter {
   /** Names the members that all groups wait for, unless their loss would exceed the tolerance. */
   private String describeLossDeclaration() {
     int tolerance = cluster.getLayout().tolerance();
-    if (streamGroupsWithoutQuorum().anyMatch(group -> listDownIds(group).size() > tolerance)) {
+    Predicate<Member> hasFailed =
+        member ->
+            !monitor.isUp(member.nodeId()) || monitor.getHealth(member.nodeId()).isDiskStalled();
+    if (streamGroupsWithoutQuorum()
+        .anyMatch(group -> group.selectNodeIds(hasFailed).size() > tolerance)) {
       return "";
     }
     return " If they will not return, run 'sealstore declare-lost --config FILE %s'. %s%s"

@@ -85,13 +85,24 @@ final class RedundancyReporter {
       String groupName, Role role, Group group, boolean isRefused) {
     Layout layout = cluster.getLayout();
     int fullSize = 2 * layout.tolerance() + 1;
-    List<String> liveIds = group.selectNodeIds(monitor::isUp);
+    List<String> liveIds =
+        group.selectNodeIds(member ->
+            monitor.isUp(member) && monitor.getHealth(member.nodeId()).canWriteState(role));
     if (liveIds.size() < fullSize) {
       return Optional.of(
           new Problem(
               "%s has %s of %s live members: nodes=%s."
                   .formatted(groupName, liveIds.size(), fullSize, liveIds),
               describeMemberRemedy(role, group, fullSize, isRefused)));
+    }
+    List<String> fullIds =
+        group.selectNodeIds(
+            member -> role == Role.STORAGE && monitor.getHealth(member.nodeId()).isDiskFull());
+    if (!fullIds.isEmpty()) {
+      return Optional.of(
+          new Problem(
+              groupName + " stores no commits on nodes=" + fullIds + ", whose disks are full.",
+              "Free or add space on these disks, or start a spare storage node with a larger one."));
     }
     List<String> unrepairedIds =
         group.selectNodeIds(member -> {
@@ -114,7 +125,10 @@ final class RedundancyReporter {
     if (!planner.canSeal()) {
       return "No node can join until every group has a recovery quorum.";
     }
-    List<String> runningIds = group.selectNodeIds(member -> monitor.isUp(member.nodeId()));
+    List<String> runningIds =
+        group.selectNodeIds(member ->
+            monitor.isUp(member.nodeId())
+                && monitor.getHealth(member.nodeId()).canWriteState(role));
     return runningIds.size() == fullSize
         ? "Wait until the restarted nodes=%s have rejoined."
             .formatted(group.selectNodeIds(monitor::hasRestarted))

@@ -81,7 +81,7 @@ public final class StatusReporter {
       isAvailable = problems.isEmpty();
       List<Problem> redundancyProblems = redundancy.listProblems(isRefused);
       isFullyReplicated = redundancyProblems.isEmpty();
-      addIsolatedNodes(problems);
+      addImpairedNodes(problems);
       problems.addAll(redundancyProblems);
       addUnavailableGateways(problems);
       addCutLinks(isAvailable, problems);
@@ -147,10 +147,20 @@ public final class StatusReporter {
             && layout.stripes().stream()
                 .allMatch(
                     stripe -> stripe.selectNodeIds(monitor::isUp).size() >= layout.getQuorumSize());
-    return planner
-        .findOutage()
-        .or(() ->
-            isEveryRoleUp ? Optional.empty() : Optional.of("members are down or have restarted"));
+    boolean isEveryStripeFollowing =
+        layout.stripes().stream()
+            .allMatch(stripe ->
+                stripe.selectNodeIds(member -> !lags.isReplicaLagging(member.nodeId())).size()
+                    >= layout.getQuorumSize());
+    if (planner.findOutage().isPresent()) {
+      return planner.findOutage();
+    }
+    if (!isEveryRoleUp) {
+      return Optional.of("members are down or have restarted");
+    }
+    return isEveryStripeFollowing
+        ? Optional.empty()
+        : Optional.of("too few replicas hear the sequencer");
   }
 
   private Problem describeInterruption(Layout layout, String reason) {
@@ -196,8 +206,18 @@ public final class StatusReporter {
     }
   }
 
-  private void addIsolatedNodes(List<Problem> problems) {
+  private void addImpairedNodes(List<Problem> problems) {
     List<String> nodeIds = cluster.getTopology().nodes().stream().map(Topology.Node::id).toList();
+    List<String> stalledIds =
+        nodeIds.stream()
+            .filter(id -> monitor.isUp(id) && monitor.getHealth(id).isDiskStalled())
+            .toList();
+    if (!stalledIds.isEmpty()) {
+      problems.add(
+          new Problem(
+              "The disks of nodes=" + stalledIds + " hang, so they count as failed members.",
+              "Repair the disks, and the nodes continue without a restart. Otherwise stop and replace them."));
+    }
     List<String> unreachableIds = nodeIds.stream().filter(id -> !monitor.isReachable(id)).toList();
     if (!unreachableIds.isEmpty()) {
       problems.add(

@@ -31,7 +31,7 @@ class SealMergeTest {
     Sealed ahead = createReply("a", 1, count - 1, new long[] {1, 1, count, count + 2, 1, 1}, 7);
     Sealed behind = createReply("b", 1, 0, new long[] {1, 1, 1000});
 
-    var merge = new SealMerge(LAYOUT, List.of(List.of(ahead, behind)));
+    var merge = new SealMerge(LAYOUT, List.of(List.of(ahead, behind)), /* witnessedOffset= */ 1);
 
     assertThat(merge.getCopies())
         .extracting(SealMerge.Copy::offset)
@@ -49,7 +49,8 @@ class SealMergeTest {
             List.of(
                 List.of(
                     createReply("a", 1, 4, new long[] {1, 1, 2}),
-                    createReply("b", 1, 0, new long[0]))));
+                    createReply("b", 1, 0, new long[0]))),
+            /* witnessedOffset= */ 1);
 
     assertThat(merge.findRefusal().orElseThrow().cause()).contains("offset=3");
   }
@@ -78,7 +79,7 @@ class SealMergeTest {
       replies.add(createDamagedReply("c", third, thirdLostOffset));
     }
 
-    var refusal = new SealMerge(LAYOUT, List.of(replies)).findRefusal();
+    var refusal = new SealMerge(LAYOUT, List.of(replies), /* witnessedOffset= */ 1).findRefusal();
 
     if (expectedCause == null) {
       assertThat(refusal).isEmpty();
@@ -99,7 +100,10 @@ class SealMergeTest {
 
     Layout next =
         createNextLayout(
-            new SealMerge(layout, List.of(List.of(createReply("a", 12, 0, new long[0])))));
+            new SealMerge(
+                layout,
+                List.of(List.of(createReply("a", 12, 0, new long[0]))),
+                /* witnessedOffset= */ 1));
 
     assertThat(next.trimOffset()).isEqualTo(12);
     assertThat(next.startOffset()).isEqualTo(20);
@@ -149,7 +153,7 @@ class SealMergeTest {
       }
     }
 
-    var merge = new SealMerge(layout, replies);
+    var merge = new SealMerge(layout, replies, /* witnessedOffset= */ 1);
 
     Layout next = createNextLayout(merge);
     assertThat(next.startOffset()).isEqualTo(endOffset);

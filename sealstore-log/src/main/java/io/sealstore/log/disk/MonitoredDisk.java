@@ -1,0 +1,60 @@
+package io.sealstore.log.disk;
+
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Timing;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Notices a disk that hangs, which heartbeats do not show because the event loop sends them. */
+public final class MonitoredDisk implements Disk {
+  /** Acknowledgements, seals and votes wait for these, whose tasks are all short. */
+  private static final List<Queue> MONITORED_QUEUES =
+      List.of(Queue.LOG, Queue.LAYOUT, Queue.STORAGE_STATE);
+
+  private static final class Backlog {
+    int taskCount;
+
+    /** When the running task started. */
+    long startNanos;
+  }
+
+  private final Environment environment;
+  private final Disk disk;
+  private final Map<Queue, Backlog> backlogs = new EnumMap<>(Queue.class);
+
+  public MonitoredDisk(Environment environment, Disk disk) {
+    this.environment = environment;
+    this.disk = disk;
+    MONITORED_QUEUES.forEach(queue -> backlogs.put(queue, new Backlog()));
+  }
+
+  /** Returns whether one task has been running for so long that the delay is not transient. */
+  public boolean isStalled() {
+    long nowNanos = environment.getNanoTime();
+    return backlogs.values().stream()
+        .anyMatch(backlog ->
+            backlog.taskCount > 0 && nowNanos - backlog.startNanos >= Timing.SETTLING_TIME_NANOS);
+  }
+
+  @Override
+  public <T> void submit(Queue queue, Task<T> task, Consumer<T> onCompletion) {
+    Backlog backlog = backlogs.get(queue);
+    if (backlog == null) {
+      disk.submit(queue, task, onCompletion);
+      return;
+    }
+    if (backlog.taskCount++ == 0) {
+      backlog.startNanos = environment.getNanoTime();
+    }
+    disk.submit(
+        queue,
+        task,
+        result -> {
+          backlog.taskCount--;
+          backlog.startNanos = environment.getNanoTime();
+          onCompletion.accept(result);
+        });
+  }
+}

@@ -1,0 +1,37 @@
+package io.sealstore.log.storage;
+
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.disk.IncompatibleDiskException;
+import io.sealstore.log.storage.file.Position;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Segment;
+
+/**
+ * Ends a node whose disk proves that a recovery has dropped released offsets, which takes more than
+ * f bad disks. Rejoining would hide the loss, and a trim would delete the last copies.
+ */
+final class HistoryCheck {
+  private HistoryCheck() {}
+
+  /** {@code releasedEnd} is the lowest position that the disk does not know to be released. */
+  static void watchLayouts(NodeContext context, Position releasedEnd) {
+    checkLayout(context.layouts().getLayout(), releasedEnd);
+    context.layouts().addListener(layout -> checkLayout(layout, releasedEnd));
+  }
+
+  private static void checkLayout(Layout layout, Position releasedEnd) {
+    // Without the segments that are empty or trimmed, this is an upper bound of the epoch's end.
+    long endOffset =
+        layout.sealedSegments().stream()
+            .filter(segment -> segment.epoch() > releasedEnd.epoch())
+            .mapToLong(Segment::startOffset)
+            .findFirst()
+            .orElse(layout.startOffset());
+    if (releasedEnd.epoch() < layout.epoch() && endOffset < releasedEnd.offset()) {
+      throw new IncompatibleDiskException(
+          ("acknowledged commits are lost: by this disk, epoch=%s has released the offsets below %s, but the cluster ended it at offset=%s."
+                  + " Other disks were rolled back or have ignored an fsync. Keep this data directory, and start the node with an empty one")
+              .formatted(releasedEnd.epoch(), releasedEnd.offset(), endOffset));
+    }
+  }
+}

@@ -1,0 +1,149 @@
+package io.sealstore.simulator;
+
+import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.log.ClusterStatus.Problem;
+import io.sealstore.protocol.message.AdminMessage.AdvanceRequest;
+import io.sealstore.protocol.message.AdminMessage.DeclareLostRequest;
+import io.sealstore.protocol.message.LayoutMessage.Sealed;
+import io.sealstore.simulator.workload.Workload;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A failed member is replaced, and a working one is never removed without a replacement. */
+class MembershipScenarioTest {
+  private SimulatedCluster cluster;
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"layout-2", "storage-2"})
+  void replacesMemberWhoseDiskHangs(String nodeId) {
+    cluster = SimulatedCluster.startCluster(1, ClusterSpec.of(1, 1, 1, 1));
+    var client = new ScenarioClient(cluster);
+    cluster.getNode(nodeId).setDiskLatency(DAYS.toNanos(100));
+    client.commitRecord(0, 10);
+    if (nodeId.startsWith("layout")) {
+      cluster.getNode("storage-0").kill();
+    }
+
+    cluster.waitUntil(() -> !cluster.getLayout().hasNode(nodeId), RECOVERY_TIMEOUT);
+
+    cluster.pollUntil("every group is repaired", cluster::isFullyReplicated);
+    assertThat(cluster.fetchStatus().orElseThrow().problems())
+        .extracting(Problem::cause)
+        .anyMatch(cause -> cause.contains("[" + nodeId + "] hang"));
+    cluster.getNode("storage-1").kill();
+    client.commitRecord(1, 10);
+  }
+
+  @Test
+  void repairsStripeWithoutRemovingSlowReplicaOfAnother() {
+    cluster = SimulatedCluster.startCluster(1, ClusterSpec.of(1, 2, 1, 0));
+    SimulatedNode restarted = cluster.getReplicas(0).getLast();
+    List<String> slowIds = List.of(restarted.getId(), cluster.getReplicas(1).getLast().getId());
+    cluster
+        .getNetwork()
+        .holdMessages(sent -> sent.message() instanceof Sealed && slowIds.contains(sent.senderId()))
+        .setDelay(MILLISECONDS.toNanos(300));
+
+    restarted.kill();
+    restarted.start();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(cluster.getLayout().epoch()).isEqualTo(2);
+    assertThat(cluster.isFullyReplicated()).isTrue();
+  }
+
+  @Test
+  void keepsEpochWhileOneReplicaIsFullAndOneIsDownAndThenUsesSpares() {
+    cluster = SimulatedCluster.startCluster(1, ClusterSpec.of(1, 1, 1, 2));
+    // Until then the nodes write their owner files.
+    cluster.runFor(Duration.ofSeconds(1));
+    List<SimulatedNode> spares = Stream.of("storage-3", "storage-4").map(cluster::getNode).toList();
+    spares.forEach(SimulatedNode::kill);
+    SimulatedNode full = cluster.getNode("storage-1");
+    full.getDirectory().limitFreeBytes(0);
+    cluster.waitUntil(() -> full.getHealth().isDiskFull(), RECOVERY_TIMEOUT);
+    var workload = Workload.startWorkload(cluster);
+    workload.waitUntilCommitsResume();
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.fetchStatus().orElseThrow().problems())
+        .extracting(Problem::cause)
+        .contains("Stripe 0 stores no commits on nodes=[storage-1], whose disks are full.");
+
+    cluster.getNode("storage-0").kill();
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.getNode("storage-2").getHealth().sealedEpoch()).isZero();
+    spares.forEach(SimulatedNode::start);
+    cluster.waitUntil(() -> cluster.getReplicas(0).containsAll(spares), RECOVERY_TIMEOUT);
+    workload.waitUntilCommitsResume();
+    workload.finishWorkload();
+  }
+
+  @Test
+  void keepsGroupsWhenAllNodesStopOneAfterAnother() {
+    List<Topology.Node> nodes =
+        Stream.of("node-0", "node-1", "node-2")
+            .map(id -> new Topology.Node(id, List.of(Role.values()), id, 0))
+            .toList();
+    cluster =
+        SimulatedCluster.startCluster(
+            1, ClusterSpec.of(1, 1, 1, 0).withTopology(new Topology("simulated", 1, 1, 1, nodes)));
+
+    cluster.getNodes().forEach(this::stopNode);
+
+    assertThat(cluster.getLayout().layoutServers().members()).hasSize(3);
+    assertThat(cluster.getReplicas(0)).hasSize(3);
+    List<String> startedIds = List.of("node-0", "node-2");
+    startedIds.forEach(nodeId -> cluster.getNode(nodeId).start());
+    cluster.runFor(Duration.ofSeconds(2));
+    long epoch = cluster.getLayout().epoch();
+    for (String nodeId : startedIds) {
+      var _ =
+          cluster
+              .getOperator()
+              .sendRequest(nodeId, id -> new DeclareLostRequest(id, epoch, List.of("node-1")));
+    }
+    new ScenarioClient(cluster).commitRecord(0, 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsMemberThatOpensItsDiskSlowlyAfterRestart(boolean isRestoreWaiting) {
+    cluster = SimulatedCluster.startCluster(1, ClusterSpec.of(1, 1, 1, 1));
+    SimulatedNode node = cluster.getNode("storage-0");
+    stopNode(node);
+    if (isRestoreWaiting) {
+      var _ = cluster.getOperator().sendRequest("layout-0", id -> new AdvanceRequest(id, 100));
+    }
+    cluster.runFor(Duration.ofSeconds(1));
+    node.setDiskLatency(MILLISECONDS.toNanos(1500));
+    node.start();
+    cluster.runFor(Duration.ofSeconds(2));
+    node.setDiskLatency(cluster.getSpec().diskLatencyNanos());
+
+    cluster.waitUntil(() -> cluster.getLayout().epoch() > 1, RECOVERY_TIMEOUT);
+
+    assertThat(cluster.getReplicas(0)).contains(node).hasSize(3);
+  }
+
+  private void stopNode(SimulatedNode node) {
+    node.stopGracefully();
+    cluster.waitUntil(() -> node.findMember() == null, RECOVERY_TIMEOUT);
+  }
+}

@@ -1,0 +1,98 @@
+package io.sealstore.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.message.AdminMessage.DeclareLostRequest;
+import io.sealstore.protocol.message.LayoutMessage.Sealed;
+import io.sealstore.simulator.disk.SimulatedDirectory;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** More than f disks of a stripe are old copies or declared lost. */
+class RollbackScenarioTest {
+  private final SimulatedCluster cluster =
+      SimulatedCluster.startCluster(1, ClusterSpec.of(1, 1, 1, 0));
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LAYOUT", "SEQUENCER", "READER"})
+  void refusesJointRollbackThatRunningNodeHasWitnessed(Role survivingRole) {
+    commitAndRollBack("storage-0", "storage-1", "storage-2");
+    cluster.getNodes().stream()
+        .filter(node -> !node.hasRole(survivingRole))
+        .forEach(SimulatedNode::kill);
+    cluster.getNodes(Role.LAYOUT).forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(1));
+
+    cluster.getNodes().forEach(SimulatedNode::start);
+
+    assertRefusal();
+  }
+
+  @Test
+  @ExpectedToFail("no process and no disk is left that has seen the commits")
+  void refusesJointRollbackAfterStopOfAllNodes() {
+    commitAndRollBack("storage-0", "storage-1", "storage-2");
+    cluster.getNodes().forEach(SimulatedNode::kill);
+
+    cluster.getNodes().forEach(SimulatedNode::start);
+
+    assertRefusal();
+  }
+
+  @Test
+  void refusesDeclarationOfOnlyCurrentDiskAndRecoversWhenItAnswersLate() {
+    commitAndRollBack("storage-0", "storage-1");
+    cluster.getNode("storage-2").kill();
+    List.of("storage-0", "storage-1").forEach(nodeId -> cluster.getNode(nodeId).start());
+    cluster.runFor(Duration.ofSeconds(1));
+    for (SimulatedNode server : cluster.getNodes(Role.LAYOUT)) {
+      var _ =
+          cluster
+              .getOperator()
+              .sendRequest(
+                  server.getId(), id -> new DeclareLostRequest(id, 1, List.of("storage-2")));
+    }
+    assertRefusal();
+
+    cluster
+        .getNetwork()
+        .holdMessages(
+            sent -> sent.message() instanceof Sealed && sent.senderId().equals("storage-2"))
+        .setDelay(TimeUnit.MILLISECONDS.toNanos(80));
+    cluster.getNode("storage-2").start();
+
+    new ScenarioClient(cluster).commitRecord(1, 10);
+    new ConvergenceCheck(cluster).waitUntilConverged();
+  }
+
+  private void commitAndRollBack(String... nodeIds) {
+    Map<SimulatedNode, SimulatedDirectory> copies = new LinkedHashMap<>();
+    for (String nodeId : nodeIds) {
+      copies.put(cluster.getNode(nodeId), cluster.getNode(nodeId).getDirectory().createCopy());
+    }
+    new ScenarioClient(cluster).commitRecord(0, 10);
+    cluster.runFor(Duration.ofSeconds(1));
+    copies.forEach(SimulatedNode::replaceDirectory);
+  }
+
+  private void assertRefusal() {
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(cluster.getLayout().epoch()).isOne();
+    assertThat(cluster.fetchStatus().orElseThrow().problems().getFirst().cause())
+        .contains("No replica holds the released offset");
+  }
+}
