@@ -9,6 +9,9 @@
 **Fix.** Short options no longer cluster, and any text can follow `=`. Those two settings alone would have left the key `-h` without an effect, and would have made
 `--value --json` store `--json` when a shell variable is empty. `AmbiguousArguments` refuses both.
 
+At first the second setting applied to every command, and `init --hosts a b --tolerance 0` then took the option for two more hosts. The reproduction
+of another bug showed that. `init` is exempt (`InitCommandTest.endsListOfHostsAtNextOption`).
+
 **Cost.** `--help` after a parameter is a usage error.
 
 **Tests.** In `RecordCommandsTest`, `acceptsTextWithDashOnlyWhereItIsUnambiguous` and `rejectsOptionInPlaceOfOmittedValue`.

@@ -94,7 +94,9 @@ public final class SealstoreCommand implements IVersionProvider {
             .setExpandAtFiles(false)
             // A key or a value can start with -h, or be the name of an option.
             .setPosixClusteredShortOptionsAllowed(false)
-            .setAllowOptionsAsOptionParameters(true)
+            // The host lists of init end at the next option.
+            .setAllowOptionsAsOptionParameters(
+                arguments.length == 0 || !arguments[0].equals("init"))
             .setExecutionStrategy(result -> {
               AmbiguousArguments.rejectAmbiguity(result);
               return new CommandLine.RunLast().execute(result);

@@ -63,6 +63,15 @@ class InitCommandTest {
   }
 
   @Test
+  void endsListOfHostsAtNextOption() throws Exception {
+    runCommand("init", "--hosts", "a.invalid", "b.invalid", "--tolerance", 0, "--dir", directory)
+        .assertSuccess();
+
+    assertThat(loadConfig().tolerance()).isZero();
+    assertThat(loadConfig().nodes()).allMatch(node -> node.address().host().endsWith(".invalid"));
+  }
+
+  @Test
   void derivesShapeFromHostsOfEachRole() throws Exception {
     runCommand(
             "init",
