@@ -57,6 +57,10 @@ public sealed interface ReaderMessage extends Message {
   @WireId(47)
   record DisputeDigests(StateDigests digests) implements ReaderMessage {}
 
+  /** From a gateway to every reader: a table scan still needs {@code snapshot}. It has no reply. */
+  @WireId(48)
+  record RenewSnapshot(long snapshot) implements ReaderMessage {}
+
   /**
    * Reads the verdicts from {@code fromOffset} up to {@code lastOffset}, and waits up to a second
    * for the first.

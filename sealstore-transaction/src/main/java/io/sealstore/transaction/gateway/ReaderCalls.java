@@ -74,8 +74,13 @@ final class ReaderCalls {
     environment.addMessageHandler(CompareReply.class, this::handleComparison);
     environment.addMessageHandler(
         ScanReply.class, (sender, reply) -> handleReply(sender, reply, reply.snapshot()));
+    var renewer = new SnapshotRenewer(environment, readers);
     environment.addMessageHandler(
-        TableScanReply.class, (sender, reply) -> handleReply(sender, reply, reply.snapshot()));
+        TableScanReply.class,
+        (sender, reply) -> {
+          renewer.renewSnapshot(reply.snapshot());
+          handleReply(sender, reply, reply.snapshot());
+        });
     environment.addMessageHandler(
         ValidateReply.class, (sender, reply) -> handleReply(sender, reply, reply.snapshot()));
     environment.addMessageHandler(

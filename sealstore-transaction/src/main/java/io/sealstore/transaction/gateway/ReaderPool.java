@@ -133,6 +133,10 @@ final class ReaderPool {
     return null;
   }
 
+  List<RemoteReader> listReaders() {
+    return List.copyOf(readers);
+  }
+
   boolean hasFullReader() {
     return !fullReaders.isEmpty();
   }

@@ -8,6 +8,7 @@ import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.TagRange;
 import io.sealstore.protocol.message.ReaderMessage.PollReader;
 import io.sealstore.protocol.message.ReaderMessage.ReaderProgress;
+import io.sealstore.protocol.message.ReaderMessage.RenewSnapshot;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.Metrics;
@@ -82,6 +83,8 @@ public final class Reader {
             auditor,
             listener);
     environment.addMessageHandler(PollReader.class, (gateway, _) -> gateway.send(createProgress()));
+    environment.addMessageHandler(
+        RenewSnapshot.class, (_, renewal) -> retention.renewSnapshot(renewal.snapshot()));
     this.memory =
         new MemoryReclaimer(environment, settings, retention, () -> state, () -> isServing);
     this.memoryGuard =

@@ -25,12 +25,12 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * Reads whole tables at one snapshot. It reads several shards at once, and visits all of them
- * round-robin, because each page renews the retention of the snapshot at the reader that serves it.
+ * Reads whole tables at one snapshot. It reads several shards at once. While pages remain, each one
+ * that the handler finishes causes a request, which renews the snapshot.
  */
 final class TableScan {
   /** Bounds the pages that are requested or waiting for the handler. */
-  private static final int MAX_ACTIVE_CURSORS = 8;
+  private static final int MAX_ACTIVE_PAGES = 8;
 
   private final Session session;
   private final TransactionOptions options;
@@ -46,7 +46,7 @@ final class TableScan {
   private long snapshot = NO_POSITION;
   private long logId = LogIds.NONE;
   private int shardCount;
-  private int activeCursorCount;
+  private int activePageCount;
 
   TableScan(
       Session session,
@@ -73,11 +73,12 @@ final class TableScan {
   }
 
   private void requestPages() {
-    while (!result.isDone() && !idleCursors.isEmpty() && activeCursorCount < MAX_ACTIVE_CURSORS) {
-      activeCursorCount++;
+    int maxActivePageCount = Math.min(MAX_ACTIVE_PAGES, Math.max(1, shardCount * tables.size()));
+    while (!result.isDone() && !idleCursors.isEmpty() && activePageCount < maxActivePageCount) {
+      activePageCount++;
       idleCursors.remove().requestPage();
     }
-    if (activeCursorCount == 0) {
+    if (activePageCount == 0) {
       result.complete(new Position(snapshot));
     }
   }
@@ -95,8 +96,11 @@ final class TableScan {
       }
     }
     cursor.resumeToken = reply.resumeToken();
+    if (cursor.resumeToken.length > 0) {
+      idleCursors.add(cursor);
+    }
     if (reply.rows().isEmpty()) {
-      finishPage(cursor);
+      finishPage();
       return;
     }
     List<VersionedRecord> page =
@@ -109,8 +113,7 @@ final class TableScan {
                     Mutation.toExpiryTime(row.expiryMillis())))
             .toList();
     enqueueDelivery(() ->
-        deliverPage(page)
-            .thenRun(() -> session.dispatcher.dispatchTask(() -> finishPage(cursor), result)));
+        deliverPage(page).thenRun(() -> session.dispatcher.dispatchTask(this::finishPage, result)));
   }
 
   private CompletionStage<?> deliverPage(List<VersionedRecord> page) {
@@ -139,11 +142,8 @@ final class TableScan {
         lastDelivery.handle((value, error) -> error != null && result.completeExceptionally(error));
   }
 
-  private void finishPage(Cursor cursor) {
-    activeCursorCount--;
-    if (cursor.resumeToken.length > 0) {
-      idleCursors.add(cursor);
-    }
+  private void finishPage() {
+    activePageCount--;
     requestPages();
   }
 
