@@ -16,6 +16,7 @@ import io.sealstore.protocol.message.AdminMessage.TraceReply;
 import io.sealstore.protocol.message.AdminMessage.TraceRequest;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.server.identity.LogGuard;
+import io.sealstore.transaction.checkpoint.EntryValidator;
 import io.sealstore.transaction.format.BatchMerger;
 import io.sealstore.transaction.gateway.Gateway;
 import io.sealstore.transaction.reader.Reader;
@@ -88,7 +89,7 @@ public final class NodeRoles {
     var _ =
         new StagingArea(
             context.environment(), settings.storage().maxBacklogBytes(), new BatchMerger());
-    return new StorageNode(context, disk, settings.storage());
+    return new StorageNode(context, disk, settings.storage(), new EntryValidator()::isDecodable);
   }
 
   private static Sequencer createSequencer(NodeContext context, NodeSettings settings) {

@@ -5,6 +5,7 @@ import io.sealstore.log.client.ReleaseTracker;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.MonitoredDisk;
 import io.sealstore.log.storage.file.LocalLog;
+import java.util.function.Predicate;
 
 /**
  * The storage role. Until its disk is open it handles only subscriptions; any other message is
@@ -12,6 +13,17 @@ import io.sealstore.log.storage.file.LocalLog;
  */
 public final class StorageNode {
   public StorageNode(NodeContext context, Disk unmonitoredDisk, StorageSettings settings) {
+    this(context, unmonitoredDisk, settings, _ -> true);
+  }
+
+  /**
+   * A well-formed entry that fails {@code isDecodable} is refused, so its offset becomes a no-op.
+   */
+  public StorageNode(
+      NodeContext context,
+      Disk unmonitoredDisk,
+      StorageSettings settings,
+      Predicate<byte[]> isDecodable) {
     var disk = new MonitoredDisk(context.environment(), unmonitoredDisk);
     var publisher = new EntryPublisher(context.environment(), settings);
     LocalLog.open(
@@ -22,7 +34,7 @@ public final class StorageNode {
           HistoryCheck.watchLayouts(context, log.getDurableState().releasedEnd());
           var releases = new ReleaseTracker(context, /* isContinuous= */ false);
           var cache = new EntryCache(settings.cacheBytes());
-          var writes = new WriteHandler(context, settings, log, cache, publisher);
+          var writes = new WriteHandler(context, settings, log, cache, publisher, isDecodable);
           new ReadHandler(
               context.environment(), disk, settings, log, cache, writes::getReceivedBytes);
           new SealHandler(context.environment(), settings, log, releases);

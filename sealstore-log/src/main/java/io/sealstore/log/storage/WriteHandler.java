@@ -18,6 +18,7 @@ import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.TraceStage;
 import java.util.List;
+import java.util.function.Predicate;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -31,6 +32,7 @@ final class WriteHandler {
   private final LocalLog log;
   private final EntryCache cache;
   private final EntryPublisher publisher;
+  private final Predicate<byte[]> isDecodable;
   private final LongArrayList durableEntryOffsets = new LongArrayList();
   private final LongArrayList durableMarkerOffsets = new LongArrayList();
   private final Counter receivedBytes;
@@ -49,13 +51,15 @@ final class WriteHandler {
       StorageSettings settings,
       LocalLog log,
       EntryCache cache,
-      EntryPublisher publisher) {
+      EntryPublisher publisher,
+      Predicate<byte[]> isDecodable) {
     this.environment = context.environment();
     this.layouts = context.layouts();
     this.settings = settings;
     this.log = log;
     this.cache = cache;
     this.publisher = publisher;
+    this.isDecodable = isDecodable;
     Metrics metrics = environment.getMetrics();
     receivedBytes = metrics.getCounter("storage_received_bytes", "Entry bytes from gateways");
     acceptedCount = metrics.getCounter("storage_accepted_entries", "Entries that were accepted");
@@ -94,7 +98,7 @@ final class WriteHandler {
       layouts.deferUntilNextLayout(entry.length, () -> handleWrite(write));
     } else if (!isServing(epoch, offset)) {
       fencedCount.increment();
-    } else if (!Entries.isWellFormed(entry)) {
+    } else if (!Entries.isWellFormed(entry) || !isDecodable.test(entry)) {
       malformedCount.increment();
     } else if (log.needsEntry(epoch, offset)) {
       receivedBytes.add(entry.length);
