@@ -1,11 +1,13 @@
 """The client and its retry loop."""
 
 import os
+import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import cast
 
 from ._commits import Committer
+from ._contention import Contender
 from ._errors import NotAppliedError, OutcomeUnknownError
 from ._gateways import Deadline, Gateways, create_tls_context
 from ._reads import MAX_PAGE_SIZE, encode_range, read_records, scan_records
@@ -163,18 +165,25 @@ class Client:
         self, function: Callable[[Transaction], T], key: IdempotencyKey | None, deadline: Deadline
     ) -> Result[T] | BaseException:
         """Returns the result, or the exception that follows from current reads."""
+        contender = Contender(self._gateways, deadline)
         while True:
+            transaction = Transaction(self._gateways, deadline)
             try:
-                return self._run_attempt(function, key, deadline)
+                return self._run_attempt(function, transaction, contender, key, deadline)
             except NotAppliedError as error:
                 if error.reason not in CONFLICT_REASONS:
                     raise
-                deadline.wait_for_retry(error)
+                contender.wait_for_retry(transaction, error)
 
     def _run_attempt(
-        self, function: Callable[[Transaction], T], key: IdempotencyKey | None, deadline: Deadline
+        self,
+        function: Callable[[Transaction], T],
+        transaction: Transaction,
+        contender: Contender,
+        key: IdempotencyKey | None,
+        deadline: Deadline,
     ) -> Result[T] | BaseException:
-        transaction = Transaction(self._gateways, deadline)
+        start_time = time.monotonic()
         value, failure, reply = cast(T, None), None, None
         try:
             value = function(transaction)
@@ -183,19 +192,23 @@ class Client:
         except BaseException as error:
             # Even the failure of a read can result from outdated ones, which selected its keys.
             failure = error
+        contender.record_attempt(time.monotonic() - start_time)
         writes = transaction._encode_writes() if failure is None else {}
         if "storedResult" in writes and key is None:
             raise ValueError("set_stored_result needs an idempotency_key")
         if writes:
             request = {"conditions": transaction._encode_conditions(), **writes, **encode_idempotency_key(key)}
             try:
-                reply = self._committer.commit_writes(request, key, deadline)
+                reply = self._committer.commit_writes(request | contender.encode_reservation(), key, deadline)
             except NotAppliedError as error:
                 if error.reason not in INVALID_WRITE_REASONS:
                     raise
                 failure = error
         if reply is None:
-            reply = self._validate_reads(transaction, key, deadline)
+            try:
+                reply = self._validate_reads(transaction, key, deadline)
+            finally:
+                contender.decline_turn()
         if reply is None:
             return Result(None, False, None, value) if failure is None else failure
         stored_result = decode_bytes(reply["storedResult"]) if "storedResult" in reply else None

@@ -65,8 +65,11 @@ class Deadline:
             raise TimeoutError(f"timeout_seconds={self._timeout_seconds} passed")
         connection_socket.settimeout(min(timeout_seconds, remaining_seconds))
 
-    def wait_for_retry(self, failure: Exception) -> None:
+    def record_failure(self, failure: Exception) -> None:
         self._last_failure = failure
+
+    def wait_for_retry(self, failure: Exception) -> None:
+        self.record_failure(failure)
         time.sleep(min(self.get_remaining_seconds(), random.uniform(0, self._backoff_seconds)))
         self._backoff_seconds = min(2 * self._backoff_seconds, MAX_BACKOFF_SECONDS)
 

@@ -7,6 +7,9 @@ from ._gateways import Deadline, Gateways
 from ._reads import check_limit, encode_range, read_records, scan_records
 from ._values import EPOCH, Json, Key, Record, convert_to_bytes, convert_to_millis, encode_bytes, encode_key
 
+# The cluster considers no more written keys of a reservation.
+MAX_CLAIMED_WRITE_COUNT = 32
+
 
 class Transaction:
     """The argument of a transaction's function. It reads its own writes, and is not thread-safe."""
@@ -91,6 +94,15 @@ class Transaction:
             {"key": encode_key(key), "version": str(record.version if record else 0)}
             for key, record in self._records.items()
         ]
+
+    def _encode_claim(self, conflict_key: Key | None) -> Json:
+        """Returns the fields of a reservation for an attempt like this one."""
+        written_keys = sorted(self._written_values, key=lambda key: key != conflict_key)
+        return {
+            "conditions": self._encode_conditions(),
+            "keys": [encode_key(key) for key in written_keys[:MAX_CLAIMED_WRITE_COUNT]],
+            "counters": [addition["key"] for addition in self._additions[:MAX_CLAIMED_WRITE_COUNT]],
+        }
 
     def _encode_writes(self) -> Json:
         """Returns an empty object if there are no writes."""

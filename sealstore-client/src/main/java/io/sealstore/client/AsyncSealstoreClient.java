@@ -89,6 +89,12 @@ public interface AsyncSealstoreClient {
   CompletableFuture<String> createTransactionId(
       TransactionOptions options, @Nullable String previousId);
 
+  /**
+   * Returns the reservation with {@code reservationId}, a random number that is not 0 and new for
+   * each turn.
+   */
+  AsyncReservation getReservation(long reservationId);
+
   /** See {@link SealstoreClient#resolveOutcome(TransactionOptions, String)}. */
   CompletableFuture<Optional<Position>> resolveOutcome(
       TransactionOptions options, String transactionId);

@@ -80,8 +80,13 @@ class ContentionScenarioTest {
   }
 
   @Test
-  void delaysNobodyForLongAttempts() {
-    assertThat(runShape(Shape.LONG_ATTEMPTS, 14).get("writers").maxMillis()).isLessThan(40);
+  void delaysWritersForOneLongAttemptAndCommitsIt() {
+    Map<String, Summary> summaries = runShape(Shape.LONG_ATTEMPTS, 14);
+
+    assertThat(summaries.get("slow").successCount()).isGreaterThan(1);
+    assertThat(summaries.get("slow").failureCounts()).isEmpty();
+    assertThat(summaries.get("writers").failureCounts()).isEmpty();
+    assertThat(summaries.get("writers").maxMillis()).isLessThan(2500 + 200);
   }
 
   @Test
@@ -93,7 +98,7 @@ class ContentionScenarioTest {
   void letsReadersOfSharedKeyHoldItTogether() {
     Map<String, Summary> summaries = runShape(Shape.SHARED_KEY, 10);
 
-    assertThat(summaries.get("readers").maxMillis()).isLessThan(3500);
+    assertThat(summaries.get("readers").maxMillis()).isLessThan(1500);
     assertThat(cluster.getSequencer().getCounter("filter_reservations")).isGreaterThan(20);
     assertThat(summaries.get("readers").failureCounts()).isEmpty();
     assertThat(summaries.get("writer").failureCounts()).isEmpty();

@@ -6,8 +6,10 @@ import io.sealstore.http.api.Bodies.DeleteIdempotencyKeysRequest;
 import io.sealstore.http.api.Bodies.OutcomeRequest;
 import io.sealstore.http.api.Bodies.PositionRequest;
 import io.sealstore.http.api.Bodies.ReadRequest;
+import io.sealstore.http.api.Bodies.ReserveRequest;
 import io.sealstore.http.api.Bodies.ScanRequest;
 import io.sealstore.http.api.Bodies.TransactionIdRequest;
+import io.sealstore.http.api.Bodies.UnreserveRequest;
 import io.sealstore.http.server.Response;
 import io.sealstore.http.server.Route;
 import io.sealstore.transport.security.Access;
@@ -25,6 +27,7 @@ public final class ApiRoutes {
     AsyncSealstoreClient client = clientFactory.get();
     var reads = new ReadHandler(client);
     var commits = new CommitHandler(client, deletions);
+    var reservations = new ReservationHandler(client);
     var pages = new ChangePages();
     return List.of(
         Route.ofPost("/v1/read", Access.READ_ONLY, ReadRequest.class, reads::readKeys),
@@ -37,6 +40,10 @@ public final class ApiRoutes {
             TransactionIdRequest.class,
             commits::createTransactionId),
         Route.ofPost("/v1/commit", Access.READ_WRITE, CommitRequest.class, commits::commitWrites),
+        Route.ofPost(
+            "/v1/reserve", Access.READ_WRITE, ReserveRequest.class, reservations::pollTurn),
+        Route.ofPost(
+            "/v1/unreserve", Access.READ_WRITE, UnreserveRequest.class, reservations::releaseTurn),
         Route.ofPost(
             "/v1/delete-range", Access.READ_WRITE, ScanRequest.class, commits::deleteRange),
         Route.ofPost(

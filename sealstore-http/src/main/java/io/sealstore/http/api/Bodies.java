@@ -81,9 +81,25 @@ interface Bodies {
       @Nullable Boolean omitFingerprint,
       byte @Nullable [] storedResult,
       @Nullable String transactionId,
+      @Nullable Long reservationId,
       @Nullable Options options) {}
 
   record CommitResponse(long position, boolean duplicate, byte @Nullable [] storedResult) {}
+
+  record ReserveRequest(
+      @Required Long reservationId,
+      @Nullable List<Condition> conditions,
+      @Nullable List<Key> keys,
+      @Nullable List<Key> counters,
+      @Nullable Integer attemptMillis,
+      @Nullable Integer remainingMillis,
+      @Nullable Options options) {}
+
+  record ReserveResponse(String status) {}
+
+  record UnreserveRequest(@Required Long reservationId, @Nullable Options options) {}
+
+  record UnreserveResponse() {}
 
   record DeleteRangeResponse(long position, int deletedCount, @Nullable ScanRequest next) {}
 

@@ -11,6 +11,7 @@ import io.sealstore.client.Precondition;
 import io.sealstore.client.ReadMode;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.TransactionResult;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.http.api.Bodies.Addition;
 import io.sealstore.http.api.Bodies.CommitRequest;
@@ -56,10 +57,7 @@ final class CommitHandler {
 
   CompletionStage<CommitResponse> commitWrites(CommitRequest request) {
     TransactionOptions options = createOptions(request.options());
-    List<Precondition> preconditions =
-        requireNonNullElse(request.conditions(), List.<Condition>of()).stream()
-            .map(CommitHandler::createPrecondition)
-            .toList();
+    List<Precondition> preconditions = createPreconditions(request.conditions());
     Consumer<WriteOperations> writer = createWriter(request);
     if (request.idempotencyKey() != null) {
       options = options.withIdempotencyKey(createIdempotencyKey(request.idempotencyKey(), request));
@@ -72,10 +70,19 @@ final class CommitHandler {
               + " need an idempotencyKey");
     }
     String transactionId = request.transactionId();
+    CompletionStage<TransactionResult<@Nullable Void>> commit;
+    if (request.reservationId() != null) {
+      commit =
+          client
+              .getReservation(request.reservationId())
+              .commitConditionally(options, transactionId, preconditions, writer);
+    } else if (transactionId != null) {
+      commit = client.commitConditionally(options, transactionId, preconditions, writer);
+    } else {
+      commit = client.commitConditionally(options, preconditions, writer);
+    }
     return createResponse(
-        transactionId == null
-            ? client.commitConditionally(options, preconditions, writer)
-            : client.commitConditionally(options, transactionId, preconditions, writer),
+        commit,
         result ->
             new CommitResponse(
                 result.position().value(),
@@ -144,6 +151,12 @@ final class CommitHandler {
         throw new IllegalStateException("cannot create the response to a committed write", e);
       }
     });
+  }
+
+  static List<Precondition> createPreconditions(@Nullable List<Condition> conditions) {
+    return requireNonNullElse(conditions, List.<Condition>of()).stream()
+        .map(CommitHandler::createPrecondition)
+        .toList();
   }
 
   private static TransactionOptions createOptions(@Nullable Options requested) {

@@ -44,16 +44,21 @@ final class HeldReads {
         .orElse(null);
   }
 
-  /** Returns a refusal if {@code record} writes what a holder below {@code rank} has read. */
+  /**
+   * Returns a refusal if {@code record} writes what a holder below {@code rank} has read. Its cause
+   * is the hash of that read's key or partition.
+   */
   @Nullable Outcome findRefusal(ConflictSection section, RecordView record, long rank) {
     byte[] bytes = section.getBytes();
     for (int write = record.getWriteStart(); write < record.getWriteEnd(); write++) {
       long hash = section.getHashes()[write];
-      // The partition hash is right for an empty sort key. The lists hold the other keys.
-      if (isKeyHeld(hash, rank)
-          || (rangeCount > 0
-              && isSortKeyHeld(KeyHashes.recoverPartitionHash(hash), bytes, 0, 0, rank))) {
+      if (isKeyHeld(hash, rank)) {
         return Outcome.ofReservedKey(hash);
+      }
+      // The partition hash is right for an empty sort key. The lists hold the other keys.
+      if (rangeCount > 0
+          && isSortKeyHeld(KeyHashes.recoverPartitionHash(hash), bytes, 0, 0, rank)) {
+        return Outcome.ofReservedKey(KeyHashes.recoverPartitionHash(hash));
       }
     }
     for (int list = record.getListStart(); rangeCount > 0 && list < record.getListEnd(); list++) {
@@ -64,14 +69,16 @@ final class HeldReads {
     }
     for (CounterUpdate update : record.getCounterUpdates()) {
       Key key = update.key();
-      if (isKeyHeld(key.getHash(), rank)
-          || isSortKeyHeld(
-              key.getPartitionHash(),
-              key.getEncoded(),
-              key.getSortKeyOffset(),
-              key.getSortKeySize(),
-              rank)) {
+      if (isKeyHeld(key.getHash(), rank)) {
         return Outcome.ofReservedKey(key.getHash());
+      }
+      if (isSortKeyHeld(
+          key.getPartitionHash(),
+          key.getEncoded(),
+          key.getSortKeyOffset(),
+          key.getSortKeySize(),
+          rank)) {
+        return Outcome.ofReservedKey(key.getPartitionHash());
       }
     }
     return null;

@@ -1,6 +1,7 @@
 package io.sealstore.transaction.reservation;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.stream.Collectors.groupingBy;
 
 import io.sealstore.Key;
 import io.sealstore.protocol.message.ClientMessage.ReserveRequest;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +29,7 @@ final class Reservation {
 
   /**
    * A read or a write, under the hash of a key or of a partition. Under that of a partition, a read
-   * has a {@code range} and a write has a {@code key}.
+   * has a {@code range}, and a write has a {@code key} or stands for any key.
    */
   record Access(
       Reservation owner, int index, long hash, @Nullable SortKeyRange range, @Nullable Key key) {
@@ -54,6 +56,11 @@ final class Reservation {
 
   /** Whether no earlier reservation read what this one writes when it arrived. */
   boolean isShared;
+
+  /**
+   * Whether the filter has refused this holder's record, so that its next request is a new claim.
+   */
+  boolean isRefused;
 
   final int priorityLevel;
   final Claim claim;
@@ -95,8 +102,10 @@ final class Reservation {
       writes.add(new Access(this, writes.size(), key.getHash(), null, null));
       writes.add(new Access(this, writes.size(), key.getPartitionHash(), null, key));
     }
-    this.updatedHashes =
-        writes.stream().filter(this::isRead).mapToLong(Access::hash).distinct().toArray();
+    for (long hash : claim.refusedHashes()) {
+      writes.add(new Access(this, writes.size(), hash, null, null));
+    }
+    this.updatedHashes = findUpdatedHashes();
   }
 
   /** Returns the rank of a record without a reservation. */
@@ -121,8 +130,14 @@ final class Reservation {
     return reads.size() + writes.size();
   }
 
-  private boolean isRead(Access write) {
-    return reads.stream().anyMatch(read -> read.hash() == write.hash() && read.overlaps(write));
+  private long[] findUpdatedHashes() {
+    Map<Long, List<Access>> writesByHash = writes.stream().collect(groupingBy(Access::hash));
+    return reads.stream()
+        .filter(read ->
+            writesByHash.getOrDefault(read.hash(), List.of()).stream().anyMatch(read::overlaps))
+        .mapToLong(Access::hash)
+        .distinct()
+        .toArray();
   }
 
   private static long computeRank(int priorityLevel, long arrivalIndex) {

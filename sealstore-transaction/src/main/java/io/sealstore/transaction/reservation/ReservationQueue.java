@@ -16,6 +16,7 @@ import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.transaction.format.ConflictSection;
 import io.sealstore.transaction.format.RecordView;
 import io.sealstore.transaction.reservation.Reservation.Access;
@@ -33,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  * Lets contending transactions take turns, by priority and then in the order of arrival. A
  * reservation is granted once no earlier one reads what it writes or writes what it reads. The
  * filter then refuses writes to its reads until its record passes, its client releases it, or its
- * lease ends. All of this is advisory (rule 9), so any part of the state may be lost.
+ * lease ends. A holder whose own record is refused keeps its rank, so it waits for finitely many
+ * others. All of this is advisory (rule 9), so any part of the state may be lost.
  */
 public final class ReservationQueue {
   private static final int MAX_ACCESS_COUNT = 1 << 18;
@@ -47,6 +49,7 @@ public final class ReservationQueue {
   private final AccessIndex reads = new AccessIndex();
   private final AccessIndex writes = new AccessIndex();
   private final HeldReads heldReads = new HeldReads();
+  private final LongAttempts longAttempts = new LongAttempts();
   private final WaitEstimator estimator = new WaitEstimator();
   private final Metrics.Counter grantCounter;
   private final Metrics.Counter refusalCounter;
@@ -92,6 +95,9 @@ public final class ReservationQueue {
     Outcome refusal = heldReads.findRefusal(section, record, rank);
     if (refusal != null) {
       refusalCounter.increment();
+      if (own != null && own.isHolder()) {
+        own.isRefused = true;
+      }
     }
     return refusal;
   }
@@ -110,7 +116,7 @@ public final class ReservationQueue {
     if (own == null) {
       return;
     }
-    if (own.isHolder()) {
+    if (own.isHolder() && !LongAttempts.isLong(own)) {
       estimator.recordTurn(own, environment.getNanoTime() - own.grantNanos);
     }
     if (own.isHolder() && !estimator.isSerial(own)) {
@@ -126,17 +132,26 @@ public final class ReservationQueue {
   }
 
   private void handleRequest(Peer gateway, ReserveRequest request) {
-    long nowNanos = environment.getNanoTime();
-    Reservation reservation = reservationsById.get(request.reservationId());
-    if (reservation != null) {
-      reservation.gateway = gateway;
-      reservation.lastRequestNanos = nowNanos;
-      if (reservation.isHolder()) {
-        sendDecision(reservation, Status.GRANTED);
+    Reservation known = reservationsById.get(request.reservationId());
+    if (known == null) {
+      addReservation(gateway, request, /* replaced= */ null);
+    } else if (known.isRefused) {
+      // In this order, the followers of the old claim find the new one.
+      addReservation(gateway, request, known);
+      removeReservation(known);
+    } else {
+      known.gateway = gateway;
+      known.lastRequestNanos = environment.getNanoTime();
+      if (known.isHolder()) {
+        sendDecision(known, Status.GRANTED);
       }
-      return;
     }
-    reservation = new Reservation(gateway, request, ++arrivalCount);
+  }
+
+  private void addReservation(
+      Peer gateway, ReserveRequest request, @Nullable Reservation replaced) {
+    long nowNanos = environment.getNanoTime();
+    var reservation = new Reservation(gateway, request, ++arrivalCount);
     reservation.lastRequestNanos = nowNanos;
     long timeoutNanos = MILLISECONDS.toNanos(Math.max(0, request.timeoutMillis()));
     // Without slack, the last grant would end in a timeout, and the refusal would come after one.
@@ -146,10 +161,17 @@ public final class ReservationQueue {
             + MILLISECONDS.toNanos(request.remainingMillis())
             - reservation.getAttemptNanos()
             - slackNanos;
-    if (request.claim().isExpiry()) {
+    if (replaced != null) {
+      reservation.rank = replaced.rank;
+    } else if (request.claim().isExpiry()) {
       reservation.moveBehind(heldReads.findLastReader(reservation.writes));
     } else {
       joinWaitingReaders(reservation);
+    }
+    if (replaced == null) {
+      dismissLongAttempts(
+          reservation,
+          request.claim().isExpiry() ? LongAttempts.THRESHOLD_NANOS : timeoutNanos / 2);
     }
     Reservation blocker = findBlocker(reservation);
     if (blocker == null && !mayHold(reservation)) {
@@ -163,8 +185,10 @@ public final class ReservationQueue {
             timeoutNanos - slackNanos - 2 * estimator.recordAttempt(reservation),
             timeoutNanos / 2,
             timeoutNanos / 4 * 3);
+    boolean isEstimated =
+        blocker != null && replaced == null && request.priority() != Priority.HIGH;
     if (accessCount + reservation.getAccessCount() > MAX_ACCESS_COUNT
-        || (blocker != null && estimator.estimateWaitNanos(reservation) > maxWaitNanos)) {
+        || (isEstimated && estimator.estimateWaitNanos(reservation) > maxWaitNanos)) {
       overflowCounter.increment();
       sendDecision(reservation, Status.REFUSED);
       return;
@@ -174,8 +198,20 @@ public final class ReservationQueue {
     reads.addAccesses(reservation.reads);
     writes.addAccesses(reservation.writes);
     estimator.addReservation(reservation);
+    longAttempts.addReservation(reservation);
     sweepTimer.arm(Timing.TICK_NANOS);
     grantOrFollow(reservation, blocker);
+  }
+
+  private void dismissLongAttempts(Reservation arrival, long maxWaitNanos) {
+    List<Reservation> excess =
+        longAttempts.findExcess(arrival, maxWaitNanos, environment.getNanoTime());
+    for (Reservation reservation : excess) {
+      if (!reservation.isHolder()) {
+        sendDecision(reservation, Status.DISMISSED);
+      }
+    }
+    removeReservations(excess);
   }
 
   /**
@@ -268,11 +304,12 @@ public final class ReservationQueue {
   }
 
   private void unlinkReservation(Reservation reservation) {
-    reservationsById.remove(reservation.id);
+    reservationsById.remove(reservation.id, reservation);
     accessCount -= reservation.getAccessCount();
     reads.removeAccesses(reservation.reads);
     writes.removeAccesses(reservation.writes);
     estimator.removeReservation(reservation);
+    longAttempts.removeReservation(reservation);
     if (reservation.blocker == null) {
       heldReads.removeHolder(reservation);
     } else {

@@ -95,6 +95,38 @@ class ReservationTest {
   }
 
   @Test
+  void keepsRankOfHolderWhoseRecordIsRefused() {
+    reserveKeys(1, readKeys(SEAT), SEAT);
+    reserveKeys(2, ReadSet.EMPTY, NEXT_SEAT);
+    reserveKeys(3, readKeys(SEAT), SEAT);
+    assertThat(writeKeys(2, NEXT_SEAT, SEAT)).isEqualTo(Outcome.ofReservedKey(SEAT.getHash()));
+    decisions.clear();
+
+    long[] refusedHashes = {SEAT.getHash()};
+    reserveClaim(2, new Claim(ReadSet.EMPTY, List.of(NEXT_SEAT), refusedHashes, 0, true, false));
+    assertThat(decisions).isEmpty();
+    assertThat(writeKeys(1, SEAT)).isNull();
+
+    assertThat(decisions).containsOnlyKeys(2L);
+    assertThat(writeKeys(2, NEXT_SEAT, SEAT)).isNull();
+    assertThat(decisions.get(3L).status()).isEqualTo(Status.GRANTED);
+  }
+
+  @Test
+  void endsLongAttemptsForWhichWriterHasNoTime() {
+    for (long id = 1; id <= 2; id++) {
+      reserveClaim(id, new Claim(readKeys(SEAT), List.of(SEAT), 3_000_000, true, false));
+    }
+
+    reserveKeys(3, readKeys(SEAT), SEAT);
+
+    assertThat(decisions).containsOnlyKeys(1L, 2L);
+    assertThat(decisions.get(2L).status()).isEqualTo(Status.DISMISSED);
+    assertThat(writeKeys(1, SEAT)).isNull();
+    assertThat(decisions.get(3L).status()).isEqualTo(Status.GRANTED);
+  }
+
+  @Test
   void protectsCounter() {
     Key stock = Key.of("stock", "event").toCounterKey();
     reserveKeys(1, readKeys(stock), SEAT);
@@ -152,7 +184,9 @@ class ReservationTest {
 
   @Test
   void grantsNoTurnToTransactionThatOnlyMetReservation() {
-    var claim = new Claim(readKeys(SEAT), List.of(SEAT), 10_000, /* isStarving= */ false);
+    var claim =
+        new Claim(
+            readKeys(SEAT), List.of(SEAT), 10_000, /* isStarving= */ false, /* isExpiry= */ false);
 
     reserveClaim(1, claim);
 
@@ -190,7 +224,10 @@ class ReservationTest {
               default -> readRange(first, drawSeat(random));
             };
         writesById.put(nextId, written);
-        reserveClaim(nextId++, new Claim(reads, List.of(written), 10_000, random.nextBoolean()));
+        reserveClaim(
+            nextId++,
+            new Claim(
+                reads, List.of(written), 10_000, random.nextBoolean(), /* isExpiry= */ false));
         continue;
       }
       long id = List.copyOf(decisions.keySet()).get(random.nextInt(decisions.size()));
@@ -211,7 +248,9 @@ class ReservationTest {
   }
 
   private void reserveKeys(long id, ReadSet reads, Key... writes) {
-    reserveClaim(id, new Claim(reads, List.of(writes), 10_000, /* isStarving= */ true));
+    reserveClaim(
+        id,
+        new Claim(reads, List.of(writes), 10_000, /* isStarving= */ true, /* isExpiry= */ false));
   }
 
   private void reserveClaim(long id, Claim claim) {

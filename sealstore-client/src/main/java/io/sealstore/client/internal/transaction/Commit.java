@@ -43,6 +43,11 @@ final class Commit extends Request {
     void handleFailure(RuntimeException failure);
   }
 
+  /**
+   * How often a last attempt is sent again for a reserved key that it has read, before it queues.
+   */
+  private static final int MAX_RESERVED_RESEND_COUNT = 3;
+
   private final Session session;
   private final Listener listener;
   private final WriteBuffer writes;
@@ -55,6 +60,7 @@ final class Commit extends Request {
 
   private List<Condition> conditions = List.of();
   private boolean isBarrierFirst;
+  private int reservedResendCount;
   private RetryRead retryRead = RetryRead.NONE;
   private @Nullable TransactionRecord record;
 
@@ -179,10 +185,8 @@ final class Commit extends Request {
     Outcome outcome = reply.outcome();
     if (!reply.isFromLog() && !isRefusalFinal()) {
       session.dispatcher.resendAfterBackoff(this);
-    } else if (outcome.isReserved()
-        && contention.isLastAttempt()
-        && Arrays.stream(reads.keyHashes()).anyMatch(hash -> hash == outcome.causeHash())) {
-      // The holder is about to write the key or to release it, and either decides this record.
+    } else if (outcome.isReserved() && isAboutToConflict(outcome.causeHash())) {
+      reservedResendCount++;
       session.dispatcher.resendAfterBackoff(this);
     } else if (outcome.verdict() == Verdict.RESTORING) {
       releaseSlot(record.id());
@@ -227,6 +231,17 @@ final class Commit extends Request {
       releaseSlot(record.id());
     }
     listener.handleFailure(new NotAppliedException(reason, null, detail));
+  }
+
+  /**
+   * The holder of a key usually writes it, and then a last attempt need not wait for a turn to
+   * fail. But holders that only read the key can follow each other indefinitely.
+   */
+  private boolean isAboutToConflict(long reservedHash) {
+    return contention.isLastAttempt()
+        && contention.reservationId() == Contention.NO_RESERVATION
+        && reservedResendCount < MAX_RESERVED_RESEND_COUNT
+        && Arrays.stream(reads.keyHashes()).anyMatch(hash -> hash == reservedHash);
   }
 
   private void selectOrigin() {

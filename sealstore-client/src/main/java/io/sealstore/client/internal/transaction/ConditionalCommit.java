@@ -92,13 +92,19 @@ final class ConditionalCommit implements Commit.Listener {
     return result;
   }
 
+  /** Starts a commit that ends the turn of {@code reservationId}. */
+  CompletableFuture<TransactionResult<@Nullable Void>> startCommitInTurn(long reservationId) {
+    contender.adoptTurn(reservationId);
+    return startCommit();
+  }
+
   @Override
   public void handleOutcome(CommitReply reply) {
     Outcome outcome = reply.outcome();
-    if (!reply.isFromLog() && !reply.mismatches().isEmpty()) {
+    if (!reply.isFromLog() && !reply.mismatches().stream().allMatch(this::isOutdatedRead)) {
       contender.declineTurn();
     }
-    contender.finishAttempt(reply.isFromLog());
+    contender.finishAttempt(reply);
     isFixedIdDecided = fixedId != null && reply.isFromLog();
     switch (outcome.verdict()) {
       case COMMITTED ->
@@ -122,7 +128,8 @@ final class ConditionalCommit implements Commit.Listener {
         } else if (isFixedIdDecided && outcome.verdict() == Verdict.CANCELLED) {
           handleFailure(
               new NotAppliedException(Reason.CANCELLED, null, "the log cancelled the record"));
-        } else if (outcome.verdict() != Verdict.CONFLICT || !contender.recordConflict(outcome)) {
+        } else if (outcome.verdict() != Verdict.CONFLICT
+            || !contender.recordConflict(outcome, /* attemptNanos= */ 0)) {
           retryOrFail();
         } else if (outcome.isReserved()) {
           awaitTurn(this::sendCommit); // No attempt was lost to a write.
@@ -137,7 +144,7 @@ final class ConditionalCommit implements Commit.Listener {
 
   @Override
   public void handleFailure(RuntimeException failure) {
-    contender.finishAttempt(/* isInLog= */ false);
+    contender.abandonTurn();
     session.unresolvedCommits.recordFailure(idempotencyKey, failure);
     if (idempotencyKey != null
         && failure instanceof NotAppliedException refusal
@@ -165,6 +172,14 @@ final class ConditionalCommit implements Commit.Listener {
         ? key
         : new IdempotencyKey(
             key.name(), key.lifetime(), OptionalLong.of(Fingerprints.hashWrites(writes)));
+  }
+
+  /** The caller is likely to read again and to write, so the waiters keep their turns. */
+  private boolean isOutdatedRead(Mismatch mismatch) {
+    Condition condition = conditions.get(mismatch.index());
+    return condition.kind() == Condition.Kind.UNCHANGED_RANGE
+        || (condition.kind() == Condition.Kind.VERSION
+            && condition.version() != VersionedRecord.ABSENT_VERSION);
   }
 
   private void awaitTurn(Runnable onTurn) {

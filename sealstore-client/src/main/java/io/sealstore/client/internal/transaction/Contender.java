@@ -1,6 +1,7 @@
 package io.sealstore.client.internal.transaction;
 
 import static io.sealstore.protocol.transaction.Contention.NO_RESERVATION;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sealstore.Key;
@@ -9,13 +10,16 @@ import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.internal.request.Request;
 import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.ReserveReply;
 import io.sealstore.protocol.message.ClientMessage.ReserveRequest;
 import io.sealstore.protocol.message.ClientMessage.UnreserveRequest;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.Claim;
 import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.ReadSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -31,6 +35,13 @@ final class Contender {
   /** A slow transaction starves sooner: when it has lost this fraction of its timeout. */
   private static final int STARVATION_TIMEOUT_DIVISOR = 4;
 
+  /**
+   * Or when this many lost attempts have taken {@link #SLOW_STARVATION_NANOS} before their commits.
+   */
+  private static final int SLOW_STARVATION_CONFLICT_COUNT = 4;
+
+  private static final long SLOW_STARVATION_NANOS = MILLISECONDS.toNanos(500);
+
   private final Session session;
   private final TransactionOptions options;
   private final long deadlineNanos;
@@ -38,6 +49,16 @@ final class Contender {
 
   /** The conflicts with writes. Counting those with reservations would make each cause more. */
   private int lossCount;
+
+  private long lostAttemptNanos;
+
+  /** The causes of the refusals for a reservation, the latest first. */
+  private List<Long> refusedHashes = List.of();
+
+  private long grantNanos;
+
+  /** The duration of the last turn if its lease may have been too short, as for a large record. */
+  private long lostTurnNanos;
 
   private long causeHash;
   private long contentionStartNanos;
@@ -55,7 +76,7 @@ final class Contender {
   }
 
   /** Counts {@code conflict}, and returns whether the next attempt should wait for its turn. */
-  boolean recordConflict(Outcome conflict) {
+  boolean recordConflict(Outcome conflict, long attemptNanos) {
     conflictCount++;
     causeHash = conflict.causeHash();
     if (causeHash != 0 && session.getReservedCauseHash() == causeHash) {
@@ -63,8 +84,15 @@ final class Contender {
       session.setReservedCauseHash(0);
       lossCount = STARVATION_CONFLICT_COUNT;
     }
-    if (!conflict.isReserved()) {
+    if (conflict.isReserved()) {
+      refusedHashes =
+          Stream.concat(Stream.of(causeHash), refusedHashes.stream())
+              .distinct()
+              .limit(Claim.MAX_WRITE_COUNT)
+              .toList();
+    } else {
       lossCount++;
+      lostAttemptNanos += attemptNanos;
     }
     return conflict.isReserved() || isStarving();
   }
@@ -86,38 +114,49 @@ final class Contender {
                 writes.getCounterUpdates().stream().map(CounterUpdate::key))
             .sorted((left, right) ->
                 Boolean.compare(right.equals(conflictKey), left.equals(conflictKey)))
-            .limit(Claim.MAX_WRITE_COUNT)
             .toList();
-    long attemptMicros = NANOSECONDS.toMicros(attemptNanos);
-    boolean mayHold = Claim.isWithinLimits(reads, attemptMicros);
-    var claim =
-        mayHold
-            ? new Claim(reads, writtenKeys, (int) attemptMicros, isStarving())
-            : new Claim(ReadSet.EMPTY, writtenKeys, 0, isStarving());
-    reservationId = session.environment.getRandom().nextLong(1, Long.MAX_VALUE);
-    session.dispatcher.submitRequest(
-        new Poll(
-            claim,
-            conflictKey,
-            position -> {
-              if (!mayHold) {
-                releaseReservation(/* hasDeclined= */ false);
-              }
-              onTurn.accept(position);
-            },
-            onFailure));
+    // A transaction that has had a turn is not dismissed for lack of starvation.
+    boolean isRequeued = reservationId != NO_RESERVATION;
+    Claim claim =
+        Claims.createClaim(
+            reads,
+            writtenKeys,
+            refusedHashes,
+            Math.max(attemptNanos, lostTurnNanos),
+            isRequeued || isStarving());
+    if (!isRequeued) {
+      reservationId = session.environment.getRandom().nextLong(1, Long.MAX_VALUE);
+    }
+    session.dispatcher.submitRequest(new Poll(claim, conflictKey, onTurn, onFailure));
   }
 
-  /** The attempt has ended. The filter has ended its reservation if it passed the record. */
-  void finishAttempt(boolean isInLog) {
-    if (isInLog) {
-      if (reservationId != NO_RESERVATION) {
-        session.setReservedCauseHash(causeHash);
-      }
-      reservationId = NO_RESERVATION;
-    } else {
-      releaseReservation(/* hasDeclined= */ false);
+  /** The next attempt is in a turn that the caller has obtained. */
+  void adoptTurn(long adoptedId) {
+    reservationId = adoptedId;
+    grantNanos = session.environment.getNanoTime();
+  }
+
+  /**
+   * The filter has ended the reservation if it passed the record. After a refusal for another
+   * reservation, this one stays for {@link #awaitTurn}, so that the transaction keeps its rank.
+   */
+  void finishAttempt(CommitReply reply) {
+    if (reservationId == NO_RESERVATION) {
+      return;
     }
+    long turnNanos = session.environment.getNanoTime() - grantNanos;
+    lostTurnNanos = turnNanos > Timing.MAX_CLIENT_ROUND_TRIP_NANOS ? turnNanos : 0;
+    if (reply.isFromLog()) {
+      session.setReservedCauseHash(causeHash);
+      reservationId = NO_RESERVATION;
+    } else if (!reply.outcome().isReserved()) {
+      abandonTurn();
+    }
+  }
+
+  /** The attempt has failed. */
+  void abandonTurn() {
+    releaseReservation(/* hasDeclined= */ false);
   }
 
   /** The function has returned without a write, or a condition has failed. */
@@ -139,6 +178,8 @@ final class Contender {
   private boolean isStarving() {
     long timeoutNanos = options.timeout().toNanos();
     return lossCount >= STARVATION_CONFLICT_COUNT
+        || (lossCount >= SLOW_STARVATION_CONFLICT_COUNT
+            && lostAttemptNanos >= SLOW_STARVATION_NANOS)
         || conflictCount >= options.maxAttemptCount() - 1
         || session.environment.getNanoTime() - contentionStartNanos
             >= timeoutNanos / STARVATION_TIMEOUT_DIVISOR;
@@ -148,7 +189,7 @@ final class Contender {
     return deadlineNanos - session.environment.getNanoTime();
   }
 
-  private static int toMillis(long nanos) {
+  static int toMillis(long nanos) {
     return (int) Math.max(0, Math.min(NANOSECONDS.toMillis(nanos), Integer.MAX_VALUE));
   }
 
@@ -186,17 +227,25 @@ final class Contender {
       var reply = (ReserveReply) message;
       switch (reply.status()) {
         case WAITING -> session.dispatcher.submitRequest(this);
-        case GRANTED -> onTurn.accept(reply.position());
+        case GRANTED -> {
+          grantNanos = session.environment.getNanoTime();
+          onTurn.accept(reply.position());
+        }
         case DISMISSED -> {
           if (claim.isStarving()) {
             // A holder has written nothing. If all that starve queued again, the queue would last.
             lossCount = 0;
+            lostAttemptNanos = 0;
             contentionStartNanos = session.environment.getNanoTime();
           }
           reservationId = NO_RESERVATION;
           onTurn.accept(reply.position());
         }
         case REFUSED -> {
+          if (priority == Priority.HIGH) {
+            session.dispatcher.resendAfterBackoff(this);
+            return;
+          }
           reservationId = NO_RESERVATION;
           handleFailure(
               Reason.OVERLOADED,
@@ -208,7 +257,7 @@ final class Contender {
 
     @Override
     protected void handleFailure(Reason reason, String detail) {
-      releaseReservation(/* hasDeclined= */ false);
+      abandonTurn();
       onFailure.accept(
           new NotAppliedException(reason, ReadTracker.toCallerKey(conflictKey), detail));
     }

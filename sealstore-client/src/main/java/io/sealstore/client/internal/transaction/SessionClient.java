@@ -3,6 +3,7 @@ package io.sealstore.client.internal.transaction;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.AsyncReadTransaction;
+import io.sealstore.client.AsyncReservation;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.ChangePage;
@@ -78,6 +79,11 @@ final class SessionClient extends Session implements AsyncSealstoreClient {
   public CompletableFuture<String> createTransactionId(
       TransactionOptions options, @Nullable String previousId) {
     return new TransactionIdRequest(this, options, previousId).startRequest();
+  }
+
+  @Override
+  public AsyncReservation getReservation(long reservationId) {
+    return new CallerReservation(this, reservationId);
   }
 
   @Override

@@ -117,7 +117,7 @@ final class TransactionRunner<T extends @Nullable Object>
   @Override
   public void handleOutcome(CommitReply reply) {
     Outcome outcome = reply.outcome();
-    contender.finishAttempt(reply.isFromLog());
+    contender.finishAttempt(reply);
     switch (outcome.verdict()) {
       case COMMITTED -> completeTransaction(Kind.COMMITTED, outcome.position());
       case OUT_OF_BOUNDS, MEMORY_FULL ->
@@ -138,7 +138,7 @@ final class TransactionRunner<T extends @Nullable Object>
 
   @Override
   public void handleFailure(RuntimeException failure) {
-    contender.finishAttempt(/* isInLog= */ false);
+    contender.abandonTurn();
     if (!(failure instanceof NotAppliedException notApplied)) {
       session.unresolvedCommits.recordFailure(options.idempotencyKey(), failure);
       result.completeExceptionally(failure);
@@ -376,7 +376,7 @@ final class TransactionRunner<T extends @Nullable Object>
         new Retry(
             outcome.isReserved() ? Retry.Cause.RESERVED : Retry.Cause.CONFLICT,
             Optional.ofNullable(ReadTracker.toCallerKey(conflictKey)));
-    boolean needsTurn = contender.recordConflict(outcome);
+    boolean needsTurn = contender.recordConflict(outcome, attemptNanos);
     if (outcome.isReserved() && (!attempt.hasSnapshot() || !canRetry())) {
       // No write has invalidated this attempt, so its record is sent again.
       contender.awaitTurn(

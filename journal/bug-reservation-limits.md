@@ -1,0 +1,40 @@
+# Limits of the reservation queue
+
+long-attempt-starvation, contention-limit-raised and hot-key-queue-refusals, from the project's own records.
+
+## Long and large attempts
+
+**How it showed.** An attempt of over 2 s, 4,096 reads or 128 ranges reserved nothing, and never committed on a hot key. A batch of `import` can be such an attempt.
+
+**Fix.** A claim has all reads. Over 128 ranges become one enclosing range per partition, so the filter's search of a partition stays short.
+An attempt of any length can hold a reservation, but one of over 2 s loses it to an arrival that it would delay by more than half of that one's timeout (`LongAttempts`).
+
+**What remains.** An attempt can commit only if nobody writes its reads while it runs. If it is longer than the other writers can wait, either it or they must fail.
+It does, unless its priority is higher.
+
+**Cost.** Writers wait for a long attempt that they used to abort: in `long-attempts` the slowest takes 2.5 s instead of under 40 ms.
+`ContentionScenarioTest.delaysNobodyForLongAttempts` required the starvation, so it became `delaysWritersForOneLongAttemptAndCommitsIt`. Its limit of 40 ms
+holds for an attempt that exceeds the writers' timeout, in `StarvationScenarioTest.delaysNoBuyerForAttemptThatExceedsTheirTimeout`.
+The sequencer indexes up to 20,000 reads of one claim in one step.
+
+**Tests.** Those two, and in `StarvationScenarioTest` the ones on long attempts, thousands of keys and hundreds of ranges.
+
+## Readers of a shared key
+
+**How it showed.** Commit 87e3a9ef raised the limit of `letsReadersOfSharedKeyHoldItTogether` from 1,500 to 3,500 ms. Readers of 200 ms queued only after 12 losses or 2.5 s.
+
+**Fix.** A transaction also starves after four lost attempts that ran for 500 ms together. The limit is 1,500 ms again, and the slowest reader takes 1,247 to 1,248 ms in four other seeds.
+The time of the commits does not count, because [early queues harm fast transactions](fairness.md#seats-that-are-found-taken), whose commits are slow in an overload.
+
+**Cost.** Slow transactions delay the writers of their keys more often.
+
+## Refusals by the estimate
+
+**How it showed.** A long queue refused `HIGH` transactions as `OVERLOADED`, which docs/client.md excludes. And in one real run, before a [later correction](fairness.md#later-corrections),
+the estimate refused 2 of 600 buyers who had time.
+
+**Fix.** The estimate refuses neither `HIGH` priority nor a transaction that has kept its rank, and ignores the turns of long attempts. A `HIGH` transaction
+that the queue drops before its deadline asks again. `StarvationScenarioTest.refusesNoHighPriorityAsOverloaded` shows it.
+
+**What remains.** The estimate extrapolates the last 16 turns, so it can refuse a transaction that would have had time if the turns then become faster. Refusing only near the
+deadline would end that, but also the early refusal that `keepsRateOfOverloadedKeyAndRefusesExcessEarly` requires. It was not tried.

@@ -1,0 +1,91 @@
+"""Tests of transactions on a hot key, against the gateway at the environment variable SEALSTORE_URL."""
+
+import os
+import threading
+import time
+import unittest
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
+
+from sealstore import Client, Key, NotAppliedError
+from sealstore._gateways import Deadline
+
+URL = os.environ["SEALSTORE_URL"]
+TIMEOUT_SECONDS = 120
+WRITER_COUNT = 4
+
+# The writers commit many times during one run of a slow function.
+FUNCTION_SECONDS = 0.3
+
+
+class ContentionTest(unittest.TestCase):
+    def setUp(self):
+        self.client = Client(URL, timeout_seconds=TIMEOUT_SECONDS)
+        self.addCleanup(self.client.close)
+        self.partition = uuid.uuid4().hex
+        self.hot_key = Key("python-test", self.partition, "hot")
+
+    def increment_value(self, tx, duration_seconds=0.0):
+        value = int(tx.get(self.hot_key) or 0)
+        time.sleep(duration_seconds)
+        tx.put(self.hot_key, str(value + 1))
+
+    def run_beside_writers(self, function):
+        """Returns the result of function, and the number of the writers' increments."""
+        stop_event = threading.Event()
+
+        def run_writer():
+            commit_count = 0
+            while not stop_event.is_set():
+                self.client.run_transaction(self.increment_value)
+                commit_count += 1
+            return commit_count
+
+        with ThreadPoolExecutor(WRITER_COUNT) as executor:
+            writers = [executor.submit(run_writer) for _ in range(WRITER_COUNT)]
+            try:
+                result = self.client.run_transaction(function)
+            finally:
+                stop_event.set()
+            return result, sum(writer.result() for writer in writers)
+
+    def test_commits_slow_increment(self):
+        _, commit_count = self.run_beside_writers(lambda tx: self.increment_value(tx, FUNCTION_SECONDS))
+
+        self.assertEqual(int(self.client.get_records([self.hot_key])[0].value), commit_count + 1)
+
+    def test_commits_slow_scan_with_many_writes(self):
+        def write_report(tx):
+            tx.scan("python-test", self.partition)
+            time.sleep(FUNCTION_SECONDS)
+            for index in range(100):
+                tx.put(Key("python-report", self.partition, str(index)), "")
+            tx.put(self.hot_key, "0")
+            tx.add_to_counter(self.hot_key, 1)
+
+        self.run_beside_writers(write_report)
+
+        self.assertEqual(self.client.get_counter(self.hot_key), 1)
+
+    def test_validates_slow_reads_and_ends_their_turn(self):
+        def read_twice(tx):
+            tx.get(self.hot_key)
+            time.sleep(FUNCTION_SECONDS)
+            return tx.get(Key("python-test", self.partition, "other"))
+
+        gateways = self.client._gateways
+        with mock.patch.object(gateways, "send_once", wraps=gateways.send_once) as send_once:
+            self.run_beside_writers(read_twice)
+
+        requests = [call.args[:2] for call in send_once.call_args_list]
+        read_only_ids = {body["reservationId"] for name, body in requests if name == "reserve" and not body["keys"]}
+        released_ids = {body["reservationId"] for name, body in requests if name == "unreserve"}
+        self.assertEqual(bool(released_ids), bool(read_only_ids))
+        self.assertLessEqual(released_ids, read_only_ids)
+
+    def test_refuses_invalid_reservation(self):
+        for body in ({}, {"reservationId": "0"}, {"reservationId": "1", "attemptMillis": -1}):
+            with self.subTest(body), self.assertRaises(NotAppliedError) as caught:
+                self.client._gateways.send_request("reserve", body, Deadline(TIMEOUT_SECONDS))
+            self.assertEqual(caught.exception.reason, "invalid_request")
