@@ -92,3 +92,32 @@ tests:
           - {labels: '{alertname="SealstoreDiskDamaged"}', value: 1}
           - {labels: '{alertname="SealstoreReaderDiverged"}', value: 1}
           - {labels: '{alertname="SealstoreCertificateExpiring"}', value: 1}
+  - name: a start finds damage
+    interval: 30s
+    input_series:
+      - series: 'sealstore_cluster_available{job="tickets", instance="a"}'
+        values: 1x200
+      - series: 'sealstore_storage_lost_records_total{job="tickets", instance="a"}'
+        values: 0x150 1x50
+      - series: 'sealstore_storage_lost_files_total{job="tickets", instance="b"}'
+        values: _x150 1x50
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 90m
+        exp_samples:
+          - {labels: '{alertname="SealstoreDiskDamaged", instance="a"}', value: 1}
+          - {labels: '{alertname="SealstoreDiskDamaged", instance="b"}', value: 1}
+  - name: one of two clusters is down
+    interval: 30s
+    input_series:
+      - series: 'sealstore_cluster_available{job="tickets", instance="a"}'
+        values: 1x40
+      - series: 'sealstore_cluster_available{job="parking", instance="b"}'
+        values: 1x5 stale
+      - series: 'up{job="parking", instance="b"}'
+        values: 1x5 0x35
+    promql_expr_test:
+      - expr: count by (alertname, job) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="SealstoreNoLayoutServer", job="parking"}', value: 1}

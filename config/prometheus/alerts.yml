@@ -10,7 +10,11 @@ groups:
         annotations:
           summary: "Transactions cannot commit or a shard cannot be read. Run 'sealstore status'."
       - alert: SealstoreNoLayoutServer
-        expr: absent(sealstore_cluster_available)
+        # The second operand finds one cluster among several.
+        expr: >-
+          absent(sealstore_cluster_available)
+          or (count by (job) (up and on (job) max_over_time(sealstore_cluster_available[7d]))
+            unless on (job) sealstore_cluster_available) and on () sealstore_cluster_available
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -67,11 +71,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The roles of {{ $labels.instance }} restarted after an exception, which is in its log."
+      # A start counts what it finds before the first scrape, so a new series counts too.
       - alert: SealstoreDiskDamaged
-        expr: increase(sealstore_storage_damaged_entries_total[1h]) > 0
+        expr: >-
+          increase(sealstore_storage_damaged_entries_total[1h]) > 0
+          or increase(sealstore_storage_lost_records_total[1h]) > 0
+          or increase(sealstore_storage_lost_files_total[1h]) > 0
+          or (sealstore_storage_lost_records_total > 0 unless sealstore_storage_lost_records_total offset 1h)
+          or (sealstore_storage_lost_files_total > 0 unless sealstore_storage_lost_files_total offset 1h)
         labels: {severity: warning}
         annotations:
-          summary: "The disk of {{ $labels.instance }} returned an entry with a wrong checksum."
+          summary: "The disk of {{ $labels.instance }} has lost a log file or holds a record with a wrong checksum."
       - alert: SealstoreReaderDiverged
         expr: increase(sealstore_reader_divergences_total[1h]) + increase(sealstore_reader_digest_mismatches_total[1h]) > 0
         labels: {severity: critical}

@@ -25,7 +25,7 @@ final class CheckpointCommand implements Callable<Integer> {
   int timeoutSeconds = 600;
 
   @Override
-  public Integer call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
     try (var admin = new ClusterAdmin(config.loadClientConfig(Access.ADMIN))) {
       long trimOffset = admin.runCheckpoint(Duration.ofSeconds(timeoutSeconds));
       output.printResult(

@@ -9,6 +9,7 @@ import io.sealstore.tools.admin.LossDeclaration;
 import io.sealstore.tools.admin.Reload;
 import io.sealstore.tools.admin.RollingRestart;
 import io.sealstore.tools.local.LocalCluster;
+import io.sealstore.tools.local.LocalSupervisor;
 import io.sealstore.transport.security.Access;
 import java.io.IOException;
 import java.time.Duration;
@@ -111,7 +112,7 @@ final class OperationCommands {
       var localCluster = new LocalCluster(config.clusterFile.toAbsolutePath().resolveSibling("."));
       try (var admin = new ClusterAdmin(clientConfig)) {
         new RollingRestart(
-                admin, localCluster::relaunchNode, timeout.getTimeout(), System.err::println)
+                admin, new LocalSupervisor(localCluster), timeout.getTimeout(), System.err::println)
             .restartNodes(selectedIds, Duration.ofSeconds(gatewayWarmUpSeconds));
       }
       output.printResult(

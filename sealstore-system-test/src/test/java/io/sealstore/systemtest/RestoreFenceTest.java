@@ -39,7 +39,7 @@ class RestoreFenceTest {
     }
   }
 
-  /** The two files of an empty backup become FIFOs, at which the restore's first pass waits. */
+  /** Two empty files of the backup become FIFOs, at which the restore's first pass waits. */
   @Test
   @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void leavesNoGapIfClientCommitsFirst() throws Exception {
@@ -47,8 +47,10 @@ class RestoreFenceTest {
     try (var cluster = ProcessCluster.startCluster(directory.resolve("cluster"), 0);
         var executor = Executors.newSingleThreadExecutor()) {
       cluster.runSubcommand("backup", "--to", backup).assertSuccess();
-      List<Path> files = List.of(backup.resolve("checkpoint"), backup.resolve("log-000000"));
+      cluster.runSubcommand("backup", "--to", backup).assertSuccess();
+      List<Path> files = List.of(backup.resolve("checkpoint"), backup.resolve("log-000001"));
       for (Path file : files) {
+        assertThat(file).isEmptyFile();
         Files.delete(file);
         CommandResult.runProcess(new ProcessBuilder("mkfifo", file.toString())).assertSuccess();
       }

@@ -55,6 +55,10 @@ public final class NetworkHost implements Scheduler, Network, Executor, AutoClos
   private final Environment environment;
   private final long originNanos = System.nanoTime();
   private final Map<String, Peer> peersByNodeId = new HashMap<>();
+
+  /** Which of its host name's addresses the next connection to each node tries. */
+  final Map<String, Integer> addressIndexesByNodeId = new HashMap<>();
+
   private final ConnectionListener listener = new ConnectionListener(this);
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
   private @Nullable IoThread ioThread;

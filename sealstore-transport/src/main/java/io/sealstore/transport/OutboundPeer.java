@@ -11,6 +11,7 @@ import io.sealstore.transport.security.Access;
 import io.sealstore.transport.security.Credentials;
 import io.sealstore.transport.security.Identity;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.concurrent.Executor;
@@ -33,6 +34,10 @@ final class OutboundPeer extends SocketPeer {
   String remoteNodeId;
   private boolean isAttemptScheduled;
   private boolean isEstablished;
+
+  /** Which of a host name's addresses the last attempt has used. */
+  private int addressIndex;
+
   private long backoffNanos;
   private long nextAttemptNanos;
   private long lastWriteNanos;
@@ -89,6 +94,9 @@ final class OutboundPeer extends SocketPeer {
   @Override
   void recordDisconnect(Throwable cause) {
     lastFailure = cause;
+    if (!isEstablished) {
+      host.addressIndexesByNodeId.replace(nodeId, addressIndex, addressIndex + 1);
+    }
     isEstablished = false;
     nextAttemptNanos = host.getNanoTime() + backoffNanos;
     backoffNanos = RECONNECT_BACKOFF.getNextDelayNanos(backoffNanos);
@@ -120,12 +128,14 @@ final class OutboundPeer extends SocketPeer {
     if (address == null
         || !address.isUnresolved()
         || NetUtil.createByteArrayFromIpAddressString(address.getHostString()) != null) {
-      openConnection(address == null ? null : resolveAddress(address));
+      openConnection(address == null ? null : resolveAddress(address, 0));
       return;
     }
     // A name server can take seconds, during which the event loop must go on.
+    int index = host.addressIndexesByNodeId.computeIfAbsent(nodeId, unused -> 0);
+    addressIndex = index;
     RESOLVER_THREADS.execute(() -> {
-      InetSocketAddress resolvedAddress = resolveAddress(address);
+      InetSocketAddress resolvedAddress = resolveAddress(address, index);
       host.execute(() -> openConnection(resolvedAddress));
     });
   }
@@ -156,9 +166,16 @@ final class OutboundPeer extends SocketPeer {
   }
 
   /** The result is unresolved if the name is unknown. */
-  private static InetSocketAddress resolveAddress(InetSocketAddress address) {
-    return address.isUnresolved()
-        ? new InetSocketAddress(address.getHostString(), address.getPort())
-        : address;
+  private static InetSocketAddress resolveAddress(InetSocketAddress address, int addressIndex) {
+    if (!address.isUnresolved()) {
+      return address;
+    }
+    try {
+      InetAddress[] results = InetAddress.getAllByName(address.getHostString());
+      return new InetSocketAddress(
+          results[Math.floorMod(addressIndex, results.length)], address.getPort());
+    } catch (UnknownHostException e) {
+      return address;
+    }
   }
 }

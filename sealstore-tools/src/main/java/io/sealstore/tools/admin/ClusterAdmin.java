@@ -32,7 +32,6 @@ import io.sealstore.transport.AdminClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -248,24 +247,13 @@ public final class ClusterAdmin implements AutoCloseable {
         .handle((_, failure) -> Optional.ofNullable(failure).map(ClusterAdmin::describeFailure));
   }
 
-  /** Checkpoints all shards through the first reader that succeeds, and returns the trim offset. */
-  public long runCheckpoint(Duration timeout) throws IOException {
-    long deadlineNanos = System.nanoTime() + timeout.toNanos();
-    List<String> failures = new ArrayList<>();
-    for (String nodeId : config.toTopology().getNodeIds(Role.READER)) {
-      Duration remaining = Duration.ofNanos(Math.max(0, deadlineNanos - System.nanoTime()));
-      try {
-        // A paused reader accepts a connection, and would otherwise use up the whole timeout.
-        var _ = fetchMetrics(nodeId).join();
-        return client
-            .sendRequest(nodeId, CheckpointRequest::new, CheckpointReply.class, remaining)
-            .join()
-            .trimOffset();
-      } catch (CompletionException e) {
-        failures.add(describeFailure(e));
-      }
-    }
-    throw new IOException("no reader completed the checkpoint: " + String.join("; ", failures));
+  /** Checkpoints all shards through any reader, and returns the trim offset. */
+  public long runCheckpoint(Duration timeout) throws IOException, InterruptedException {
+    return new CheckpointRun(
+            this,
+            nodeId ->
+                client.sendRequest(nodeId, CheckpointRequest::new, CheckpointReply.class, timeout))
+        .runCheckpoint(timeout);
   }
 
   /** Asks all readers, and returns soon after {@code isSufficient} accepts their digests. */

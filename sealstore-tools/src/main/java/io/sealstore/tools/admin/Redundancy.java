@@ -6,6 +6,7 @@ import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.ClusterStatus.NodeStatus;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
@@ -22,6 +23,10 @@ final class Redundancy {
 
   /** Returns why the cluster is not yet what {@code config} describes, if it is not. */
   static Optional<String> findDeficit(ClusterConfig config, ClusterStatus status) {
+    return findUnavailableNode(config, status).or(() -> findClusterDeficit(config, status));
+  }
+
+  private static Optional<String> findUnavailableNode(ClusterConfig config, ClusterStatus status) {
     for (NodeConfig node : config.nodes()) {
       Optional<NodeStatus> nodeStatus = findNode(status, node.id());
       if (nodeStatus.isEmpty()) {
@@ -44,6 +49,10 @@ final class Redundancy {
                     : " is catching up"));
       }
     }
+    return Optional.empty();
+  }
+
+  private static Optional<String> findClusterDeficit(ClusterConfig config, ClusterStatus status) {
     Optional<Problem> mismatch = Problem.findToleranceMismatch(config.tolerance(), status.layout());
     if (mismatch.isPresent()) {
       return mismatch.map(Redundancy::formatProblem);
@@ -85,12 +94,34 @@ final class Redundancy {
 
   /** Returns whether the serving readers that pass {@code isCounted} hold every bucket. */
   static boolean areBucketsServed(ClusterStatus status, Predicate<String> isCounted) {
-    return BucketRange.ALL.isCoveredBy(
-        status.nodes().stream()
-            .filter(node -> node.isUp() && node.health().isReaderServing())
-            .filter(node -> isCounted.test(node.member().nodeId()))
-            .map(node -> node.health().readerBuckets())
-            .toList());
+    return BucketRange.ALL.isCoveredBy(listServedRanges(status, isCounted));
+  }
+
+  /**
+   * Returns one of {@code nodeIds} whose restart gives it buckets that no reader serves. A reader
+   * that crashes while the shard count changes leaves such buckets. Nothing else may be lacking.
+   */
+  static Optional<String> findReaderForUnservedBuckets(
+      ClusterConfig config, ClusterStatus status, List<String> nodeIds) {
+    if (findUnavailableNode(config, status).isPresent() || !status.isFullyReplicated()) {
+      return Optional.empty();
+    }
+    List<BucketRange> servedRanges = listServedRanges(status, _ -> true);
+    return config.toTopology().getNodes(Role.READER).stream()
+        .filter(reader -> nodeIds.contains(reader.id()))
+        .filter(reader ->
+            !BucketRange.ofShard(reader.shard(), config.shards()).isCoveredBy(servedRanges))
+        .map(Topology.Node::id)
+        .findFirst();
+  }
+
+  private static List<BucketRange> listServedRanges(
+      ClusterStatus status, Predicate<String> isCounted) {
+    return status.nodes().stream()
+        .filter(node -> node.isUp() && node.health().isReaderServing())
+        .filter(node -> isCounted.test(node.member().nodeId()))
+        .map(node -> node.health().readerBuckets())
+        .toList();
   }
 
   /** Returns whether each stripe has {@code count} running members that lack nothing. */

@@ -10,17 +10,31 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Restarts nodes one at a time, each only while the cluster has its full redundancy. */
 public final class RollingRestart {
   /** Whatever starts a node again after it has exited. */
-  @FunctionalInterface
   public interface Supervisor {
-    /** Is called when {@code nodeId} has begun to stop. */
-    void handleStop(String nodeId) throws IOException, InterruptedException;
+    /** Is called before {@code nodeId} is asked to stop. */
+    void prepareStop(String nodeId) throws IOException;
+
+    /** Is called repeatedly during each wait, also before the first stop. */
+    void startStoppedNode() throws IOException, InterruptedException;
+  }
+
+  /** Each remaining node is the only one that has a role or some data. */
+  public static final class RefusedException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    RefusedException(String message) {
+      super(message);
+    }
   }
 
   /** Covers the return of a gateway's connections, which takes 5 to 10 s, and their first load. */
@@ -50,19 +64,29 @@ public final class RollingRestart {
       throws IOException, InterruptedException {
     List<String> remainingIds = new ArrayList<>();
     nodeIds.stream().distinct().forEach(nodeId -> remainingIds.add(config.getNode(nodeId).id()));
-    ClusterStatus status = admin.waitUntilHealthy(timeout);
+    ClusterStatus status = waitUntilRestartable(remainingIds, null);
     while (!remainingIds.isEmpty()) {
       String nodeId = selectNode(remainingIds, status);
       progress.accept("Restarting " + nodeId);
-      status = restartNode(Redundancy.findNode(status, nodeId).orElseThrow().member());
       remainingIds.remove(nodeId);
+      requestRestart(nodeId);
+      status =
+          waitUntilRestartable(
+              remainingIds, Redundancy.findNode(status, nodeId).orElseThrow().member());
       if (isGateway(nodeId) && remainingIds.stream().anyMatch(this::isGateway)) {
         progress.accept(
             "Waiting %d s for %s to warm up".formatted(gatewayWarmUp.toSeconds(), nodeId));
         Thread.sleep(gatewayWarmUp);
-        status = admin.waitUntilHealthy(timeout);
+        status = waitUntilRestartable(remainingIds, null);
       }
     }
+  }
+
+  /**
+   * Waits as {@link #restartNodes} does before its first restart, if any node may be among them.
+   */
+  public void waitUntilRestartable() throws IOException, InterruptedException {
+    var _ = waitUntilRestartable(config.toTopology().getNodeIds(Role.READER), null);
   }
 
   private boolean isGateway(String nodeId) {
@@ -74,13 +98,18 @@ public final class RollingRestart {
    * have to wait until others have taken over its buckets.
    */
   private String selectNode(List<String> nodeIds, ClusterStatus status) throws IOException {
+    Optional<String> neededReaderId =
+        Redundancy.findReaderForUnservedBuckets(config, status, nodeIds);
+    if (neededReaderId.isPresent()) {
+      return neededReaderId.get();
+    }
     Function<String, Optional<String>> findRefusal =
         nodeId -> Redundancy.findStopRefusal(config, status, nodeId);
     return nodeIds.stream()
         .filter(nodeId -> findRefusal.apply(nodeId).isEmpty())
         .min(Comparator.comparing(status.layout().sequencer().nodeId()::equals))
         .orElseThrow(() ->
-            new IOException(
+            new RefusedException(
                 "nodes=%s were not restarted, because that would interrupt the service: for node=%s, %s"
                     .formatted(
                         nodeIds,
@@ -88,20 +117,38 @@ public final class RollingRestart {
                         findRefusal.apply(nodeIds.getFirst()).orElseThrow())));
   }
 
-  private ClusterStatus restartNode(Member member) throws IOException, InterruptedException {
-    String nodeId = member.nodeId();
+  private void requestRestart(String nodeId) throws IOException {
+    supervisor.prepareStop(nodeId);
     Optional<String> failure = admin.sendCommand(nodeId, RestartRequest::new).join();
     if (failure.isPresent()) {
       throw new IOException(failure.get());
     }
-    supervisor.handleStop(nodeId);
-    return admin.waitForStatus(
+  }
+
+  /**
+   * Waits for the full redundancy, or for an outage that only a restart of {@code nodeIds} ends.
+   */
+  private ClusterStatus waitUntilRestartable(List<String> nodeIds, @Nullable Member stoppedMember)
+      throws IOException, InterruptedException {
+    var result = new AtomicReference<ClusterStatus>();
+    Polling.waitUntil(
         timeout,
-        status ->
-            Redundancy.findNode(status, nodeId)
-                    .filter(node -> node.member().equals(member))
-                    .isPresent()
-                ? Optional.of("node=" + nodeId + " has not been started again by its supervisor")
-                : Redundancy.findDeficit(config, status));
+        () -> {
+          supervisor.startStoppedNode();
+          ClusterStatus status = admin.fetchNewestStatus().orElse(null);
+          if (status == null) {
+            return Optional.of("no layout server answers");
+          }
+          result.set(status);
+          if (stoppedMember != null
+              && status.nodes().stream().anyMatch(node -> node.member().equals(stoppedMember))) {
+            return Optional.of(
+                "node=" + stoppedMember.nodeId() + " has not been started again by its supervisor");
+          }
+          return Redundancy.findReaderForUnservedBuckets(config, status, nodeIds).isPresent()
+              ? Optional.empty()
+              : Redundancy.findDeficit(config, status);
+        });
+    return Objects.requireNonNull(result.get());
   }
 }

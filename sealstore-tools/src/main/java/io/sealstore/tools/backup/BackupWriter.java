@@ -106,6 +106,11 @@ final class BackupWriter implements Closeable {
     return directory;
   }
 
+  /** Includes the entries that are not durable yet. */
+  synchronized LogSummary getSummary() {
+    return summary;
+  }
+
   /** Returns whether a new backup would hold less of the log than this one. */
   boolean hasNewerCheckpoints() {
     return log.getTrimOffset() > replayOffset;
@@ -172,9 +177,9 @@ final class BackupWriter implements Closeable {
         throw directory.createForeignLogException(previous.clusterId());
       }
     } else if (entry != null && EntryKind.of(entry).isBatch()) {
-      logFile.writeEntry(offset, entry);
       batch.decodeEntry(entry);
       summary = summary.withBatch(offset, batch);
+      logFile.writeEntry(offset, entry);
     } else if (entry != null
         && checkpointFile != null
         && offset <= manifestOffset

@@ -121,8 +121,9 @@ public final class ContinuousBackup {
   }
 
   /** The history before the last commit stays, however long the cluster is idle. */
-  private void deleteObsoleteGenerations(BackupManifest newest) throws IOException {
-    long nowMillis = Math.min(newest.lastTimeMillis(), newest.summary().lastCommitTimeMillis());
+  private void deleteObsoleteGenerations(long clusterTimeMillis, LogSummary summary)
+      throws IOException {
+    long nowMillis = Math.min(clusterTimeMillis, summary.lastCommitTimeMillis());
     series.deleteGenerationsBefore(nowMillis - settings.retention().toMillis());
   }
 
@@ -149,7 +150,7 @@ public final class ContinuousBackup {
       Generation newest = series.findNewestGeneration();
       BackupDirectory continuedDirectory = null;
       if (newest != null) {
-        deleteObsoleteGenerations(newest.manifest());
+        deleteObsoleteGenerations(newest.manifest().lastTimeMillis(), newest.manifest().summary());
         if (!needsGeneration && series.isLast(newest)) {
           continuedDirectory = newest.directory();
           keepLogAfter(newest.manifest());
@@ -167,7 +168,13 @@ public final class ContinuousBackup {
         LogEnd previousEnd = end;
         end = fetchEnd();
         BackupWriter writer = requireNonNull(current);
-        BackupManifest manifest = writer.commitThrough(end);
+        BackupManifest manifest;
+        try {
+          manifest = writer.commitThrough(end);
+        } finally {
+          // A commit that a full disk did not take can make a generation obsolete too.
+          deleteObsoleteGenerations(end.timeMillis(), writer.getSummary());
+        }
         needsGeneration = false;
         keepLogAfter(manifest);
         if (successor != null) {
@@ -179,7 +186,6 @@ public final class ContinuousBackup {
           nextReportNanos = System.nanoTime() + REPORT_INTERVAL.toNanos();
           progress.printLine("directory=" + writer.getDirectory() + " has " + manifest.getRange());
         }
-        deleteObsoleteGenerations(manifest);
         Thread.sleep(SYNC_INTERVAL);
       } while (reloadConfig(config).cluster().equals(config.cluster()));
     }

@@ -166,6 +166,8 @@ public final class ChaosRun {
     } catch (IOException e) {
       // The round's faults can end the connection to every reader.
       progress.accept(e.getMessage());
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     }
   }
 

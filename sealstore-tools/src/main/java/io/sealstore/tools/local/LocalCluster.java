@@ -94,12 +94,9 @@ public final class LocalCluster {
         .launchProcess(JvmSizing.getJvmOptions(config, config.getNode(nodeId)), isWarmUpEnabled);
   }
 
-  /** Starts a stopping node again after its exit, if it is one that this directory launched. */
-  public void relaunchNode(String nodeId) throws IOException, InterruptedException {
-    if (getNodeProcess(nodeId).isLocal()) {
-      waitUntilExited(nodeId);
-      launchNode(nodeId);
-    }
+  boolean hasNode(String nodeId) {
+    return ClusterConfig.load(clusterFile).nodes().stream()
+        .anyMatch(node -> node.id().equals(nodeId));
   }
 
   /** Kills one node and waits until it has exited. */
@@ -185,7 +182,10 @@ public final class LocalCluster {
           admin.bootstrapCluster(START_TIMEOUT);
           DurableFiles.deleteFile(bootstrapMarker);
         }
-        admin.waitUntilServing(START_TIMEOUT).forEach(progress);
+        // An interrupted resize can leave buckets unserved until it continues.
+        if (!Files.exists(resizeMarker)) {
+          admin.waitUntilServing(START_TIMEOUT).forEach(progress);
+        }
       }
       if (Files.exists(resizeMarker) || !LocalTopology.fromConfig(config).equals(topology)) {
         DurableFiles.replacePublicFile(
@@ -215,7 +215,7 @@ public final class LocalCluster {
   }
 
   /** Checkpoints all shards and trims the log. */
-  public void runCheckpoint() throws IOException {
+  public void runCheckpoint() throws IOException, InterruptedException {
     try (var admin = openAdmin()) {
       admin.runCheckpoint(START_TIMEOUT);
     }

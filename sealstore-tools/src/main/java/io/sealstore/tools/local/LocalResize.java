@@ -3,6 +3,7 @@ package io.sealstore.tools.local;
 import io.sealstore.client.config.Address;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
+import io.sealstore.protocol.Role;
 import io.sealstore.tools.admin.Drain;
 import io.sealstore.tools.admin.Reload;
 import io.sealstore.tools.admin.RollingRestart;
@@ -40,23 +41,18 @@ final class LocalResize {
         removedNodes.stream().map(node -> withShard(node, node.shard() == null ? null : 0));
     ClusterConfig union =
         target.withNodes(Stream.concat(target.nodes().stream(), retainedNodes).toList());
-    List<String> removedIds = removedNodes.stream().map(NodeConfig::id).toList();
+    List<String> removedIds = new ArrayList<>(removedNodes.stream().map(NodeConfig::id).toList());
 
     progress.accept("Changing the cluster to " + topology);
-    if (union.usesTls()) {
-      new CredentialIssuer(cluster.getClusterFile(), union).issueMissingCredentials();
-    }
-    cluster.saveConfig(union);
-    try (var admin = cluster.openAdmin()) {
-      var _ = new Reload(admin).reloadNodes();
-      cluster.launchNodes(union, admin);
-      // The layout servers know the buckets only of the readers that they consider up.
-      var _ = admin.waitUntilHealthy(STEP_TIMEOUT);
-      List<String> readerIds = new ArrayList<>(new Reload(admin).reloadNodes().nodesToRestart());
-      readerIds.removeAll(removedIds);
-      new RollingRestart(admin, cluster::relaunchNode, STEP_TIMEOUT, progress)
-          .restartNodes(readerIds, RollingRestart.DEFAULT_GATEWAY_WARM_UP);
-      new Drain(admin, STEP_TIMEOUT, progress).drainNodes(removedIds);
+    try {
+      applyConfig(union, removedIds);
+    } catch (RollingRestart.RefusedException _) {
+      progress.accept("Starting temporary readers, because a shard has only one");
+      List<NodeConfig> readers = createTemporaryReaders(union);
+      readers.forEach(reader -> removedIds.add(reader.id()));
+      applyConfig(
+          union.withNodes(Stream.concat(union.nodes().stream(), readers.stream()).toList()),
+          removedIds);
     }
     for (String nodeId : removedIds) {
       cluster.terminateNode(nodeId);
@@ -70,10 +66,47 @@ final class LocalResize {
     }
   }
 
+  /** Starts the new nodes, gives the readers their new buckets, and drains {@code removedIds}. */
+  private void applyConfig(ClusterConfig config, List<String> removedIds)
+      throws IOException, InterruptedException {
+    if (config.usesTls()) {
+      new CredentialIssuer(cluster.getClusterFile(), config).issueMissingCredentials();
+    }
+    cluster.saveConfig(config);
+    try (var admin = cluster.openAdmin()) {
+      var _ = new Reload(admin).reloadNodes();
+      cluster.launchNodes(config, admin);
+      var restart = new RollingRestart(admin, new LocalSupervisor(cluster), STEP_TIMEOUT, progress);
+      // The layout servers know the buckets only of the readers that they consider up.
+      restart.waitUntilRestartable();
+      List<String> readerIds = new ArrayList<>(new Reload(admin).reloadNodes().nodesToRestart());
+      readerIds.removeAll(removedIds);
+      restart.restartNodes(readerIds, RollingRestart.DEFAULT_GATEWAY_WARM_UP);
+      new Drain(admin, STEP_TIMEOUT, progress).drainNodes(removedIds);
+    }
+  }
+
+  /** Returns one more reader for each shard. Its id includes its port, and so is unused. */
+  private static List<NodeConfig> createTemporaryReaders(ClusterConfig config) {
+    List<NodeConfig> readers = new ArrayList<>();
+    for (int shard = 0; shard < config.shards(); shard++) {
+      int port = getHighestPort(config) + (shard + 1) * LocalTopology.PORTS_PER_NODE;
+      String id = "temporary-reader-" + port;
+      var address = new Address(config.nodes().getFirst().address().host(), port);
+      readers.add(
+          new NodeConfig(id, address, List.of(Role.READER), "data/" + id, null, shard, null));
+    }
+    return readers;
+  }
+
+  private static int getHighestPort(ClusterConfig config) {
+    return config.nodes().stream().mapToInt(node -> node.address().port()).max().orElseThrow();
+  }
+
   /** Existing nodes keep their addresses, and new ones take the ports after the highest in use. */
   private static ClusterConfig createTargetConfig(ClusterConfig current, LocalTopology topology) {
     ClusterConfig template = topology.reshapeConfig(current);
-    int port = current.nodes().stream().mapToInt(node -> node.address().port()).max().orElseThrow();
+    int port = getHighestPort(current);
     int portsPerNode = template.nodes().get(1).address().port() - topology.basePort();
     List<NodeConfig> nodes = new ArrayList<>();
     for (NodeConfig node : template.nodes()) {

@@ -190,11 +190,7 @@ public final class StatusReporter {
         problems.add(
             new Problem(
                 "No reader of shard=" + shard + " is serving.",
-                readerIds.stream().anyMatch(monitor::isUp)
-                    ? "Unless another problem names them, wait until one of nodes="
-                        + readerIds
-                        + " has restored its state and caught up."
-                    : "Start one of nodes=" + readerIds + "."));
+                selectReaderRemedy(readerIds, BucketRange.ofShard(shard, topology.shardCount()))));
       }
     });
     List<String> gatewayIds = topology.getNodeIds(Role.GATEWAY);
@@ -204,6 +200,23 @@ public final class StatusReporter {
         && gatewayIds.stream().filter(monitor::isUp).noneMatch(monitor::isReachable)) {
       problems.add(new Problem("No gateway accepts connections.", ADDRESS_REMEDY));
     }
+  }
+
+  private String selectReaderRemedy(List<String> readerIds, BucketRange buckets) {
+    List<String> runningIds = readerIds.stream().filter(monitor::isUp).toList();
+    if (runningIds.isEmpty()) {
+      return "Start one of nodes=" + readerIds + ".";
+    }
+    boolean haveFormerBuckets =
+        runningIds.stream()
+            .map(monitor::getHealth)
+            .allMatch(
+                health -> health.isReaderServing() && !health.readerBuckets().equals(buckets));
+    return haveFormerBuckets
+        ? "Its readers still hold their former buckets. Run 'sealstore restart %s'."
+            .formatted(String.join(" ", runningIds))
+        : "Unless another problem names them, wait until one of nodes=%s has restored its state and caught up."
+            .formatted(readerIds);
   }
 
   private void addImpairedNodes(List<Problem> problems) {
