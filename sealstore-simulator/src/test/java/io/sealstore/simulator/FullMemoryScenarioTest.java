@@ -57,6 +57,21 @@ class FullMemoryScenarioTest {
   }
 
   @Test
+  void acceptsDeletesWithIdempotencyKeysOfAnyShard() {
+    try (var cluster = startClusterWithFullShard()) {
+      AsyncSealstoreClient client = cluster.connectClient().getApi();
+      for (int index = 0; index < 20; index++) {
+        cluster.waitForResult(
+            client.commitConditionally(
+                TransactionOptions.DEFAULT.withIdempotencyKey("delete-" + index),
+                Map.of(),
+                writes -> writes.delete(Key.of("absent", "record"))));
+      }
+      assertPutIsRefused(new ScenarioClient(cluster));
+    }
+  }
+
+  @Test
   void answersRepeatOfConditionalCommitAsDuplicateWhileShardIsFull() {
     ClusterSpec spec = ClusterSpec.of(1, 1, 2, 0);
     try (var cluster =

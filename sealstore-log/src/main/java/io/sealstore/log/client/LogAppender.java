@@ -44,7 +44,7 @@ public final class LogAppender {
       new Backoff(Timing.STALL_TIMEOUT_NANOS, Timing.STORAGE_TIMEOUT.maximumNanos());
 
   private record PendingRequest(
-      Append append, boolean isStaged, long sendNanos, long timeoutNanos) {}
+      Append append, boolean isStaged, long sendNanos, long timeoutNanos, long sentBytes) {}
 
   private record WaitingAppend(Append append, long grantTimeoutNanos) {}
 
@@ -58,6 +58,8 @@ public final class LogAppender {
   private final Map<Long, PendingRequest> requests = new LinkedHashMap<>();
   private final Map<Append, LogPosition> writes = new LinkedHashMap<>();
   private final AdaptiveTimeout bindTimeout = new AdaptiveTimeout(GRANT_TIMEOUT);
+  private final TransferTimeout transferTimeout = new TransferTimeout();
+  private final AppendWindow window = new AppendWindow();
   private final OnDemandTimer timer;
   private final Counter lossCount;
   private final int gatewayIndex;
@@ -88,7 +90,11 @@ public final class LogAppender {
 
   /** Forgets {@code append}, because it has been applied or is no longer needed. */
   public void completeAppend(Append append) {
-    if (writes.remove(append) == null) {
+    LogPosition position = writes.remove(append);
+    if (position != null) {
+      window.recordCompletion(
+          append.getEntryBytes(), environment.getNanoTime() - position.requestNanos());
+    } else {
       waitingAppends.removeIf(waiting -> waiting.append().equals(append));
       removeRequests(request -> request.append().equals(append)).forEach(this::recordReply);
     }
@@ -118,7 +124,8 @@ public final class LogAppender {
   /** A grant can name any stripe, so a node that does not reach them all must stage. */
   private boolean trySendAppend(WaitingAppend waiting) {
     if (!context.layouts().getLayout().isBootstrapped()
-        || environment.getNanoTime() < discardEndNanos) {
+        || environment.getNanoTime() < discardEndNanos
+        || (window.isLimited() && window.isFull(sumInFlightBytes()))) {
       return false;
     }
     Append append = waiting.append();
@@ -135,6 +142,17 @@ public final class LogAppender {
     return true;
   }
 
+  private long sumInFlightBytes() {
+    long sizeBytes = 0;
+    for (PendingRequest request : requests.values()) {
+      sizeBytes += request.append().getEntryBytes();
+    }
+    for (Append append : writes.keySet()) {
+      sizeBytes += append.getEntryBytes();
+    }
+    return sizeBytes;
+  }
+
   private boolean tryStage(Append append, boolean awaitsTransfer) {
     List<Group> stripes = context.layouts().getLayout().stripes();
     int stripeIndex =
@@ -144,18 +162,18 @@ public final class LogAppender {
     }
     Group stripe = stripes.get(stripeIndex);
     byte[] entry = append.createEntry();
-    long transferNanos = Timing.TRANSFER_NANOS_PER_BYTE * entry.length * stripe.members().size();
-    long requestId =
-        addRequest(append, /* isStaged= */ true, bindTimeout.getTimeoutNanos() + transferNanos);
+    GrantRequest batch =
+        addRequest(
+            append,
+            /* isStaged= */ true,
+            bindTimeout.getTimeoutNanos(),
+            (long) entry.length * stripe.members().size());
+    long requestId = batch.requestId();
     // The replicas come first, so that a pause between the sends leaves no hole.
     environment.sendToGroup(
         stripe, new Stage(environment.getSelf().incarnation(), requestId, entry));
     var request =
-        new BindRequest(
-            createRequest(append, requestId),
-            stripeIndex,
-            append.getRecordCount(),
-            append.mayUseReserve());
+        new BindRequest(batch, stripeIndex, append.getRecordCount(), append.mayUseReserve());
     if (awaitsTransfer) {
       transfers.awaitTransfer(requestId, stripe, () -> sendToSequencer(request));
     } else {
@@ -166,7 +184,7 @@ public final class LogAppender {
 
   /** Each request has a new id, so that at most one grant is used per append (rule 1). */
   private void requestGrant(Append append, long timeoutNanos) {
-    sendToSequencer(createRequest(append, addRequest(append, /* isStaged= */ false, timeoutNanos)));
+    sendToSequencer(addRequest(append, /* isStaged= */ false, timeoutNanos, /* stagedBytes= */ 0));
   }
 
   private GrantRequest createRequest(Append append, long requestId) {
@@ -188,12 +206,15 @@ public final class LogAppender {
     return Layout.getStripeIndex(hasFixedStripe ? gatewayIndex : stagedCount++, stripeCount);
   }
 
-  private long addRequest(Append append, boolean isStaged, long timeoutNanos) {
-    long requestId = environment.createRequestId();
+  private GrantRequest addRequest(
+      Append append, boolean isStaged, long timeoutNanos, long stagedBytes) {
+    GrantRequest request = createRequest(append, environment.createRequestId());
+    long sentBytes = stagedBytes + request.filterInput().length;
     requests.put(
-        requestId, new PendingRequest(append, isStaged, environment.getNanoTime(), timeoutNanos));
+        request.requestId(),
+        new PendingRequest(append, isStaged, environment.getNanoTime(), timeoutNanos, sentBytes));
     timer.arm(Timing.TICK_NANOS);
-    return requestId;
+    return request;
   }
 
   private void sendToSequencer(Message request) {
@@ -206,6 +227,7 @@ public final class LogAppender {
       submitAppend(new WaitingAppend(request.append(), timeoutNanos));
     } else {
       lossCount.increment();
+      window.recordLoss();
       request.append().handleLoss();
     }
   }
@@ -236,7 +258,9 @@ public final class LogAppender {
   }
 
   private void recordReply(PendingRequest request) {
-    bindTimeout.recordLatency(environment.getNanoTime() - request.sendNanos());
+    long latencyNanos = environment.getNanoTime() - request.sendNanos();
+    bindTimeout.recordLatency(latencyNanos);
+    transferTimeout.recordReply(request.sentBytes(), latencyNanos);
   }
 
   private void handleFilled(Filled filled) {
@@ -278,7 +302,11 @@ public final class LogAppender {
   private void checkTimeouts() {
     long nowNanos = environment.getNanoTime();
     for (PendingRequest request :
-        removeRequests(request -> nowNanos - request.sendNanos() >= request.timeoutNanos())) {
+        removeRequests(request ->
+            nowNanos - request.sendNanos()
+                >= request.timeoutNanos()
+                    + transferTimeout.computeTimeoutNanos(request.sentBytes()))) {
+      transferTimeout.recordTimeout(request.sentBytes());
       // The requests of one round expire together, and count as one timeout.
       if (request.isStaged() && request.timeoutNanos() >= bindTimeout.getTimeoutNanos()) {
         bindTimeout.backOff();
@@ -315,6 +343,9 @@ public final class LogAppender {
     List<Append> lost = new ArrayList<>();
     writes.entrySet().removeIf(write -> isLost.test(write.getValue()) && lost.add(write.getKey()));
     lossCount.add(lost.size());
+    if (!lost.isEmpty()) {
+      window.recordLoss();
+    }
     lost.forEach(Append::handleLoss);
   }
 }

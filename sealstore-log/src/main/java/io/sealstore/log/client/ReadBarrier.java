@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,22 +37,44 @@ public final class ReadBarrier {
   /** After this time without a result, every replica is asked instead of only f+1. */
   private static final long HEDGE_DELAY_NANOS = MILLISECONDS.toNanos(10);
 
+  private static final int TIMER_COUNT_PER_TIMEOUT = 6;
+  private static final long TIMER_INTERVAL_NANOS =
+      Timing.READ_TIMEOUT_NANOS / TIMER_COUNT_PER_TIMEOUT;
+
   private static final int ALL_REPLICAS = -1;
+
+  /** One caller. It refers to nothing once it is answered, timed out or cancelled. */
+  public static final class Waiter {
+    private final long timerCount;
+    private @Nullable LongConsumer callback;
+    private @Nullable Runnable onTimeout;
+
+    private Waiter(long timerCount, LongConsumer callback, Runnable onTimeout) {
+      this.timerCount = timerCount;
+      this.callback = callback;
+      this.onTimeout = onTimeout;
+    }
+
+    public void cancel() {
+      callback = null;
+      onTimeout = null;
+    }
+  }
 
   private static final class Round {
     final long requestId;
     final long startNanos;
     final int stripeIndex;
-    final List<LongConsumer> callbacks;
+    final List<Waiter> waiters;
     long resendNanos;
     long watermark;
     int confirmationMask;
 
-    Round(long requestId, long startNanos, int stripeIndex, List<LongConsumer> callbacks) {
+    Round(long requestId, long startNanos, int stripeIndex, List<Waiter> waiters) {
       this.stripeIndex = stripeIndex;
       this.requestId = requestId;
       this.startNanos = startNanos;
-      this.callbacks = callbacks;
+      this.waiters = waiters;
       this.resendNanos = startNanos + HEDGE_DELAY_NANOS;
     }
   }
@@ -63,13 +86,17 @@ public final class ReadBarrier {
   private final BatchSlots slots;
   private final Pacer pacer;
   private final OnDemandTimer resendTimer;
+  private final OnDemandTimer timeoutTimer;
   private final Counter roundCount;
   private final Counter stripeChangeCount;
 
   /** Oldest first, and all of the current layout. */
   private final Deque<Round> rounds = new ArrayDeque<>();
 
-  private List<LongConsumer> waitingCallbacks = new ArrayList<>();
+  private List<Waiter> nextWaiters = new ArrayList<>();
+
+  /** The expiries of {@link #timeoutTimer}, which a pause of this process does not multiply. */
+  private long timerCount;
 
   /** The replicas that confirmed the last round first. */
   private int preferredReplicaMask = ALL_REPLICAS;
@@ -83,6 +110,7 @@ public final class ReadBarrier {
     this.slots = slots;
     this.pacer = new Pacer(environment, roundIntervalNanos, slots);
     this.resendTimer = new OnDemandTimer(environment, this::resendIfStalled);
+    this.timeoutTimer = new OnDemandTimer(environment, this::removeOldWaiters);
     this.roundCount = environment.getMetrics().getCounter("barrier_rounds", "Read barrier rounds");
     this.stripeChangeCount =
         environment
@@ -94,9 +122,12 @@ public final class ReadBarrier {
     context.layouts().addListener(_ -> abandonRounds());
   }
 
-  /** Passes the last released offset to {@code callback}, however long that takes. */
-  public void requestBarrier(LongConsumer callback) {
-    waitingCallbacks.add(callback);
+  /** Passes the last released offset to {@code callback}, or else runs {@code onTimeout}. */
+  public Waiter requestBarrier(LongConsumer callback, Runnable onTimeout) {
+    var waiter = new Waiter(timerCount, callback, onTimeout);
+    nextWaiters.add(waiter);
+    timeoutTimer.arm(TIMER_INTERVAL_NANOS);
+    return waiter;
   }
 
   /** Returns how long the oldest round has been running, or 0. */
@@ -104,18 +135,37 @@ public final class ReadBarrier {
     return rounds.isEmpty() ? 0 : environment.getNanoTime() - rounds.getFirst().startNanos;
   }
 
+  private void removeOldWaiters() {
+    timerCount++;
+    List<Waiter> removed = new ArrayList<>();
+    Predicate<Waiter> isRemoved =
+        waiter -> timerCount - waiter.timerCount > TIMER_COUNT_PER_TIMEOUT && removed.add(waiter);
+    rounds.forEach(round -> round.waiters.removeIf(isRemoved));
+    nextWaiters.removeIf(isRemoved);
+    if (!rounds.isEmpty() || !nextWaiters.isEmpty()) {
+      timeoutTimer.arm(TIMER_INTERVAL_NANOS);
+    }
+    for (Waiter waiter : removed) {
+      Runnable onTimeout = waiter.onTimeout;
+      waiter.cancel();
+      if (onTimeout != null) {
+        onTimeout.run();
+      }
+    }
+  }
+
   private void startRoundIfDue() {
     if (rounds.size() < MAX_ROUND_COUNT
-        && !waitingCallbacks.isEmpty()
+        && !nextWaiters.isEmpty()
         && context.layouts().getLayout().isBootstrapped()
-        && pacer.tryStartBatch(waitingCallbacks.size())) {
+        && pacer.tryStartBatch(nextWaiters.size())) {
       var round =
           new Round(
               environment.createRequestId(),
               environment.getNanoTime(),
               selectStripeIndex(),
-              waitingCallbacks);
-      waitingCallbacks = new ArrayList<>();
+              nextWaiters);
+      nextWaiters = new ArrayList<>();
       rounds.addLast(round);
       roundCount.increment();
       sendRequests(round, preferredReplicaMask);
@@ -190,7 +240,7 @@ public final class ReadBarrier {
 
   private void abandonRounds() {
     while (!rounds.isEmpty()) {
-      waitingCallbacks.addAll(0, rounds.removeLast().callbacks);
+      nextWaiters.addAll(0, rounds.removeLast().waiters);
     }
     preferredReplicaMask = ALL_REPLICAS;
   }
@@ -233,8 +283,12 @@ public final class ReadBarrier {
     if (round.watermark >= Layout.FIRST_OFFSET && isConfirmed(round)) {
       preferredReplicaMask = round.confirmationMask;
       while (rounds.contains(round)) {
-        for (LongConsumer callback : rounds.removeFirst().callbacks) {
-          callback.accept(round.watermark - 1);
+        for (Waiter waiter : rounds.removeFirst().waiters) {
+          LongConsumer callback = waiter.callback;
+          waiter.cancel();
+          if (callback != null) {
+            callback.accept(round.watermark - 1);
+          }
         }
       }
     }

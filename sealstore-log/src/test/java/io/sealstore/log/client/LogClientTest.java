@@ -12,6 +12,7 @@ import io.sealstore.protocol.log.Segment;
 import io.sealstore.protocol.log.TagRange;
 import io.sealstore.protocol.message.LayoutMessage.NewLayout;
 import io.sealstore.protocol.message.LogMessage.Confirm;
+import io.sealstore.protocol.message.LogMessage.ConfirmRequest;
 import io.sealstore.protocol.message.LogMessage.Filled;
 import io.sealstore.protocol.message.LogMessage.Grant;
 import io.sealstore.protocol.message.LogMessage.GrantRequest;
@@ -26,6 +27,7 @@ import io.sealstore.protocol.message.LogMessage.Write;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,12 +83,56 @@ class LogClientTest {
   }
 
   @Test
+  void sendsOneLargeEntryAfterLossAndMoreWithEachCompletion() {
+    var appender = new LogAppender(client.context);
+    appender.startAppend(createAppend("lost"));
+    network.advanceTime(1);
+    sendGrant(sequencer.takeMessages(GrantRequest.class).getLast(), 1);
+    startEpoch(2, new Segment(1, 1, 2, 1, new long[] {1}));
+
+    List<Append> appends =
+        IntStream.range(0, 10).mapToObj(_ -> createAppend("large", 400_000)).toList();
+    appends.forEach(appender::startAppend);
+    network.advanceTime(1);
+    GrantRequest request =
+        assertThat(sequencer.takeMessages(GrantRequest.class)).singleElement().actual();
+    sequencer.sendMessage(
+        client, new Grant(2, request.incarnation(), request.requestId(), 2, new byte[0]));
+    appender.completeAppend(appends.getFirst());
+    network.advanceTime(30);
+
+    assertThat(sequencer.takeMessages(GrantRequest.class)).hasSize(2);
+  }
+
+  /** The entry takes 20 s, far beyond the longest timeout for a link of the assumed rate. */
+  @Test
+  void extendsTimeoutUntilLargeEntryPassesSlowLink() {
+    replica
+        .context
+        .environment()
+        .addMessageHandler(
+            ConfirmRequest.class,
+            (sender, request) ->
+                List.of("s1", "s2")
+                    .forEach(
+                        id -> sender.send(new Confirm(request.requestId(), createMember(id)))));
+    var appender = new LogAppender(client.context);
+    Append append = createAppend("lost", 8_000_000);
+
+    for (int lossCount = 0; events.size() == lossCount; lossCount++) {
+      assertThat(lossCount).isLessThan(8);
+      appender.startAppend(append);
+      network.advanceTime(20_000);
+    }
+  }
+
+  @Test
   void answersBarrierOnlyFromLaterRoundWithNamedQuorum() {
     var barrier = new ReadBarrier(client.context, 0, new BatchSlots(client.context));
-    barrier.requestBarrier(offset -> events.add("first " + offset));
+    barrier.requestBarrier(offset -> events.add("first " + offset), () -> events.add("timeout"));
     sequencer.sendMessage(client, new Filled(1, 1)); // Any event causes a flush.
     long requestId = sequencer.takeMessages(WatermarkRequest.class).getLast().requestId();
-    barrier.requestBarrier(offset -> events.add("second " + offset));
+    barrier.requestBarrier(offset -> events.add("second " + offset), () -> events.add("timeout"));
 
     sequencer.sendMessage(client, new Watermark(requestId, 8));
     for (Member member : List.of(createMember("s1"), createMember("s1"), new Member("s2", 2))) {
@@ -244,6 +290,10 @@ class LogClientTest {
   }
 
   private Append createAppend(String name) {
+    return createAppend(name, 1);
+  }
+
+  private Append createAppend(String name, int entryBytes) {
     return new Append() {
       @Override
       public byte[] getFilterInput() {
@@ -252,7 +302,7 @@ class LogClientTest {
 
       @Override
       public int getEntryBytes() {
-        return 1;
+        return entryBytes;
       }
 
       @Override
@@ -262,7 +312,7 @@ class LogClientTest {
 
       @Override
       public byte[] createEntry() {
-        return new byte[1];
+        return new byte[entryBytes];
       }
 
       @Override

@@ -4,6 +4,7 @@ import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.codec.Varint;
 import io.sealstore.protocol.log.GatewayWeight;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.ChangeRow;
@@ -81,6 +82,7 @@ public sealed interface ClientMessage extends Message {
    * @param conditions if any, the transaction has no reads: the gateway checks these at a snapshot
    *     of its own, and the verdict is {@code CANCELLED} if one does not hold
    * @param isBarrierFirst whether the first comparison of the conditions waits for a read barrier
+   * @param remainingMillis after which the client no longer waits, and the gateway starts no append
    */
   @WireId(5)
   record CommitRequest(
@@ -91,7 +93,8 @@ public sealed interface ClientMessage extends Message {
       List<Condition> conditions,
       Contention contention,
       RetryRead retryRead,
-      boolean isBarrierFirst)
+      boolean isBarrierFirst,
+      @Varint long remainingMillis)
       implements ClientMessage {
     public CommitRequest {
       if (!conditions.isEmpty()) {
@@ -103,7 +106,7 @@ public sealed interface ClientMessage extends Message {
       }
     }
 
-    /** Creates the request of a first attempt. */
+    /** Creates the request of a first attempt, without a deadline. */
     public CommitRequest(
         long requestId,
         Priority priority,
@@ -118,7 +121,8 @@ public sealed interface ClientMessage extends Message {
           conditions,
           Contention.NONE,
           RetryRead.NONE,
-          /* isBarrierFirst= */ false);
+          /* isBarrierFirst= */ false,
+          /* remainingMillis= */ Long.MAX_VALUE);
     }
   }
 

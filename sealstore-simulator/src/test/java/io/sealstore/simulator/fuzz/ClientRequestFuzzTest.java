@@ -112,7 +112,8 @@ class ClientRequestFuzzTest {
                         List.of(Condition.ofVersion(key, 1)),
                         new Contention(Contention.NO_RESERVATION, /* isLastAttempt= */ false),
                         RetryRead.NONE,
-                        /* isBarrierFirst= */ false));
+                        /* isBarrierFirst= */ false,
+                        /* remainingMillis= */ Long.MAX_VALUE));
         cluster.runFor(Duration.ofMillis(50));
       }
       assertThat(cluster.getNodes(Role.GATEWAY))
@@ -166,7 +167,8 @@ class ClientRequestFuzzTest {
         request.conditions(),
         request.contention(),
         request.retryRead(),
-        request.isBarrierFirst());
+        request.isBarrierFirst(),
+        request.remainingMillis());
   }
 
   /** The oracles identify requests and transactions by their ids, so those stay unique. */

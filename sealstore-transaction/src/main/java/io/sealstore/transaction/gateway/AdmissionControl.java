@@ -183,7 +183,9 @@ final class AdmissionControl {
               requestId,
               REQUEST_OVERHEAD_BYTES + requestBytes,
               kind == ClientCall.Kind.LONG_POLL ? null : requests.startRequest(),
-              startMeasurement(kind));
+              startMeasurement(kind),
+              /* commitId= */ null,
+              /* deadlineNanos= */ Long.MAX_VALUE);
       addLoad(call, 1);
       if (!isContinuation) {
         concurrency.recordNewTransaction(/* isAdmitted= */ true);

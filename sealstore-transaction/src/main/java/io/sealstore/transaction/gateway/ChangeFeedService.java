@@ -19,10 +19,9 @@ import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.transaction.format.BatchEntry;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -45,6 +44,11 @@ final class ChangeFeedService {
   /** After that, an untrimmed position that only the absent reader may know counts as trimmed. */
   private static final long MAX_READER_ABSENCE_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+  /** A later reply could find that its client has sent the request again. */
+  private static final long MAX_WAIT_NANOS = Timing.LOSS_TIMEOUT_NANOS / 2;
+
+  private record WaitingRead(ChangePageRead read, long deadlineNanos) {}
+
   private static final class HistorySearch {
     final Set<String> askedIds = new HashSet<>();
 
@@ -60,8 +64,8 @@ final class ChangeFeedService {
   private final ReadBarrier barrier;
   private final EntryFetcher fetcher;
   private final BatchEntry batch = new BatchEntry(BucketRange.ALL);
-  private final Queue<ChangePageRead> waitingReads = new ArrayDeque<>();
-  private final Map<ChangePageRead, Long> startNanosByRead = new LinkedHashMap<>();
+  private final Queue<WaitingRead> waitingReads = new ArrayDeque<>();
+  private final List<ChangePageRead> activeReads = new ArrayList<>();
   private final OnDemandTimer timer;
   private final OnDemandTimer iterationTimer;
   private final Metrics.Counter changeCount;
@@ -95,17 +99,19 @@ final class ChangeFeedService {
       return;
     }
     // Waiting for a position of another cluster would silently skip the changes below it.
-    barrier.requestBarrier(offset -> {
-      long snapshot = Position.getSnapshotAt(offset);
-      if (request.afterPosition() <= snapshot) {
-        requestVerdicts(request, new HistorySearch(), onCountedReply);
-      } else {
-        String detail =
-            "position=%d is above the latest position=%d of this cluster"
-                .formatted(request.afterPosition(), snapshot);
-        onReply.accept(new Refusal(0, Refusal.Reason.INVALID_REQUEST, detail));
-      }
-    });
+    barrier.requestBarrier(
+        offset -> {
+          long snapshot = Position.getSnapshotAt(offset);
+          if (request.afterPosition() <= snapshot) {
+            requestVerdicts(request, new HistorySearch(), onCountedReply);
+          } else {
+            String detail =
+                "position=%d is above the latest position=%d of this cluster"
+                    .formatted(request.afterPosition(), snapshot);
+            onReply.accept(new Refusal(0, Refusal.Reason.INVALID_REQUEST, detail));
+          }
+        },
+        () -> onReply.accept(ReadRouter.BARRIER_TIMEOUT));
   }
 
   /**
@@ -166,7 +172,7 @@ final class ChangeFeedService {
       onReply.accept(new Refusal(0, Refusal.Reason.OVERLOADED, detail));
     } else {
       waitingBytes += read.getRange().getHeapBytes();
-      waitingReads.add(read);
+      waitingReads.add(new WaitingRead(read, environment.getNanoTime() + MAX_WAIT_NANOS));
     }
   }
 
@@ -177,21 +183,26 @@ final class ChangeFeedService {
   }
 
   private void startReads() {
-    while (!waitingReads.isEmpty() && startNanosByRead.size() < MAX_ACTIVE_READS) {
-      ChangePageRead read = waitingReads.remove();
-      waitingBytes -= read.getRange().getHeapBytes();
+    while (!waitingReads.isEmpty() && activeReads.size() < MAX_ACTIVE_READS) {
+      ChangePageRead read = removeWaitingRead();
       read.startFetches(fetcher, environment);
-      startNanosByRead.put(read, environment.getNanoTime());
+      activeReads.add(read);
       timer.arm(Timing.POLL_INTERVAL_NANOS);
     }
   }
 
+  private ChangePageRead removeWaitingRead() {
+    ChangePageRead read = waitingReads.remove().read();
+    waitingBytes -= read.getRange().getHeapBytes();
+    return read;
+  }
+
   /** Continues the oldest reads first, and returns whether any read has ended. */
   private boolean collectChanges() {
-    if (startNanosByRead.isEmpty()) {
+    if (activeReads.isEmpty()) {
       return false;
     }
-    for (ChangePageRead read : startNanosByRead.keySet()) {
+    for (ChangePageRead read : activeReads) {
       if (read.isReady() && iterationBytes < MAX_STEP_BYTES) {
         iterationBytes += read.collectChanges(MAX_STEP_BYTES - iterationBytes);
       }
@@ -199,14 +210,19 @@ final class ChangeFeedService {
     if (iterationBytes >= MAX_STEP_BYTES) {
       iterationTimer.arm(0);
     }
-    return startNanosByRead.keySet().removeIf(ChangePageRead::isFinished);
+    return activeReads.removeIf(ChangePageRead::isFinished);
   }
 
   private void checkTimeouts() {
     long nowNanos = environment.getNanoTime();
-    startNanosByRead.forEach((read, startNanos) -> read.checkTimeout(nowNanos - startNanos));
-    startNanosByRead.keySet().removeIf(ChangePageRead::isFinished);
-    if (!startNanosByRead.isEmpty()) {
+    while (!waitingReads.isEmpty() && nowNanos >= waitingReads.element().deadlineNanos()) {
+      String detail =
+          "the gateway's reads of the change feed reached maxActiveReads=" + MAX_ACTIVE_READS;
+      removeWaitingRead().finishRead(new Refusal(0, Refusal.Reason.OVERLOADED, detail));
+    }
+    activeReads.forEach(read -> read.checkTimeout(nowNanos));
+    activeReads.removeIf(ChangePageRead::isFinished);
+    if (!activeReads.isEmpty()) {
       timer.arm(Timing.POLL_INTERVAL_NANOS);
     }
   }

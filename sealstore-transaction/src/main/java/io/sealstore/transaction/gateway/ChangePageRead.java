@@ -47,6 +47,10 @@ final class ChangePageRead {
   private int requestedPartCount;
   private long nextOffset;
   private int verdictIndex;
+
+  /** When the fetches started, or the last one ended. */
+  private long progressNanos;
+
   private boolean isFinished;
 
   /** Passes one {@link ChangeReply} or {@link Refusal} to {@code onReply}. */
@@ -79,6 +83,7 @@ final class ChangePageRead {
   }
 
   void startFetches(EntryFetcher fetcher, Environment environment) {
+    progressNanos = environment.getNanoTime();
     int stride = range.stripeCount();
     for (long first = range.fromOffset(); first < range.fromOffset() + stride; first++) {
       var offsets = new LongArrayList();
@@ -91,7 +96,7 @@ final class ChangePageRead {
         int stripeIndex = Layout.getStripeIndex(first, stride);
         var query =
             new EntryFetcher.Query(range.epoch(), stripeIndex, offsets.toLongArray(), PAYLOAD_TAGS);
-        startFetch(fetcher, query, () -> {});
+        startFetch(fetcher, environment, query, () -> {});
       }
     }
     fetchPart(fetcher, environment, 0);
@@ -130,9 +135,11 @@ final class ChangePageRead {
     return stepBytes;
   }
 
-  /** Ends this read if its fetches, which retry forever, have run for too long. */
-  void checkTimeout(long elapsedNanos) {
-    if (!isFinished && pendingFetchCount > 0 && elapsedNanos >= Timing.READ_TIMEOUT_NANOS) {
+  /** Ends this read if its fetches, which retry forever, have made no progress for too long. */
+  void checkTimeout(long nowNanos) {
+    if (!isFinished
+        && pendingFetchCount > 0
+        && nowNanos - progressNanos >= Timing.READ_TIMEOUT_NANOS) {
       String detail = "no storage node returned the entries from offset=" + range.fromOffset();
       finishRead(new Refusal(0, Refusal.Reason.UNAVAILABLE, detail));
     }
@@ -148,17 +155,19 @@ final class ChangePageRead {
     long[] offsets = {part.offset()};
     var query = new EntryFetcher.Query(part.epoch(), part.stripeIndex(), offsets, PAYLOAD_TAGS);
     Runnable fetchNextPart = () -> fetchPart(fetcher, environment, partIndex + 1);
-    startFetch(fetcher, query, fetchNextPart);
+    startFetch(fetcher, environment, query, fetchNextPart);
     environment.schedule(PayloadUploader.MAX_PART_INTERVAL_NANOS, fetchNextPart);
   }
 
-  private void startFetch(EntryFetcher fetcher, EntryFetcher.Query query, Runnable onFetched) {
+  private void startFetch(
+      EntryFetcher fetcher, Environment environment, EntryFetcher.Query query, Runnable onFetched) {
     var listener =
         new EntryFetcher.Listener() {
           @Override
           public void handleEntries(String sourceNodeId, List<FetchedEntry> entries) {
             entries.forEach(fetched -> entriesByOffset.put(fetched.offset(), fetched.entry()));
             pendingFetchCount--;
+            progressNanos = environment.getNanoTime();
             onFetched.run();
           }
 
@@ -189,7 +198,7 @@ final class ChangePageRead {
     return entry.length + parts.stream().mapToLong(part -> part.length).sum();
   }
 
-  private void finishRead(ClientMessage reply) {
+  void finishRead(ClientMessage reply) {
     isFinished = true;
     fetches.forEach(EntryFetcher.Fetch::cancel);
     entriesByOffset.clear();

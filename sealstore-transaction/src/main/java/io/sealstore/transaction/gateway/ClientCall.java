@@ -1,8 +1,11 @@
 package io.sealstore.transaction.gateway;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.ChangeReply;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.ReserveReply;
@@ -10,9 +13,16 @@ import io.sealstore.protocol.message.ClientMessage.ScanReply;
 import io.sealstore.protocol.message.ClientMessage.TableScanReply;
 import io.sealstore.protocol.message.ClientMessage.ValidateReply;
 import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.TransactionId;
+import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.protocol.transaction.Verdict;
 import org.jspecify.annotations.Nullable;
 
-/** An admitted request. Exactly one reply ends it and returns its share of the gateway's memory. */
+/**
+ * An admitted request. Exactly one reply ends it and returns its share of the gateway's memory.
+ *
+ * @param commitId the transaction whose later copies this call also answers
+ */
 record ClientCall(
     AdmissionControl admission,
     ClientSession session,
@@ -20,7 +30,11 @@ record ClientCall(
     long requestId,
     long sizeBytes,
     CompletionTracker.@Nullable Cohort cohort,
-    LatencySampler.@Nullable Measurement measurement) {
+    LatencySampler.@Nullable Measurement measurement,
+    @Nullable TransactionId commitId,
+    long deadlineNanos) {
+  private static final Outcome NO_VERDICT = new Outcome(Verdict.UNKNOWN, 0, 0);
+
   /** What a request waits for. */
   enum Kind {
     /** A reader. It starts through {@link ClientSession#startRead}. */
@@ -31,6 +45,37 @@ record ClientCall(
     VALIDATION,
     /** A future commit or a reservation, so its duration is no sign of overload. */
     LONG_POLL
+  }
+
+  /** Returns this call as that of {@code request}. It replaces this instance. */
+  ClientCall startCommit(CommitRequest request, long nowNanos) {
+    TransactionRecord transaction = request.transaction();
+    TransactionId id =
+        !transaction.isCancellation() && session.tryAddCommit(transaction.id())
+            ? transaction.id()
+            : null;
+    long timeoutNanos =
+        Math.clamp(MILLISECONDS.toNanos(request.remainingMillis()), 0, Long.MAX_VALUE / 2);
+    return new ClientCall(
+        admission,
+        session,
+        kind,
+        requestId,
+        sizeBytes,
+        cohort,
+        measurement,
+        id,
+        nowNanos + timeoutNanos);
+  }
+
+  /** Returns whether the client no longer waits for the reply. */
+  boolean isAbandoned(long nowNanos) {
+    return session.isClosed() || nowNanos >= deadlineNanos;
+  }
+
+  /** Ends a commit of which a copy may be in the log, so that a refusal could be wrong (rule 9). */
+  void dropCommit() {
+    sendOutcome(NO_VERDICT, /* isFromLog= */ false);
   }
 
   void sendOutcome(Outcome outcome, boolean isFromLog) {
@@ -76,6 +121,16 @@ record ClientCall(
       session.finishRead(reply);
     } else {
       session.client.send(reply);
+    }
+    Long copyRequestId = commitId == null ? null : session.removeCommit(commitId);
+    if (copyRequestId != null) {
+      // Any other answer depends on when the request arrived, so the client must send it again.
+      session.client.send(
+          reply instanceof CommitReply decided
+                  && decided.isFromLog()
+                  && decided.mismatches().isEmpty()
+              ? new CommitReply(copyRequestId, decided.outcome(), /* isFromLog= */ true)
+              : new CommitReply(copyRequestId, NO_VERDICT, /* isFromLog= */ false));
     }
   }
 }

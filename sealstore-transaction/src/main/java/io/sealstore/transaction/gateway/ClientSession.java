@@ -6,9 +6,13 @@ import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
+import io.sealstore.protocol.transaction.TransactionId;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One client connection. A small read can have a large reply, so the session starts only as many
@@ -23,6 +27,7 @@ final class ClientSession {
   private static final long READ_WINDOW_BYTES = 4 << 20;
   private static final long INITIAL_REPLY_BYTES = READ_WINDOW_BYTES / 8;
   private static final int REPLY_SIZE_SAMPLES = 8;
+  private static final long NO_COPY = 0;
 
   private record WaitingRead(ClientCall call, Runnable read, long deadlineNanos) {}
 
@@ -44,6 +49,10 @@ final class ClientSession {
 
   private final Environment environment;
   private final Queue<WaitingRead> waitingReads = new ArrayDeque<>(0);
+
+  /** For each commit in flight, the request id of its latest copy, or {@link #NO_COPY}. */
+  private final Map<TransactionId, Long> copyRequestIds = new HashMap<>();
+
   private long lastCommitRequestId = Long.MIN_VALUE;
   private long meanReplyBytes = INITIAL_REPLY_BYTES;
   private int activeReadCount;
@@ -61,6 +70,28 @@ final class ClientSession {
     boolean isNew = requestId > lastCommitRequestId;
     lastCommitRequestId = Math.max(lastCommitRequestId, requestId);
     return isNew;
+  }
+
+  /** Returns false if a commit of {@code id} is already in flight. */
+  boolean tryAddCommit(TransactionId id) {
+    return copyRequestIds.putIfAbsent(id, NO_COPY) == null;
+  }
+
+  /** Lets a commit of {@code id} that is in flight answer {@code requestId} too. */
+  boolean tryAddCopy(TransactionId id, long requestId) {
+    return copyRequestIds.replace(id, requestId) != null;
+  }
+
+  /**
+   * Returns the request id of the latest copy, if any. The client has given up the earlier ones.
+   */
+  @Nullable Long removeCommit(TransactionId id) {
+    Long requestId = copyRequestIds.remove(id);
+    return requestId == null || requestId == NO_COPY ? null : requestId;
+  }
+
+  boolean isClosed() {
+    return isClosed;
   }
 
   boolean acceptsReplies() {

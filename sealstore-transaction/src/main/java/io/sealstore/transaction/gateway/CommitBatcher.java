@@ -87,6 +87,7 @@ final class CommitBatcher {
   private final Long2ObjectHashMap<Batch> batches = new Long2ObjectHashMap<>();
   private final Counter batchCount;
   private final Counter filteredCount;
+  private final Counter droppedCount;
   private final Counter discardedUploadCount;
   private final Counter uploadRefusalCount;
   private long queuedBytes;
@@ -116,6 +117,11 @@ final class CommitBatcher {
             environment, clock, new Pacer(environment, settings.barrierIntervalNanos(), null));
     this.pacer = new Pacer(environment, settings.batchIntervalNanos(), slots);
     this.batchCount = environment.getMetrics().getCounter("gateway_batches", "Batches appended");
+    this.droppedCount =
+        environment
+            .getMetrics()
+            .getCounter(
+                "gateway_dropped_commits", "Commits dropped because their clients had left");
     this.filteredCount =
         environment.getMetrics().getCounter("gateway_filtered", "Commits that the filter refused");
     this.uploadRefusalCount =
@@ -188,6 +194,12 @@ final class CommitBatcher {
       moveToUploadBytes(call, call.sizeBytes());
       uploader.startUpload(
           mutations,
+          call,
+          () -> {
+            moveToUploadBytes(call, -call.sizeBytes());
+            droppedCount.increment();
+            call.dropCommit();
+          },
           parts -> {
             moveToUploadBytes(call, -call.sizeBytes());
             addSubmission(call, submission, handler, new Split(parts, uploadCount + 1));
@@ -233,6 +245,7 @@ final class CommitBatcher {
     if ((queue.isEmpty() && splitQueue.isEmpty()) || !clock.hasLogTime()) {
       return;
     }
+    long nowNanos = environment.getNanoTime();
     int maxRequestCount = settings.staging().isEnabled() ? MAX_BIND_REQUESTS : MAX_GRANT_REQUESTS;
     while (!queue.isEmpty()
         && diskPressure.acceptsDeletes()
@@ -244,18 +257,37 @@ final class CommitBatcher {
       while (!queue.isEmpty()
           && commits.size() < Position.MAX_RECORDS_PER_ENTRY
           && batchBytes < settings.maxBatchBytes()) {
-        commits.add(queue.removeFirst());
-        batchBytes += (int) commits.getLast().call().sizeBytes();
+        Commit commit = queue.removeFirst();
+        queuedBytes -= commit.call().sizeBytes();
+        if (!tryDropCommit(commit, nowNanos)) {
+          commits.add(commit);
+          batchBytes += (int) commit.call().sizeBytes();
+        }
       }
-      queuedBytes -= batchBytes;
-      startBatch(commits, batchBytes);
+      if (!commits.isEmpty()) {
+        startBatch(commits, batchBytes);
+      }
     }
     while (!splitQueue.isEmpty() && diskPressure.acceptsDeletes()) {
       Commit commit = splitQueue.removeFirst();
+      if (tryDropCommit(commit, nowNanos)) {
+        continue;
+      }
       long valueBytes =
           PayloadUploader.sumValueBytes(commit.submission().transaction().mutations());
       startBatch(List.of(commit), (int) (commit.call().sizeBytes() - valueBytes));
     }
+  }
+
+  private boolean tryDropCommit(Commit commit, long nowNanos) {
+    if (!commit.call().isAbandoned(nowNanos)) {
+      return false;
+    }
+    unansweredCount--;
+    commit.cohort().finishRequest(/* isCompleted= */ false);
+    droppedCount.increment();
+    commit.call().dropCommit();
+    return true;
   }
 
   private void startBatch(List<Commit> commits, int sizeBytes) {

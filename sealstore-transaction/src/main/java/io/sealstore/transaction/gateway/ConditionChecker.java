@@ -72,6 +72,7 @@ final class ConditionChecker {
     /** The log's conflict. The client table returns it for every further copy (rule 9). */
     private @Nullable Outcome loggedConflict;
 
+    private ReadBarrier.@Nullable Waiter barrierWaiter;
     private int conflictCount;
 
     Check(ClientCall call, CommitRequest request) {
@@ -88,8 +89,27 @@ final class ConditionChecker {
         freshPosition = 0; // Each later snapshot includes that of the first comparison.
         compareConditions(Mode.FRESH, 0);
       } else {
-        barrier.requestBarrier(this::handleBarrier);
+        requestBarrier();
         compareConditions(Mode.AT_LEAST, 0);
+      }
+    }
+
+    private void requestBarrier() {
+      barrierWaiter = barrier.requestBarrier(this::handleBarrier, this::handleBarrierTimeout);
+    }
+
+    /** The barrier must not keep the request of a call that ends. A later mismatch asks again. */
+    private void cancelBarrier() {
+      if (barrierWaiter != null) {
+        barrierWaiter.cancel();
+        barrierWaiter = null;
+      }
+    }
+
+    private void handleBarrierTimeout() {
+      barrierWaiter = null;
+      if (waitingReply != null) {
+        handleComparison(ReadRouter.BARRIER_TIMEOUT);
       }
     }
 
@@ -120,11 +140,13 @@ final class ConditionChecker {
         }
       }
       if (loggedConflict != null) {
+        cancelBarrier();
         // Only the client can choose the next sequence, and a refusal would deny the log's copy.
         call.sendOutcome(loggedConflict, /* isFromLog= */ true);
       } else if (reply instanceof CompareReply comparison) {
         appendTransaction(comparison.snapshot());
       } else {
+        cancelBarrier();
         call.sendReply(reply);
       }
     }
@@ -132,6 +154,9 @@ final class ConditionChecker {
     private void handleMismatches(CompareReply comparison) {
       if (freshPosition == UNKNOWN_POSITION) {
         waitingReply = comparison;
+        if (barrierWaiter == null) {
+          requestBarrier();
+        }
       } else if (comparison.snapshot() < freshPosition) {
         staleMismatchCount.increment();
         compareConditions(Mode.AT_LEAST, 0);
@@ -186,6 +211,7 @@ final class ConditionChecker {
       if (outcome.verdict() != Verdict.CONFLICT
           || outcome.isReserved()
           || ++conflictCount > MAX_CONFLICT_COUNT) {
+        cancelBarrier();
         call.sendOutcome(outcome, isFromLog);
         return;
       }

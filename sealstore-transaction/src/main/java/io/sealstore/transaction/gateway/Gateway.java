@@ -23,6 +23,7 @@ import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.transaction.gateway.ClientCall.Kind;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Gateway {
 
+  private final Environment environment;
   private final NodeHealth health;
   private final GatewayHealth gatewayHealth;
   private final AdmissionControl admission;
@@ -45,7 +47,7 @@ public final class Gateway {
   private final ConditionChecker conditionChecker;
 
   public Gateway(NodeContext context, GatewaySettings settings) {
-    Environment environment = context.environment();
+    this.environment = context.environment();
     this.health = context.health();
     this.diskPressure = new DiskPressureTracker(environment);
     this.diskFullRefusalCount =
@@ -163,6 +165,12 @@ public final class Gateway {
     if (!session.isNewCommit(request.requestId())) {
       return;
     }
+    // A client resends a slow commit. Appending each copy would multiply the load of a slow log.
+    if (request.isResubmission()
+        && !request.transaction().isCancellation()
+        && session.tryAddCopy(request.transaction().id(), request.requestId())) {
+      return;
+    }
     // Only the log can answer a resubmission, and refusing it would leave its outcome unknown.
     Refusal refusal = request.isResubmission() ? null : checkCapacity(request);
     if (refusal != null) {
@@ -187,6 +195,7 @@ public final class Gateway {
     if (call == null) {
       return;
     }
+    call = call.startCommit(request, environment.getNanoTime());
     if (request.conditions().isEmpty()) {
       batcher.addCommit(call, request);
     } else {
@@ -201,7 +210,7 @@ public final class Gateway {
       return admission.createDiskFullRefusal(request.requestId());
     }
     RemoteReader fullReader = readers.findFullReader(request.transaction().mutations());
-    if (fullReader != null) {
+    if (fullReader != null && !hasOnlyDeletes(request)) {
       memoryFullRefusalCount.increment();
       String detail =
           "the records or counters of reader node="
@@ -212,9 +221,16 @@ public final class Gateway {
     return null;
   }
 
+  /** Deletes end a lack of space, so the record of their idempotency key does not count. */
   private static boolean hasOnlyDeletes(CommitRequest request) {
-    return request.transaction().counterUpdates().isEmpty()
-        && request.transaction().mutations().stream().allMatch(Mutation::isDelete);
+    List<Mutation> mutations = request.transaction().mutations();
+    List<Mutation> puts =
+        mutations.stream().filter(mutation -> !mutation.isDelete()).limit(2).toList();
+    boolean isKeyedDelete =
+        puts.size() == 1
+            && mutations.size() > 1
+            && Key.isInSystemTable(puts.getFirst().key().getEncoded(), 0);
+    return request.transaction().counterUpdates().isEmpty() && (puts.isEmpty() || isKeyedDelete);
   }
 
   private void handlePing(Peer client, Ping ping) {

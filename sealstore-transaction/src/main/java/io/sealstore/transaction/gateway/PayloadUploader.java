@@ -37,13 +37,22 @@ final class PayloadUploader {
   private static final class Upload {
     final long id;
     final SplitPayloadWriter writer;
+    final ClientCall call;
+    final Runnable onAbandoned;
     final Consumer<PartReference> onReplayed;
     int encodedCount;
     int replayedCount;
 
-    Upload(long id, SplitPayloadWriter writer, Consumer<PartReference> onReplayed) {
+    Upload(
+        long id,
+        SplitPayloadWriter writer,
+        ClientCall call,
+        Runnable onAbandoned,
+        Consumer<PartReference> onReplayed) {
       this.id = id;
       this.writer = writer;
+      this.call = call;
+      this.onAbandoned = onAbandoned;
       this.onReplayed = onReplayed;
     }
   }
@@ -101,13 +110,21 @@ final class PayloadUploader {
     return valueBytes;
   }
 
-  /** Calls {@code onReplayed} when a reader has replayed all parts. Uploads run in order. */
-  void startUpload(List<Mutation> mutations, Consumer<PartReference> onReplayed) {
+  /**
+   * Calls {@code onReplayed} when a reader has replayed all parts, or {@code onAbandoned} if the
+   * client of {@code call} leaves before the last part is sent. Uploads run in order.
+   */
+  void startUpload(
+      List<Mutation> mutations,
+      ClientCall call,
+      Runnable onAbandoned,
+      Consumer<PartReference> onReplayed) {
     if (uploads.isEmpty() && appendsByBatchId.isEmpty()) {
       minLatencyNanos = NO_LATENCY;
     }
     var writer = new SplitPayloadWriter(mutations);
-    uploads.add(new Upload(environment.getRandom().nextLong(), writer, onReplayed));
+    uploads.add(
+        new Upload(environment.getRandom().nextLong(), writer, call, onAbandoned, onReplayed));
     startAppends();
   }
 
@@ -115,6 +132,10 @@ final class PayloadUploader {
     while ((!lostParts.isEmpty() || !uploads.isEmpty())
         && appendsByBatchId.size() < computeWindowPartCount()
         && diskPressure.acceptsDeletes()) {
+      if (lostParts.isEmpty() && uploads.element().call.isAbandoned(environment.getNanoTime())) {
+        uploads.remove().onAbandoned.run();
+        continue;
+      }
       var append = new PartAppend(lostParts.isEmpty() ? encodeNextPart() : lostParts.remove());
       appendsByBatchId.put(append.batchId, append);
       partCount.increment();

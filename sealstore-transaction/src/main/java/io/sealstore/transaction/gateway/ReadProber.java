@@ -26,7 +26,7 @@ final class ReadProber {
   private static final SnapshotSelector SELECTOR =
       new SnapshotSelector(SnapshotSelector.Mode.FRESH, 0, 0);
 
-  /** A read barrier has no timeout, so the probes of a long outage would accumulate. */
+  /** Bounds the probes that wait in an outage. */
   private static final int MAX_PENDING_PROBES = 64;
 
   private static final class Shard {

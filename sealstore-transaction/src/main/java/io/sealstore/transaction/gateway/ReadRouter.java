@@ -36,6 +36,12 @@ final class ReadRouter {
   /** Who reads. */
   record ReadOptions(long sessionId, Priority priority) {}
 
+  static final Refusal BARRIER_TIMEOUT =
+      new Refusal(
+          0,
+          Refusal.Reason.UNAVAILABLE,
+          "the sequencer and a quorum of replicas do not answer the gateway");
+
   /** A validation is one step of its reader, so a larger one runs as a refresh, in pages. */
   private static final int MAX_VALIDATED_READ_COUNT = 2048;
 
@@ -61,6 +67,7 @@ final class ReadRouter {
     environment.getTracer().startStage(TraceStage.READ_BARRIER, id);
     resolveSelector(
         selector,
+        onReply,
         resolved -> {
           environment.getTracer().finishStage(TraceStage.READ_BARRIER, id);
           int shard = findCommonShard(keys, key -> key);
@@ -86,6 +93,7 @@ final class ReadRouter {
     environment.getTracer().startStage(TraceStage.READ_BARRIER, id);
     resolveSelector(
         selector,
+        onReply,
         resolved -> {
           environment.getTracer().finishStage(TraceStage.READ_BARRIER, id);
           int shard = findCommonShard(conditions, Condition::key);
@@ -104,6 +112,7 @@ final class ReadRouter {
   void routeScan(long sessionId, ScanRequest scan, Consumer<ClientMessage> onReply) {
     resolveSelector(
         scan.selector(),
+        onReply,
         selector -> {
           long id = environment.createRequestId();
           var request =
@@ -124,6 +133,7 @@ final class ReadRouter {
 
     resolveSelector(
         scan.selector(),
+        onReply,
         selector -> {
           long id = environment.createRequestId();
           var request =
@@ -149,30 +159,33 @@ final class ReadRouter {
    */
   void routeValidation(
       long sessionId, ValidateRequest validation, Consumer<ClientMessage> onReply) {
-    barrier.requestBarrier(offset -> {
-      long barrierSnapshot = Position.getSnapshotAt(offset);
-      if (validation.reads().getCount() > MAX_VALIDATED_READ_COUNT) {
-        routeRefresh(sessionId, barrierSnapshot, validation, onReply);
-        return;
-      }
-      long id = environment.createRequestId();
-      calls.startCall(
-          readers.chooseAnyShard(),
-          id,
-          new ShardValidate(sessionId, barrierSnapshot, copyValidation(id, validation)),
-          reply -> {
-            if (reply instanceof ValidateReply validated
-                && validated.outcome().verdict() == Verdict.SNAPSHOT_TOO_OLD) {
-              routeRefresh(
-                  sessionId,
-                  validated.snapshot(),
-                  validation,
-                  refreshed -> onReply.accept(refreshed instanceof Refusal ? reply : refreshed));
-            } else {
-              onReply.accept(reply);
-            }
-          });
-    });
+    barrier.requestBarrier(
+        offset -> {
+          long barrierSnapshot = Position.getSnapshotAt(offset);
+          if (validation.reads().getCount() > MAX_VALIDATED_READ_COUNT) {
+            routeRefresh(sessionId, barrierSnapshot, validation, onReply);
+            return;
+          }
+          long id = environment.createRequestId();
+          calls.startCall(
+              readers.chooseAnyShard(),
+              id,
+              new ShardValidate(sessionId, barrierSnapshot, copyValidation(id, validation)),
+              reply -> {
+                if (reply instanceof ValidateReply validated
+                    && validated.outcome().verdict() == Verdict.SNAPSHOT_TOO_OLD) {
+                  routeRefresh(
+                      sessionId,
+                      validated.snapshot(),
+                      validation,
+                      refreshed ->
+                          onReply.accept(refreshed instanceof Refusal ? reply : refreshed));
+                } else {
+                  onReply.accept(reply);
+                }
+              });
+        },
+        () -> onReply.accept(BARRIER_TIMEOUT));
   }
 
   /**
@@ -201,15 +214,21 @@ final class ReadRouter {
   }
 
   /** Replaces {@link Mode#FRESH} by the position that a read barrier returns. */
-  private void resolveSelector(SnapshotSelector selector, Consumer<SnapshotSelector> action) {
+  private void resolveSelector(
+      SnapshotSelector selector,
+      Consumer<ClientMessage> onRefusal,
+      Consumer<SnapshotSelector> action) {
     if (selector.mode() != Mode.FRESH) {
       action.accept(selector);
       return;
     }
-    barrier.requestBarrier(offset -> {
-      long position = Math.max(selector.position(), Position.getSnapshotAt(offset));
-      action.accept(new SnapshotSelector(Mode.AT_LEAST, position, selector.preferredPosition()));
-    });
+    barrier.requestBarrier(
+        offset -> {
+          long position = Math.max(selector.position(), Position.getSnapshotAt(offset));
+          action.accept(
+              new SnapshotSelector(Mode.AT_LEAST, position, selector.preferredPosition()));
+        },
+        () -> onRefusal.accept(BARRIER_TIMEOUT));
   }
 
   /** All shards must read one snapshot (rule 8), so the gateway fixes it before it splits. */

@@ -12,6 +12,7 @@ import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
+import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.Mutation;
@@ -49,7 +50,7 @@ final class ExpirySweeper {
   /** Records that have left the store's expiry queue, to which those that remain must return. */
   private static final class Round {
     final Map<Key, Long> records;
-    final long deadlineNanos;
+    long deadlineNanos;
     final long firstExpiryMillis;
     final int gatewayIndex;
     final List<Long> unansweredRequestIds = new ArrayList<>();
@@ -107,6 +108,7 @@ final class ExpirySweeper {
     environment.addMessageHandler(
         CommitReply.class, (_, reply) -> handleReply(reply.requestId(), reply.outcome()));
     environment.addMessageHandler(Refusal.class, (_, refusal) -> handleRefusal(refusal));
+    environment.addDisconnectHandler(this::handleDisconnect);
   }
 
   /** Returns whether {@link #checkOverdueRecord} can return true for any key. */
@@ -220,6 +222,15 @@ final class ExpirySweeper {
     long requestId = gateway.sendDeletes(id, snapshot, keys, Contention.NONE);
     round.unansweredRequestIds.add(requestId);
     transactionsByRequestId.put(requestId, new OpenTransaction(round, keys));
+  }
+
+  /** No reply can arrive any more, so the next round need not wait for a timeout. */
+  private void handleDisconnect(Peer peer) {
+    for (Round round : rounds) {
+      if (gateway.getPeer(round.gatewayIndex).equals(peer)) {
+        round.deadlineNanos = environment.getNanoTime();
+      }
+    }
   }
 
   private void handleRefusal(Refusal refusal) {

@@ -1,10 +1,14 @@
 package io.sealstore.transaction.reader;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.sealstore.Key;
 import io.sealstore.log.NodeContext;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Priority;
@@ -53,16 +57,20 @@ final class SweepGateway {
             List.of(),
             contention,
             RetryRead.NONE,
-            /* isBarrierFirst= */ false));
+            /* isBarrierFirst= */ false,
+            NANOSECONDS.toMillis(Timing.LOSS_TIMEOUT_NANOS)));
     return requestId;
   }
 
   void sendMessage(ClientMessage message) {
+    getPeer(index).send(message);
+  }
+
+  Peer getPeer(int gatewayIndex) {
     List<String> gatewayIds = context.getTopology().getNodeIds(Role.GATEWAY);
-    context
+    return context
         .environment()
-        .getPeer(gatewayIds.get(Math.floorMod(index, gatewayIds.size())))
-        .send(message);
+        .getPeer(gatewayIds.get(Math.floorMod(gatewayIndex, gatewayIds.size())));
   }
 
   static ReadSet createReadSet(Collection<Key> keys) {

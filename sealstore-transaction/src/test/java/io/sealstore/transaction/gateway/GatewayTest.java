@@ -14,12 +14,14 @@ import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.ChangeRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.CompareReply;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.ClientMessage.VerdictReply;
 import io.sealstore.protocol.message.LogMessage.Confirm;
 import io.sealstore.protocol.message.LogMessage.ConfirmRequest;
 import io.sealstore.protocol.message.LogMessage.Filled;
@@ -31,25 +33,33 @@ import io.sealstore.protocol.message.ReaderMessage.PollReader;
 import io.sealstore.protocol.message.ReaderMessage.ReaderProgress;
 import io.sealstore.protocol.message.ReaderMessage.ShardCompare;
 import io.sealstore.protocol.message.ReaderMessage.ShardRead;
+import io.sealstore.protocol.message.ReaderMessage.VerdictRequest;
 import io.sealstore.protocol.message.ReaderMessage.Verdicts;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.protocol.transaction.Contention;
+import io.sealstore.protocol.transaction.Mismatch;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.ReadSet;
+import io.sealstore.protocol.transaction.RetryRead;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
+import io.sealstore.protocol.transaction.VerdictRange;
 import io.sealstore.protocol.transaction.VersionedValue;
 import io.sealstore.transaction.TestNetwork;
 import io.sealstore.transaction.format.FilterFormat;
 import io.sealstore.transaction.replay.ReplayFormat;
 import io.sealstore.transaction.replay.Replayer;
 import io.sealstore.transaction.time.ClusterClock;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -67,6 +77,7 @@ class GatewayTest {
   private final Environment log = network.startNode("log");
   private final RecordingPeer client = new RecordingPeer();
   private final List<GrantRequest> grantRequests = new ArrayList<>();
+  private final Map<String, Environment> readersById = new HashMap<>();
   private final List<Write> writes = new ArrayList<>();
   private final List<ReadRequest> shardReads = new ArrayList<>();
   private final Replayer replayer =
@@ -81,6 +92,7 @@ class GatewayTest {
       nodes.add(new Topology.Node(id, List.of(Role.READER), "", id.charAt(0) - '0'));
       startReader(network.startNode(id));
     }
+    nodes.add(new Topology.Node("log", List.of(Role.STORAGE), "", 0));
     ClusterClock.startSource(log);
     log.addMessageHandler(GrantRequest.class, (_, request) -> grantRequests.add(request));
     log.addMessageHandler(Write.class, (_, write) -> writes.add(write));
@@ -198,13 +210,7 @@ class GatewayTest {
     sendRequests(createCommit(1, List.of()));
     sendGrant(OFFSET);
 
-    log.addMessageHandler(
-        ConfirmRequest.class,
-        (sender, request) -> sender.send(new Confirm(request.requestId(), new Member("log", 1))));
-
-    sendFromLog(new Filled(1, OFFSET));
-    runMillis(10);
-
+    loseEntry();
     var input = new FilterFormat();
     input.decodeInput(grantRequests.getLast().filterInput());
     assertThat(input.isResubmission(0)).isTrue();
@@ -237,9 +243,130 @@ class GatewayTest {
     assertThat(client.messages).containsExactly(createCommitReply(1, OFFSET));
   }
 
+  @Test
+  void answersResentCommitFromAppendOfItsFirstCopy() {
+    var first = (CommitRequest) createCommit(1, List.of());
+    sendRequests(first);
+    sendRequests(
+        new CommitRequest(2, NORMAL, /* isResubmission= */ true, first.transaction(), List.of()));
+    assertThat(grantRequests).hasSize(1);
+
+    sendGrant(OFFSET);
+    sendVerdicts();
+
+    assertThat(client.messages).contains(createCommitReply(2, OFFSET));
+    assertThat(network.getMetric("gateway", "gateway_in_flight_bytes")).isZero();
+  }
+
+  @Test
+  void dropsLostCommitOfClosedConnection() {
+    sendRequests(createCommit(1, List.of()));
+    sendGrant(OFFSET);
+    gateway.deliverDisconnect(client);
+
+    loseEntry();
+
+    assertThat(grantRequests).hasSize(1);
+    assertThat(network.getMetric("gateway", "gateway_in_flight_bytes")).isZero();
+  }
+
+  @Test
+  void reportsLostCommitAsUnknownAfterItsDeadline() {
+    TransactionRecord record = ((CommitRequest) createCommit(1, List.of())).transaction();
+    sendRequests(
+        new CommitRequest(
+            1,
+            NORMAL,
+            /* isResubmission= */ false,
+            record,
+            List.of(),
+            Contention.NONE,
+            RetryRead.NONE,
+            /* isBarrierFirst= */ false,
+            /* remainingMillis= */ 50));
+    sendGrant(OFFSET);
+    runMillis(50);
+
+    loseEntry();
+
+    assertThat(grantRequests).hasSize(1);
+    assertThat(client.messages)
+        .containsExactly(new CommitReply(1, new Outcome(Verdict.UNKNOWN, 0, 0), false));
+  }
+
+  @Test
+  void refusesReadThatWaitsForBarrierInOutage() {
+    var selector = new SnapshotSelector(SnapshotSelector.Mode.FRESH, 0, 0);
+    sendRequests(
+        new ReadRequest(1, NORMAL, selector, List.of()),
+        createCommit(2, List.of(Condition.ofVersion(Key.of("t", "mismatch"), VERSION))));
+
+    runMillis(5000);
+
+    assertThat(client.messages)
+        .hasSize(2)
+        .allMatch(reply ->
+            reply instanceof Refusal refusal && refusal.reason() == Refusal.Reason.UNAVAILABLE);
+    assertThat(network.getMetric("gateway", "gateway_in_flight_bytes")).isZero();
+  }
+
+  @Test
+  void retainsNoRefusedCommitForItsBarrier() {
+    READER_IDS.forEach(id -> gateway.deliverDisconnect(gateway.getPeer(id)));
+    READER_IDS.forEach(id -> network.setIsolated(id, true));
+    var reference = new WeakReference<>(sendConditionalCommit());
+    assertThat(client.messages.remove()).isInstanceOf(Refusal.class);
+
+    System.gc();
+
+    assertThat(reference.get()).isNull();
+  }
+
+  private ClientMessage sendConditionalCommit() {
+    ClientMessage request =
+        createCommit(1, List.of(Condition.ofVersion(Key.of("t", "p"), VERSION)));
+    sendRequests(request);
+    return request;
+  }
+
+  @Test
+  void refusesFeedReadsThatWaitBehindOthers() {
+    for (String id : READER_IDS) {
+      readersById
+          .get(id)
+          .addMessageHandler(
+              VerdictRequest.class,
+              (sender, request) ->
+                  sender.send(
+                      new VerdictReply(
+                          request.requestId(),
+                          id,
+                          SNAPSHOT,
+                          1,
+                          1,
+                          new VerdictRange(1, 1, 1, 2, new long[0], List.of(), List.of()))));
+    }
+    sendRequests(
+        IntStream.range(0, 100)
+            .mapToObj(index -> new ChangeRequest(index, NORMAL, 0, 10, List.of()))
+            .toArray(Message[]::new));
+
+    runMillis(1500);
+    assertThat(client.messages).filteredOn(Refusal.class::isInstance).hasSize(100 - 16);
+  }
+
+  private void loseEntry() {
+    log.addMessageHandler(
+        ConfirmRequest.class,
+        (sender, request) -> sender.send(new Confirm(request.requestId(), new Member("log", 1))));
+    sendFromLog(new Filled(1, OFFSET));
+    runMillis(10);
+  }
+
   /** The value of each key is the key itself. */
   private void startReader(Environment reader) {
     ClusterClock.startSource(reader);
+    readersById.put(reader.getSelf().nodeId(), reader);
     var buckets = BucketRange.ofShard(reader.getSelf().nodeId().charAt(0) - '0', 2);
     reader.addMessageHandler(
         PollReader.class,
@@ -247,7 +374,13 @@ class GatewayTest {
     reader.addMessageHandler(
         ShardCompare.class,
         (sender, compare) ->
-            sender.send(new CompareReply(compare.request().requestId(), SNAPSHOT, List.of())));
+            sender.send(
+                new CompareReply(
+                    compare.request().requestId(),
+                    SNAPSHOT,
+                    compare.request().conditions().getFirst().key().equals(Key.of("t", "mismatch"))
+                        ? List.of(new Mismatch(0, VersionedValue.ABSENT, false))
+                        : List.of())));
     reader.addMessageHandler(
         ShardRead.class,
         (sender, read) -> {

@@ -100,7 +100,7 @@ public abstract class Request {
     deadlineNanos = newDeadlineNanos;
   }
 
-  final long getDeadlineNanos() {
+  protected final long getDeadlineNanos() {
     return deadlineNanos;
   }
 

@@ -1,6 +1,7 @@
 package io.sealstore.client.internal.transaction;
 
 import static io.sealstore.client.internal.transaction.RecentPosition.NO_POSITION;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sealstore.Key;
 import io.sealstore.Position;
@@ -156,7 +157,8 @@ final class Commit extends Request {
         conditions,
         contention,
         retryRead,
-        isBarrierFirst);
+        isBarrierFirst,
+        NANOSECONDS.toMillis(getDeadlineNanos() - session.dispatcher.getRecentNanos()) + 1);
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.Verdict;
 import java.util.List;
@@ -27,7 +28,9 @@ final class OutcomeLookup extends Request {
   private final CompletableFuture<Optional<Position>> result = new CompletableFuture<>();
 
   OutcomeLookup(Session session, TransactionOptions options, String transactionId) {
-    super(session, options.priority(), session.computeDeadlineNanos(options));
+    // New commits use up the time in which the log knows the outcome, so they must not displace
+    // this.
+    super(session, Priority.HIGH, session.computeDeadlineNanos(options));
     this.session = session;
     this.transactionId = transactionId;
     this.id = PrintableIds.parseId(transactionId);

@@ -32,6 +32,7 @@ import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.Mismatch;
 import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
@@ -183,6 +184,24 @@ class CommitTest {
             + transactionId.substring(10);
     assertThatIllegalArgumentException()
         .isThrownBy(() -> cluster.client.resolveOutcome(DEFAULT, mistypedId).join());
+  }
+
+  @Test
+  void repeatsLookupAtHighPriorityThroughoutOverload() {
+    var result = startBlindWrite();
+    loseFirstCopy();
+    cluster.pauseClient(10_000);
+    cluster.advanceTime(0);
+    String transactionId = getFailure(result, OutcomeUnknownException.class).getTransactionId();
+
+    var lookup = cluster.client.resolveOutcome(DEFAULT, transactionId);
+    for (int count = 0; count < 30 && !lookup.isDone(); count++) {
+      cluster.refuseRequest(CommitRequest.class, Refusal.Reason.OVERLOADED);
+    }
+
+    assertThat(lookup).isNotDone();
+    assertThat(cluster.acceptCommit().priority()).isEqualTo(Priority.HIGH);
+    assertThat(getValue(lookup)).isPresent();
   }
 
   @Test
