@@ -9,6 +9,7 @@ import io.sealstore.client.Precondition;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.WriteOperations;
+import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.runtime.MessageRule;
@@ -107,11 +108,7 @@ class OverdueExpiryScenarioTest {
     Key hold = Key.of("hold", "section", "1");
     var options = TransactionOptions.DEFAULT;
     commitWrites(writes -> writes.put(hold, new byte[1], Duration.ofSeconds(1)));
-    MessageRule sweeps =
-        cluster
-            .getNetwork()
-            .holdMessages(sent ->
-                sent.message() instanceof CommitRequest && sent.senderId().startsWith("reader"));
+    MessageRule sweeps = holdSweeps();
     cluster.runFor(Duration.ofSeconds(3));
 
     var read = client.runReadOnly(view -> view.get(hold));
@@ -131,6 +128,52 @@ class OverdueExpiryScenarioTest {
     assertThat(read.join().value()).isEmpty();
     assertThat(scan.join().value().records()).isEmpty();
     assertThat(purchase).isCompletedExceptionally();
+  }
+
+  /** Each delete takes longer than the 100 ms in which further records become overdue. */
+  @ParameterizedTest
+  @ValueSource(ints = {300, 1200})
+  void answersScansWhileRecordsKeepBecomingOverdue(int sweepDelayMillis) {
+    cluster.getNode("reader-0").kill();
+    Instant startTime = getTime();
+    commitWrites(writes ->
+        IntStream.range(0, 1500)
+            .forEach(index ->
+                writes.put(
+                    Key.of("hold", "section", "s" + (10_000 + index)),
+                    new byte[1],
+                    startTime.plusMillis(20L * index))));
+    holdSweeps().setDelay(Duration.ofMillis(sweepDelayMillis).toNanos());
+    cluster.runFor(Duration.ofSeconds(4));
+
+    for (int count = 0; count < 3; count++) {
+      Instant overdueTime = getTime().minusSeconds(1).minus(MAX_LATENESS);
+      var page =
+          cluster.waitForResult(
+              client.runReadOnly(
+                  view -> view.scan(ScanQuery.ofPartition("hold", "section").withLimit(100))));
+      assertThat(page.value().records().getFirst().expiryTime().orElseThrow()).isAfter(overdueTime);
+    }
+  }
+
+  @Test
+  void returnsNoOverdueRecordAfterPauseOfReaders() {
+    commitWrites(writes -> writes.put(PRESALE, new byte[1], Duration.ofSeconds(1)));
+    cluster.getNodes(Role.READER).forEach(SimulatedNode::pause);
+    cluster.runFor(Duration.ofSeconds(5));
+    var read = client.runReadOnly(view -> view.get(PRESALE));
+    cluster.runFor(Duration.ofMillis(300));
+
+    cluster.getNodes(Role.READER).forEach(SimulatedNode::resume);
+
+    assertThat(cluster.waitForResult(read).value()).isEmpty();
+  }
+
+  private MessageRule holdSweeps() {
+    return cluster
+        .getNetwork()
+        .holdMessages(sent ->
+            sent.message() instanceof CommitRequest && sent.senderId().startsWith("reader"));
   }
 
   private void startBuyers(

@@ -24,6 +24,7 @@ import io.sealstore.transaction.time.ClusterClock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -50,14 +51,16 @@ final class ExpirySweeper {
   /** Records that have left the store's expiry queue, to which those that remain must return. */
   private static final class Round {
     final Map<Key, Long> records;
+    final Set<Key> queuedKeys;
     long deadlineNanos;
     final long firstExpiryMillis;
     final int gatewayIndex;
     final List<Long> unansweredRequestIds = new ArrayList<>();
     long lastCommitPosition;
 
-    Round(Map<Key, Long> records, long deadlineNanos, int gatewayIndex) {
+    Round(Map<Key, Long> records, Set<Key> queuedKeys, long deadlineNanos, int gatewayIndex) {
       this.records = records;
+      this.queuedKeys = queuedKeys;
       this.firstExpiryMillis = records.values().stream().min(Long::compare).orElse(Long.MAX_VALUE);
       this.deadlineNanos = deadlineNanos;
       this.gatewayIndex = gatewayIndex;
@@ -86,8 +89,8 @@ final class ExpirySweeper {
   private long resumeNanos;
   private boolean isRoundDue = true;
 
-  /** The time by which a record is overdue, or 0 while none is or the disks refuse deletes. */
   private long overdueMillis;
+  private long timeWaitEndNanos = Long.MAX_VALUE;
 
   private long diskFullEndNanos = Long.MIN_VALUE;
 
@@ -111,21 +114,37 @@ final class ExpirySweeper {
     environment.addDisconnectHandler(this::handleDisconnect);
   }
 
-  /** Returns whether {@link #checkOverdueRecord} can return true for any key. */
-  boolean hasOverdueRecords() {
-    return overdueMillis != 0;
+  /**
+   * Returns the time by which a record is overdue, or 0 while none is or the disks refuse deletes.
+   */
+  long getOverdueMillis() {
+    return overdueMillis;
   }
 
   /**
-   * Returns whether the live record {@code key} expired over a second ago, and then deletes it
+   * Returns whether the live record {@code key} expired by {@code timeMillis}, and then deletes it
    * soon.
    */
-  boolean checkOverdueRecord(RecordStore store, Key key) {
-    boolean isOverdue = hasExpired(store.getExpiryMillis(key), overdueMillis);
+  boolean checkOverdueRecord(RecordStore store, Key key, long timeMillis) {
+    boolean isOverdue = hasExpired(store.getExpiryMillis(key), timeMillis);
     if (isOverdue && awaitedKeys.size() < MAX_AWAITED_KEY_COUNT) {
       awaitedKeys.add(key);
     }
     return isOverdue;
+  }
+
+  /**
+   * Returns whether reads should wait for a round of clock readings, because the last one preceded
+   * a pause.
+   */
+  boolean isAwaitingTime(RecordStore store) {
+    if (store.getExpiringRecordCount() == 0 || clock.hasLogTime()) {
+      timeWaitEndNanos = Long.MAX_VALUE;
+      return false;
+    }
+    long nowNanos = environment.getNanoTime();
+    timeWaitEndNanos = Math.min(timeWaitEndNanos, nowNanos + Timing.MAX_LAG_NANOS);
+    return nowNanos < timeWaitEndNanos;
   }
 
   /** Advances the sweep of {@code state}, which must be readable and recent. */
@@ -141,8 +160,7 @@ final class ExpirySweeper {
     if (isRoundDue) {
       isRoundDue = false;
       updateOverdueTime(state.getStore());
-      if (rounds.size() == MAX_OPEN_ROUND_COUNT
-          || (environment.getNanoTime() >= resumeNanos && startRound(state))) {
+      if (rounds.size() == MAX_OPEN_ROUND_COUNT || startRound(state)) {
         backlogTimer.arm(BACKLOG_INTERVAL_NANOS);
       }
     }
@@ -172,7 +190,10 @@ final class ExpirySweeper {
   /** Returns whether more records may be due. */
   private boolean startRound(ShardState state) {
     RecordStore store = state.getStore();
-    long nowMillis = clock.getPassedMillis() - NANOSECONDS.toMillis(getReplicaDelayNanos());
+    // During a pause of the sweep, only the records that reads wait for are due.
+    boolean isPaused = environment.getNanoTime() < resumeNanos;
+    long nowMillis =
+        isPaused ? 0 : clock.getPassedMillis() - NANOSECONDS.toMillis(getReplicaDelayNanos());
     Map<Key, Long> records =
         store.takeExpiredRecords(nowMillis, TRANSACTIONS_PER_ROUND * KEYS_PER_TRANSACTION);
     records
@@ -180,23 +201,29 @@ final class ExpirySweeper {
         .removeIf(record -> reservedSweeps.tryAddRecord(record.getKey(), record.getValue()));
     List<Key> keys = new ArrayList<>(records.keySet());
     // These stay in the expiry queue.
+    Set<Key> queuedKeys = new HashSet<>();
     for (Key key : awaitedKeys) {
       long expiryMillis = store.getExpiryMillis(key);
-      if (hasExpired(expiryMillis, overdueMillis)
+      if (hasExpired(expiryMillis, clock.getPassedMillis())
           && !records.containsKey(key)
           && !isInOpenRound(key)
           && !reservedSweeps.tryAddRecord(key, expiryMillis)) {
         keys.add(key);
+        queuedKeys.add(key);
       }
     }
     awaitedKeys.clear();
     boolean hasBacklog = store.hasDueExpiry(nowMillis);
-    if (!hasBacklog) {
+    if (!hasBacklog && !isPaused) {
       keys.addAll(version1Scan.findExpiredKeys(store, state.getAppliedSnapshot(), nowMillis));
     }
     if (!keys.isEmpty()) {
       var round =
-          new Round(records, environment.getNanoTime() + Timing.MAX_LAG_NANOS, gateway.getIndex());
+          new Round(
+              records,
+              queuedKeys,
+              environment.getNanoTime() + Timing.MAX_LAG_NANOS,
+              gateway.getIndex());
       rounds.add(round);
       roundSequence++;
       for (int start = 0; start < keys.size(); start += KEYS_PER_TRANSACTION) {
@@ -210,7 +237,8 @@ final class ExpirySweeper {
   }
 
   private boolean isInOpenRound(Key key) {
-    return rounds.stream().anyMatch(round -> round.records.containsKey(key));
+    return rounds.stream()
+        .anyMatch(round -> round.records.containsKey(key) || round.queuedKeys.contains(key));
   }
 
   private void sendTransaction(Round round, long snapshot, List<Key> keys) {

@@ -8,7 +8,6 @@ import io.sealstore.protocol.message.ClientMessage.CompareQuery;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.Refusal.Reason;
-import io.sealstore.protocol.message.ClientMessage.ScanReply;
 import io.sealstore.protocol.message.ClientMessage.ScanRequest;
 import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
 import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
@@ -55,7 +54,7 @@ final class ReadService {
   private final Shard shard;
   private final long maxQueuedBytes;
   private final ReadExecutor executor;
-  private final ExpirySweeper sweeper;
+  private final OverdueReads overdueReads;
   private final RequestQueue<ReadQuery> queue;
   private final FairScheduler<Waiter<ReadQuery>> scheduler;
   private final Counter scheduledCounter;
@@ -72,7 +71,16 @@ final class ReadService {
     this.shard = shard;
     this.maxQueuedBytes = settings.maxQueuedBytes();
     this.executor = executor;
-    this.sweeper = sweeper;
+    this.overdueReads =
+        new OverdueReads(
+            environment,
+            sweeper,
+            waiter ->
+                refuseRequest(
+                    waiter.peer,
+                    waiter.request.request(),
+                    Reason.UNAVAILABLE,
+                    "an expired record awaits its deletion"));
     this.queue = new RequestQueue<>(environment, maxQueuedBytes, this::handleTimeout);
     this.scheduler = new FairScheduler<>(environment, maxQueuedBytes, this::refuseExpensiveRequest);
     this.scheduledCounter =
@@ -96,6 +104,7 @@ final class ReadService {
 
   /** Answers the requests whose position {@code state} has applied. */
   void answerRequests(ShardState state) {
+    overdueReads.continueScans(state.getStore(), this::scheduleRequest);
     List<Waiter<ReadQuery>> waiters = queue.removeReady(state.getAppliedSnapshot());
     if (waiters.isEmpty() && scheduler.isEmpty()) {
       return;
@@ -129,6 +138,7 @@ final class ReadService {
                 "the reader is catching up");
     queue.removeReady(Long.MAX_VALUE).forEach(refuser);
     scheduler.removeRequests(refuser);
+    overdueReads.refuseScans();
   }
 
   private void handleRead(Peer peer, ShardRead read) {
@@ -265,32 +275,11 @@ final class ReadService {
       if (reply == null) {
         return false;
       }
-      if (sweeper.hasOverdueRecords() && checkOverdueRecords(state, listReadKeys(request, reply))) {
-        refuseRequest(peer, request, Reason.UNAVAILABLE, "an expired record awaits its deletion");
-      } else {
+      if (!overdueReads.tryWithholdReply(state.getStore(), waiter, reply)) {
         sendReply(peer, reply);
       }
     }
     return true;
-  }
-
-  /** A transaction would commit on such a record, because replay knows no expiry time (rule 13). */
-  private boolean checkOverdueRecords(ShardState state, List<Key> keys) {
-    boolean hasOverdueRecord = false;
-    for (Key key : keys) {
-      hasOverdueRecord |= sweeper.checkOverdueRecord(state.getStore(), key);
-    }
-    return hasOverdueRecord;
-  }
-
-  private static List<Key> listReadKeys(ClientMessage request, ClientMessage reply) {
-    return switch (request) {
-      case ReadRequest read -> read.keys();
-      case CompareQuery compare -> compare.conditions().stream().map(Condition::key).toList();
-      case ScanRequest scan when reply instanceof ScanReply page ->
-          page.rows().stream().map(row -> scan.partition().withSortKey(row.sortKey())).toList();
-      default -> List.of();
-    };
   }
 
   private @Nullable ClientMessage executeRequest(

@@ -149,7 +149,13 @@ public final class Reader {
     context.health().hasIncompleteRestore = isServing && state.getReplayer().isFenced();
     if (isServing) {
       state.recordServing();
-      reads.answerRequests(state);
+      // The sweep comes first, because it determines which records are overdue.
+      if (!state.getReplayer().isFenced()) {
+        sweeper.continueSweep(state);
+      }
+      if (!sweeper.isAwaitingTime(state.getStore())) {
+        reads.answerRequests(state);
+      }
     } else {
       reads.refuseRequests();
     }
@@ -158,9 +164,6 @@ public final class Reader {
     }
     inspections.answerRequests();
     verdictService.answerRequests();
-    if (isServing && !state.getReplayer().isFenced()) {
-      sweeper.continueSweep(state);
-    }
   }
 
   private void registerGauges(Metrics metrics) {

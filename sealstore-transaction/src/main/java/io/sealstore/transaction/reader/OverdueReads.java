@@ -1,0 +1,120 @@
+package io.sealstore.transaction.reader;
+
+import io.sealstore.Key;
+import io.sealstore.log.OnDemandTimer;
+import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.CompareQuery;
+import io.sealstore.protocol.message.ClientMessage.ReadRequest;
+import io.sealstore.protocol.message.ClientMessage.ScanReply;
+import io.sealstore.protocol.message.ClientMessage.ScanRequest;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Timing;
+import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.transaction.reader.RequestQueue.Waiter;
+import io.sealstore.transaction.store.RecordStore;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Withholds the replies that depend on an overdue record. A transaction would commit on it, because
+ * replay knows no expiry time (rule 13).
+ *
+ * <p>A read of given keys is refused, and succeeds once they are deleted. A repeated scan could
+ * meet new overdue records every time, so it waits here, and only for those that were overdue at
+ * first.
+ */
+final class OverdueReads {
+  private static final int MAX_HELD_KEY_COUNT = 1 << 14;
+
+  /** {@code keys} are the overdue records that remain. Without any, the scan is running again. */
+  private record HeldScan(long overdueMillis, long deadlineNanos, List<Key> keys) {}
+
+  private final Environment environment;
+  private final ExpirySweeper sweeper;
+  private final Consumer<Waiter<ReadQuery>> refuser;
+  private final OnDemandTimer timer;
+  private final Map<Waiter<ReadQuery>, HeldScan> scans = new LinkedHashMap<>();
+  private int heldKeyCount;
+  private boolean isCheckDue;
+
+  OverdueReads(
+      Environment environment, ExpirySweeper sweeper, Consumer<Waiter<ReadQuery>> refuser) {
+    this.environment = environment;
+    this.sweeper = sweeper;
+    this.refuser = refuser;
+    this.timer = new OnDemandTimer(environment, () -> isCheckDue = true);
+  }
+
+  /** Returns true if it has refused or held the request, so that {@code reply} must not be sent. */
+  boolean tryWithholdReply(RecordStore store, Waiter<ReadQuery> waiter, ClientMessage reply) {
+    HeldScan earlier = scans.isEmpty() ? null : scans.remove(waiter);
+    long overdueMillis = earlier == null ? sweeper.getOverdueMillis() : earlier.overdueMillis();
+    if (overdueMillis == 0) {
+      return false;
+    }
+    List<Key> keys = new ArrayList<>(listReadKeys(waiter.request.request(), reply));
+    keys.removeIf(key -> !sweeper.checkOverdueRecord(store, key, overdueMillis));
+    if (keys.isEmpty()) {
+      return false;
+    }
+    if (reply instanceof ScanReply && heldKeyCount < MAX_HELD_KEY_COUNT) {
+      long deadlineNanos =
+          earlier == null
+              ? environment.getNanoTime() + Timing.READ_TIMEOUT_NANOS
+              : earlier.deadlineNanos();
+      scans.put(waiter, new HeldScan(overdueMillis, deadlineNanos, keys));
+      heldKeyCount += keys.size();
+      timer.arm(Timing.TICK_NANOS);
+    } else {
+      refuser.accept(waiter);
+    }
+    return true;
+  }
+
+  /** Passes the scans whose records have been deleted to {@code scheduler}. */
+  void continueScans(RecordStore store, Consumer<Waiter<ReadQuery>> scheduler) {
+    if (!isCheckDue) {
+      return;
+    }
+    isCheckDue = false;
+    heldKeyCount = 0;
+    long nowNanos = environment.getNanoTime();
+    scans.forEach((waiter, scan) -> {
+      List<Key> keys = scan.keys();
+      if (keys.removeIf(key -> !sweeper.checkOverdueRecord(store, key, scan.overdueMillis()))
+          && keys.isEmpty()) {
+        scheduler.accept(waiter);
+      } else if (!keys.isEmpty() && nowNanos >= scan.deadlineNanos()) {
+        refuser.accept(waiter);
+      }
+      heldKeyCount += keys.size();
+    });
+    scans.values().removeIf(scan -> nowNanos >= scan.deadlineNanos());
+    if (!scans.isEmpty()) {
+      timer.arm(Timing.TICK_NANOS);
+    }
+  }
+
+  void refuseScans() {
+    scans.forEach((waiter, scan) -> {
+      if (!scan.keys().isEmpty()) {
+        refuser.accept(waiter);
+      }
+    });
+    scans.clear();
+    heldKeyCount = 0;
+  }
+
+  private static List<Key> listReadKeys(ClientMessage request, ClientMessage reply) {
+    return switch (request) {
+      case ReadRequest read -> read.keys();
+      case CompareQuery compare -> compare.conditions().stream().map(Condition::key).toList();
+      case ScanRequest scan when reply instanceof ScanReply page ->
+          page.rows().stream().map(row -> scan.partition().withSortKey(row.sortKey())).toList();
+      default -> List.of();
+    };
+  }
+}
