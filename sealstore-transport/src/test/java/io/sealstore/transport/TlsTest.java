@@ -201,7 +201,7 @@ class TlsTest {
     var identity = new Identity("node", Access.NODE);
     RecordingHost node = null;
     // A machine can be so busy that the certificate expires before the handshake.
-    for (long seconds = 2; server.writes.poll() == null; seconds *= 2) {
+    for (long seconds = 4; server.writes.poll() == null; seconds *= 2) {
       X509Bundle bundle =
           createBuilder()
               .subject(identity.toSubject())
