@@ -16,6 +16,9 @@ public final class StateFile<T extends Record> {
   /** Only a start reads the file, so its owner rewrites it this often to remove any damage. */
   public static final long REWRITE_INTERVAL_NANOS = SECONDS.toNanos(60);
 
+  static final String TEMPORARY_SUFFIX = ".tmp";
+  static final String UNREADABLE_SUFFIX = ".unreadable";
+
   private static final Logger LOG = LoggerFactory.getLogger(StateFile.class);
 
   private final String name;
@@ -36,6 +39,7 @@ public final class StateFile<T extends Record> {
    * Returns the stored value, which is durable, or empty if the file is missing, unreadable or
    * damaged. The caller treats both like an empty disk (rule 3).
    *
+   * @throws IOException if the {@linkplain DeviceCheck whole device} is unreadable
    * @throws IncompatibleDiskException if the file has an unknown version or another owner
    */
   public Optional<T> read(Directory directory) throws IOException {
@@ -44,32 +48,40 @@ public final class StateFile<T extends Record> {
     }
     // The previous incarnation may have ended between its rename and its sync.
     directory.sync();
-    try (DiskFile file = directory.openFile(name)) {
-      ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(file.getSize()));
+    byte[] contents;
+    try {
+      contents = readBytes(directory);
+    } catch (IOException firstFailure) {
+      DeviceCheck.checkDevice(directory, firstFailure);
       try {
-        file.read(contents, 0);
+        contents = readBytes(directory);
       } catch (IOException e) {
-        // The error may be transient, so the next write must not destroy the contents.
-        String newName = name + ".unreadable";
+        DeviceCheck.checkDevice(directory, e);
+        // The error may still be transient, so the next write must not destroy the contents.
+        String newName = name + UNREADABLE_SUFFIX;
         directory.renameFile(name, newName);
         LOG.warn(
             "file={} is unreadable; it is now file={} and counts as missing", name, newName, e);
         return Optional.empty();
       }
-      Optional<T> value = envelope.decode(name, contents.array());
-      if (value.isEmpty()) {
-        LOG.warn("file={} fails its checksum and is treated as missing", name);
-      }
-      return value;
     }
+    Optional<T> value = envelope.decode(name, contents);
+    if (value.isEmpty()) {
+      LOG.warn("file={} fails its checksum and is treated as missing", name);
+    }
+    return value;
   }
 
   /** Returns the format version of the file, from which {@link #read} has returned a value. */
   public int readVersion(Directory directory) throws IOException {
+    return Envelope.getVersion(readBytes(directory));
+  }
+
+  private byte[] readBytes(Directory directory) throws IOException {
     try (DiskFile file = directory.openFile(name)) {
       ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(file.getSize()));
       file.read(contents, 0);
-      return Envelope.getVersion(contents.array());
+      return contents.array();
     }
   }
 
@@ -80,7 +92,7 @@ public final class StateFile<T extends Record> {
 
   /** Durably replaces the value. A crash leaves either the previous value or {@code value}. */
   public void write(Directory directory, T value) throws IOException {
-    String temporaryName = name + ".tmp";
+    String temporaryName = name + TEMPORARY_SUFFIX;
     directory.deleteFile(temporaryName);
     try (DiskFile file = directory.openFile(temporaryName)) {
       file.write(ByteBuffer.wrap(envelope.encode(value)), 0);

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.log.disk.IncompatibleDiskException;
 import io.sealstore.log.storage.StorageFixture.Node;
+import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.log.Segment;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import io.sealstore.protocol.message.LogMessage.Release;
@@ -249,6 +250,22 @@ class RecoveryTest {
     assertThat(sealed.entryRuns()).containsExactly(1, 1, 20);
     assertThat(sealed.hasStartRecord(node.getSelf())).isFalse();
     assertThat(node.disk.openFile("storage.state.unreadable")).isSameAs(stateFile);
+  }
+
+  @Test
+  void changesNothingWhileWholeDeviceIsUnreadable() {
+    node.writeEntries(1, 1, 21);
+    Member writer = node.getSelf();
+    List<String> names = node.disk.listFiles();
+    names.forEach(name -> node.disk.openFile(name).unreadablePosition = 0);
+
+    assertThatThrownBy(node::restart).hasStackTraceContaining("the device has failed");
+
+    assertThat(node.disk.listFiles()).isEqualTo(names);
+    names.forEach(name -> node.disk.openFile(name).unreadablePosition = -1);
+    Sealed sealed = node.restart().sealEpoch(1);
+    assertThat(sealed.entryRuns()).containsExactly(1, 1, 20);
+    assertThat(sealed.hasStartRecord(writer)).isTrue();
   }
 
   /** The index of 1,000 markers is three times as large as the reserve file. */

@@ -2,6 +2,7 @@ package io.sealstore.log.storage.file;
 
 import static io.sealstore.log.disk.Directory.BLOCK_BYTES;
 
+import io.sealstore.log.disk.DeviceCheck;
 import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.DiskFile;
 import java.io.IOException;
@@ -18,22 +19,28 @@ final class BlockReader {
 
   private BlockReader() {}
 
-  /** Like {@link DiskFile#read}. After an I/O error, it reads each block by itself. */
-  static void readRange(DiskFile handle, ByteBuffer target, long position) throws IOException {
+  /**
+   * Like {@link DiskFile#read}. After an I/O error, it reads each block by itself, and throws only
+   * if the {@linkplain DeviceCheck whole device} is unreadable.
+   */
+  static void readRange(Directory directory, DiskFile handle, ByteBuffer target, long position)
+      throws IOException {
     int startIndex = target.position();
     try {
       handle.read(target, position);
     } catch (IOException e) {
+      DeviceCheck.checkDevice(directory, e);
       LOG.warn("A read at position={} failed; unreadable blocks count as damaged", position, e);
       target.position(startIndex);
       readBlocks(handle, target, position);
+      DeviceCheck.checkDevice(directory, e);
     }
   }
 
   static byte[] readFile(Directory directory, String name) throws IOException {
     try (DiskFile handle = directory.openFile(name)) {
       ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(handle.getSize()));
-      readRange(handle, contents, 0);
+      readRange(directory, handle, contents, 0);
       return contents.array();
     }
   }

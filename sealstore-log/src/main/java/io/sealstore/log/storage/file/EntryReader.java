@@ -86,7 +86,7 @@ public final class EntryReader {
         buffer = Entries.wrap(new byte[Math.max(size, chunkBytes)]);
       }
       try (DiskFile handle = directory.openUncachedFile(file.getName())) {
-        BlockReader.readRange(handle, buffer.clear().limit(size), position);
+        BlockReader.readRange(directory, handle, buffer.clear().limit(size), position);
       }
       buffer.flip();
       bufferPosition = position;

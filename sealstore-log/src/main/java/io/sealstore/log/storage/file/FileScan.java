@@ -129,7 +129,7 @@ final class FileScan {
       // yet.
       handle.sync();
       ByteBuffer contents = Entries.wrap(new byte[Math.toIntExact(handle.getSize())]);
-      BlockReader.readRange(handle, contents, 0);
+      BlockReader.readRange(directory, handle, contents, 0);
       return contents.flip();
     }
   }

@@ -182,7 +182,7 @@ final class LogLoader {
   /** Throws if the header names another owner. Records stay usable after a damaged header. */
   private void checkHeader(DiskFile handle, LogFile file) throws IOException {
     ByteBuffer header = ByteBuffer.allocate(LogFile.HEADER_BYTES);
-    BlockReader.readRange(handle, header, 0);
+    BlockReader.readRange(directory, handle, header, 0);
     if (LogFile.createHeaderEnvelope(owner).decode(file.getName(), header.array()).isEmpty()) {
       LOG.warn("file={} has a damaged header", file.getName());
     }
