@@ -49,6 +49,18 @@ class DistributionTest {
                 "prometheus/alerts.yml"))
         .allSatisfy(name -> assertThat(home.resolve(name)).isRegularFile());
     assertThat(DocumentationLinksTest.findBrokenLinks(home)).isEmpty();
+    // A jar that an older archive has left behind would precede this version's.
+    Path staleClass = directory.resolve("stale/io/sealstore/protocol/Topology.class");
+    Files.createDirectories(staleClass.getParent());
+    Files.writeString(staleClass, "of another version");
+    runIn(
+        directory,
+        Path.of(System.getProperty("java.home"), "bin", "jar"),
+        "--create",
+        "--file=" + home.resolve("lib/sealstore-protocol-0.1.0.jar"),
+        "-C",
+        "stale",
+        ".");
     Path project = buildExample(home);
     assertClientIsSelfContained(home, project);
 

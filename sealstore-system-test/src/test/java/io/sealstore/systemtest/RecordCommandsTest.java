@@ -142,6 +142,7 @@ class RecordCommandsTest {
         set -e
         root=${0%/bin/sealstore}
         cp -r "$root/bin" "$root/sealstore-cli/target/lib" "$2"
+        (cd "$2/lib" && echo *.jar >jars.txt)
         trap '' XFSZ
         ulimit -f 2048
         "$2/bin/sealstore" put --config "$1" --json archive key --value=sold

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
-import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.Disk.Queue;
 import io.sealstore.log.disk.Disk.Task;
 import io.sealstore.log.disk.DiskFile;
@@ -41,21 +40,6 @@ class FileDiskTest {
   @TempDir Path path;
   private final BlockingQueue<Runnable> events = new LinkedBlockingQueue<>();
   private final List<Throwable> failures = new ArrayList<>();
-
-  @Test
-  void retainsNoNativeMemoryAfterBlockWritesOfHeapBuffers(@TempDir Path dataDirectory)
-      throws IOException {
-    byte[] bytes = new byte[(1 << 20) + Directory.BLOCK_BYTES];
-    new Random(1).nextBytes(bytes);
-    try (DiskFile file = new FileDirectory(dataDirectory).openFileForBlockWrites("file")) {
-      long initialKibibytes = readResidentKibibytes();
-      for (int count = 0; count < 256; count++) {
-        file.write(ByteBuffer.wrap(bytes), 0);
-      }
-      assertThat(readResidentKibibytes() - initialKibibytes).isLessThan(128 << 10);
-    }
-    assertThat(dataDirectory.resolve("file")).hasBinaryContent(bytes);
-  }
 
   @Test
   void createsDirectoryAndFilesThatOnlyOwnerCanAccess(@TempDir Path parent) throws IOException {
@@ -210,12 +194,5 @@ class FileDiskTest {
     Runnable event = events.poll(30, SECONDS);
     assertThat(event).isNotNull();
     event.run();
-  }
-
-  private static long readResidentKibibytes() throws IOException {
-    return Files.readAllLines(Path.of("/proc/self/status")).stream()
-        .filter(line -> line.startsWith("RssAnon:"))
-        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
-        .sum();
   }
 }
