@@ -41,7 +41,9 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <!-- For NativeMemoryTest. -->
-          <reuseForks>false</reuseForks>
+          <environmentVariables>
+            <MALLOC_MMAP_THRESHOLD_>131072</MALLOC_MMAP_THRESHOLD_>
+          </environmentVariables>
         </configuration>
       </plugin>
       <plugin>

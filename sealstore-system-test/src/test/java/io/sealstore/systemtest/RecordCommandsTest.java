@@ -196,8 +196,8 @@ class RecordCommandsTest {
     for (NodeConfig node : ClusterConfig.load(cluster.getClusterFile()).nodes()) {
       for (ByteBuf input :
           List.of(
-              Unpooled.buffer().writeIntLE(Limits.MAX_FRAME_BYTES + 1),
-              Unpooled.buffer().writeIntLE(3).writeMedium(0x010203),
+              createFrameHeader(Limits.MAX_FRAME_BYTES + 1),
+              createFrameHeader(3).writeMedium(0x010203),
               Unpooled.copiedBuffer("GET / HTTP/1.1\r\n\r\n", UTF_8))) {
         assertNodeClosesConnection(node.address(), ByteBufUtil.getBytes(input));
       }
@@ -227,6 +227,10 @@ class RecordCommandsTest {
             "LC_ALL=C \"$0\" " + arguments + " --config \"$1\"",
             System.getProperty("sealstore.launcher"),
             cluster.getClusterFile().toString()));
+  }
+
+  private static ByteBuf createFrameHeader(int size) {
+    return Unpooled.buffer().writeIntLE(size).writeIntLE(~size).writeIntLE(/* value= */ 0);
   }
 
   /** Completes the handshake by returning the node's own preamble, then sends {@code frames}. */

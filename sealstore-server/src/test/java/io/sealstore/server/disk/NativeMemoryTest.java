@@ -12,7 +12,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Needs a JVM of its own: a buffer that another test leaves in the JDK's cache hides the leak. */
+/** The JDK leaks until malloc returns an aligned block, which a fixed mmap threshold prevents. */
 class NativeMemoryTest {
   @Test
   void retainsNoNativeMemoryAfterBlockWritesOfHeapBuffers(@TempDir Path dataDirectory)
