@@ -40,3 +40,5 @@ earlier round, expiry can be late by that error. If both clocks of a machine sto
 
 `ClusterTimeScenarioTest` and `TimeSearchTest`. Random runs now suspend processes and move the wrong clock between hosts, and `ExpiryOracle` no longer
 allows 60 s of early expiry. The expiry model has the mutants `GATEWAY_USES_EARLIER_ROUND` and `READER_KEEPS_STALE_READING`.
+
+backup-layout-spare-stops-backups, by an independent tester (a model) of backups, had the same cause: `backup` needed a majority of all layout nodes, spares included.
