@@ -237,9 +237,7 @@ class FullDiskScenarioTest {
 
   @Test
   void keepsRoomForCheckpointOfEveryReplicaOnSharedFileSystem() {
-    // With larger chunks, the checkpoints keep up and no disk becomes full.
-    ClusterSpec spec =
-        withCheckpointInterval(ClusterSpec.of(1, 1, 1, 0), 64 << 10, /* chunkBytes= */ 4 << 10);
+    ClusterSpec spec = withCheckpointInterval(ClusterSpec.of(1, 1, 1, 0), 64 << 10);
     try (var cluster = startOnSharedFileSystem(spec, 3.5, /* hasBudget= */ false)) {
       var client = new ScenarioClient(cluster);
 

@@ -23,7 +23,7 @@ final class SmallDiskClusters {
   static final Duration COMMIT_INTERVAL = Duration.ofMillis(10);
 
   /** The minimum free space, the reserve file and the two open log files of a node. */
-  private static final long FIXED_NODE_BYTES = 400 << 10;
+  static final long FIXED_NODE_BYTES = 400 << 10;
 
   private SmallDiskClusters() {}
 
@@ -35,8 +35,7 @@ final class SmallDiskClusters {
 
   static SimulatedCluster startOnSharedFileSystem(
       ClusterSpec spec, double checkpointsPerCopy, boolean hasBudget, int blockBytes) {
-    // Header and padding take a fifth of the simulator's usual files, unlike those of a real node.
-    var cluster = new SimulatedCluster(new Simulation(5), withFiles(spec, blockBytes, 128 << 10));
+    SimulatedCluster cluster = createCluster(spec, blockBytes);
     List<SimulatedDirectory> directories =
         cluster.getNodes(Role.STORAGE).stream().map(SimulatedNode::getDirectory).toList();
     long logBytes = (long) (3 * checkpointsPerCopy * RECORD_COUNT * RECORD_BYTES);
@@ -49,6 +48,12 @@ final class SmallDiskClusters {
     cluster.startNodes();
     cluster.waitUntilServing();
     return cluster;
+  }
+
+  /** Returns a cluster whose nodes have not been started. */
+  static SimulatedCluster createCluster(ClusterSpec spec, int blockBytes) {
+    // Header and padding take a fifth of the simulator's usual files, unlike those of a real node.
+    return new SimulatedCluster(new Simulation(5), withFiles(spec, blockBytes, 128 << 10));
   }
 
   static ClusterSpec withFiles(ClusterSpec spec, int blockBytes, int maxFileBytes) {

@@ -10,6 +10,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup's lease delays trims, but never fills a disk. */
 class TrimLeaseScenarioTest {
@@ -87,12 +88,21 @@ class TrimLeaseScenarioTest {
 
   @Test
   void ignoresTheLeaseWhenTheDisksAreShortOfSpace() {
+    overwriteRecordsUnderLease(/* checkpointsPerCopy= */ 4.1, /* chunkBytes= */ 4 << 10);
+  }
+
+  @Test
+  @ExpectedToFail("rolling checkpoints need more than four times their size, also without a lease")
+  void ignoresTheLeaseOnDisksOfFourCheckpoints() {
+    overwriteRecordsUnderLease(/* checkpointsPerCopy= */ 4, /* chunkBytes= */ 16 << 10);
+  }
+
+  private static void overwriteRecordsUnderLease(double checkpointsPerCopy, int chunkBytes) {
     ClusterSpec spec =
-        SmallDiskClusters.withCheckpointInterval(
-            ClusterSpec.of(1, 1, 1, 0), 1 << 20, /* chunkBytes= */ 4 << 10);
+        SmallDiskClusters.withCheckpointInterval(ClusterSpec.of(1, 1, 1, 0), 1 << 20, chunkBytes);
     try (var cluster =
         SmallDiskClusters.startOnSharedFileSystem(
-            spec, /* checkpointsPerCopy= */ 4.1, /* hasBudget= */ true)) {
+            spec, checkpointsPerCopy, /* hasBudget= */ true)) {
       var client = new ScenarioClient(cluster);
 
       for (int index = 0; index < 6 * SmallDiskClusters.RECORD_COUNT; index++) {

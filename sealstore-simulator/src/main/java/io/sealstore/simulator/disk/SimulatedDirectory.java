@@ -29,6 +29,8 @@ public final class SimulatedDirectory implements Directory {
   private List<SimulatedDirectory> fileSystem = List.of(this);
   private long fileSystemId;
   private long capacityBytes = UNLIMITED_BYTES;
+  private long quotaBytes = UNLIMITED_BYTES;
+  private int maxFileCount = Integer.MAX_VALUE;
   private int operationsUntilCrash;
   private @Nullable Runnable crashAction;
   private boolean failsNextSync;
@@ -144,8 +146,25 @@ public final class SimulatedDirectory implements Directory {
     capacityBytes = getUsedBytes() + freeBytes;
   }
 
+  /** Like {@link #limitFreeBytes}, but {@link #getFreeBytes} does not show a quota. */
+  public void setQuota(long freeBytes) {
+    quotaBytes = getUsedBytes() + freeBytes;
+  }
+
+  /** Lets another program take all free inodes, so that only a deletion allows a new file. */
+  public void exhaustInodes() {
+    maxFileCount = files.size();
+  }
+
   public void removeSpaceLimit() {
     capacityBytes = UNLIMITED_BYTES;
+    quotaBytes = UNLIMITED_BYTES;
+    maxFileCount = Integer.MAX_VALUE;
+  }
+
+  /** Changes {@link #getFileSystemId}, as the host name of a container does. */
+  public void setFileSystemId(long fileSystemId) {
+    this.fileSystemId = fileSystemId;
   }
 
   /** Runs {@code action}, which must end the process, before the given later change or sync. */
@@ -213,6 +232,9 @@ public final class SimulatedDirectory implements Directory {
     SimulatedFile existingFile = files.get(name);
     if (existingFile != null) {
       return existingFile;
+    }
+    if (files.size() >= maxFileCount) {
+      throw new InjectedDiskFault("no inode left for name=" + name);
     }
     var file = new SimulatedFile();
     changeEntries(entries -> entries.put(name, file));
@@ -300,6 +322,9 @@ public final class SimulatedDirectory implements Directory {
       if (capacityBytes != UNLIMITED_BYTES && growthBytes > getFreeBytes()) {
         simulation.countPath("disk_out_of_space_errors", 1);
         throw new InjectedDiskFault("no space left for growthBytes=" + growthBytes);
+      }
+      if (quotaBytes != UNLIMITED_BYTES && getUsedBytes() + growthBytes > quotaBytes) {
+        throw new InjectedDiskFault("growthBytes=" + growthBytes + " exceeds the quota");
       }
       file.write(source, Math.toIntExact(position));
     }
