@@ -3,6 +3,7 @@ package io.sealstore.client;
 import static io.sealstore.client.BlockingCalls.awaitCall;
 
 import io.sealstore.Position;
+import io.sealstore.protocol.log.LogIds;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Set;
@@ -31,6 +32,7 @@ public final class ChangeFeed {
   private final Deque<PendingRead> pendingReads = new ArrayDeque<>();
 
   private Position position;
+  private long logId = LogIds.NONE;
 
   /** An estimate of the number of log entries that fit in a page. */
   private long rangeOffsetCount = 1;
@@ -64,12 +66,19 @@ public final class ChangeFeed {
     ChangePage page;
     try {
       page = awaitCall(read::page);
+      if (LogIds.areConflicting(logId, page.logId())) {
+        throw new NotAppliedException(
+            NotAppliedException.Reason.POSITION_TRIMMED,
+            null,
+            "position=" + position + " belongs to a former log: the cluster was created anew");
+      }
     } catch (RuntimeException e) {
       pendingReads.clear();
       throw e;
     }
     updateRangeOffsetCount(read, page);
     position = page.resumePosition();
+    logId = page.logId();
     if (!pendingReads.isEmpty() && position.compareTo(read.through()) < 0) {
       pendingReads.addFirst(startRead(position, read.through()));
     }

@@ -1,6 +1,7 @@
 package io.sealstore.client;
 
 import io.sealstore.Position;
+import io.sealstore.protocol.log.LogIds;
 import java.util.List;
 
 /**
@@ -10,6 +11,16 @@ import java.util.List;
  * @param resumePosition the page is complete through this position. It also advances past writes to
  *     other tables, so store it rather than the position of the last transaction.
  * @param latestPosition the log had reached at least this position, which shows the feed's lag
+ * @param logId differs for a cluster that was created anew, in which earlier positions mean nothing
  */
 public record ChangePage(
-    List<CommittedTransaction> transactions, Position resumePosition, Position latestPosition) {}
+    List<CommittedTransaction> transactions,
+    Position resumePosition,
+    Position latestPosition,
+    long logId) {
+  /** Creates a page of no particular log. */
+  public ChangePage(
+      List<CommittedTransaction> transactions, Position resumePosition, Position latestPosition) {
+    this(transactions, resumePosition, latestPosition, LogIds.NONE);
+  }
+}

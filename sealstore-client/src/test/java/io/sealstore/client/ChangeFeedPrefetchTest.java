@@ -3,6 +3,7 @@ package io.sealstore.client;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Position;
 import java.lang.reflect.Proxy;
@@ -23,6 +24,7 @@ class ChangeFeedPrefetchTest {
               (proxy, method, arguments) -> readChanges((Position) arguments[1]));
   private final ChangeFeed feed =
       new ChangeFeed(client, TransactionOptions.DEFAULT, new Position(0), Set.of());
+  private long logId = 1;
   private long lastOffset;
   private int remainingPageCount = Integer.MAX_VALUE;
 
@@ -51,6 +53,23 @@ class ChangeFeedPrefetchTest {
     assertThat(feed.readPage().resumePosition().getOffset()).isEqualTo(2);
   }
 
+  @Test
+  void failsInClusterThatWasCreatedAnew() {
+    lastOffset = 1;
+    Position position = feed.readPage().resumePosition();
+    logId++;
+    lastOffset = 10;
+
+    for (int callCount = 0; callCount < 2; callCount++) {
+      assertThatThrownBy(feed::readPage)
+          .isInstanceOfSatisfying(
+              NotAppliedException.class,
+              e ->
+                  assertThat(e.getReason()).isEqualTo(NotAppliedException.Reason.POSITION_TRIMMED));
+    }
+    assertThat(feed.getPosition()).isEqualTo(position);
+  }
+
   private CompletableFuture<ChangePage> readChanges(Position after) {
     if (remainingPageCount-- <= 0) {
       return failedFuture(
@@ -61,6 +80,7 @@ class ChangeFeedPrefetchTest {
         new ChangePage(
             List.of(),
             new Position(Position.getSnapshotAt(offset)),
-            new Position(Position.getSnapshotAt(lastOffset))));
+            new Position(Position.getSnapshotAt(lastOffset)),
+            logId));
   }
 }

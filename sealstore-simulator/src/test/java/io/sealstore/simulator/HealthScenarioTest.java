@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The status must not depend on what a node believes of itself. */
 class HealthScenarioTest {
@@ -174,6 +175,22 @@ class HealthScenarioTest {
 
   private static String getRole(String nodeId) {
     return nodeId.substring(0, nodeId.indexOf('-'));
+  }
+
+  @Test
+  @ExpectedToFail("operator-healthy-with-cut-link")
+  void reportsCutLinkThatOneMoreFailureTurnsIntoOutage() {
+    waitUntilHealthy();
+    List<String> gatewayIds = cluster.getSpec().topology().getNodeIds(Role.GATEWAY);
+    var _ =
+        cluster
+            .getNetwork()
+            .blockLinks(gatewayIds, List.of(cluster.getReplicas(0).getFirst().getId()));
+    commitRecords(5);
+
+    cluster.runFor(Duration.ofSeconds(15));
+
+    assertThat(fetchStatus().listAllProblems()).isNotEmpty();
   }
 
   private void commitRecords(int count) {

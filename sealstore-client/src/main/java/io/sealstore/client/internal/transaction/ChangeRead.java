@@ -68,7 +68,10 @@ final class ChangeRead extends SingleRequest<ChangePage> {
     session.advanceKnownPosition(Position.getSnapshotAt(Position.getOffset(reply.position())));
     result.complete(
         new ChangePage(
-            transactions, new Position(reply.position()), new Position(reply.latestPosition())));
+            transactions,
+            new Position(reply.position()),
+            new Position(reply.latestPosition()),
+            session.environment.getLogId()));
   }
 
   private static Change toChange(ChangeRow row) {

@@ -1,0 +1,13 @@
+# core-open-feed-continues-in-new-log
+
+**Found by** an independent tester (a model) of the core, as a gap in [log identity](bug-log-identity.md). A cluster was created anew between two calls of
+`readPage`. The feed went on at its old position, and its replica kept 20 records that no longer existed and lacked 20 that did.
+
+**Cause.** The client adopted the new log, and the feed kept a bare position.
+
+**Fix.** A page names its log, and a feed fails with `POSITION_TRIMMED` at a page of another.
+
+**What remains.** A position is one number, so one that a subscriber has stored without the log id, or sends over HTTP, is still accepted by a cluster that was created anew
+without a restore. Starting every log above all earlier ones would end that, but a feed after position 0 must work on a new cluster.
+
+**Test.** `ChangeFeedPrefetchTest.failsInClusterThatWasCreatedAnew`.
