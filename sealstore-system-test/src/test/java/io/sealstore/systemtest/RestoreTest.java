@@ -10,7 +10,10 @@ import io.sealstore.client.ChangeFeed;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.OutcomeUnknownException;
+import io.sealstore.client.ReadMode;
+import io.sealstore.client.ScanQuery;
 import io.sealstore.client.SealstoreClient;
+import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.config.ClusterConfig;
 import io.sealstore.client.config.NodeConfig;
 import io.sealstore.tools.admin.Polling;
@@ -23,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeAll;
@@ -40,6 +44,7 @@ class RestoreTest {
   @TempDir static Path directory;
   private static Path backup;
   private static Position seatPosition;
+  private static Position backupSnapshot;
   private static Position oldEndPosition;
   private static String oldTransactionId;
 
@@ -57,6 +62,7 @@ class RestoreTest {
       for (int first = 0; first < COUNTER_COUNT; first += COUNTERS_PER_TRANSACTION) {
         addCounters(client, first);
       }
+      backupSnapshot = client.fetchLatestPosition();
       source.runSubcommand("backup", "--to", backup).assertSuccess();
       oldEndPosition = putSeats(client, LATER_COMMIT_COUNT).getLast();
     }
@@ -123,6 +129,62 @@ class RestoreTest {
       assertThat(readPositions(openFeed(client, start), positions.getLast())).isEqualTo(positions);
       runCommand("log", "verify", "--config", target.getClusterFile()).assertSuccess();
       target.runSubcommand("backup", "--to", directory.resolve("second-backup")).assertSuccess();
+    }
+  }
+
+  @Test
+  void reachesOnlyMinimumPositionsThatRestoresInclude() throws Exception {
+    Path laterBackup = directory.resolve("later-backup");
+    Position includedPosition;
+    Position omittedPosition;
+    try (var target = ProcessCluster.startCluster(directory.resolve("restored"), 0);
+        var client = target.connectClient()) {
+      target.runSubcommand("restore", "--from", backup).assertSuccess();
+      includedPosition = putSeat(client);
+
+      assertReached(client, seatPosition, backupSnapshot, includedPosition);
+      assertOmitted(client, oldEndPosition);
+      target.runSubcommand("backup", "--to", laterBackup).assertSuccess();
+      omittedPosition = putSeat(client);
+    }
+    try (var target = ProcessCluster.startCluster(directory.resolve("restored-again"), 0);
+        var client = target.connectClient()) {
+      JsonNode report =
+          target.runSubcommand("restore", "--from", laterBackup, "--json").parseJson();
+
+      assertThat(report.get("recordCount").asInt()).isEqualTo(COUNTER_COUNT + 1);
+      assertReached(client, seatPosition, includedPosition, putSeat(client));
+      assertOmitted(client, oldEndPosition);
+      assertOmitted(client, omittedPosition);
+    }
+  }
+
+  private static void assertReached(SealstoreClient client, Position... positions) {
+    for (Position position : positions) {
+      var options = TransactionOptions.DEFAULT.withMinimumPosition(position);
+      assertThat(client.runReadOnly(options, tx -> tx.get(SEAT)).value()).isPresent();
+    }
+  }
+
+  private static void assertOmitted(SealstoreClient client, Position position) {
+    List<Key> keys = IntStream.range(0, 20).mapToObj(index -> Key.of("seat", "" + index)).toList();
+    for (ReadMode mode : ReadMode.values()) {
+      var options = TransactionOptions.DEFAULT.withReadMode(mode).withMinimumPosition(position);
+      // The next attempt could read this write without a reader.
+      client.runTransaction(tx -> {
+        tx.put(SEAT, tx.get(SEAT).orElseThrow());
+        return true;
+      });
+      List<ThrowingCallable> calls =
+          List.of(
+              () -> client.runTransaction(options, tx -> tx.get(SEAT)),
+              () -> client.runReadOnly(options, tx -> tx.getAll(keys)),
+              () -> client.runReadOnly(options, tx -> tx.scan(ScanQuery.ofPartition(SEAT))),
+              () -> client.scanTable(options, "seat", _ -> {}));
+      for (ThrowingCallable call : calls) {
+        assertThatThrownBy(call)
+            .hasMessageContainingAll("INVALID_REQUEST", "minimumPosition=" + position.value());
+      }
     }
   }
 

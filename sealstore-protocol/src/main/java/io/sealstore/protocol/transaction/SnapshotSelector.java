@@ -6,8 +6,15 @@ package io.sealstore.protocol.transaction;
  * @param position a released position
  * @param preferredPosition a position worth a short wait, or 0. It comes from the sequencer's
  *     filter, so it may never be released.
+ * @param callerPosition the application's own minimum position, or 0. A reader refuses it if a
+ *     restore has omitted its commit.
  */
-public record SnapshotSelector(Mode mode, long position, long preferredPosition) {
+public record SnapshotSelector(
+    Mode mode, long position, long preferredPosition, long callerPosition) {
+  public SnapshotSelector(Mode mode, long position, long preferredPosition) {
+    this(mode, position, preferredPosition, 0);
+  }
+
   /** How {@link #position} constrains the snapshot. */
   public enum Mode {
     /** The snapshot is {@code position}, which an earlier read returned. */
@@ -20,5 +27,15 @@ public record SnapshotSelector(Mode mode, long position, long preferredPosition)
 
   public static SnapshotSelector ofExact(long snapshot) {
     return new SnapshotSelector(Mode.EXACT, snapshot, 0);
+  }
+
+  public SnapshotSelector toExact(long snapshot) {
+    return new SnapshotSelector(Mode.EXACT, snapshot, 0, callerPosition);
+  }
+
+  /** Returns a selector that needs no barrier, and also includes {@code barrierSnapshot}. */
+  public SnapshotSelector toAtLeast(long barrierSnapshot) {
+    return new SnapshotSelector(
+        Mode.AT_LEAST, Math.max(position, barrierSnapshot), preferredPosition, callerPosition);
   }
 }

@@ -13,6 +13,7 @@ import io.sealstore.tools.admin.ClusterAdmin;
 import io.sealstore.tools.bulk.BulkRecord;
 import io.sealstore.tools.bulk.BulkWriter;
 import io.sealstore.tools.bulk.Progress;
+import io.sealstore.transaction.replay.OmittedPositions;
 import io.sealstore.transaction.replay.RestoreFence;
 import io.sealstore.transaction.store.RecordCursor;
 import io.sealstore.transaction.store.RecordStore;
@@ -50,6 +51,7 @@ public final class Restore {
   private long basePosition;
 
   private long recordCount;
+  private int omittedBoundCount;
 
   public Restore(ClientConfig config, Progress progress) {
     this.config = config;
@@ -78,6 +80,10 @@ public final class Restore {
                 }
                 writeRecords(store.openCursor(buckets), writer);
               });
+      for (long bound : new long[] {position + 1, basePosition}) {
+        writer.addRecord(
+            BulkRecord.ofCounter(OmittedPositions.createCounterName(omittedBoundCount++), bound));
+      }
       writer.finishWrites();
       checkDigest(admin);
       lastWritePosition.set(writer.changeFence(0).value());
@@ -147,7 +153,11 @@ public final class Restore {
             writer.addRecord(
                 new BulkRecord(
                     key, Arrays.copyOfRange(bytes, keySize, keySize + valueSize), expiryMillis));
-            recordCount++;
+            if (OmittedPositions.isCounterKey(key)) {
+              omittedBoundCount++;
+            } else {
+              recordCount++;
+            }
           }
 
           return true;

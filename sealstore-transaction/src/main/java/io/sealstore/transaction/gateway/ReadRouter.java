@@ -78,7 +78,7 @@ final class ReadRouter {
                 options,
                 resolved,
                 onReply,
-                snapshot -> splitRead(options, snapshot, keys, onReply));
+                snapshot -> splitRead(options, resolved.toExact(snapshot), keys, onReply));
           }
         });
   }
@@ -223,11 +223,7 @@ final class ReadRouter {
       return;
     }
     barrier.requestBarrier(
-        offset -> {
-          long position = Math.max(selector.position(), Position.getSnapshotAt(offset));
-          action.accept(
-              new SnapshotSelector(Mode.AT_LEAST, position, selector.preferredPosition()));
-        },
+        offset -> action.accept(selector.toAtLeast(Position.getSnapshotAt(offset))),
         () -> onRefusal.accept(BARRIER_TIMEOUT));
   }
 
@@ -264,8 +260,10 @@ final class ReadRouter {
   }
 
   private void splitRead(
-      ReadOptions options, long snapshot, List<Key> keys, Consumer<ClientMessage> onReply) {
-    var selector = SnapshotSelector.ofExact(snapshot);
+      ReadOptions options,
+      SnapshotSelector selector,
+      List<Key> keys,
+      Consumer<ClientMessage> onReply) {
     new MultiShardRead(keys, this::getShard, onReply)
         .startReads((shard, shardKeys, onPart) ->
             readShard(environment.createRequestId(), shard, options, selector, shardKeys, onPart));

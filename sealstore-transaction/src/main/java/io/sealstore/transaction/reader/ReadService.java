@@ -29,6 +29,7 @@ import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
 import io.sealstore.protocol.transaction.SortKeyRange;
 import io.sealstore.transaction.reader.RequestQueue.Waiter;
+import io.sealstore.transaction.replay.OmittedPositions;
 import io.sealstore.transaction.store.ConditionCheck;
 import io.sealstore.transaction.store.CorruptRecordException;
 import io.sealstore.transaction.store.ReadSetCheck;
@@ -256,8 +257,22 @@ final class ReadService {
     ClientMessage request = waiter.request.request();
     long snapshot = waiter.request.selectSnapshot(state);
     long horizon = state.getStore().getHorizon();
+    long callerPosition = getCallerPosition(request);
+    long omittedStart =
+        callerPosition == 0
+            ? 0
+            : OmittedPositions.findRangeStart(state.getReplayer()::getCounterValue, callerPosition);
     if (isFenced && !isSnapshotSelection(request)) {
       refuseRequest(peer, request, Reason.INVALID_REQUEST, Refusal.RESTORE_DETAIL);
+    } else if (omittedStart != 0) {
+      refuseRequest(
+          peer,
+          request,
+          Reason.INVALID_REQUEST,
+          "minimumPosition="
+              + callerPosition
+              + " is not in this cluster, which was restored from a backup through position="
+              + (omittedStart - 1));
     } else if (peer.getQueuedBytes() >= maxQueuedBytes) {
       refuseRequest(
           peer,
@@ -361,6 +376,15 @@ final class ReadService {
 
   private static long getSizeBytes(SortKeyRange range) {
     return (long) OBJECT_BYTES + range.from().length + range.to().length;
+  }
+
+  private static long getCallerPosition(ClientMessage request) {
+    return switch (request) {
+      case ReadRequest read -> read.selector().callerPosition();
+      case ScanRequest scan -> scan.selector().callerPosition();
+      case TableScanRequest scan -> scan.selector().callerPosition();
+      default -> 0;
+    };
   }
 
   /** A restore needs snapshots as the origin positions of its writes. */

@@ -257,7 +257,9 @@ final class Attempt {
    * to validate it.
    */
   private @Nullable List<VersionedValue> reuseWrites(List<Key> keys) {
+    // Only a reader knows whether a restore has omitted the caller's minimum position.
     if (!transaction.mayReuseWrites()
+        || transaction.getOptions().minimumPosition().value() != 0
         || isSelectingSnapshot
         || waitingReads != null
         || hasServedSnapshot()
@@ -267,9 +269,7 @@ final class Attempt {
     Session session = transaction.getSession();
     LastCommit lastCommit = session.lastCommit;
     long position = lastCommit.getPosition();
-    long minimumPosition =
-        Math.max(session.getKnownPosition(), transaction.getOptions().minimumPosition().value());
-    if ((hasSnapshot() ? position != snapshot : position < minimumPosition)
+    if ((hasSnapshot() ? position != snapshot : position < session.getKnownPosition())
         || session.environment.getNanoTime() - lastCommit.getAcknowledgeNanos()
             >= RecentPosition.MAX_ORIGIN_AGE_NANOS) {
       return null;

@@ -40,7 +40,8 @@ final class SnapshotPolicy {
     return new SnapshotSelector(
         needsBarrier ? Mode.FRESH : Mode.AT_LEAST,
         Math.max(minimumPosition, session.getKnownPosition()),
-        preferredPosition);
+        preferredPosition,
+        callerPosition);
   }
 
   /** Records the snapshot that the last selector has led to. */

@@ -283,7 +283,7 @@ class TransactionRunnerTest {
             DEFAULT.withReadMode(ReadMode.STALE).withMinimumPosition(new Position(POSITION)),
             tx -> tx.get(SEAT));
     assertThat(cluster.answerRead(LATER_SNAPSHOT, FREE).selector())
-        .isEqualTo(new SnapshotSelector(Mode.AT_LEAST, POSITION, 0));
+        .isEqualTo(new SnapshotSelector(Mode.AT_LEAST, POSITION, 0, POSITION));
     assertThat(stale).isCompleted();
   }
 
