@@ -16,6 +16,8 @@ import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.ClientMessage.ValidateReply;
+import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.CounterUpdate;
@@ -33,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Appends one record exactly once (rule 9). If the client knows no recent released position, a
- * keyless read fetches the record's origin position first.
+ * keyless read fetches the record's origin position first. If replay finds the snapshot too old,
+ * but the readers find the reads unchanged, a second record with the readers' snapshot follows.
  */
 final class Commit extends Request {
   /** Receives exactly one call. */
@@ -64,6 +67,11 @@ final class Commit extends Request {
   private int reservedResendCount;
   private RetryRead retryRead = RetryRead.NONE;
   private @Nullable TransactionRecord record;
+
+  /** The first record's {@code SNAPSHOT_TOO_OLD}, while its reads are being validated. */
+  private @Nullable CommitReply abortReply;
+
+  private boolean isRefreshed;
 
   /** The id that the caller has fixed, or null for one in a slot of the session. */
   private PrintableIds.@Nullable ParsedId fixedId;
@@ -144,6 +152,9 @@ final class Commit extends Request {
 
   @Override
   protected ClientMessage createMessage(long requestId) {
+    if (abortReply != null) {
+      return new ValidateRequest(requestId, priority, snapshot, reads);
+    }
     if (record == null) {
       var selector =
           new SnapshotSelector(SnapshotSelector.Mode.FRESH, session.getKnownPosition(), 0);
@@ -173,6 +184,10 @@ final class Commit extends Request {
 
   @Override
   protected void handleReply(ClientMessage message) {
+    if (abortReply != null) {
+      handleValidation((ValidateReply) message, abortReply);
+      return;
+    }
     if (record == null) {
       long originPosition = ((ReadReply) message).snapshot();
       session.recordRecentPosition(originPosition);
@@ -219,7 +234,34 @@ final class Commit extends Request {
             Position.getSnapshotAt(Position.getOffset(outcome.position())));
       }
       releaseSlot(record.id());
-      listener.handleOutcome(reply);
+      if (canRefresh(reply)) {
+        record = null;
+        abortReply = reply;
+        session.dispatcher.submitRequest(this);
+      } else {
+        listener.handleOutcome(reply);
+      }
+    }
+  }
+
+  /** No reader would ever reach a snapshot that is not below the record's position. */
+  private boolean canRefresh(CommitReply reply) {
+    return reply.outcome().verdict() == Verdict.SNAPSHOT_TOO_OLD
+        && !isRefreshed
+        && !reads.isEmpty()
+        && snapshot < reply.outcome().position();
+  }
+
+  private void handleValidation(ValidateReply validation, CommitReply abort) {
+    abortReply = null;
+    isRefreshed = true;
+    session.advanceKnownPosition(validation.snapshot());
+    if (validation.outcome().verdict() == Verdict.COMMITTED) {
+      snapshot = validation.snapshot();
+      sendRecord(snapshot);
+    } else {
+      listener.handleOutcome(
+          new CommitReply(abort.requestId(), validation.outcome(), abort.isFromLog()));
     }
   }
 

@@ -28,6 +28,8 @@ import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.ReserveReply;
 import io.sealstore.protocol.message.ClientMessage.ReserveRequest;
+import io.sealstore.protocol.message.ClientMessage.ValidateReply;
+import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.Mismatch;
@@ -100,6 +102,10 @@ class CommitTest {
     cluster.answerRead(LATER_SNAPSHOT);
     TransactionRecord record =
         cluster.answerCommit(Verdict.SNAPSHOT_TOO_OLD, 0, true).transaction();
+    long validationId = cluster.receiveRequest(ValidateRequest.class).requestId();
+    cluster.sendReply(
+        new ValidateReply(
+            validationId, LATER_SNAPSHOT, new Outcome(Verdict.SNAPSHOT_TOO_OLD, 0, 0)));
 
     assertThat(record.snapshot()).isEqualTo(SNAPSHOT);
     assertThat(record.originPosition()).isEqualTo(LATER_SNAPSHOT);
