@@ -12,6 +12,8 @@
 At first the second setting applied to every command, and `init --hosts a b --tolerance 0` then took the option for two more hosts. The reproduction
 of another bug showed that. `init` is exempt (`InitCommandTest.endsListOfHostsAtNextOption`).
 
+The second setting also made the host lists of `init` consume the following options, which I had not tested. It does not apply to that command.
+
 **Cost.** `--help` after a parameter is a usage error.
 
 **Tests.** In `RecordCommandsTest`, `acceptsTextWithDashOnlyWhereItIsUnambiguous` and `rejectsOptionInPlaceOfOmittedValue`.

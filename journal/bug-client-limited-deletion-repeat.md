@@ -1,4 +1,4 @@
-# client-limited-deletion-repeat
+# client-limited-deletion-repeat, client-limited-deletion-skips-ahead
 
 **Found by** an independent tester (a model) of the clients.
 
@@ -9,6 +9,9 @@
 **Fix.** A query with a limit is deleted in one transaction. It never throws `PartialDeletionException`, and `resolveOutcome` decides an unknown outcome.
 Refusing every limit would have broken programs that work. Putting the remaining range into the exception would have left the documented repeat wrong.
 
+My first fix caused the second bug, which another independent tester (a model) found. After a conflict it left the rewritten records, as a deletion in pages does, and
+deleted as many others behind them. A limited deletion now is exactly `tx.deleteRange` with retries.
+
 **Cost.** A limited deletion that finds over 20,000 records, or 8 MiB of keys, throws `IllegalArgumentException` and deletes nothing.
 
-**Test.** `DeletionTest.deletesLimitedQueryInOneTransaction`.
+**Tests.** In `DeletionTest`, `deletesLimitedQueryInOneTransaction` and `deletesNothingBeyondLimitAfterConflict`.

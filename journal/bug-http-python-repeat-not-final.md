@@ -23,12 +23,9 @@ If the lookup fails too, `OutcomeUnknownError` carries the id for `resolve_outco
 before a repeat with the same key. If that commit may have applied, the repeat reports no refusal, only a result or another
 unknown outcome.
 
-Each id continues the slot of a finished one. With a new slot for every commit, Python clients would evict everybody's outcomes
-after 2.5 million commits.
-
 **Cost.** One more HTTP request for each commit, and a read barrier if the gateway's thread has seen no position for a second. The
-client needs a gateway of this version. A proxy that repeats a `POST` by itself, which HTTP forbids, can now make a committed
-attempt look refused; the generated key used to cover that.
+client needs a gateway of this version.
+[Copies of one id](bug-http-previous-id-false-not-committed.md) has the later corrections.
 
 **Still open.** A repeat that writes nothing, in a client that has neither the first call's id nor has resolved it, is not final.
 Only the log can end the first commit, by its id or by a change of a record that it read. A record for every refused call would

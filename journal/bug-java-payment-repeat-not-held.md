@@ -13,7 +13,7 @@ clock, and the counter's bound is checked only when a commit arrives.
 The same mistake was in two more places:
 
 - The example's `holdSeats`, if the first server's clock was ahead. It writes its refusal too.
-- The manual offered an idempotency key in place of `resolveOutcome`, but a repeat that fails or writes nothing leaves the key unused. `UnresolvedCommits` now remembers
+- The manual offered an idempotency key in place of `resolveOutcome`, but a repeat that fails or writes nothing leaves the key unused. The client now remembers
   the unknown commits of each key, and a repeat cancels them before it starts.
 
 **What remains.** A repeat in another process lacks the transaction id. It could stop the first commit only by using up the key, and the manual promises that a

@@ -17,9 +17,6 @@ from ._values import convert_to_millis, decode_bytes, decode_key, encode_bytes, 
 
 CONFLICT_REASONS = ("condition_failed", "conflict")
 
-# The gateway gives these only after it has looked for the idempotency key.
-KEY_CHECKED_REASONS = ("out_of_bounds", "idempotency_key_reused")
-
 # The gateway gives these before it compares the conditions.
 INVALID_WRITE_REASONS = ("invalid_request", "body_too_large")
 
@@ -140,15 +137,14 @@ class Client:
         unknown, so its answer holds for those too.
         """
         deadline = Deadline(self._timeout_seconds if timeout_seconds is None else timeout_seconds)
-        earlier_ids = self._committer.resolve_earlier_commits(idempotency_key, deadline) if idempotency_key else []
-        try:
-            outcome = self._run_attempts(function, idempotency_key, deadline)
-        except NotAppliedError as error:
-            if earlier_ids and error.reason not in KEY_CHECKED_REASONS:
-                message = f"an earlier call with this idempotency_key may have committed, and then: {error}"
-                raise OutcomeUnknownError(message, earlier_ids[0]) from error
-            raise
-        self._committer.discard_commits(earlier_ids)
+        if idempotency_key is not None:
+            key = idempotency_key
+            reply = self._committer.resolve_earlier_commits(
+                key, deadline, lambda: self._validate_reads(Transaction(self._gateways, deadline), key, deadline)
+            )
+            if reply is not None:
+                return decode_result(reply, cast(T, None))
+        outcome = self._run_attempts(function, idempotency_key, deadline)
         if isinstance(outcome, BaseException):
             raise outcome
         return outcome
@@ -211,8 +207,7 @@ class Client:
                 contender.decline_turn()
         if reply is None:
             return Result(None, False, None, value) if failure is None else failure
-        stored_result = decode_bytes(reply["storedResult"]) if "storedResult" in reply else None
-        return Result(int(reply["position"]), reply["duplicate"], stored_result, value)
+        return decode_result(reply, value)
 
     def _fetch_deletion_bound(self, deadline: Deadline) -> Json:
         """Returns the field that keeps a delayed deletion from deleting what is written after this call."""
@@ -236,6 +231,11 @@ class Client:
             if error.failed_condition_count != 1 or error.key != decode_key(ABSENT_KEY):
                 raise
             return None
+
+
+def decode_result(reply: Json, value: T) -> Result[T]:
+    stored_result = decode_bytes(reply["storedResult"]) if "storedResult" in reply else None
+    return Result(int(reply["position"]), reply["duplicate"], stored_result, value)
 
 
 def encode_idempotency_key(key: IdempotencyKey | None) -> Json:

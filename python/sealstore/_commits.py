@@ -1,46 +1,57 @@
 """Commits under ids that the client knows beforehand, so that it can resolve a lost reply."""
 
-import os
 import time
-from collections import deque
-from contextlib import suppress
+from collections.abc import Callable
+from dataclasses import dataclass
 
 from ._errors import NotAppliedError, OutcomeUnknownError
 from ._gateways import TRANSIENT_REASONS, Deadline, Gateways
 from ._values import IdempotencyKey, Json
 
 
+@dataclass
+class UnknownCommit:
+    """A commit with an idempotency key. report_time is when a caller was last told that its outcome is unknown."""
+
+    key: IdempotencyKey
+    stored_result_field: Json
+    start_time: float
+    report_time: float
+
+    def is_of_request(self, key: IdempotencyKey) -> bool:
+        values = (key.fingerprint, self.key.fingerprint)
+        fingerprints = {value.encode() if isinstance(value, str) else value for value in values if value is not None}
+        return key.name == self.key.name and len(fingerprints) < 2
+
+    def has_lifetime_passed(self, since_time: float, now_time: float) -> bool:
+        return now_time - since_time >= self.key.lifetime.total_seconds()
+
+
 class Committer:
-    """Never sends a commit again before the cluster has confirmed that its first copy cannot take effect.
+    """Uses a new id only after the cluster has confirmed that no copy with the previous one can take effect.
 
     It is thread-safe without a lock, which a forked process could inherit in the locked state.
     """
 
     def __init__(self, gateways: Gateways) -> None:
         self._gateways = gateways
-        # Ids whose outcomes are known, with their process ids. Continuing one reuses its row in the cluster.
-        self._finished_ids: deque[tuple[str, int]] = deque()
-        # For each commit with an idempotency key and an unknown outcome: the key's name and the end of its lifetime.
-        self._unresolved_keys_by_id: dict[str, tuple[str, float]] = {}
+        self._unknown_commits_by_id: dict[str, UnknownCommit] = {}
 
     def commit_writes(self, request: Json, key: IdempotencyKey | None, deadline: Deadline) -> Json:
         while True:
-            transaction_id = self._create_transaction_id(deadline)
+            start_time = time.monotonic()
+            transaction_id = str(self._gateways.send_request("transaction-id", {}, deadline)["transactionId"])
             try:
-                reply = self._send_commit(request, transaction_id, deadline)
+                return self._send_commit(request | {"transactionId": transaction_id}, deadline)
             except NotAppliedError as error:
-                self._finished_ids.append((transaction_id, os.getpid()))
                 if error.reason not in TRANSIENT_REASONS:
                     raise
                 deadline.wait_for_retry(error)
             except BaseException:
                 if key is not None:
-                    end_time = time.monotonic() + key.lifetime.total_seconds()
-                    self._unresolved_keys_by_id[transaction_id] = (key.name, end_time)
+                    commit = UnknownCommit(key, select_stored_result(request), start_time, time.monotonic())
+                    self._unknown_commits_by_id[transaction_id] = commit
                 raise
-            else:
-                self._finished_ids.append((transaction_id, os.getpid()))
-                return reply
 
     def resolve_outcome(self, transaction_id: str, deadline: Deadline) -> int | None:
         """Returns the position of the commit, or None if it has had no effect and never will."""
@@ -52,43 +63,86 @@ class Committer:
             raise OutcomeUnknownError(message, transaction_id, is_forgotten) from error
         return int(reply["position"]) if reply["committed"] else None
 
-    def resolve_earlier_commits(self, key: IdempotencyKey, deadline: Deadline) -> list[str]:
-        """Ends the commits with key whose outcomes were unknown. Returns the ids of those that may have applied."""
-        transaction_ids = []
-        for transaction_id, (name, end_time) in self._unresolved_keys_by_id.copy().items():
-            if name == key.name and self._may_have_applied(transaction_id, deadline):
-                transaction_ids.append(transaction_id)
-            elif name == key.name or end_time < time.monotonic():
-                self.discard_commits([transaction_id])
-        return transaction_ids
+    def resolve_earlier_commits(
+        self, key: IdempotencyKey, deadline: Deadline, find_duplicate: Callable[[], Json | None]
+    ) -> Json | None:
+        """Ends the commits with key whose outcomes were unknown. Returns the reply of a duplicate, if the call is one.
 
-    def discard_commits(self, transaction_ids: list[str]) -> None:
-        for transaction_id in transaction_ids:
-            self._unresolved_keys_by_id.pop(transaction_id, None)
-
-    def _may_have_applied(self, transaction_id: str, deadline: Deadline) -> bool:
+        find_duplicate reads the key. Raises OutcomeUnknownError rather than deny or repeat a commit that may have applied.
+        """
+        start_time = time.monotonic()
+        commits = {}
+        for transaction_id, commit in self._unknown_commits_by_id.copy().items():
+            if commit.is_of_request(key):
+                commits[transaction_id] = commit
+            elif commit.has_lifetime_passed(commit.report_time, start_time):
+                self._unknown_commits_by_id.pop(transaction_id, None)
         try:
-            return self.resolve_outcome(transaction_id, deadline) is not None
-        except OutcomeUnknownError as error:
-            if not error.is_forgotten:
+            reply = self._find_earlier_reply(commits, start_time, deadline, find_duplicate)
+        except OutcomeUnknownError:
+            for commit in commits.values():
+                commit.report_time = time.monotonic()
+            raise
+        for transaction_id in commits:
+            self._unknown_commits_by_id.pop(transaction_id, None)
+        return reply
+
+    def _find_earlier_reply(
+        self,
+        commits: dict[str, UnknownCommit],
+        start_time: float,
+        deadline: Deadline,
+        find_duplicate: Callable[[], Json | None],
+    ) -> Json | None:
+        committed_reply, open_ids = None, []
+        for transaction_id, commit in commits.items():
+            try:
+                position = self.resolve_outcome(transaction_id, deadline)
+                if position is None:
+                    continue
+                committed_reply = {"position": position, "duplicate": True, **commit.stored_result_field}
+            except OutcomeUnknownError as error:
+                if not error.is_forgotten:
+                    raise
+            open_ids.append(transaction_id)
+        if not open_ids:
+            return None
+        try:
+            reply = find_duplicate()
+            # A key that is absent within its lifetime was never written, or was deleted on purpose. A call that
+            # follows the last report by more than a lifetime is a new request.
+            if reply is not None or not any(
+                commit.has_lifetime_passed(commit.start_time, time.monotonic())
+                and not commit.has_lifetime_passed(commit.report_time, start_time)
+                for commit in map(commits.__getitem__, open_ids)
+            ):
+                return reply
+            detail = "its idempotency key may have expired"
+        except NotAppliedError as error:
+            if error.reason == "idempotency_key_reused":
                 raise
-            return True
+            detail = str(error)
+        if committed_reply is None:
+            message = f"the cluster has forgotten an earlier commit with this idempotency_key, and {detail}"
+            raise OutcomeUnknownError(message, open_ids[0], is_forgotten=True)
+        return committed_reply
 
-    def _create_transaction_id(self, deadline: Deadline) -> str:
-        request: Json = {}
-        with suppress(IndexError):
-            previous_id, process_id = self._finished_ids.pop()
-            # After a fork, the id belongs to the parent.
-            if process_id == os.getpid():
-                request["previousTransactionId"] = previous_id
-        return str(self._gateways.send_request("transaction-id", request, deadline)["transactionId"])
+    def _send_commit(self, request: Json, deadline: Deadline) -> Json:
+        """Raises NotAppliedError with a transient reason only if the cluster has cancelled the id."""
+        while True:
+            try:
+                return self._gateways.send_once("commit", request, deadline)
+            except NotAppliedError as error:
+                if error.reason not in TRANSIENT_REASONS:
+                    raise
+                # A proxy may have sent a second copy, whose outcome only the same id finds.
+                deadline.wait_for_retry(error)
+            except OutcomeUnknownError as error:
+                position = self.resolve_outcome(request["transactionId"], deadline)
+                if position is None:
+                    raise NotAppliedError("unavailable", f"the commit had no effect: {error}") from error
+                return {"position": position, "duplicate": False, **select_stored_result(request)}
 
-    def _send_commit(self, request: Json, transaction_id: str, deadline: Deadline) -> Json:
-        try:
-            return self._gateways.send_once("commit", request | {"transactionId": transaction_id}, deadline)
-        except OutcomeUnknownError as error:
-            position = self.resolve_outcome(transaction_id, deadline)
-            if position is None:
-                raise NotAppliedError("unavailable", f"the commit had no effect: {error}") from error
-            stored_result = {"storedResult": request["storedResult"]} if "storedResult" in request else {}
-            return {"position": position, "duplicate": False, **stored_result}
+
+def select_stored_result(request: Json) -> Json:
+    return {"storedResult": request["storedResult"]} if "storedResult" in request else {}

@@ -19,6 +19,7 @@ from sealstore import Client, IdempotencyKey, Key, NotAppliedError, OutcomeUnkno
 URL = os.environ["SEALSTORE_URL"]
 TIMEOUT_SECONDS = 120
 WRITE_PATHS = ("/v1/commit", "/v1/outcome", "/v1/delete-range", "/v1/delete-idempotency-keys")
+FORGOTTEN_REPLY = (504, b'{"error": "outcome_unknown", "outcome": "unknown", "forgotten": true}')
 
 
 def forward_request(path, body):
@@ -278,6 +279,33 @@ class ClientTest(unittest.TestCase):
         delayed_commits[0]()
         self.assertEqual(self.client.get_counter(self.counter), 0)
 
+    def increment_seat(self, tx):
+        tx.put(self.seat, str(int(tx.get(self.seat) or 0) + 1))
+        return "done"
+
+    def test_commits_once_if_proxy_repeats_request(self):
+        for count, key in enumerate([None, IdempotencyKey(self.partition)], 1):
+            client = self.connect_with_faults([lambda forward: drop_reply(forward) or forward()])
+            self.assertEqual(client.run_transaction(self.increment_seat, idempotency_key=key).value, "done")
+            self.assertEqual(int(self.client.get_records([self.seat])[0].value), count)
+
+    def test_commits_once_if_repeat_of_proxy_is_refused_for_overload(self):
+        client = self.connect_with_faults([lambda forward: drop_reply(forward) or create_refusal(429, "overloaded")])
+        client.run_transaction(lambda tx: tx.add_to_counter(self.counter, 1))
+        self.assertEqual(self.client.get_counter(self.counter), 1)
+
+    def test_cancels_delayed_copy_of_refused_request(self):
+        delayed_commits = []
+
+        def delay_first_copy(forward):
+            self.delay_commit_behind_conflict(delayed_commits)(forward)
+            return forward()
+
+        self.assertFalse(self.connect_with_faults([delay_first_copy]).run_transaction(self.sell_seat).value)
+        self.delete_record(self.seat)
+        delayed_commits[0]()
+        self.assertEqual(self.client.get_counter(self.counter), 0)
+
     def sell_seat_with_unknown_outcome(self, fault, key):
         """Applies fault to the commit and refuses the lookup. Returns the client and its error."""
         client = self.connect_with_faults([fault, lambda _: create_refusal(403, "permission_denied")])
@@ -313,15 +341,42 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(self.client.get_counter(self.counter), 1)
 
     def test_reports_no_refusal_to_repeat_of_commit_that_may_have_applied(self):
-        forgotten = (504, b'{"error": "outcome_unknown", "outcome": "unknown", "forgotten": true}')
-        for name, look_up in (("/a", lambda forward: forward()), ("/b", lambda _: forgotten)):
-            self.delete_record(self.seat)
-            key = IdempotencyKey(self.partition + name)
-            client, _ = self.sell_seat_with_unknown_outcome(drop_reply, key)
-            self.server.faults = iter([look_up, lambda _: create_refusal(507, "disk_full"), look_up])
-            with self.assertRaisesRegex(OutcomeUnknownError, "disk_full"):
-                client.run_transaction(self.sell_seat, idempotency_key=key)
-            self.assertTrue(client.run_transaction(self.sell_seat, idempotency_key=key).is_duplicate)
+        key = IdempotencyKey(self.partition)
+        client, _ = self.sell_seat_with_unknown_outcome(drop_reply, key)
+        self.server.faults = iter([lambda _: FORGOTTEN_REPLY, lambda _: create_refusal(507, "disk_full")])
+        with self.assertRaisesRegex(OutcomeUnknownError, "disk_full"):
+            client.run_transaction(self.sell_seat, idempotency_key=key)
+        self.server.faults = iter([lambda forward: forward(), lambda _: create_refusal(507, "disk_full")])
+        self.assertTrue(client.run_transaction(self.sell_seat, idempotency_key=key).is_duplicate)
+
+    def test_commits_once_if_outage_outlasts_lifetime_of_key(self):
+        def add_payment(tx):
+            tx.add_to_counter(self.counter, 80)
+            tx.set_stored_result("receipt")
+
+        def pass_lifetime(reply):
+            # The deletion has the effect of the expiry, whose time the client takes from its clock.
+            self.client.delete_idempotency_key(key.name)
+            clock.side_effect = lambda: read_clock() + 7200
+            return reply
+
+        key, read_clock = IdempotencyKey(self.partition, lifetime=timedelta(hours=1)), time.monotonic
+        refusal = create_refusal(403, "permission_denied")
+        client = self.connect_with_faults([drop_reply, lambda _: pass_lifetime(refusal), lambda _: FORGOTTEN_REPLY])
+        with mock.patch("time.monotonic", side_effect=read_clock) as clock:
+            for _ in range(2):
+                with self.assertRaises(OutcomeUnknownError):
+                    client.run_transaction(add_payment, idempotency_key=key, timeout_seconds=86400)
+            result = client.run_transaction(add_payment, idempotency_key=key, timeout_seconds=86400)
+        self.assertEqual((result.is_duplicate, result.stored_result), (True, b"receipt"))
+        self.assertEqual(self.client.get_counter(self.counter), 80)
+
+    def test_commits_again_after_deletion_of_key_with_unknown_outcome(self):
+        key = IdempotencyKey(self.partition)
+        client, _ = self.sell_seat_with_unknown_outcome(drop_reply, key)
+        self.client.delete_idempotency_key(key.name)
+        self.delete_record(self.seat)
+        self.assertTrue(client.run_transaction(self.sell_seat, idempotency_key=key).value)
 
     def test_commits_once_if_idempotency_keys_are_deleted_before_delayed_commit(self):
         delayed_commits = []
@@ -361,14 +416,6 @@ class ClientTest(unittest.TestCase):
         for commit in commits:
             self.assertNotIn("idempotencyKey", commit)
             self.assertEqual((commit["puts"], [key["table"] for key in commit["deletes"]]), ([], ["python-test"]))
-
-    def test_continues_transaction_id_only_in_its_process(self):
-        client = self.connect_with_faults([])
-        for process_id in (1, 1, 2):
-            with mock.patch("os.getpid", return_value=process_id):
-                client.run_transaction(lambda tx: tx.delete(self.seat))
-        previous_ids = [body.get("previousTransactionId") for _, body in self.server.requests[::2]]
-        self.assertEqual(previous_ids, [None, self.server.requests[1][1]["transactionId"], None])
 
     def test_reports_unknown_outcome_at_deadline(self):
         client = self.connect_with_faults(iter(lambda: drop_reply, None))

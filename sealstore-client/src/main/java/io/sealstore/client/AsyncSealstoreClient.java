@@ -71,8 +71,9 @@ public interface AsyncSealstoreClient {
 
   /**
    * Commits conditionally under a result of {@link #createTransactionId}, so that a process which
-   * may never get the result of this call can resolve it. Pass an id to one call only. The log
-   * decides an id once, so a conflict there ends the call, whatever the options permit.
+   * may never get the result of this call can resolve it. Calls that repeat an id get the same
+   * answer, unless one is refused for capacity or times out. The log decides an id once, so a
+   * conflict there ends the call, whatever the options permit.
    */
   CompletableFuture<TransactionResult<@Nullable Void>> commitConditionally(
       TransactionOptions options,
@@ -80,14 +81,8 @@ public interface AsyncSealstoreClient {
       List<Precondition> preconditions,
       Consumer<WriteOperations> writer);
 
-  /**
-   * Returns a new id that {@link #resolveOutcome} accepts. Its time limit starts now.
-   *
-   * @param previousId an id whose outcome is known, or null. The cluster forgets that outcome for
-   *     the new one, and so remembers those of other clients for longer.
-   */
-  CompletableFuture<String> createTransactionId(
-      TransactionOptions options, @Nullable String previousId);
+  /** Returns a new id that {@link #resolveOutcome} accepts. Its time limit starts now. */
+  CompletableFuture<String> createTransactionId(TransactionOptions options);
 
   /**
    * Returns the reservation with {@code reservationId}, a random number that is not 0 and new for

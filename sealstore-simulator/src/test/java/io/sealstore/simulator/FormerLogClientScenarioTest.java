@@ -77,7 +77,7 @@ class FormerLogClientScenarioTest {
   void resolvesIdOfNewLogWithClientOfFormerOne() {
     createLogAnew(1);
     AsyncSealstoreClient newClient = cluster.connectClient().getApi();
-    String transactionId = cluster.waitForResult(newClient.createTransactionId(OPTIONS, null));
+    String transactionId = cluster.waitForResult(newClient.createTransactionId(OPTIONS));
     var result =
         cluster.waitForResult(
             newClient.commitConditionally(
@@ -89,7 +89,7 @@ class FormerLogClientScenarioTest {
 
   @Test
   void neverAppendsFixedIdOfFormerLog() {
-    String transactionId = cluster.waitForResult(client.createTransactionId(OPTIONS, null));
+    String transactionId = cluster.waitForResult(client.createTransactionId(OPTIONS));
     createLogAnew(3 * FORMER_RECORD_COUNT);
 
     for (AsyncSealstoreClient committer : List.of(client, cluster.connectClient().getApi())) {

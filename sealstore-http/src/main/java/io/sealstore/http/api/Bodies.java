@@ -115,7 +115,7 @@ interface Bodies {
 
   record PositionResponse(long position) {}
 
-  record TransactionIdRequest(@Nullable String previousTransactionId, @Nullable Options options) {}
+  record TransactionIdRequest(@Nullable Options options) {}
 
   record TransactionIdResponse(String transactionId) {}
 

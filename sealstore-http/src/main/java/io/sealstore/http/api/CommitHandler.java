@@ -130,7 +130,7 @@ final class CommitHandler {
 
   CompletionStage<TransactionIdResponse> createTransactionId(TransactionIdRequest request) {
     return client
-        .createTransactionId(createOptions(request.options()), request.previousTransactionId())
+        .createTransactionId(createOptions(request.options()))
         .thenApply(TransactionIdResponse::new);
   }
 

@@ -110,8 +110,9 @@ final class HistoryOracle {
     Key key = IdempotencyRecord.createKey(requireNonNull(operation.idempotencyKey).name());
     getOrderProperty(operation)
         .check(
-            model.hasStateSince(
-                operation.minimumPosition, at -> model.getValue(key, at).version() == position),
+            (requireNonNull(first).isReportedUnknown && first.clientId.equals(operation.clientId))
+                || model.hasStateSince(
+                    operation.minimumPosition, at -> model.getValue(key, at).version() == position),
             "%s is a duplicate of position=%s, whose key was deleted before it began",
             operation,
             new Position(position));

@@ -24,6 +24,9 @@ final class Operation {
 
   boolean isReportedNotApplied;
 
+  /** Its client remembers it for a repeat, also beyond the lifetime of its idempotency key. */
+  boolean isReportedUnknown;
+
   Operation(
       long id,
       String clientId,

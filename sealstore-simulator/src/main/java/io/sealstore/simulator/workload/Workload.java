@@ -298,6 +298,7 @@ public final class Workload {
 
   private void resolveOutcome(Operation operation, String transactionId) {
     unknownIds.add(transactionId);
+    operation.isReportedUnknown = true;
     var _ =
         lookUpOutcome(transactionId)
             .thenAccept(lookup ->

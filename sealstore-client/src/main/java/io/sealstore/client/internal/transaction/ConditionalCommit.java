@@ -87,9 +87,11 @@ final class ConditionalCommit implements Commit.Listener {
   }
 
   CompletableFuture<TransactionResult<@Nullable Void>> startCommit() {
-    session.unresolvedCommits.startAfterResolution(
-        session, options, idempotencyKey, this::sendCommit, result);
-    return result;
+    Repeat.startCall(session, options, idempotencyKey, this::sendCommit, result);
+    return fixedId == null
+        ? result
+        : new FixedIdConfirmation(session, options, deadlineNanos, fixedId, writes)
+            .confirmResult(result, () -> isFixedIdDecided);
   }
 
   /** Starts a commit that ends the turn of {@code reservationId}. */
@@ -145,7 +147,8 @@ final class ConditionalCommit implements Commit.Listener {
   @Override
   public void handleFailure(RuntimeException failure) {
     contender.abandonTurn();
-    session.unresolvedCommits.recordFailure(idempotencyKey, failure);
+    Repeat.recordFailure(
+        session, idempotencyKey, writes, deadlineNanos - options.timeout().toNanos(), failure);
     if (idempotencyKey != null
         && failure instanceof NotAppliedException refusal
         && (refusal.getReason() == Reason.DISK_FULL || refusal.getReason() == Reason.MEMORY_FULL)) {

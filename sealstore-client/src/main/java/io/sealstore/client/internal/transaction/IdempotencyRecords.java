@@ -9,7 +9,6 @@ import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.VersionedRecord;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -43,20 +42,14 @@ final class IdempotencyRecords {
       CompletableFuture<TransactionResult<T>> result,
       Runnable onAbsence) {
     Key recordKey = IdempotencyRecord.createKey(key.name());
-    long remainingNanos = Math.max(1, deadlineNanos - session.environment.getNanoTime());
-    TransactionOptions lookupOptions =
-        TransactionOptions.DEFAULT
-            .withPriority(options.priority())
-            .withTimeout(Duration.ofNanos(remainingNanos));
     var unused =
-        new TransactionRunner<>(
-                session, lookupOptions, tx -> tx.getSnapshotView().getRecord(recordKey))
-            .startTransaction()
+        new RecordLookup(session, options, deadlineNanos, recordKey)
+            .startRequest()
             .handle((lookup, error) -> {
               if (error != null) {
                 result.completeExceptionally(error);
-              } else if (lookup.value().isPresent()) {
-                completeRepeat(key, lookup.value().get(), retries, result);
+              } else if (lookup.isPresent()) {
+                completeRepeat(key, lookup.get(), retries, result);
               } else {
                 onAbsence.run();
               }

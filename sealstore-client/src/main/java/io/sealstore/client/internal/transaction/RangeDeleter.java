@@ -1,7 +1,5 @@
 package io.sealstore.client.internal.transaction;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import io.sealstore.Position;
 import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.client.PartialDeletionException;
@@ -40,7 +38,10 @@ final class RangeDeleter {
   /** Whether the last attempt has reached the end of every range. */
   private boolean isLastPage;
 
-  /** Only a single query may have a limit. A record committed above {@code through} remains. */
+  /**
+   * Only a single query without a bound may have a limit. A record committed above {@code through}
+   * remains.
+   */
   RangeDeleter(
       Session session,
       TransactionOptions options,
@@ -102,7 +103,7 @@ final class RangeDeleter {
       deletions.add(
           range.getLimit() == Integer.MAX_VALUE
               ? deleteRecords(attempt, range.withLimit(limit))
-              : deleteFirstRecords(attempt, range, 0));
+              : deleteFirstRecords(attempt, range));
     }
     return CompletableFuture.allOf(deletions.toArray(CompletableFuture<?>[]::new))
         .thenApply(unused -> {
@@ -118,17 +119,12 @@ final class RangeDeleter {
   }
 
   /** Reaches the limit in one attempt, because a repeat of a partial deletion would exceed it. */
-  private CompletableFuture<RangeDeletion> deleteFirstRecords(
-      Attempt attempt, ScanQuery query, int earlierCount) {
-    return deleteRecords(attempt, query)
-        .thenCompose(deletion -> {
-          int count = earlierCount + deletion.deletedCount();
-          int remainingCount = query.getLimit() - deletion.deletedCount();
-          return remainingCount == 0 || deletion.nextQuery().isEmpty()
-              ? completedFuture(new RangeDeletion(count, Optional.empty()))
-              : deleteFirstRecords(
-                  attempt, deletion.nextQuery().get().withLimit(remainingCount), count);
-        });
+  private static CompletableFuture<RangeDeletion> deleteFirstRecords(
+      Attempt attempt, ScanQuery query) {
+    return new AttemptDeletion(
+            attempt, /* isRangeTracked= */ true, /* maxVersion= */ Long.MAX_VALUE)
+        .deleteRange(query)
+        .thenApply(deletion -> new RangeDeletion(deletion.deletedCount(), Optional.empty()));
   }
 
   private CompletableFuture<RangeDeletion> deleteRecords(Attempt attempt, ScanQuery query) {

@@ -76,9 +76,8 @@ final class SessionClient extends Session implements AsyncSealstoreClient {
   }
 
   @Override
-  public CompletableFuture<String> createTransactionId(
-      TransactionOptions options, @Nullable String previousId) {
-    return new TransactionIdRequest(this, options, previousId).startRequest();
+  public CompletableFuture<String> createTransactionId(TransactionOptions options) {
+    return new TransactionIdRequest(this, options).startRequest();
   }
 
   @Override

@@ -10,21 +10,14 @@ import io.sealstore.protocol.transaction.TransactionRecord;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Creates an id and an origin position (rule 9) that belong to no session. If the client knows no
  * recent released position, a keyless read fetches one.
  */
 final class TransactionIdRequest extends SingleRequest<String> {
-  /** A random step keeps two successors of one id distinct. */
-  private static final long MAX_SEQUENCE_STEP = 1L << 36;
-
-  private final @Nullable TransactionId previousId;
-
-  TransactionIdRequest(Session session, TransactionOptions options, @Nullable String previousId) {
+  TransactionIdRequest(Session session, TransactionOptions options) {
     super(session, options);
-    this.previousId = previousId == null ? null : PrintableIds.parseCancellation(previousId).id();
   }
 
   @Override
@@ -57,13 +50,8 @@ final class TransactionIdRequest extends SingleRequest<String> {
 
   private void completeId(long originPosition) {
     RandomGenerator random = session.environment.getRandom();
-    TransactionId id =
-        previousId == null || previousId.sequence() > Long.MAX_VALUE - MAX_SEQUENCE_STEP
-            ? new TransactionId(random.nextLong(), 0, random.nextLong(1, Long.MAX_VALUE / 2))
-            : new TransactionId(
-                previousId.clientId(),
-                previousId.slot(),
-                previousId.sequence() + random.nextLong(1, MAX_SEQUENCE_STEP));
+    // Each id has a slot of its own, because nothing orders the uses of a shared one.
+    var id = new TransactionId(random.nextLong(), 0, random.nextLong(1, Long.MAX_VALUE / 2));
     result.complete(
         PrintableIds.formatId(
             TransactionRecord.ofCancellation(id, originPosition), session.environment.getLogId()));

@@ -79,8 +79,7 @@ final class TransactionRunner<T extends @Nullable Object>
   }
 
   CompletableFuture<TransactionResult<T>> startTransaction() {
-    session.unresolvedCommits.startAfterResolution(
-        session, options, options.idempotencyKey(), this::startAttempt, result);
+    Repeat.startCall(session, options, options.idempotencyKey(), this::startAttempt, result);
     return result;
   }
 
@@ -140,7 +139,12 @@ final class TransactionRunner<T extends @Nullable Object>
   public void handleFailure(RuntimeException failure) {
     contender.abandonTurn();
     if (!(failure instanceof NotAppliedException notApplied)) {
-      session.unresolvedCommits.recordFailure(options.idempotencyKey(), failure);
+      Repeat.recordFailure(
+          session,
+          options.idempotencyKey(),
+          attempt.writes,
+          deadlineNanos - options.timeout().toNanos(),
+          failure);
       result.completeExceptionally(failure);
     } else if (notApplied.getReason() == Reason.SNAPSHOT_TOO_OLD && canRetry()) {
       snapshotPolicy.requireBarrier();

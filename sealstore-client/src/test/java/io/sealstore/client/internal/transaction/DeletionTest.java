@@ -213,6 +213,17 @@ class DeletionTest {
     assertThat(getValue(result)).isFalse();
   }
 
+  @Test
+  void deletesNothingBeyondLimitAfterConflict() {
+    var result = cluster.client.deleteRange(DEFAULT, PARTITION.withLimit(2));
+    answerScan(SNAPSHOT, createRow("a"), createRow("b"));
+    cluster.answerCommit(Verdict.CONFLICT, createKey("a").getHash(), /* isFromLog= */ true);
+    answerScan(LATER_SNAPSHOT, new Row(encodeText("a"), POSITION, VALUE), createRow("b"));
+
+    assertThat(listWrites(cluster.acceptCommit())).containsOnly("-a", "-b");
+    assertThat(getValue(result)).isEqualTo(2);
+  }
+
   private void answerScanWithMaximumRowCount() {
     answerScan(
         SNAPSHOT,

@@ -17,15 +17,22 @@ import io.sealstore.client.Precondition;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.internal.ScriptedCluster;
+import io.sealstore.protocol.message.ClientMessage.CommitReply;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
+import io.sealstore.protocol.transaction.Mismatch;
+import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
+import io.sealstore.protocol.transaction.VersionedValue;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Conditional commits under an id that the caller knows beforehand. */
 class FixedTransactionIdTest {
@@ -60,6 +67,45 @@ class FixedTransactionIdTest {
     assertThat(cluster.hasRequests()).isFalse();
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"COMMITTED", "CANCELLED", "UNKNOWN"})
+  void reportsFailedConditionOnlyAfterLogHasDecidedId(Verdict verdict) {
+    var result = startCommit(DEFAULT, createId());
+    long requestId = cluster.receiveRequest(CommitRequest.class).requestId();
+    cluster.sendReply(
+        new CommitReply(
+            requestId,
+            new Outcome(Verdict.CANCELLED, SNAPSHOT, 0),
+            /* isFromLog= */ false,
+            SNAPSHOT,
+            List.of(),
+            List.of(new Mismatch(0, VersionedValue.ABSENT, false))));
+    assertThat(result).isNotDone();
+
+    assertThat(
+            cluster.answerCommit(verdict, 0, /* isFromLog= */ true).transaction().isCancellation())
+        .isTrue();
+
+    switch (verdict) {
+      case COMMITTED -> assertThat(getValue(result).position().value()).isEqualTo(POSITION);
+      case CANCELLED ->
+          assertThat(getFailure(result, NotAppliedException.class).getFailedPreconditions())
+              .hasSize(1);
+      default ->
+          assertThat(getFailure(result, OutcomeUnknownException.class).isForgotten()).isTrue();
+    }
+  }
+
+  @Test
+  void appendsNothingAfterRefusalForCapacity() {
+    var result = startCommit(DEFAULT, createId());
+    cluster.refuseRequest(CommitRequest.class, Refusal.Reason.DISK_FULL);
+
+    assertThat(getFailure(result, NotAppliedException.class).getReason())
+        .isEqualTo(Reason.DISK_FULL);
+    assertThat(cluster.hasRequests()).isFalse();
+  }
+
   @Test
   void releasesNoSlotOfSession() {
     var unusedFixed = startCommit(DEFAULT, createId());
@@ -76,20 +122,15 @@ class FixedTransactionIdTest {
   }
 
   @Test
-  void createsSuccessorInSameSlotWithNewOrigin() {
-    String id = createId();
+  void createsEachIdInSlotOfItsOwnWithRecentOrigin() {
+    TransactionId first = PrintableIds.parseCancellation(createId()).id();
     cluster.advanceTime(5000);
-    var successor = cluster.client.createTransactionId(DEFAULT, id);
+    var next = cluster.client.createTransactionId(DEFAULT);
     cluster.answerRead(LATER_SNAPSHOT);
 
-    TransactionId first = PrintableIds.parseCancellation(id).id();
-    TransactionRecord second = PrintableIds.parseCancellation(getValue(successor));
-    assertThat(second.id().clientId()).isEqualTo(first.clientId());
-    assertThat(second.id().slot()).isEqualTo(first.slot());
-    assertThat(second.id().sequence()).isGreaterThan(first.sequence());
+    TransactionRecord second = PrintableIds.parseCancellation(getValue(next));
+    assertThat(second.id().clientId()).isNotEqualTo(first.clientId());
     assertThat(second.originPosition()).isEqualTo(LATER_SNAPSHOT);
-    assertThat(getValue(cluster.client.createTransactionId(DEFAULT, id)))
-        .isNotEqualTo(getValue(successor));
   }
 
   @Test
@@ -115,7 +156,7 @@ class FixedTransactionIdTest {
   }
 
   private String createId() {
-    var id = cluster.client.createTransactionId(DEFAULT, null);
+    var id = cluster.client.createTransactionId(DEFAULT);
     cluster.answerRead(SNAPSHOT);
     return getValue(id);
   }

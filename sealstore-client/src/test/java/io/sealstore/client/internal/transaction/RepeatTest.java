@@ -12,14 +12,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
 import io.sealstore.client.AsyncTransaction;
+import io.sealstore.client.IdempotencyKey;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.client.Precondition;
 import io.sealstore.client.ReadMode;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.TransactionResult;
 import io.sealstore.client.internal.ScriptedCluster;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.ReadRequest;
+import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.ValidateReply;
 import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
@@ -33,6 +37,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Calls that repeat an idempotency key. */
@@ -109,6 +114,50 @@ class RepeatTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"COMMITTED, true", "COMMITTED, false", "UNKNOWN, true", "UNKNOWN, false"})
+  void neverDeniesOrRepeatsCommitThatMayHaveApplied(Verdict verdict, boolean isKeyExpired) {
+    // The repeat is within a lifetime of the unknown outcome, but not of the call's start.
+    var options =
+        SHORT_OPTIONS.withIdempotencyKey(
+            IdempotencyKey.of("order").withLifetime(Duration.ofMillis(isKeyExpired ? 50 : 60_000)));
+    loseCommit(options);
+
+    var repeat = cluster.client.runTransaction(options, RepeatTest::sellFreeSeat);
+    cluster.answerCommit(verdict, 0, /* isFromLog= */ true);
+    if (isKeyExpired) {
+      cluster.answerRead(LATER_SNAPSHOT, ABSENT);
+    } else {
+      cluster.refuseRequest(ReadRequest.class, Refusal.Reason.INVALID_REQUEST);
+    }
+
+    if (verdict == Verdict.COMMITTED) {
+      assertThat(getValue(repeat).kind()).isEqualTo(TransactionResult.Kind.DUPLICATE);
+      assertThat(getValue(repeat).position().value()).isEqualTo(POSITION);
+      assertThat(getValue(repeat).storedResult()).contains(new byte[] {7});
+    } else {
+      assertThat(getFailure(repeat, OutcomeUnknownException.class).isForgotten()).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60000, 0", "50, 1000"})
+  void commitsAgainAfterDeletionOfKeyOrLifetimeWithoutRepeat(long lifetimeMillis, long idleMillis) {
+    var options =
+        SHORT_OPTIONS.withIdempotencyKey(
+            IdempotencyKey.of("order").withLifetime(Duration.ofMillis(lifetimeMillis)));
+    loseCommit(options);
+    cluster.advanceTime(idleMillis);
+
+    var result = cluster.client.runTransaction(options, RepeatTest::sellFreeSeat);
+    cluster.acceptCommit();
+    cluster.answerRead(LATER_SNAPSHOT, ABSENT);
+    cluster.answerRead(LATER_SNAPSHOT, ABSENT, ABSENT);
+    cluster.acceptCommit();
+
+    assertThat(getValue(result).kind()).isEqualTo(TransactionResult.Kind.COMMITTED);
+  }
+
+  @ParameterizedTest
   @EnumSource(names = {"CANCELLED", "UNKNOWN"})
   void cancelsUnknownCommitBeforeRepeatThatWritesNothing(Verdict verdict) {
     TransactionRecord first = loseCommit();
@@ -118,6 +167,9 @@ class RepeatTest {
             OPTIONS.withReadMode(ReadMode.BARRIER), RepeatTest::sellFreeSeat);
     TransactionRecord cancellation =
         cluster.answerCommit(verdict, 0, /* isFromLog= */ true).transaction();
+    if (verdict == Verdict.UNKNOWN) {
+      cluster.answerRead(LATER_SNAPSHOT, ABSENT);
+    }
     cluster.answerRead(LATER_SNAPSHOT, ABSENT, createValue("held"));
 
     assertThat(cancellation)
@@ -143,7 +195,11 @@ class RepeatTest {
   }
 
   private TransactionRecord loseCommit() {
-    var result = cluster.client.runTransaction(SHORT_OPTIONS, RepeatTest::sellFreeSeat);
+    return loseCommit(SHORT_OPTIONS);
+  }
+
+  private TransactionRecord loseCommit(TransactionOptions options) {
+    var result = cluster.client.runTransaction(options, RepeatTest::sellFreeSeat);
     cluster.answerRead(SNAPSHOT, ABSENT, ABSENT);
     TransactionRecord record = awaitTimeout();
     getFailure(result, OutcomeUnknownException.class);
@@ -163,6 +219,7 @@ class RepeatTest {
         .thenApply(seat -> {
           if (seat.isEmpty()) {
             tx.put(SEAT, new byte[1]);
+            tx.setStoredResult(new byte[] {7});
           }
           return seat.isEmpty();
         });

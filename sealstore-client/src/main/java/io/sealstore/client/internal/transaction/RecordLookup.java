@@ -1,0 +1,44 @@
+package io.sealstore.client.internal.transaction;
+
+import io.sealstore.Key;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.VersionedRecord;
+import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.ReadReply;
+import io.sealstore.protocol.message.ClientMessage.ReadRequest;
+import io.sealstore.protocol.transaction.SnapshotSelector;
+import io.sealstore.protocol.transaction.VersionedValue;
+import java.util.List;
+import java.util.Optional;
+
+/** Reads the value and version of one record after a barrier, outside of any transaction. */
+final class RecordLookup extends SingleRequest<Optional<VersionedRecord>> {
+  private final Key key;
+
+  RecordLookup(Session session, TransactionOptions options, long deadlineNanos, Key key) {
+    super(session, options);
+    setDeadlineNanos(deadlineNanos);
+    this.key = key;
+  }
+
+  @Override
+  protected ClientMessage createMessage(long requestId) {
+    var selector = new SnapshotSelector(SnapshotSelector.Mode.FRESH, 0, 0);
+    return new ReadRequest(requestId, priority, selector, List.of(key));
+  }
+
+  @Override
+  protected void handleReply(ClientMessage message) {
+    var reply = (ReadReply) message;
+    VersionedValue stored = reply.values().get(0);
+    if (stored.isOmitted()) {
+      session.dispatcher.submitRequest(this);
+      return;
+    }
+    session.advanceKnownPosition(reply.snapshot());
+    result.complete(
+        stored.version() == VersionedRecord.ABSENT_VERSION
+            ? Optional.empty()
+            : Optional.of(new VersionedRecord(key, stored.value(), stored.version())));
+  }
+}

@@ -1,0 +1,181 @@
+package io.sealstore.client.internal.transaction;
+
+import io.sealstore.client.IdempotencyKey;
+import io.sealstore.client.NotAppliedException;
+import io.sealstore.client.OutcomeUnknownException;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.TransactionResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts a call whose idempotency key has commits with an unknown outcome. A repeat that ends
+ * without a write leaves its key unused, so it decides those commits first (rule 9). If one may
+ * have applied, it reports no refusal, and does not rely on a key that may have expired since.
+ */
+final class Repeat<T extends @Nullable Object> {
+  private final Session session;
+  private final TransactionOptions options;
+  private final IdempotencyKey key;
+  private final Runnable start;
+  private final CompletableFuture<TransactionResult<T>> result;
+  private final long startNanos;
+
+  /** The earlier commits of this request that may have applied. */
+  private final List<UnknownCommit> commits;
+
+  /** Null unless a lookup has found one of them. */
+  private @Nullable TransactionResult<T> knownDuplicate;
+
+  private Repeat(
+      Session session,
+      TransactionOptions options,
+      IdempotencyKey key,
+      Runnable start,
+      CompletableFuture<TransactionResult<T>> result) {
+    this.session = session;
+    this.options = options;
+    this.key = key;
+    this.start = start;
+    this.result = result;
+    this.startNanos = session.environment.getNanoTime();
+    this.commits = new ArrayList<>(session.unresolvedCommits.listCommits(key));
+  }
+
+  /**
+   * Runs {@code start} on the environment's thread if no earlier commit of the request with {@code
+   * key} holds that key or can take effect. Otherwise it completes {@code result} as a duplicate,
+   * or with the unknown outcome of that commit.
+   */
+  static <T extends @Nullable Object> void startCall(
+      Session session,
+      TransactionOptions options,
+      @Nullable IdempotencyKey key,
+      Runnable start,
+      CompletableFuture<TransactionResult<T>> result) {
+    session.dispatcher.dispatchTask(
+        () -> {
+          if (key == null || session.unresolvedCommits.listCommits(key).isEmpty()) {
+            start.run();
+          } else {
+            new Repeat<T>(session, options, key, start, result).resolveCommits();
+          }
+        },
+        result);
+  }
+
+  /** Remembers the commit of a call that began at {@code startNanos}, if its outcome is unknown. */
+  static void recordFailure(
+      Session session,
+      @Nullable IdempotencyKey key,
+      WriteBuffer writes,
+      long startNanos,
+      RuntimeException failure) {
+    if (key != null && failure instanceof OutcomeUnknownException unknown) {
+      session.unresolvedCommits.addCommit(
+          new UnknownCommit(
+              unknown.getTransactionId(),
+              key,
+              writes.getStoredResult(),
+              startNanos,
+              session.environment.getNanoTime()));
+    }
+  }
+
+  private void resolveCommits() {
+    CompletableFuture<?>[] lookups =
+        List.copyOf(commits).stream().map(this::lookUpOutcome).toArray(CompletableFuture<?>[]::new);
+    var unused =
+        CompletableFuture.allOf(lookups)
+            .handle((value, failure) -> {
+              if (failure != null) {
+                reportUnknownOutcome(failure.getCause());
+              } else if (commits.isEmpty()) {
+                start.run();
+              } else {
+                readKey();
+              }
+              return null;
+            });
+  }
+
+  private CompletableFuture<?> lookUpOutcome(UnknownCommit commit) {
+    return new OutcomeLookup(session, options, commit.transactionId)
+        .startLookup()
+        .handle((position, failure) -> {
+          if (failure instanceof OutcomeUnknownException unknown && !unknown.isForgotten()) {
+            throw unknown;
+          }
+          if (failure == null && position.isPresent()) {
+            knownDuplicate =
+                new TransactionResult<T>(
+                    TransactionResult.Kind.DUPLICATE,
+                    null,
+                    position.get(),
+                    List.of(),
+                    commit.storedResult);
+          } else if (failure == null) {
+            commits.remove(commit);
+            session.unresolvedCommits.removeCommit(commit);
+          }
+          return null;
+        });
+  }
+
+  /** A key that is absent within its lifetime was never written, or was deleted on purpose. */
+  private void readKey() {
+    var duplicate = new CompletableFuture<TransactionResult<T>>();
+    IdempotencyRecords.lookUpDuplicate(
+        session,
+        options,
+        startNanos + options.timeout().toNanos(),
+        key,
+        List.of(),
+        duplicate,
+        this::handleAbsentKey);
+    var unused =
+        duplicate.handle((value, failure) -> {
+          if (failure == null) {
+            commits.forEach(session.unresolvedCommits::removeCommit);
+            result.complete(value);
+          } else if (failure instanceof NotAppliedException refusal
+              && refusal.getReason() == NotAppliedException.Reason.IDEMPOTENCY_KEY_REUSED) {
+            result.completeExceptionally(failure);
+          } else {
+            answerWithoutKey(String.valueOf(failure.getMessage()));
+          }
+          return null;
+        });
+  }
+
+  private void handleAbsentKey() {
+    long nowNanos = session.environment.getNanoTime();
+    if (commits.stream()
+        .anyMatch(commit -> commit.mayHaveExpiredDuringRepeats(startNanos, nowNanos))) {
+      answerWithoutKey("its idempotency key may have expired");
+    } else {
+      commits.forEach(session.unresolvedCommits::removeCommit);
+      start.run();
+    }
+  }
+
+  private void answerWithoutKey(String detail) {
+    if (knownDuplicate != null) {
+      commits.forEach(session.unresolvedCommits::removeCommit);
+      result.complete(knownDuplicate);
+      return;
+    }
+    reportUnknownOutcome(
+        new OutcomeUnknownException(
+            commits.get(0).transactionId,
+            "the cluster has forgotten it, and " + detail,
+            /* isForgotten= */ true));
+  }
+
+  private void reportUnknownOutcome(@Nullable Throwable failure) {
+    commits.forEach(commit -> commit.recordReport(session.environment.getNanoTime()));
+    result.completeExceptionally(failure);
+  }
+}

@@ -1,0 +1,53 @@
+package io.sealstore.client.internal.transaction;
+
+import io.sealstore.client.IdempotencyKey;
+import org.jspecify.annotations.Nullable;
+
+/** A commit with an idempotency key whose call has ended with an unknown outcome. */
+final class UnknownCommit {
+  private static final int OVERHEAD_BYTES = 400;
+
+  final String transactionId;
+  final IdempotencyKey key;
+  final byte @Nullable [] storedResult;
+  private final long startNanos;
+
+  /** When a caller was last told that the outcome is unknown. */
+  private long reportNanos;
+
+  /** The call began at {@code startNanos}, so the key expires no earlier than a lifetime later. */
+  UnknownCommit(
+      String transactionId,
+      IdempotencyKey key,
+      byte @Nullable [] storedResult,
+      long startNanos,
+      long reportNanos) {
+    this.transactionId = transactionId;
+    this.key = key;
+    this.storedResult = storedResult;
+    this.startNanos = startNanos;
+    this.reportNanos = reportNanos;
+  }
+
+  void recordReport(long nowNanos) {
+    reportNanos = nowNanos;
+  }
+
+  boolean isOfOtherRequest(IdempotencyKey repeatKey) {
+    return key.fingerprint().isPresent()
+        && repeatKey.fingerprint().isPresent()
+        && !key.fingerprint().equals(repeatKey.fingerprint());
+  }
+
+  /** A call that follows the last report by more than a lifetime is a new request. */
+  boolean mayHaveExpiredDuringRepeats(long repeatStartNanos, long nowNanos) {
+    long lifetimeNanos = key.lifetime().toNanos();
+    return nowNanos - startNanos >= lifetimeNanos && repeatStartNanos - reportNanos < lifetimeNanos;
+  }
+
+  long getSizeBytes() {
+    return (long) OVERHEAD_BYTES
+        + key.name().length()
+        + (storedResult == null ? 0 : storedResult.length);
+  }
+}
