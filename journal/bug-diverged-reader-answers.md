@@ -15,7 +15,7 @@ One checksum over everything was the first design. A comparison of versions, and
 
 **What remains.** One in 65,536 changes passes. Nothing verifies the slots of the hash and tree indexes, where a change can hide a record until the next checkpoint, or the conflict
 and client tables, where it can change a verdict until the next comparison of digests. A bug of replay is found only by that comparison. Closing these would need two
-readers to confirm every answer, and one reader of a shard must suffice. Use ECC memory.
+readers to confirm every answer, and one reader of a shard must suffice. Use ECC memory. `RecordChecksumsTest.failsReadWhoseHashSlotChanged` is expected to fail.
 
 **Cost.** 4 bytes per record and old version, a hash per header that a read visits, and one per value that it returns or compares. The time was not measured.
 

@@ -12,7 +12,7 @@ A no-op at the reader was the first idea, and is wrong. A reader sees only its s
 It also cannot tell a damaged copy from a damaged entry.
 
 **What remains.** The mutations of a split commit span several entries, and the bodies of checkpoint chunks are compressed, so only readers decode them.
-A reader still stops at such an entry, and at one that an earlier version stored. The remedy is a restore.
+A reader still stops at such an entry, and at one that an earlier version stored. The remedy is a restore. `EntryValidatorTest.refusesPartWithInvalidMutation` is expected to fail.
 
 **Cost.** Each replica decodes each batch once more. The time was not measured.
 

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecordChecksumsTest {
   private static final Key KEY = Key.of("seat", "section", "17");
@@ -55,6 +56,18 @@ class RecordChecksumsTest {
 
     assertReadsFail();
     assertThat(store.getValue(KEY, VERSION + 1).value()).isEqualTo(VALUE);
+  }
+
+  @Test
+  @ExpectedToFail("the slots of an index have no checksum, so the record reads as absent")
+  void failsReadWhoseHashSlotChanged() {
+    store.applyMutation(VERSION, KEY, VALUE);
+    store.flushWrites();
+    long slot = store.getIndex().getHashIndex().findFirstSlot(RecordIndex.getLocator(KEY));
+    NativeMemory.setLong(slot, NativeMemory.getLong(slot) ^ Long.MIN_VALUE);
+
+    assertThatThrownBy(() -> store.getValue(KEY, VERSION))
+        .isInstanceOf(CorruptRecordException.class);
   }
 
   private void assertReadsFail() {
