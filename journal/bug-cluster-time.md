@@ -30,6 +30,9 @@ while most nodes confirm them. Early expiry then needs a suspension, no majority
 The first version let every commit wait 1 s before its refusal. The client's deadline then usually fell into a wait, and the outcome was unknown.
 After one timeout, the gateway now refuses at once and reports itself as stalled, so that its clients use another.
 
+An independent tester (a model) then found core-stand-in-clocks-outvote-layout-server: at tolerance 0, a reader and a gateway on one host outvoted the only layout server.
+Nodes that stand in now come from distinct failure domains. Two wrong clocks in two other domains still outvote it; otherwise its own clock would be a single point of failure.
+
 ## Cost
 
 A commit with a time to live or an idempotency key waits for one round trip to the layout servers, shared with other commits.

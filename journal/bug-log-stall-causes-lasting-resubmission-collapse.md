@@ -18,7 +18,8 @@ of a staged entry assumed 20 MB/s for good, and ignored the filter's input.
 
 - After a loss, `AppendWindow` allows 256 KiB or one entry in flight, and grows while appends take under 0.5 s.
 - A resent commit is answered by the append of its earlier copy. Only a bare verdict from the log is passed on: a mismatch or a value comes from a barrier
-  that preceded the copy, so the client is told to send it again.
+  that preceded the copy, so the client is told to send it again. A copy can also cross the reply, which made
+  `SplitCommitScenarioTest` fail for 3 of 24 seeds, so a connection keeps the positions of its last 32 large commits.
 - A `CommitRequest` carries its remaining time. A commit whose time has passed or whose connection has closed leaves the queue and the uploader as `UNKNOWN`.
 - `TransferTimeout` counts the filter's input, and doubles its allowance per byte at each timeout.
 

@@ -9,6 +9,7 @@ import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.WriteOperations;
+import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.message.LogMessage.GrantRequest;
 import io.sealstore.protocol.message.LogMessage.Stage;
@@ -143,6 +144,27 @@ class ClusterTimeScenarioTest {
 
     assertExpiresOnTime();
     assertCurrentLogTimes();
+  }
+
+  @Test
+  void givesOneVoteToTheProcessesOfOneHostAtToleranceZero() {
+    ClusterSpec spec = ClusterSpec.of(0, 1, 1, 0);
+    List<Topology.Node> nodes =
+        List.of(
+            new Topology.Node(
+                "log", List.of(Role.LAYOUT, Role.SEQUENCER, Role.STORAGE), "host-1", 0),
+            new Topology.Node("reader", List.of(Role.READER), "host-2", 0),
+            new Topology.Node("gateway", List.of(Role.GATEWAY), "host-2", 0));
+    cluster =
+        SimulatedCluster.startCluster(
+            1, spec.withTopology(new Topology(spec.topology().clusterId(), 0, 1, 1, nodes)));
+    client = cluster.connectClient().getApi();
+    commitHold();
+
+    setClockError("reader", CLOCK_ERROR);
+    setClockError("gateway", CLOCK_ERROR);
+
+    assertExpiresOnTime();
   }
 
   /** With one gateway, the client cannot avoid the fault. */

@@ -33,6 +33,9 @@ record ClientCall(
     LatencySampler.@Nullable Measurement measurement,
     @Nullable TransactionId commitId,
     long deadlineNanos) {
+  /** Appending a smaller commit again costs little. */
+  private static final long MIN_LARGE_COMMIT_BYTES = 256 << 10;
+
   private static final Outcome NO_VERDICT = new Outcome(Verdict.UNKNOWN, 0, 0);
 
   /** What a request waits for. */
@@ -121,6 +124,12 @@ record ClientCall(
       session.finishRead(reply);
     } else {
       session.client.send(reply);
+    }
+    if (commitId != null
+        && sizeBytes >= MIN_LARGE_COMMIT_BYTES
+        && reply instanceof CommitReply decided
+        && decided.outcome().verdict() == Verdict.COMMITTED) {
+      session.recordOutcome(commitId, decided.outcome());
     }
     Long copyRequestId = commitId == null ? null : session.removeCommit(commitId);
     if (copyRequestId != null) {

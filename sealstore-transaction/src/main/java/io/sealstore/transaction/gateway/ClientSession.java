@@ -2,16 +2,20 @@ package io.sealstore.transaction.gateway;
 
 import io.sealstore.protocol.log.GatewayWeight;
 import io.sealstore.protocol.message.ClientMessage;
+import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
+import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.TransactionId;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +32,7 @@ final class ClientSession {
   private static final long INITIAL_REPLY_BYTES = READ_WINDOW_BYTES / 8;
   private static final int REPLY_SIZE_SAMPLES = 8;
   private static final long NO_COPY = 0;
+  private static final int MAX_RECENT_OUTCOME_COUNT = 32;
 
   private record WaitingRead(ClientCall call, Runnable read, long deadlineNanos) {}
 
@@ -53,6 +58,9 @@ final class ClientSession {
   /** For each commit in flight, the request id of its latest copy, or {@link #NO_COPY}. */
   private final Map<TransactionId, Long> copyRequestIds = new HashMap<>();
 
+  /** The log's verdicts of the last large commits, whose replies may have crossed a copy. */
+  private final SequencedMap<TransactionId, Outcome> recentOutcomes = new LinkedHashMap<>();
+
   private long lastCommitRequestId = Long.MIN_VALUE;
   private long meanReplyBytes = INITIAL_REPLY_BYTES;
   private int activeReadCount;
@@ -77,9 +85,21 @@ final class ClientSession {
     return copyRequestIds.putIfAbsent(id, NO_COPY) == null;
   }
 
-  /** Lets a commit of {@code id} that is in flight answer {@code requestId} too. */
+  /** Answers {@code requestId} from an earlier copy of {@code id}, now or when that ends. */
   boolean tryAddCopy(TransactionId id, long requestId) {
+    Outcome outcome = recentOutcomes.get(id);
+    if (outcome != null) {
+      client.send(new CommitReply(requestId, outcome, /* isFromLog= */ true));
+      return true;
+    }
     return copyRequestIds.replace(id, requestId) != null;
+  }
+
+  void recordOutcome(TransactionId id, Outcome outcome) {
+    recentOutcomes.put(id, outcome);
+    if (recentOutcomes.size() > MAX_RECENT_OUTCOME_COUNT) {
+      recentOutcomes.pollFirstEntry();
+    }
   }
 
   /**

@@ -1,17 +1,23 @@
 package io.sealstore.transaction.time;
 
+import static java.util.stream.Collectors.toMap;
+
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
  * The nodes whose wall clocks define the cluster's time (rule 13).
  *
  * @param memberIds the layout servers of the current layout, without the spares
- * @param sourceIds the members, with other nodes added up to three
+ * @param sourceIds the members, with nodes of other failure domains added up to three
  * @param nodeIds the sources and all other nodes
  */
 public record ClockSources(List<String> memberIds, List<String> sourceIds, List<String> nodeIds) {
@@ -28,8 +34,18 @@ public record ClockSources(List<String> memberIds, List<String> sourceIds, List<
             .flatMap(List::stream)
             .distinct()
             .toList();
-    int sourceCount = Math.min(Math.max(MIN_SOURCE_COUNT, memberIds.size()), nodeIds.size());
-    return new ClockSources(memberIds, nodeIds.subList(0, sourceCount), nodeIds);
+    Map<String, String> domainsByNodeId =
+        topology.nodes().stream().collect(toMap(Topology.Node::id, Topology.Node::failureDomain));
+    List<String> sourceIds = new ArrayList<>();
+    Set<String> domains = new HashSet<>();
+    for (String nodeId : nodeIds) {
+      // The nodes of one failure domain may share a clock.
+      boolean hasOwnClock = domains.add(domainsByNodeId.getOrDefault(nodeId, nodeId));
+      if (memberIds.contains(nodeId) || (hasOwnClock && sourceIds.size() < MIN_SOURCE_COUNT)) {
+        sourceIds.add(nodeId);
+      }
+    }
+    return new ClockSources(memberIds, List.copyOf(sourceIds), nodeIds);
   }
 
   public static int computeMajoritySize(int clockCount) {

@@ -259,6 +259,22 @@ class GatewayTest {
   }
 
   @Test
+  void answersCopyOfLargeCommitThatCrossedItsReply() {
+    var write = Mutation.ofPut(Key.of("t", "p"), new byte[300_000]);
+    var record =
+        new TransactionRecord(
+            new TransactionId(1, 0, 1), 0, 0, ReadSet.EMPTY, List.of(write), List.of());
+    sendRequests(new CommitRequest(1, NORMAL, /* isResubmission= */ false, record, List.of()));
+    sendGrant(OFFSET);
+    sendVerdicts();
+
+    sendRequests(new CommitRequest(2, NORMAL, /* isResubmission= */ true, record, List.of()));
+
+    assertThat(client.messages)
+        .containsExactly(createCommitReply(1, OFFSET), createCommitReply(2, OFFSET));
+  }
+
+  @Test
   void dropsLostCommitOfClosedConnection() {
     sendRequests(createCommit(1, List.of()));
     sendGrant(OFFSET);
