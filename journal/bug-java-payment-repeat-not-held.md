@@ -10,6 +10,9 @@ clock, and the counter's bound is checked only when a commit arrives.
 
 **Fix.** Both put their refusal into a record that every attempt reads. Deleting an absent record would not do, because it leaves no tombstone for a refresh to find.
 
+My first version of the recipe put the refusal into the order's record, which a server with the former code reads as `SOLD`. It now has a table of its own, and the refusal
+also deletes the holds, which aborts a commit of the former code too.
+
 The same mistake was in two more places:
 
 - The example's `holdSeats`, if the first server's clock was ahead. It writes its refusal too.
@@ -17,7 +20,8 @@ The same mistake was in two more places:
   the unknown commits of each key, and a repeat cancels them before it starts.
 
 **What remains.** A repeat in another process lacks the transaction id. It could stop the first commit only by using up the key, and the manual promises that a
-transaction without writes does not. The manual says which answers are final there.
+transaction without writes does not. The manual says which answers are final there, and
+`LateCommitTest.keepsRefusalOfRepeatInOtherClient` is expected to fail.
 
 **Cost.** A refusal is a commit. A refused order id or payment id stays refused.
 

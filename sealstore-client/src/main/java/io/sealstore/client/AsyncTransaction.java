@@ -14,6 +14,8 @@ public interface AsyncTransaction extends AsyncReadTransaction, WriteOperations 
   /**
    * See {@link Transaction#deleteRange}. Later calls of this attempt, and its commit, take effect
    * after the deletion. If a write among them exceeds a limit of the transaction, the commit fails.
+   * A deletion that exceeds one deletes nothing and fails its future; if that happens before the
+   * attempt ends, the caller must check it.
    */
   default CompletableFuture<RangeDeletion> deleteRange(ScanQuery query) {
     return deleteRange(query, ChangeFeed.NO_BOUND);

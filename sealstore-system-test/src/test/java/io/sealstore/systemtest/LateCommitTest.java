@@ -3,6 +3,7 @@ package io.sealstore.systemtest;
 import static com.example.booking.BookingService.PaymentResult.NOT_HELD;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.example.booking.BookingService;
@@ -12,6 +13,7 @@ import io.sealstore.client.ClientConfig;
 import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.SealstoreClient;
+import io.sealstore.client.Transaction;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.tools.bulk.BulkRecord;
 import io.sealstore.tools.bulk.BulkWriter;
@@ -24,10 +26,12 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commits that reach the log only after their caller has repeated the call elsewhere. */
 @ExtendWith(SharedCluster.class)
@@ -107,6 +111,29 @@ class LateCommitTest {
     String transactionId = abandonCall(first -> createService(first, 1).holdSeats(hold));
 
     assertThat(createService(client, 0).holdSeats(hold)).isFalse();
+
+    assertThat(proxy.releaseCommit(transactionId)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a repeat without writes cannot abort a commit whose id it lacks",
+      withExceptions = AssertionError.class)
+  void keepsRefusalOfRepeatInOtherClient() throws Exception {
+    proxy = new DelayingProxy(cluster, triggerText);
+    Key sold = Key.of("sold", triggerText);
+    TransactionOptions options = TransactionOptions.DEFAULT.withIdempotencyKey(section);
+    Function<Transaction, Boolean> purchase =
+        tx -> {
+          tx.addToCounter(sold, 1, /* minimum= */ 0, /* maximum= */ 1);
+          return true;
+        };
+    String transactionId = abandonCall(first -> first.runTransaction(options, purchase));
+    client.runTransaction(purchase);
+
+    assertThatThrownBy(() -> client.runTransaction(options, purchase))
+        .hasMessageContaining("OUT_OF_BOUNDS");
+    client.commitConditionally(Map.of(), refund -> refund.addToCounter(sold, -1, /* minimum= */ 0));
 
     assertThat(proxy.releaseCommit(transactionId)).isFalse();
   }
