@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,10 +84,7 @@ class BackupSeriesTest {
     waitUntilCovered(putSeat(source, "a", 1));
     stopBackups();
 
-    source.killNodes();
-    Files.move(directory.resolve("source/data"), directory.resolve("lost-data"));
-    Files.createFile(directory.resolve("source/bootstrap.pending"));
-    source.startNodes();
+    createSourceAnew();
     putSeat(source, "b", 1);
     putSeat(source, "c", 1);
     source.runSubcommand("checkpoint").assertSuccess();
@@ -101,6 +100,24 @@ class BackupSeriesTest {
 
     assertThat(getGeneration(2)).doesNotExist();
     source.runSubcommand("backup", "--to", series, "--continuous").assertFailure("another log");
+  }
+
+  @Test
+  void restoresBesideSupervisedBackupOfFormerLog() throws Exception {
+    startBackup();
+    waitUntilCovered(putSeat(source, "a", 1));
+    stopBackups();
+    createSourceAnew();
+
+    try (var executor = Executors.newSingleThreadExecutor()) {
+      startBackup(source).waitFor();
+      Future<CommandResult> restore =
+          executor.submit(() -> source.runSubcommand("restore", "--from", series));
+      while (!restore.isDone()) {
+        assertThat(startBackup(source).waitFor()).isOne();
+      }
+      restore.get().assertSuccess();
+    }
   }
 
   /** No manifest is written meanwhile, for longer than a stopped backup's lease lasts. */
@@ -186,6 +203,13 @@ class BackupSeriesTest {
     Files.createFile(series.resolve("continuous.lock"));
     Files.createFile(series.resolve("retention.lock"));
     return position;
+  }
+
+  private void createSourceAnew() throws Exception {
+    source.killNodes();
+    Files.move(directory.resolve("source/data"), directory.resolve("lost-data"));
+    Files.createFile(directory.resolve("source/bootstrap.pending"));
+    source.startNodes();
   }
 
   private Path getGeneration(int number) {

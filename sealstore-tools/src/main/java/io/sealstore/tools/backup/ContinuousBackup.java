@@ -206,6 +206,7 @@ public final class ContinuousBackup {
      * The lease lasts for long enough to restart the process, which reads the last offset again.
      */
     private void keepLogAfter(BackupManifest manifest) {
+      resumeLease.setLogId(manifest.logId());
       resumeLease.setLease(
           new TrimLease(manifest.backupId(), manifest.getLastOffset(), TrimLease.RESTART_MILLIS));
     }

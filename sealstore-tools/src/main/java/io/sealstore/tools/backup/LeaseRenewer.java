@@ -29,6 +29,11 @@ final class LeaseRenewer implements AutoCloseable {
     host.execute(() -> environment.scheduleRepeatedly(RENEWAL_INTERVAL_NANOS, this::renewLease));
   }
 
+  /** Must precede the first lease. The nodes of another log ignore the leases. */
+  void setLogId(long logId) {
+    host.execute(() -> environment.setLogId(logId));
+  }
+
   /** Replaces the lease that is renewed. With null, the previous one expires. */
   void setLease(@Nullable TrimLease newLease) {
     boolean isFirst = lease == null;

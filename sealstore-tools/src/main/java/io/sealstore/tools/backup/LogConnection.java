@@ -82,6 +82,7 @@ final class LogConnection implements AutoCloseable {
     this.logId = logId;
     host = new NetworkHost(eventLoops.next(), "(backup)", config.toClusterAddresses());
     lease = new LeaseRenewer(config);
+    lease.setLogId(logId);
     clients =
         CompletableFuture.supplyAsync(() -> createClients(config.cluster().toTopology()), host);
   }
