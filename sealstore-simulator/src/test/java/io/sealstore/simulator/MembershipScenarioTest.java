@@ -19,6 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A failed member is replaced, and a working one is never removed without a replacement. */
 class MembershipScenarioTest {
@@ -120,6 +121,23 @@ class MembershipScenarioTest {
               .sendRequest(nodeId, id -> new DeclareLostRequest(id, epoch, List.of("node-1")));
     }
     new ScenarioClient(cluster).commitRecord(0, 10);
+  }
+
+  @Test
+  @ExpectedToFail("operator-stop-evicts-stopped-member")
+  void keepsGroupsOfFiveWhenTwoSequencersStopOneAfterAnother() {
+    List<Topology.Node> nodes =
+        Stream.of("node-0", "node-1", "node-2", "node-3", "node-4")
+            .map(id -> new Topology.Node(id, List.of(Role.values()), id, 0))
+            .toList();
+    cluster =
+        SimulatedCluster.startCluster(
+            1, ClusterSpec.of(2, 1, 1, 0).withTopology(new Topology("simulated", 2, 1, 1, nodes)));
+
+    stopNode(cluster.getSequencer());
+    stopNode(cluster.getSequencer());
+
+    assertThat(cluster.getReplicas(0)).hasSize(5);
   }
 
   @ParameterizedTest

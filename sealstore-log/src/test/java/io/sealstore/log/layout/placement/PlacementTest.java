@@ -8,6 +8,7 @@ import io.sealstore.protocol.log.Member;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The second character of a node's id is its failure domain. */
 class PlacementTest {
@@ -20,6 +21,16 @@ class PlacementTest {
                 1,
                 createCandidates("d1", "e3", "b2", "a1")))
         .containsExactly("a1 b2 e3");
+  }
+
+  @Test
+  @ExpectedToFail("operator-upgrade-default-domain")
+  void startsToSeparateMembersOfOneDomainWithoutSpare() {
+    List<Group> groups =
+        List.of(Fixtures.createGroup("a1", "b1", "c2"), Fixtures.createGroup("d2", "e3", "f3"));
+
+    assertThat(placeGroups(groups, 2, 1, createCandidates("a1", "b1", "c2", "d2", "e3", "f3")))
+        .isNotEqualTo(List.of("a1 b1 c2", "d2 e3 f3"));
   }
 
   @Test
