@@ -4,9 +4,11 @@
 
 **How it showed.** With half a checkpoint free, a delete is refused as `DISK_FULL` for as long as it is repeated. With 300 commits waiting for space, so is a read.
 
-**Cause.** Below 1.25 checkpoints the free space is kept for a checkpoint, even if none fits. Commits that wait count against the same limits of the gateway as reads.
+**Cause.** Below 1.25 checkpoints the free space is kept for a checkpoint, even if none fits. Commits that waited counted against the same limits of the gateway as reads.
 
-**State.** Open. A delete is a log entry, so on a disk without any space no fix is possible. Above that, a delete that takes the checkpoint's space can
+**Fix for reads.** While disks are full, a gateway compares its limits for a read only with the other reads. It can then hold twice its usual bytes of requests.
+
+**State of deletes.** Open. A delete is a log entry, so on a disk without any space no fix is possible. Above that, a delete that takes the checkpoint's space can
 turn a temporary refusal into a lasting one. Admitting deletes only while no checkpoint fits requires that the doomed checkpoint does not start. That is reasoned, and not built.
 
-**Tests.** `SpaceLimitScenarioTest.deletesRecordWithLessThanOneCheckpointFree` and `servesReadsWhileCommitsWaitForSpace`, both expected to fail.
+**Tests.** `SpaceLimitScenarioTest.servesReadsWhileCommitsWaitForSpace`. `deletesRecordWithLessThanOneCheckpointFree` is expected to fail.

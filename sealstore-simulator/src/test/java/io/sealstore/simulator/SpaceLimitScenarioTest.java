@@ -16,6 +16,7 @@ import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.log.disk.StateFile;
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.LayoutMessage.DiskPressure;
 import io.sealstore.simulator.disk.SimulatedDirectory;
@@ -37,7 +38,6 @@ class SpaceLimitScenarioTest {
       withCheckpointInterval(ClusterSpec.of(1, 1, 1, 0), 64 << 10);
 
   @Test
-  @ExpectedToFail("a failed creation of a file ends each incarnation")
   void servesReadsWithoutFreeInodes() {
     try (var cluster = SimulatedCluster.startCluster(1, SPEC)) {
       var client = new ScenarioClient(cluster);
@@ -48,6 +48,27 @@ class SpaceLimitScenarioTest {
       cluster.runFor(Duration.ofNanos(StateFile.REWRITE_INTERVAL_NANOS).plusSeconds(5));
 
       assertReadable(cluster, client);
+      assertThat(tryPut(client, 1)).isFalse();
+      cluster.getReplicas(0).forEach(node -> node.getDirectory().removeSpaceLimit());
+      putWithRetries(cluster, client, 1);
+    }
+  }
+
+  @Test
+  void startsStorageNodeWithoutFreeInodes() {
+    try (var cluster = SimulatedCluster.startCluster(1, SPEC)) {
+      new ScenarioClient(cluster).commitRecord(0, 10);
+      SimulatedNode node = cluster.getReplicas(0).getFirst();
+      node.kill();
+
+      node.getDirectory().exhaustInodes();
+      node.start();
+      Member incarnation = node.findMember();
+      cluster.runFor(Duration.ofSeconds(5));
+
+      assertThat(node.findMember()).isEqualTo(incarnation);
+      assertThat(node.getHealth().isStorageReady()).isTrue();
+      assertThat(node.getHealth().isDiskFull()).isTrue();
     }
   }
 
@@ -81,7 +102,6 @@ class SpaceLimitScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("commits that wait for space use up the gateway's limits for reads")
   void servesReadsWhileCommitsWaitForSpace() {
     try (var cluster = SimulatedCluster.startCluster(9, ClusterSpec.of(1, 1, 1, 0))) {
       var client = new ScenarioClient(cluster);

@@ -36,7 +36,7 @@ public interface Directory {
 
   void sync() throws IOException;
 
-  /** Returns how many more bytes the file system can hold. */
+  /** Returns how many more bytes the file system can hold: few, if it is short of inodes. */
   long getFreeBytes() throws IOException;
 
   /** Returns a number that is equal for directories on the same file system of the same host. */

@@ -6,8 +6,10 @@ import java.nio.ByteBuffer;
 /**
  * A file of zeros whose space a role takes back when another program fills the file system. Its
  * methods block, so they run in disk tasks.
+ *
+ * @param emptyFileCount the number of further files, which reserve only their inodes
  */
-public record ReserveFile(String name, int sizeBytes) {
+public record ReserveFile(String name, int sizeBytes, int emptyFileCount) {
   /** Allocates the file unless it is complete. The file system must have room for it. */
   public void allocateSpace(Directory directory) throws IOException {
     try (DiskFile file = directory.openFile(name)) {
@@ -15,6 +17,9 @@ public record ReserveFile(String name, int sizeBytes) {
         file.write(ByteBuffer.allocate(sizeBytes), 0);
         file.sync();
       }
+    }
+    for (int index = 0; index < emptyFileCount; index++) {
+      directory.openFile(getEmptyFileName(index)).close();
     }
   }
 
@@ -32,7 +37,14 @@ public record ReserveFile(String name, int sizeBytes) {
     long freeBytes = directory.getFreeBytes();
     if (freeBytes < sizeBytes) {
       directory.deleteFile(name);
+      for (int index = 0; index < emptyFileCount; index++) {
+        directory.deleteFile(getEmptyFileName(index));
+      }
     }
     return freeBytes;
+  }
+
+  private String getEmptyFileName(int index) {
+    return "inode-" + index + "." + name;
   }
 }

@@ -95,7 +95,7 @@ public final class FileDirectory implements Directory {
   @Override
   public long getFreeBytes() {
     // Unlike Files.getFileStore, this does not parse the mount table on every call.
-    return path.toFile().getUsableSpace();
+    return Math.min(path.toFile().getUsableSpace(), Inodes.getMaxFreeBytes(path));
   }
 
   /** Machines that are cloned from a running one share its boot id, but not its host name. */

@@ -1,5 +1,6 @@
 package io.sealstore.server.disk;
 
+import static io.sealstore.server.disk.NativeFunctions.findFunction;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -66,12 +67,5 @@ final class PageCache {
     } catch (Throwable e) {
       throw new IllegalStateException("posix_fadvise failed for file=" + file, e);
     }
-  }
-
-  @SuppressWarnings("restricted") // The launcher enables native access.
-  private static MethodHandle findFunction(
-      String name, FunctionDescriptor descriptor, Linker.Option... options) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
   }
 }

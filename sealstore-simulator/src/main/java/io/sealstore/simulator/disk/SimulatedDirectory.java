@@ -22,6 +22,10 @@ public final class SimulatedDirectory implements Directory {
 
   private static final long UNLIMITED_BYTES = 1L << 40;
 
+  // A shortage of inodes counts as one of space, as on a real disk but scaled down.
+  private static final int MIN_FREE_INODE_COUNT = 64;
+  private static final int BYTES_PER_INODE = 1 << 10;
+
   private final Simulation simulation;
   private final Map<String, SimulatedFile> files = new TreeMap<>();
   private final Map<String, SimulatedFile> durableFiles = new TreeMap<>();
@@ -93,7 +97,11 @@ public final class SimulatedDirectory implements Directory {
 
   @Override
   public long getFreeBytes() {
-    return Math.max(0, capacityBytes - getUsedBytes());
+    long freeBytes = Math.max(0, capacityBytes - getUsedBytes());
+    long freeInodeCount = Math.max(0, maxFileCount - files.size());
+    return freeInodeCount < MIN_FREE_INODE_COUNT
+        ? Math.min(freeBytes, freeInodeCount * BYTES_PER_INODE)
+        : freeBytes;
   }
 
   @Override

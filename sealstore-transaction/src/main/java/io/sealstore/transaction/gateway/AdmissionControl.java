@@ -36,6 +36,17 @@ final class AdmissionControl {
   /** A client whose queue has ended in timeouts sends no further report. */
   private static final int BACKLOG_VALIDITY_SAMPLES = 8;
 
+  /** The requests in flight. */
+  static final class Load {
+    long sizeBytes;
+    int requestCount;
+
+    void addCall(ClientCall call, int sign) {
+      sizeBytes += sign * call.sizeBytes();
+      requestCount += call.kind() == ClientCall.Kind.LONG_POLL ? 0 : sign;
+    }
+  }
+
   final CompletionTracker requests = new CompletionTracker();
 
   private final Environment environment;
@@ -50,9 +61,9 @@ final class AdmissionControl {
   private final Set<ClientSession> backloggedSessions = new LinkedHashSet<>();
   private final LatencySampler readLatency;
   private final LatencySampler commitLatency;
+  private final Load load = new Load();
+  private final Load readLoad = new Load();
   private long lastSessionId;
-  private long inFlightBytes;
-  private int inFlightCount;
   private int activeSessionCount;
   private @Nullable String unavailableDetail;
   private long lastSampleNanos;
@@ -87,8 +98,8 @@ final class AdmissionControl {
             environment,
             "gateway_commit_latency",
             "From the admission of a commit attempt to its reply");
-    metrics.setGauge("gateway_in_flight_bytes", "Size of admitted requests", () -> inFlightBytes);
-    metrics.setGauge("gateway_in_flight_requests", "Admitted requests", () -> inFlightCount);
+    metrics.setGauge("gateway_in_flight_bytes", "Size of admitted requests", () -> load.sizeBytes);
+    metrics.setGauge("gateway_in_flight_requests", "Admitted requests", () -> load.requestCount);
     metrics.setGauge("gateway_connections", "Client connections", sessions::size);
     metrics.setGauge(
         "gateway_client_waiting_requests", "Transactions that wait in clients", () -> waitingCount);
@@ -122,7 +133,7 @@ final class AdmissionControl {
   }
 
   boolean hasRequestsInFlight() {
-    return inFlightCount > 0;
+    return load.requestCount > 0;
   }
 
   /** Returns whether requests have recently been refused for their queueing delay. */
@@ -171,10 +182,15 @@ final class AdmissionControl {
       session.client.send(new Refusal(requestId, Refusal.Reason.UNAVAILABLE, unavailableDetail));
       return null;
     }
-    if (exceedsCountLimit(session, priority, isContinuation)) {
+    // Commits that wait for disk space must not exclude reads, which need none.
+    boolean countsOnlyReads = kind != ClientCall.Kind.COMMIT && diskPressure.isFull();
+    Load total = countsOnlyReads ? readLoad : load;
+    Load own = countsOnlyReads ? session.readLoad : session.load;
+    if (exceedsCountLimit(total, own, priority, isContinuation)) {
       concurrency.recordRefusals(1);
       shedCount.increment();
-    } else if (!exceedsByteLimit(session, priority, isContinuation) && session.acceptsReplies()) {
+    } else if (!exceedsByteLimit(total, own, priority, isContinuation)
+        && session.acceptsReplies()) {
       var call =
           new ClientCall(
               this,
@@ -198,9 +214,7 @@ final class AdmissionControl {
     }
     sendOverloadNotice(session);
     sendChangedWeights(session);
-    // Commits that wait for disk space fill the limits, and the refusal must name that cause.
-    boolean isDiskFull = kind != ClientCall.Kind.COMMIT && diskPressure.isFull();
-    session.client.send(isDiskFull ? createDiskFullRefusal(requestId) : createRefusal(requestId));
+    session.client.send(createRefusal(requestId));
     return null;
   }
 
@@ -212,10 +226,10 @@ final class AdmissionControl {
     }
   }
 
-  /** {@code sizeBytes} is negative for a call that ends, or that another limit takes over. */
+  /** {@code sizeBytes} is negative for a commit that another limit takes over. */
   void addBytes(ClientSession session, long sizeBytes) {
-    session.inFlightBytes += sizeBytes;
-    inFlightBytes += sizeBytes;
+    session.load.sizeBytes += sizeBytes;
+    load.sizeBytes += sizeBytes;
   }
 
   private void handleBacklog(Peer client, Backlog backlog) {
@@ -261,18 +275,19 @@ final class AdmissionControl {
 
   private void addLoad(ClientCall call, int sign) {
     ClientSession session = call.session();
-    addBytes(session, sign * call.sizeBytes());
-    if (call.kind() != ClientCall.Kind.LONG_POLL) {
-      activeSessionCount -= session.inFlightCount > 0 ? 1 : 0;
-      session.inFlightCount += sign;
-      inFlightCount += sign;
-      activeSessionCount += session.inFlightCount > 0 ? 1 : 0;
+    activeSessionCount -= session.load.requestCount > 0 ? 1 : 0;
+    session.load.addCall(call, sign);
+    load.addCall(call, sign);
+    activeSessionCount += session.load.requestCount > 0 ? 1 : 0;
+    if (call.kind() != ClientCall.Kind.COMMIT) {
+      session.readLoad.addCall(call, sign);
+      readLoad.addCall(call, sign);
     }
   }
 
   /** A connection below its share is admitted even if others have exceeded the limit. */
   private boolean exceedsCountLimit(
-      ClientSession session, Priority priority, boolean isContinuation) {
+      Load total, Load own, Priority priority, boolean isContinuation) {
     if (!isOverloaded()) {
       return false;
     }
@@ -283,12 +298,12 @@ final class AdmissionControl {
           case HIGH -> 8;
         };
     long limit = concurrency.getLimit() * halves * (isContinuation ? 3 : 1) / 2;
-    return inFlightCount >= limit && session.inFlightCount >= limit / (activeSessionCount + 1);
+    return total.requestCount >= limit && own.requestCount >= limit / (activeSessionCount + 1);
   }
 
   /** The request's own size is left out, so that a large one is not starved by small ones. */
   private boolean exceedsByteLimit(
-      ClientSession session, Priority priority, boolean isContinuation) {
+      Load total, Load own, Priority priority, boolean isContinuation) {
     int eighths =
         switch (priority) {
           case LOW -> 2;
@@ -298,8 +313,8 @@ final class AdmissionControl {
     long limitBytes = maxInFlightBytes / 8 * (eighths + (isContinuation ? 2 : 0));
     // At no priority can one connection fill the part for new transactions of normal priority.
     long shareBytes = Math.min(limitBytes / (activeSessionCount + 1), maxInFlightBytes / 4);
-    return inFlightBytes >= limitBytes
-        || (inFlightBytes >= maxInFlightBytes / 4 && session.inFlightBytes >= shareBytes);
+    return total.sizeBytes >= limitBytes
+        || (total.sizeBytes >= maxInFlightBytes / 4 && own.sizeBytes >= shareBytes);
   }
 
   private void sampleLoad() {
@@ -313,7 +328,7 @@ final class AdmissionControl {
     backloggedSessions.forEach(session -> session.reportAgeSamples += ageIncrement);
     backloggedSessions.removeIf(session -> session.reportAgeSamples > BACKLOG_VALIDITY_SAMPLES);
     waitingCount = backloggedSessions.stream().mapToLong(session -> session.waitingCount).sum();
-    concurrency.updateLimit(elapsedNanos, inFlightCount, waitingCount, logStallNanos);
+    concurrency.updateLimit(elapsedNanos, load.requestCount, waitingCount, logStallNanos);
   }
 
   private void handleDisconnect(Peer peer) {

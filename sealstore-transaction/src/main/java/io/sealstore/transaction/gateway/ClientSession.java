@@ -38,8 +38,10 @@ final class ClientSession {
 
   final long id;
   final Peer client;
-  long inFlightBytes;
-  int inFlightCount;
+  final AdmissionControl.Load load = new AdmissionControl.Load();
+
+  /** The part of the load that is not commits. */
+  final AdmissionControl.Load readLoad = new AdmissionControl.Load();
 
   /** The new transactions that wait in the client, and the age of that report in samples. */
   int waitingCount;

@@ -30,7 +30,8 @@ public final class AcceptorStore {
   private static final Logger LOG = LoggerFactory.getLogger(AcceptorStore.class);
 
   /** Holds the state of a usual cluster. One with thousands of no-ops needs more free space. */
-  private static final ReserveFile RESERVE_FILE = new ReserveFile("layout.reserve", 32 << 10);
+  private static final ReserveFile RESERVE_FILE =
+      new ReserveFile("layout.reserve", 32 << 10, /* emptyFileCount= */ 0);
 
   /** The file system rounds a file up to whole blocks. */
   private static final int BLOCK_BYTES = 4 << 10;

@@ -34,6 +34,9 @@ final class SpaceMonitor {
   /** The header of a record, and the summary of a group that it has to itself. */
   private static final int ENTRY_FRAMING_BYTES = 112;
 
+  /** Each start creates two log files, and each write of the state a temporary one. */
+  private static final int RESERVED_INODE_COUNT = 16;
+
   private final NodeContext context;
   private final Disk disk;
   private final FileSettings settings;
@@ -74,7 +77,7 @@ final class SpaceMonitor {
   }
 
   static ReserveFile createReserveFile(FileSettings settings) {
-    return new ReserveFile("storage.reserve", settings.reserveFileBytes());
+    return new ReserveFile("storage.reserve", settings.reserveFileBytes(), RESERVED_INODE_COUNT);
   }
 
   /** Starts to poll the free space, and runs {@code onFirstResult} once it is known. */

@@ -1,0 +1,59 @@
+package io.sealstore.server.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.sealstore.log.storage.file.FileSettings;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Uses a tmpfs with a limit of inodes. It is skipped without the right to mount one. */
+class InodesTest {
+  private static final long SIZE_BYTES = 256 << 20;
+
+  @TempDir Path path;
+
+  /** 0 means no limit. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void reportsFreeBlocksWhileInodesSuffice(int inodeCount) throws Exception {
+    mountFileSystem(inodeCount);
+    try {
+      assertThat(new FileDirectory(path).getFreeBytes()).isEqualTo(SIZE_BYTES);
+    } finally {
+      unmountFileSystem();
+    }
+  }
+
+  @Test
+  void reportsNoSpaceWithoutFreeInodes() throws Exception {
+    mountFileSystem(/* inodeCount= */ 100);
+    try {
+      var directory = new FileDirectory(path);
+      // The root directory has the first inode.
+      for (int index = 1; index < 100; index++) {
+        Files.createFile(path.resolve("file-" + index));
+      }
+      assertThat(directory.getFreeBytes()).isZero();
+
+      directory.deleteFile("file-1");
+      assertThat(directory.getFreeBytes()).isBetween(1L, FileSettings.DEFAULT.minFreeBytes());
+    } finally {
+      unmountFileSystem();
+    }
+  }
+
+  private void mountFileSystem(int inodeCount) throws Exception {
+    String options = "size=" + SIZE_BYTES + ",nr_inodes=" + inodeCount;
+    var mount = new ProcessBuilder("mount", "-t", "tmpfs", "-o", options, "none", "" + path);
+    assumeTrue(mount.start().waitFor() == 0, "mounting a tmpfs needs CAP_SYS_ADMIN");
+  }
+
+  private void unmountFileSystem() throws Exception {
+    assertThat(new ProcessBuilder("umount", "" + path).start().waitFor()).isZero();
+  }
+}
