@@ -24,6 +24,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The range, the retention and the lease of a continuous backup under faults. */
@@ -76,6 +77,24 @@ class BackupSeriesTest {
         target.runSubcommand("get", "seat", "a").assertSuccess();
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "backup-range-includes-restore", withExceptions = AssertionError.class)
+  void reportsNoRangeAcrossRestoreIntoEmptiedCluster() throws Exception {
+    Path empty = directory.resolve("empty");
+    source.runSubcommand("backup", "--to", empty).assertSuccess();
+    startBackup();
+    long earlierPosition = putSeat(source, "a", 1);
+    waitUntilCovered(earlierPosition);
+    source.runSubcommand("delete", "seat", "a").assertSuccess();
+    source.runSubcommand("restore", "--from", empty).assertSuccess();
+    long laterPosition = putSeat(source, "b", 1);
+    waitUntilCovered(laterPosition);
+
+    assertThat(BackupSeries.mergeRanges(new BackupSeries(series).readGenerations()))
+        .noneMatch(range ->
+            range.firstPosition() <= earlierPosition && range.lastPosition() >= laterPosition);
   }
 
   @Test

@@ -45,7 +45,8 @@ class NodeStartupTest {
     cluster.startNodes();
 
     cluster.runSubcommand("put", "table", "key", "--value=value").assertSuccess();
-    runCommand("local", "start", "--dir", directory, "--shards=2").assertFailure("shardCount=2");
+    runCommand("local", "start", "--dir", directory, "--tolerance=1")
+        .assertFailure("tolerance=0", "tolerance=1");
   }
 
   @Test
