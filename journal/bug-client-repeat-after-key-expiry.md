@@ -17,6 +17,8 @@ In Java it also threw `NotAppliedException` if its next read failed.
 
 A call that follows the last unknown outcome by more than a lifetime is a new request. Always answering from memory would have made a deleted or expired key unusable.
 
+My first version returned such a duplicate without starting the function, against the manual; a check of recorded histories noticed it. In Java it starts once, and its reads fail.
+
 **Cost.** One more read in such a repeat. The client keeps the stored result of an unknown commit.
 
 **Tests.** In `RepeatTest`, `neverDeniesOrRepeatsCommitThatMayHaveApplied` and the one after it; in Python, `test_commits_once_if_outage_outlasts_lifetime_of_key`.

@@ -79,7 +79,21 @@ final class TransactionRunner<T extends @Nullable Object>
   }
 
   CompletableFuture<TransactionResult<T>> startTransaction() {
-    Repeat.startCall(session, options, options.idempotencyKey(), this::startAttempt, result);
+    if (options.idempotencyKey() == null) {
+      session.dispatcher.dispatchTask(this::startAttempt, result);
+      return result;
+    }
+    var earlierResult = new CompletableFuture<TransactionResult<T>>();
+    var unused =
+        earlierResult.handle((duplicate, failure) -> {
+          if (failure == null) {
+            finishAsDuplicate(duplicate);
+          } else {
+            result.completeExceptionally(failure);
+          }
+          return null;
+        });
+    Repeat.startCall(session, options, options.idempotencyKey(), this::startAttempt, earlierResult);
     return result;
   }
 
@@ -184,6 +198,20 @@ final class TransactionRunner<T extends @Nullable Object>
     } else {
       retryAfterAbort(outcome, /* isCommitConflict= */ false);
     }
+  }
+
+  /** As in any repeat, the function starts, its reads fail, and its outcome is ignored. */
+  private void finishAsDuplicate(TransactionResult<T> duplicate) {
+    attempt.endAttempt();
+    // Only the thread of a blocking call runs its function, and that stops at the result.
+    var unused =
+        CompletableFuture.completedFuture(new ReadWriteView(attempt))
+            .thenApply(requireNonNull(function))
+            .<Boolean>thenCompose(stage ->
+                stage instanceof BlockingStage
+                    ? stage.thenApply(value -> true)
+                    : CompletableFuture.completedFuture(true))
+            .handle((value, error) -> result.complete(duplicate));
   }
 
   private void startAttempt() {

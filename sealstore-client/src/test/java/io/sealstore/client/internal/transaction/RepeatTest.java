@@ -32,6 +32,7 @@ import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.protocol.transaction.VersionedValue;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -137,6 +138,29 @@ class RepeatTest {
     } else {
       assertThat(getFailure(repeat, OutcomeUnknownException.class).isForgotten()).isTrue();
     }
+  }
+
+  @Test
+  void startsFunctionOnceInRepeatOfResolvedCommit() {
+    loseCommit();
+    List<CompletableFuture<Boolean>> runs = new ArrayList<>();
+
+    var repeat =
+        cluster.client.runTransaction(
+            OPTIONS,
+            tx -> {
+              tx.put(Key.of("seat", "b"), new byte[1]);
+              runs.add(sellFreeSeat(tx));
+              return runs.get(0);
+            });
+    cluster.acceptCommit();
+    cluster.answerRead(LATER_SNAPSHOT, RECORD);
+
+    assertThat(getValue(repeat).isDuplicate()).isTrue();
+    assertThat(runs)
+        .hasSize(getValue(repeat).attemptCount())
+        .allMatch(CompletableFuture::isCompletedExceptionally);
+    assertThat(cluster.hasRequests()).isFalse();
   }
 
   @ParameterizedTest
