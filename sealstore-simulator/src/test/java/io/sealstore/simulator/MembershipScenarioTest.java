@@ -52,6 +52,21 @@ class MembershipScenarioTest {
   }
 
   @Test
+  @ExpectedToFail("operator-slow-member-not-drainable")
+  void replacesMemberWhoseDiskNeverCatchesUp() {
+    cluster = SimulatedCluster.startCluster(1, ClusterSpec.of(1, 1, 1, 1));
+    var client = new ScenarioClient(cluster);
+    cluster.getNode("storage-2").setDiskLatency(MILLISECONDS.toNanos(2000));
+
+    for (int index = 0; index < 300; index++) {
+      client.commitRecord(index, 10);
+      cluster.runFor(Duration.ofMillis(200));
+    }
+
+    assertThat(cluster.getLayout().hasNode("storage-2")).isFalse();
+  }
+
+  @Test
   void repairsStripeWithoutRemovingSlowReplicaOfAnother() {
     cluster = SimulatedCluster.startCluster(1, ClusterSpec.of(1, 2, 1, 0));
     SimulatedNode restarted = cluster.getReplicas(0).getLast();

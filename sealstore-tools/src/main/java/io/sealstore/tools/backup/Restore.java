@@ -33,7 +33,9 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class Restore {
   private static final int MAX_VISIT_COUNT = 4096;
-  private static final Duration ADMIN_TIMEOUT = Duration.ofMinutes(1);
+
+  /** These waits are behind the fence, so their timeout costs the whole restore. */
+  private static final Duration ADMIN_TIMEOUT = Duration.ofMinutes(10);
 
   /** The transaction that sets the fence stays open during the first pass of the replay. */
   private static final TransactionOptions FENCE_OPTIONS =
