@@ -10,7 +10,7 @@ long-attempt-starvation, contention-limit-raised and hot-key-queue-refusals, fro
 An attempt of any length can hold a reservation, but one of over 2 s loses it to an arrival that it would delay by more than half of that one's timeout (`LongAttempts`).
 
 **What remains.** An attempt can commit only if nobody writes its reads while it runs. If it is longer than the other writers can wait, either it or they must fail.
-It does, unless its priority is higher.
+It does, unless its priority is higher. The queue sees only the timeout of one HTTP request, which is 3 s for Python, so Python writers end nearly every long attempt.
 
 **Cost.** Writers wait for a long attempt that they used to abort: in `long-attempts` the slowest takes 2.5 s instead of under 40 ms.
 `ContentionScenarioTest.delaysNobodyForLongAttempts` required the starvation, so it became `delaysWritersForOneLongAttemptAndCommitsIt`. Its limit of 40 ms
@@ -36,5 +36,9 @@ the estimate refused 2 of 600 buyers who had time.
 **Fix.** The estimate refuses neither `HIGH` priority nor a transaction that has kept its rank, and ignores the turns of long attempts. A `HIGH` transaction
 that the queue drops before its deadline asks again. `StarvationScenarioTest.refusesNoHighPriorityAsOverloaded` shows it.
 
-**What remains.** The estimate extrapolates the last 16 turns, so it can refuse a transaction that would have had time if the turns then become faster. Refusing only near the
-deadline would end that, but also the early refusal that `keepsRateOfOverloadedKeyAndRefusesExcessEarly` requires. It was not tried.
+**The false refusals are open.** They were first taken for history, but `best-available-recipe` on a new cluster with three busy CPUs had 1 to 79 in each of ten runs, five of them of
+e921f39f, although no hold waited for over 6.8 s of its 10 s. The likely cause is that the first turns are slow, and the estimate extrapolates them.
+`ReservationTest.refusesNobodyIfTurnsBecomeFaster` is expected to fail.
+
+One change was tried: the estimate needs a margin of 2 until some reservation has really been in that queue for the limit. It passed that test and the contention scenarios.
+Four real runs had no refusal, but the machine's load was lower. It refuses more transactions late at the start of an overload, and is not included.

@@ -84,6 +84,21 @@ class ContentionTest(unittest.TestCase):
         self.assertEqual(bool(released_ids), bool(read_only_ids))
         self.assertLessEqual(released_ids, read_only_ids)
 
+    @unittest.expectedFailure
+    def test_reserves_turn_in_queue_that_outlasts_one_request(self):
+        gateways = self.client._gateways
+        send_once = gateways.send_once
+
+        def refuse_without_turn(operation, body, *arguments):
+            if operation == "commit" and "reservationId" not in body:
+                raise NotAppliedError("overloaded", "the queue is too long", self.hot_key)
+            return send_once(operation, body, *arguments)
+
+        with mock.patch.object(gateways, "send_once", refuse_without_turn):
+            self.client.run_transaction(lambda tx: tx.put(self.hot_key, "closed"), timeout_seconds=2)
+
+        self.assertEqual(self.client.get_records([self.hot_key])[0].value, b"closed")
+
     def test_refuses_invalid_reservation(self):
         for body in ({}, {"reservationId": "0"}, {"reservationId": "1", "attemptMillis": -1}):
             with self.subTest(body), self.assertRaises(NotAppliedError) as caught:

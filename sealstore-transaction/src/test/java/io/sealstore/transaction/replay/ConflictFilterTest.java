@@ -4,6 +4,7 @@ import static io.sealstore.transaction.replay.TestRecords.createCounterRecord;
 import static io.sealstore.transaction.replay.TestRecords.createRecord;
 import static io.sealstore.transaction.replay.TestRecords.createUpdate;
 import static io.sealstore.transaction.replay.TestRecords.readKeys;
+import static io.sealstore.transaction.replay.TestRecords.readRange;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,6 +33,7 @@ import io.sealstore.transaction.reservation.ReservationQueue;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConflictFilterTest {
   private static final ReplayFormat FORMAT = new ReplayFormat(40, 8, 1000, 16, 100, 8);
@@ -140,6 +142,28 @@ class ConflictFilterTest {
     assertThat(submitRecord(createRecord(100, 0, reads, SEAT)).verdict())
         .isEqualTo(Verdict.SNAPSHOT_TOO_OLD);
     assertThat(submitRecord(fence)).isNull();
+  }
+
+  @Test
+  @ExpectedToFail("the filter passes every resubmission, whatever its check costs in replay")
+  void limitsResubmissionsWithExpensiveRangeChecks() {
+    for (int index = 0; index < 20; index++) {
+      submitRecord(createRecord(index, 0, ReadSet.EMPTY, OTHER_SEAT));
+    }
+    List<Submission> copies = new ArrayList<>();
+    for (int index = 0; index < 500; index++) {
+      var scan =
+          createRecord(100 + index, 0, readRange(SEAT, OTHER_SEAT), Key.of("order", "" + index));
+      copies.add(
+          new Submission(scan, /* isResubmission= */ true, Priority.NORMAL, Contention.NONE));
+    }
+    assertThat(submitRecord(copies.getFirst().transaction()).verdict())
+        .isEqualTo(Verdict.SNAPSHOT_TOO_OLD);
+
+    Decision decision = filter.filterRequest(lastOffset + 1, FilterFormat.encodeInput(copies));
+
+    assertThat(FilterFormat.decodeRefusals(decision.output(), copies.size()))
+        .anyMatch(refusal -> refusal != null);
   }
 
   @Test

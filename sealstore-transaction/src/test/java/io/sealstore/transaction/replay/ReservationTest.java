@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The reservation queue together with the filter that enforces it. */
 class ReservationTest {
@@ -183,6 +184,38 @@ class ReservationTest {
   }
 
   @Test
+  void refusesAtOnceIfFirstTurnsPredictTwiceTheLimit() {
+    for (long id = 1; id <= 500; id++) {
+      reserveKeys(id, readKeys(SEAT), SEAT);
+    }
+    for (long id = 1; id <= 20; id++) {
+      network.runFor(MILLISECONDS.toNanos(35));
+      writeKeys(id, SEAT);
+    }
+
+    reserveKeys(501, readKeys(SEAT), SEAT);
+
+    assertThat(decisions.get(501L).status()).isEqualTo(Status.REFUSED);
+  }
+
+  @Test
+  @ExpectedToFail("the estimate assumes that the next turns are as slow as the last 16")
+  void refusesNobodyIfTurnsBecomeFaster() {
+    for (long id = 1; id <= 500; id++) {
+      reserveKeys(id, readKeys(SEAT), SEAT);
+    }
+    for (long id = 1; id <= 500; id++) {
+      network.runFor(MILLISECONDS.toNanos(id <= 20 ? 25 : 1));
+      writeKeys(id, SEAT);
+      if (id == 20) {
+        reserveKeys(501, readKeys(SEAT), SEAT);
+      }
+    }
+
+    assertThat(decisions.get(501L).status()).isEqualTo(Status.GRANTED);
+  }
+
+  @Test
   void grantsNoTurnToTransactionThatOnlyMetReservation() {
     var claim =
         new Claim(
@@ -240,6 +273,41 @@ class ReservationTest {
     }
 
     assertThat(writesById).isEmpty();
+    assertThat(network.getMetric("sequencer", "filter_queued_transactions")).isZero();
+  }
+
+  /** Each transaction also writes a key that it claims only after a refusal, and some are long. */
+  @Test
+  void passesEveryRecordOfRandomIncompleteClaims() {
+    var random = new SplittableRandom(1);
+    Map<Long, Claim> claimsById = new HashMap<>();
+    long nextId = 1;
+    while (nextId <= 5000 || !decisions.isEmpty()) {
+      if (nextId <= 5000 && (decisions.isEmpty() || random.nextInt(5) < 2)) {
+        int attemptMicros = random.nextInt(10) == 0 ? 3_000_000 : 10_000;
+        var claim =
+            new Claim(
+                readKeys(drawSeat(random)), List.of(drawSeat(random)), attemptMicros, true, false);
+        claimsById.put(nextId, claim);
+        reserveClaim(nextId++, claim);
+        continue;
+      }
+      long id = List.copyOf(decisions.keySet()).get(random.nextInt(decisions.size()));
+      decisions.remove(id);
+      Claim claim = claimsById.get(id);
+      Outcome refusal =
+          writeKeys(
+              id, claim.writes().getFirst(), Key.of("seat", "section", Long.toString(id % 10)));
+      if (refusal == null) {
+        claimsById.remove(id);
+      } else {
+        long[] refusedHashes = {refusal.causeHash()};
+        reserveClaim(
+            id, new Claim(claim.reads(), claim.writes(), refusedHashes, 10_000, true, false));
+      }
+    }
+
+    assertThat(claimsById).isEmpty();
     assertThat(network.getMetric("sequencer", "filter_queued_transactions")).isZero();
   }
 
