@@ -128,6 +128,21 @@ class ReservationTest {
   }
 
   @Test
+  @ExpectedToFail("only an arrival ends a long attempt, and it expects the attempt to end in time")
+  void endsStalledLongAttemptBeforeWriterTimesOut() {
+    reserveClaim(1, new Claim(readKeys(SEAT), List.of(SEAT), 20_000_000, true, false));
+    network.runFor(MILLISECONDS.toNanos(16_000));
+
+    for (int pollCount = 0; pollCount < 6 && !decisions.containsKey(2L); pollCount++) {
+      reserveKeys(2, ReadSet.EMPTY, SEAT);
+      network.runFor(MILLISECONDS.toNanos(1000));
+    }
+
+    assertThat(decisions).containsKey(2L);
+    assertThat(decisions.get(2L).status()).isEqualTo(Status.GRANTED);
+  }
+
+  @Test
   void protectsCounter() {
     Key stock = Key.of("stock", "event").toCounterKey();
     reserveKeys(1, readKeys(stock), SEAT);
