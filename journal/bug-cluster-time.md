@@ -43,5 +43,10 @@ earlier round, expiry can be late by that error. If both clocks of a machine sto
 
 `ClusterTimeScenarioTest` and `TimeSearchTest`. Random runs now suspend processes and move the wrong clock between hosts, and `ExpiryOracle` no longer
 allows 60 s of early expiry. The expiry model has the mutants `GATEWAY_USES_EARLIER_ROUND` and `READER_KEEPS_STALE_READING`.
+`ClusterTimeScenarioTest.followsOnlyLayoutServerAgainstWrongClocksOfTwoOtherHosts` is expected to fail.
+
+status-omits-gateway-without-time, from the project's own records, is open: a gateway without the cluster's time is ready, and `status` is healthy, until it has refused a commit.
+`status` then names it if another gateway works, but advises checking its links to other roles than the layout servers.
+`HealthScenarioTest.reportsIdleGatewayThatLacksClusterTime` is expected to fail.
 
 backup-layout-spare-stops-backups, by an independent tester (a model) of backups, had the same cause: `backup` needed a majority of all layout nodes, spares included.

@@ -21,3 +21,4 @@ between two of those checks, or a bug in replay.
 **Cost.** 8 bytes per message, and a checksum at each end. The time was not measured by itself. HTTP without TLS has only TCP's checksum.
 
 **Test.** `PlainSocketTest.deliversNoFrameWithFlippedBit` damages each byte of a frame in turn.
+`CheckpointTest.completesNoCheckpointOfDivergedStateWithoutOtherReplica` is expected to fail: a record that a lone reader has dropped is missing after its restart.

@@ -23,3 +23,4 @@ ordered before the expiry, as documented. Table scans return overdue records, an
 
 **Tests.** `OverdueExpiryScenarioTest`: `answersReadsOfOverdueRecordOnlyAfterItsExpiry`, `answersScansWhileRecordsKeepBecomingOverdue` and
 `returnsNoOverdueRecordAfterPauseOfReaders`.
+Its `abortsDelayedCommitThatReadRecordWhichIsNowOverdue` and `returnsNoOverdueRecordInTableScan` are expected to fail.

@@ -43,3 +43,4 @@ that disk, so a disk that hangs at the start also delays the node's other roles.
 
 **Tests.** `FormerLogScenarioTest`. A tenth of the simulator's random runs start after a former log, whose disks and paused processes return.
 `ReleasedFormatTest` opens directories without an id.
+`FormerLogScenarioTest.refusesFormerDiskWithoutOwnerFiles` is expected to fail: all storage nodes of the new log then adopt the former trim offset.

@@ -12,3 +12,5 @@ start record earlier, because that record is the seal.
 **Cost.** A planned change stops commits until the slowest member has sealed. Two replicas that each need more than 0.9 s still alternate.
 
 **Test.** `MembershipScenarioTest.repairsStripeWithoutRemovingSlowReplicaOfAnother`.
+Its `stopsChangingEpochsIfTwoReplicasSealAfterTimeout` is expected to fail. It tries several delays, because the first one tried, 1.2 s, converged in epoch 3;
+with 0.95 s the cluster was in epoch 11 after a minute.

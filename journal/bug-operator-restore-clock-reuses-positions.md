@@ -15,3 +15,4 @@ Refusing every time before the backup's was rejected: after a cluster with fast 
 **Cost.** None. What remains needs most clocks of a cluster to be wrong: a restore then cannot know of an earlier restore at a later time, because nothing records it.
 
 **Tests.** `StartOffsetsTest`; `ArchitectureTest.forbidsWallClockOfHostInBackups` no longer exempts `Restore`.
+`StartOffsetsTest.startsAboveEarlierRestoreIfClocksOfNewClusterAreBehind` is expected to fail.

@@ -12,3 +12,4 @@
 `waitsLongerForTlsHandshakeThanForPing` requires that wait, and the protocol's page states it.
 
 **Test.** `FailoverTest.returnsToUnhealthyGatewayWithinOneSecondIfNextHandshakeStalls`, restored with its former limit.
+`FailoverTest.reachesSecondGatewayWithinOneSecondIfFirstHandshakeStalls` is expected to fail. Both it and the required wait could hold only with two handshakes at once.

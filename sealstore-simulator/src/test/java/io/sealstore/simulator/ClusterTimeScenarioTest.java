@@ -31,6 +31,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rule 13: no old, minority or missing clock reading decides an expiry time or a log time. */
 class ClusterTimeScenarioTest {
@@ -148,13 +149,25 @@ class ClusterTimeScenarioTest {
 
   @Test
   void givesOneVoteToTheProcessesOfOneHostAtToleranceZero() {
+    assertLayoutServerDecidesExpiryAtToleranceZero(/* gatewayDomain= */ "host-2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "core-stand-in-clocks-outvote-layout-server",
+      withExceptions = AssertionError.class)
+  void followsOnlyLayoutServerAgainstWrongClocksOfTwoOtherHosts() {
+    assertLayoutServerDecidesExpiryAtToleranceZero(/* gatewayDomain= */ "host-3");
+  }
+
+  private void assertLayoutServerDecidesExpiryAtToleranceZero(String gatewayDomain) {
     ClusterSpec spec = ClusterSpec.of(0, 1, 1, 0);
     List<Topology.Node> nodes =
         List.of(
             new Topology.Node(
                 "log", List.of(Role.LAYOUT, Role.SEQUENCER, Role.STORAGE), "host-1", 0),
             new Topology.Node("reader", List.of(Role.READER), "host-2", 0),
-            new Topology.Node("gateway", List.of(Role.GATEWAY), "host-2", 0));
+            new Topology.Node("gateway", List.of(Role.GATEWAY), gatewayDomain, 0));
     cluster =
         SimulatedCluster.startCluster(
             1, spec.withTopology(new Topology(spec.topology().clusterId(), 0, 1, 1, nodes)));

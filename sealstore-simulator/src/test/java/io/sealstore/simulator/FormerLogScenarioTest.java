@@ -16,6 +16,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A cluster is created anew from the same file, and a disk or process of its former log returns.
@@ -51,6 +52,24 @@ class FormerLogScenarioTest {
     startNewLog();
 
     mountFormerDisk("storage-3", fileName);
+
+    checkNewLog();
+    assertThat(countPath("node_refused_former_disks")).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "log-old-disk-trims-recreated-cluster",
+      withExceptions = AssertionError.class)
+  void refusesFormerDiskWithoutOwnerFiles() {
+    FormerLogs.runFormerLog(cluster, List.of());
+    startNewLog();
+    SimulatedNode node = cluster.getNode("storage-3");
+    node.replaceDirectory(node.copyFormerDirectory().orElseThrow());
+    node.getDirectory().removeFile("owner"::equals);
+    node.getDirectory().removeFile("owner.copy"::equals);
+
+    node.start();
 
     checkNewLog();
     assertThat(countPath("node_refused_former_disks")).isEqualTo(1);

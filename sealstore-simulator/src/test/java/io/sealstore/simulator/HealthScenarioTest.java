@@ -8,6 +8,7 @@ import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.ClusterStatus.NodeStatus;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.message.LogMessage.Release;
+import io.sealstore.protocol.message.ReaderMessage.ClockReply;
 import io.sealstore.simulator.runtime.MessageRule;
 import java.time.Duration;
 import java.util.List;
@@ -191,6 +192,28 @@ class HealthScenarioTest {
     cluster.runFor(Duration.ofSeconds(15));
 
     assertThat(fetchStatus().listAllProblems()).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "status-omits-gateway-without-time",
+      withExceptions = AssertionError.class)
+  void reportsIdleGatewayThatLacksClusterTime() {
+    waitUntilHealthy();
+    SimulatedNode gateway = cluster.getNode("gateway-0");
+    var _ =
+        cluster
+            .getNetwork()
+            .holdMessages(sent ->
+                sent.message() instanceof ClockReply && sent.receiverId().equals(gateway.getId()));
+    gateway.kill();
+    gateway.start();
+
+    cluster.runFor(Duration.ofSeconds(15));
+
+    assertThat(fetchStatus().listAllProblems())
+        .extracting(Problem::cause)
+        .anyMatch(cause -> cause.contains(gateway.getId()));
   }
 
   private void commitRecords(int count) {

@@ -68,20 +68,47 @@ class MembershipScenarioTest {
 
   @Test
   void repairsStripeWithoutRemovingSlowReplicaOfAnother() {
+    restartOneOfTwoSlowReplicas(/* sealDelayMillis= */ 300);
+
+    assertThat(cluster.getLayout().epoch()).isEqualTo(2);
+    assertThat(cluster.isFullyReplicated()).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "log-slow-replicas-evict-each-other",
+      withExceptions = AssertionError.class)
+  void stopsChangingEpochsIfTwoReplicasSealAfterTimeout() {
+    // Some delays converge by chance.
+    for (long sealDelayMillis : List.of(950L, 1000L, 1200L, 2000L, 3000L)) {
+      restartOneOfTwoSlowReplicas(sealDelayMillis);
+      cluster.runFor(Duration.ofSeconds(30));
+      long epoch = cluster.getLayout().epoch();
+
+      cluster.runFor(Duration.ofSeconds(30));
+
+      assertThat(cluster.getLayout().epoch())
+          .as("epoch, sealDelayMillis=%d", sealDelayMillis)
+          .isEqualTo(epoch);
+      assertThat(cluster.isFullyReplicated())
+          .as("isFullyReplicated, sealDelayMillis=%d", sealDelayMillis)
+          .isTrue();
+      cluster.close();
+    }
+  }
+
+  private void restartOneOfTwoSlowReplicas(long sealDelayMillis) {
     cluster = SimulatedCluster.startCluster(1, ClusterSpec.of(1, 2, 1, 0));
     SimulatedNode restarted = cluster.getReplicas(0).getLast();
     List<String> slowIds = List.of(restarted.getId(), cluster.getReplicas(1).getLast().getId());
     cluster
         .getNetwork()
         .holdMessages(sent -> sent.message() instanceof Sealed && slowIds.contains(sent.senderId()))
-        .setDelay(MILLISECONDS.toNanos(300));
+        .setDelay(MILLISECONDS.toNanos(sealDelayMillis));
 
     restarted.kill();
     restarted.start();
     cluster.runFor(Duration.ofSeconds(10));
-
-    assertThat(cluster.getLayout().epoch()).isEqualTo(2);
-    assertThat(cluster.isFullyReplicated()).isTrue();
   }
 
   @Test

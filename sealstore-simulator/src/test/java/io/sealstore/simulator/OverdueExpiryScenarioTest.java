@@ -15,6 +15,7 @@ import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.runtime.MessageRule;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Contention does not delay expiry, and nothing is decided on a record that is long overdue. */
 class OverdueExpiryScenarioTest {
@@ -167,6 +169,53 @@ class OverdueExpiryScenarioTest {
     cluster.getNodes(Role.READER).forEach(SimulatedNode::resume);
 
     assertThat(cluster.waitForResult(read).value()).isEmpty();
+  }
+
+  /** The outage delays both commits, and the purchase reaches its gateway first. */
+  @Test
+  @ExpectedToFail(value = "expired-record-readable", withExceptions = AssertionError.class)
+  void abortsDelayedCommitThatReadRecordWhichIsNowOverdue() {
+    commitWrites(writes -> writes.put(PRESALE, new byte[1], Duration.ofSeconds(1)));
+    MessageRule sweeps = holdSweeps();
+    MessageRule purchases = cluster.holdMessages(CommitRequest.class);
+    var purchase =
+        client.runTransaction(transaction ->
+            transaction
+                .get(PRESALE)
+                .thenApply(value -> {
+                  value.ifPresent(_ -> transaction.put(TICKET, new byte[1]));
+                  return value.isPresent();
+                }));
+    cluster.runFor(Duration.ofSeconds(3));
+
+    purchases.releaseMessages();
+    cluster.runFor(Duration.ofMillis(100));
+    sweeps.releaseMessages();
+
+    assertThat(cluster.waitForResult(purchase).value()).as("isPurchased").isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(value = "expired-record-readable", withExceptions = AssertionError.class)
+  void returnsNoOverdueRecordInTableScan() {
+    commitWrites(writes -> writes.put(PRESALE, new byte[1], Duration.ofSeconds(1)));
+    MessageRule sweeps = holdSweeps();
+    cluster.runFor(Duration.ofSeconds(3));
+    List<Key> keys = new ArrayList<>();
+
+    var scan =
+        client.scanTable(
+            TransactionOptions.DEFAULT,
+            "presale",
+            page -> {
+              page.forEach(record -> keys.add(record.key()));
+              return CompletableFuture.<Void>completedFuture(null);
+            });
+    cluster.runFor(Duration.ofMillis(500));
+    sweeps.dropMessages();
+    cluster.waitForResult(scan);
+
+    assertThat(keys).isEmpty();
   }
 
   private MessageRule holdSweeps() {

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clients leave a gateway that is slower than most, and only such a gateway. */
 @SuppressWarnings("NullAway.Init")
@@ -28,6 +29,7 @@ class SlowGatewayScenarioTest {
   private List<SimulatedNode> gateways;
   private SimulatedNode gateway;
   private int moveCount;
+  private long seed = 1;
 
   @Test
   void leavesStarvedGatewayUntilItRecovers() {
@@ -66,6 +68,21 @@ class SlowGatewayScenarioTest {
   /** The latency of a gateway without clients does not show how many it can serve. */
   @Test
   void givesOnlyHalfOfItsClientsToEmptyGatewayThatIsNoFaster() {
+    assertEmptyGatewayGetsHalfOfClients();
+  }
+
+  /** One seed in four fails, so all 48 pass with a probability of one in a million. */
+  @Test
+  @ExpectedToFail(value = "slow-gateway-weight-undershoots", withExceptions = AssertionError.class)
+  void givesOnlyHalfOfItsClientsToEmptyGatewayWithEverySeed() {
+    for (seed = 1; seed <= 48; seed++) {
+      assertEmptyGatewayGetsHalfOfClients();
+      cluster.close();
+      gatewayIdsByClient.clear();
+    }
+  }
+
+  private void assertEmptyGatewayGetsHalfOfClients() {
     startLoadOnOneOfTwoGateways();
     gateways.getLast().start();
 
@@ -73,9 +90,9 @@ class SlowGatewayScenarioTest {
       varyDelays(
           index -> MICROSECONDS.toNanos(1500) * countClients(gateways.get(index)),
           Duration.ofMillis(500));
-      assertThat(getWeight(gateway)).isGreaterThanOrEqualTo(50);
+      assertThat(getWeight(gateway)).as("weight, seed=%d", seed).isGreaterThanOrEqualTo(50);
     }
-    assertThat(countClients(gateway)).isBetween(8, 11);
+    assertThat(countClients(gateway)).as("clientCount, seed=%d", seed).isBetween(8, 11);
   }
 
   @Test
@@ -134,8 +151,7 @@ class SlowGatewayScenarioTest {
   }
 
   private void startLoad(int gatewayCount, int clientsPerGateway) {
-    cluster =
-        SimulatedCluster.startCluster(/* seed= */ 1, MessageCensus.createSpec(1, 1, gatewayCount));
+    cluster = SimulatedCluster.startCluster(seed, MessageCensus.createSpec(1, 1, gatewayCount));
     gateways = cluster.getNodes(Role.GATEWAY);
     gateway = gateways.getFirst();
     cluster

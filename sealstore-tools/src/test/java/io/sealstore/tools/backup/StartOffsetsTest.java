@@ -10,6 +10,7 @@ import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StartOffsetsTest {
   private static final Instant NOW = Instant.parse("2027-03-01T12:00:00Z");
@@ -41,6 +42,18 @@ class StartOffsetsTest {
       assertThat(startOffset).isGreaterThan(endOffset);
       endOffset = startOffset + PEAK_OFFSETS_PER_DAY;
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "operator-restore-clock-reuses-positions",
+      withExceptions = AssertionError.class)
+  void startsAboveEarlierRestoreIfClocksOfNewClusterAreBehind() throws IOException {
+    Instant firstRestoreTime = NOW.plus(DAY);
+    long earlierEndOffset = chooseStartOffset(firstRestoreTime, NOW, 100) + PEAK_OFFSETS_PER_DAY;
+    Instant slowClockTime = firstRestoreTime.plus(DAY).minus(Duration.ofHours(25));
+
+    assertThat(chooseStartOffset(slowClockTime, NOW, 100)).isGreaterThan(earlierEndOffset);
   }
 
   @Test

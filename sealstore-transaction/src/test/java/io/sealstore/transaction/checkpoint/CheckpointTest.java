@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs readers through checkpoints, trims and restores while random batches are appended. */
 class CheckpointTest {
@@ -193,6 +194,18 @@ class CheckpointTest {
   @Test
   void completesNoCheckpointOfStateThatDiffersFromOtherReplica() {
     cluster.startReaders(1, 2);
+    appendColdRecord();
+    cluster.getStore(FIRST_REPLICA).applyMutation(Position.pack(1, 1), COLD_KEY, null);
+
+    assertCheckpointIsCorrectAfterReload(FIRST_REPLICA);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "core-diverged-reader-confirms-own-checkpoint",
+      withExceptions = AssertionError.class)
+  void completesNoCheckpointOfDivergedStateWithoutOtherReplica() {
+    cluster.startReaders(1, 1);
     appendColdRecord();
     cluster.getStore(FIRST_REPLICA).applyMutation(Position.pack(1, 1), COLD_KEY, null);
 

@@ -34,6 +34,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Failure detection, resending and the pairing of replies. */
 class FailoverTest {
@@ -63,6 +64,19 @@ class FailoverTest {
     assertThat(result).isCompleted();
     assertThat(cluster.getLastGatewayId()).isEqualTo("g1");
     assertThat(cluster.getNanoTime()).isBetween(SECONDS.toNanos(3), SECONDS.toNanos(4));
+  }
+
+  @Test
+  @ExpectedToFail(value = "stalled-handshake-regression", withExceptions = AssertionError.class)
+  void reachesSecondGatewayWithinOneSecondIfFirstHandshakeStalls() {
+    cluster.isHandshakePending = true;
+    var unused = startRead("a");
+
+    do {
+      cluster.receiveRequest(ReadRequest.class);
+    } while (cluster.getLastGatewayId().equals("g0"));
+
+    assertThat(cluster.getNanoTime()).isLessThan(SECONDS.toNanos(1));
   }
 
   @Test
