@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What clients see when gateways cannot reach replicas or the sequencer. */
 @SuppressWarnings("NullAway.Init")
@@ -167,6 +168,54 @@ class GatewayLinkScenarioTest {
 
     for (SteadyClient client : clients) {
       assertThat(client.getMaxGap()).isLessThan(readerPause.plusSeconds(1));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-only-stalled-gateway-reachable.md")
+  void commitsForClientThatReachesOnlyStalledGateway() {
+    startLoad(/* isStaged= */ true, /* stripeCount= */ 1);
+    List<String> otherIds =
+        cluster.getNodes(Role.GATEWAY).stream().skip(1).map(SimulatedNode::getId).toList();
+    List<String> sequencerIds = cluster.getSpec().topology().getNodeIds(Role.SEQUENCER);
+
+    var _ = cluster.getNetwork().blockLinks(List.of("client-0"), otherIds);
+    var _ = cluster.getNetwork().blockLinks(List.of("gateway-0"), sequencerIds);
+    cluster.runFor(Duration.ofSeconds(4));
+
+    assertThat(clients.getFirst().getMaxGap()).isLessThan(PartitionCheck.MAX_GAP);
+  }
+
+  /** Two gateways reach only a reader that reaches one replica of the second stripe. */
+  @Test
+  @ExpectedToFail("journal/bug-repeated-gaps-under-cuts.md")
+  void endsGapsOfGatewaysWhoseOnlyReaderHasCutLinks() {
+    ClusterSpec base = MessageCensus.createSpec(2, /* shardCount= */ 1, /* gatewayCount= */ 3);
+    NodeSettings defaults = NodeSettings.DEFAULT;
+    var settings =
+        new NodeSettings(
+            defaults.layout(), base.settings().storage(), defaults.reader(), defaults.gateway());
+    for (int seed = 0; seed < 20; seed++) {
+      try (var ownCluster = SimulatedCluster.startCluster(seed, base.withSettings(settings))) {
+        List<SteadyClient> ownClients =
+            ownCluster.getNodes(Role.GATEWAY).stream()
+                .map(_ -> new SteadyClient(ownCluster, Duration.ofMillis(20)))
+                .toList();
+        ownCluster.runFor(Duration.ofMillis(500));
+        var network = ownCluster.getNetwork();
+        var _ = network.blockLinks(List.of("gateway-0", "gateway-2"), List.of("reader-1"));
+        var _ = network.blockLinks(List.of("gateway-0"), List.of("storage-5"));
+        var _ = network.blockLinks(List.of("reader-0"), List.of("storage-3"));
+        var _ = network.blockLinks(List.of("storage-4"), List.of("reader-0"));
+        ownCluster.runFor(Duration.ofSeconds(2));
+        ownClients.forEach(SteadyClient::resetMeasurements);
+
+        ownCluster.runFor(Duration.ofSeconds(3));
+
+        for (SteadyClient client : ownClients) {
+          assertThat(client.getGapsAbove(Duration.ofMillis(100))).hasSizeLessThanOrEqualTo(1);
+        }
+      }
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A subset of the sets of cut links that scripts/partition-check runs. */
 class GeneratedPartitionTest {
@@ -54,6 +55,43 @@ class GeneratedPartitionTest {
             .mapToObj(seed -> PartitionCheck.parseCheck("SHARED " + seed + cuts))
             .toList(),
         1);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-cut-links-exceed-bound.md")
+  void commitsDespiteRandomSet206() {
+    assertNoViolationWithAnySeed(
+        "gateway-1>layout-1 gateway-1>reader-1 gateway-1>sequencer-0 gateway-2>reader-1"
+            + " layout-0>reader-0 layout-0>sequencer-0 layout-1>gateway-1 layout-2>reader-1"
+            + " layout-2>storage-2 reader-0>reader-1 reader-0>sequencer-1 reader-1>sequencer-0"
+            + " sequencer-0>reader-1 sequencer-1>storage-2 storage-1>gateway-0 storage-2>layout-1"
+            + " storage-2>reader-0 storage-2>sequencer-1");
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-cut-links-exceed-bound.md")
+  void commitsDespiteRandomSet3470() {
+    assertNoViolationWithAnySeed(
+        "gateway-0>reader-0 layout-0>storage-0 layout-2>gateway-1 reader-1>gateway-2"
+            + " sequencer-0>layout-1 sequencer-0>layout-2 sequencer-1>storage-1"
+            + " storage-0>gateway-1 storage-1>sequencer-1");
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-cut-links-exceed-bound.md")
+  void commitsDespiteRandomSet3905() {
+    assertNoViolationWithAnySeed(
+        "gateway-1>sequencer-1 gateway-2>storage-1 layout-1>reader-1 layout-1>sequencer-0"
+            + " layout-2>reader-1 layout-2>storage-2 sequencer-0>layout-1 sequencer-0>storage-0"
+            + " sequencer-0>storage-2 sequencer-1>gateway-2 storage-0>sequencer-0"
+            + " storage-1>sequencer-0");
+  }
+
+  /** A set that exceeds the limit does so with only some seeds. */
+  private static void assertNoViolationWithAnySeed(String cuts) {
+    for (int seed = 0; seed < 40; seed++) {
+      assertNoViolation(List.of(PartitionCheck.parseCheck("SEPARATE " + seed + " " + cuts)), 1);
+    }
   }
 
   private static void assertNoViolation(List<PartitionCheck> checks, int stride) {

@@ -256,7 +256,7 @@ class OnlineOperationsScenarioTest {
     cluster.runFor(Duration.ofMillis(300));
   }
 
-  private static boolean requestDrain(SimulatedCluster cluster, String nodeId) {
+  static boolean requestDrain(SimulatedCluster cluster, String nodeId) {
     return cluster.getNodes(Role.LAYOUT).stream()
         .map(server ->
             cluster

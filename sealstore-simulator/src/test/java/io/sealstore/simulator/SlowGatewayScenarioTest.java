@@ -65,6 +65,24 @@ class SlowGatewayScenarioTest {
     cluster.waitUntil(() -> countClients(gateway) == 0, Duration.ofSeconds(6));
   }
 
+  @Test
+  @ExpectedToFail("journal/bug-slow-gateway-assertion-removed.md")
+  void keepsHalfOfItsClientsForOneSecondAfterFirstStep() {
+    for (seed = 1; seed <= 12; seed++) {
+      gatewayIdsByClient.clear();
+      startLoadOnOneOfTwoGateways();
+      gateway.getHost().setCongestion(MILLISECONDS.toNanos(30));
+      gateways.getLast().start();
+
+      cluster.waitUntil(() -> countClients(gateway) <= 11, Duration.ofSeconds(4));
+      cluster.runFor(Duration.ofSeconds(1));
+
+      assertThat(countClients(gateway)).isBetween(8, 11);
+      cluster.waitUntil(() -> countClients(gateway) == 0, Duration.ofSeconds(5));
+      cluster.close();
+    }
+  }
+
   /** The latency of a gateway without clients does not show how many it can serve. */
   @Test
   void givesOnlyHalfOfItsClientsToEmptyGatewayThatIsNoFaster() {

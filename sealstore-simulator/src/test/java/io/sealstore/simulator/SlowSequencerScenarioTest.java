@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The sequencer leaves a slow machine, and does not circle. Each of three is a layout server too.
@@ -29,6 +30,14 @@ class SlowSequencerScenarioTest {
 
     assertThat(cluster.getSequencer()).isNotEqualTo(candidates.getFirst());
     assertThat(cluster.getLayout().epoch()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-slow-sequencer-undetected.md")
+  void movesToOnlyMachineWithoutCongestion() {
+    varyDelays(node -> node.equals(candidates.getLast()) ? 0 : 20, /* seconds= */ 60);
+
+    assertThat(cluster.getSequencer().getId()).isEqualTo(candidates.getLast().getId());
   }
 
   @Test

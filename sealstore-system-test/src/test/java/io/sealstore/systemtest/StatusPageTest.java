@@ -12,6 +12,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,12 +25,16 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The status page in a real browser. It leaves a screenshot in {@code target/status-page.png}. */
 @ExtendWith(SharedCluster.class)
 class StatusPageTest {
   private static final String MARKUP = "<img src=x onerror=\"document.title='changed'\"></td>&amp;";
   private static final Key HOT_KEY = Key.of("<b>seat</b>", MARKUP, "<script>alert(1)</script>");
+
+  /** Equals {@code FETCH_TIMEOUT_MILLIS} of status.js. */
+  private static final Duration PAGE_FETCH_TIMEOUT = Duration.ofSeconds(8);
 
   @TempDir Path directory;
   private final ProcessCluster cluster;
@@ -57,6 +62,61 @@ class StatusPageTest {
         writer.get();
       }
       checkWriteFromOtherOrigin(browser, client);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-status-page-wrong-moments.md")
+  void showsNoHealthyStateWhileServingNodeIsSilent() throws Exception {
+    try (var browser = new Browser(directory)) {
+      openHealthyPage(browser);
+
+      String state =
+          browser.evaluateExpression(
+              """
+              new Promise(resolve => window.fetch = path => new Promise(() => {
+                if (path === 'status.json') setTimeout(resolve, 4000);
+              })).then(() => document.getElementById('state').innerText)
+              """);
+
+      assertThat(state).isEqualTo("Unknown");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-status-page-wrong-moments.md")
+  void showsMissingEpochHistoryAsUnknown() throws Exception {
+    try (var browser = new Browser(directory)) {
+      openHealthyPage(browser);
+
+      rewriteDocument(
+          browser,
+          "status.json",
+          "({...body, status: body.status && {...body.status, epochChanges: []}})");
+
+      browser.waitForText("epochs", "Unknown|No epoch");
+      assertThat(browser.evaluateExpression("document.getElementById('epochs').innerText"))
+          .contains("Unknown");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-status-page-wrong-moments.md")
+  void escapesInvisibleCharactersOfKeys() throws Exception {
+    try (var browser = new Browser(directory)) {
+      openHealthyPage(browser);
+
+      rewriteDocument(
+          browser,
+          "hot-keys.json",
+          """
+          [{conflictCount: 987654, key: {
+            table: ' a b ', partitionKey: 'a  b', sortKey: String.fromCharCode(0x202e, 0x5c)}}]
+          """);
+
+      browser.waitForText("hot-keys", "987,654");
+      assertThat(browser.evaluateExpression("document.getElementById('hot-keys').innerText"))
+          .contains("\\x{20}a b\\x{20}\ta\\x{20} b\t\\x{202e}\\x{5c}\t");
     }
   }
 
@@ -98,6 +158,43 @@ class StatusPageTest {
       assertThat(browser.evaluateExpression("getSelection().toString()")).isEqualTo("layout-1");
       assertThat(ownCluster.runSubcommand("status", "--check").exitCode()).isEqualTo(3);
     }
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-status-page-wrong-moments.md")
+  void answersHotKeysWithinTimeoutOfPageWhileReaderAndLayoutServerArePaused() throws Exception {
+    try (var ownCluster =
+        new ProcessCluster(directory.resolve("cluster"), new LocalTopology(1, 1, 1, 0, 1, 2, 1))) {
+      ownCluster.startNodes();
+      ownCluster.getNodeProcess("layout-3").sendSignal("STOP");
+      ownCluster.getNodeProcess("reader-2").sendSignal("STOP");
+      long startNanos = System.nanoTime();
+
+      HttpEndpoint.ofNode(ownCluster, "gateway-1").getPath("/hot-keys.json").parseJson(200);
+
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(PAGE_FETCH_TIMEOUT);
+    }
+  }
+
+  private void openHealthyPage(Browser browser) throws Exception {
+    browser.openPage(HttpEndpoint.ofNode(cluster, "storage-1").url());
+    browser.waitForText("state", "^Available, fully replicated$");
+  }
+
+  /**
+   * Gives the page the value of {@code expression} instead of each {@code body} of {@code path}.
+   */
+  private static void rewriteDocument(Browser browser, String path, String expression)
+      throws Exception {
+    browser.evaluateExpression(
+        """
+        String(window.fetch = (original => async (path, options) => {
+          const response = await original(path, options);
+          const body = await response.clone().json();
+          return path === '%s' ? Response.json(%s) : response;
+        })(window.fetch))
+        """
+            .formatted(path, expression));
   }
 
   private static void checkRefusals(ProcessCluster ownCluster, Browser browser) throws Exception {

@@ -1,5 +1,6 @@
 package io.sealstore.client.internal.request;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
@@ -12,12 +13,16 @@ import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ThrottleTest {
   private static final int OFFERED_PER_MILLI = 100;
+  private static final int SERVED_PER_MILLI = 10;
 
   private int failureCount;
+  private long nowNanos;
 
   @Test
   void sendsGrowingShareAfterNoticeAndReportsEveryRefusal() {
@@ -115,6 +120,59 @@ class ThrottleTest {
       cluster.receiveRequest(ReadRequest.class);
     }
     assertThat(unansweredCount).isBetween(200, 700);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-untraced-refusals.md")
+  void sizesWindowByRoundTripThatHasGrown() {
+    assertWindowFitsNewRoundTrip(/* changesGateway= */ false);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-untraced-refusals.md")
+  void sizesWindowByRoundTripOfNewGateway() {
+    assertWindowFitsNewRoundTrip(/* changesGateway= */ true);
+  }
+
+  @Test
+  void takesNoQueueingDelayOfLongOverloadForRoundTrip() {
+    var throttle = new Throttle();
+    serveRequests(throttle, 1000, /* delayMillis= */ 1, /* isOverloaded= */ false);
+
+    serveRequests(throttle, 60_000, /* delayMillis= */ 50, /* isOverloaded= */ true);
+
+    throttle.addUnanswered(50 * SERVED_PER_MILLI);
+    assertThat(throttle.isWindowFull()).isTrue();
+  }
+
+  private void assertWindowFitsNewRoundTrip(boolean changesGateway) {
+    var throttle = new Throttle();
+    serveRequests(throttle, 1000, /* delayMillis= */ 1, /* isOverloaded= */ false);
+
+    if (changesGateway) {
+      throttle.changeGateway(new OverloadNotice());
+    } else {
+      serveRequests(throttle, 30_000, /* delayMillis= */ 50, /* isOverloaded= */ false);
+    }
+    serveRequests(throttle, 200, /* delayMillis= */ 50, /* isOverloaded= */ true);
+
+    throttle.addUnanswered(50 * SERVED_PER_MILLI);
+    assertThat(throttle.isWindowFull()).isFalse();
+  }
+
+  private void serveRequests(
+      Throttle throttle, int durationMillis, int delayMillis, boolean isOverloaded) {
+    var random = new Random(1);
+    for (int step = 0; step < durationMillis; step++) {
+      nowNanos += MILLISECONDS.toNanos(1);
+      if (isOverloaded) {
+        throttle.renewNotice(new Overload(0, /* sendPercent= */ 100), nowNanos);
+      }
+      for (int count = 0; count < SERVED_PER_MILLI; count++) {
+        assertThat(throttle.allowsRequest(nowNanos, random)).isTrue();
+        throttle.recordServedRequest(MILLISECONDS.toNanos(delayMillis));
+      }
+    }
   }
 
   private void runLoad(ScriptedCluster cluster, int durationMillis, int answersPerMilli) {

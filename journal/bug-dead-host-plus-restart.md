@@ -1,0 +1,22 @@
+# dead-host-plus-restart
+
+**Open, and no fix is possible without trusting disks. Found in** the project's own records ([lost members](lost-members.md)).
+
+**Symptom.** One member of three is dead, and another restarts before the dead one is replaced. The group changes no epoch until the dead member
+returns or an operator runs `declare-lost`.
+
+**Why no fix exists.** Let A be dead, B restarted and C running. Compare two histories:
+
+1. B has its current disk, and A and B stored nothing that C lacks.
+2. A and B stored an entry, which was acknowledged, while the messages to C were delayed. Then B restarted with a copy of its disk from before that entry.
+
+B and C have the same disks and receive the same messages in both. A protocol that continues in the first therefore continues in the second, and loses
+an acknowledged commit. The same holds for a layout that two layout servers accepted. A mark on B's disk does not help, because the copy has it too
+([clean-stop-volume-snapshot](bug-clean-stop-volume-snapshot.md)). Other nodes that saw the entry can be down or cut off as well, so they can prove a loss, but not its absence.
+
+So a restarted member counts as failed until it is repaired, and these are two failures. With `tolerance = 2` they are within the model.
+`declare-lost` is the operator's statement that the remaining disks are current.
+
+**Tests.** `SuccessiveFaultsScenarioTest.commitsWhileOneReplicaIsDeadAndAnotherHasRestarted` and `commitsWhileOneLayoutServerIsDeadAndAnotherHasRestarted`,
+expected to fail. They must keep failing while disks are
+not trusted. `LostHostScenarioTest` covers the remedy.

@@ -1,0 +1,23 @@
+# stall-causes-refusals
+
+**Open. Found in** the project's own records ([sequencer packets](sequencer-packets.md)).
+
+**Symptom.** A pause of the sequencer for 535 ms refused 477,000 transactions, although the backlog of a short stall should be queued.
+
+**Reproduction.** One simulated connection, with the same pause:
+
+| Transactions per second | Refused |
+|--:|--:|
+| 10,000 | 0 |
+| 60,000 | 1,133 |
+| 80,000 | 16,261 |
+| 80,000, without the pause | 0 |
+
+**Cause.** The suspect was `ConcurrencyLimit`, but it refused nothing. Reads still complete in the stall, so the client's window stays open, nothing waits in the
+client, and the commits collect in the gateway. At 26,256 requests in flight, 350 ms into the pause, their number stopped growing and the refusals began. By reading, that is
+the connection's share in `AdmissionControl.exceedsByteLimit`. The refusals went on for 200 ms after the backlog had drained.
+The second collapse of the real run did not appear; the simulator's CPUs have no limit.
+
+**Fix.** None was tried. The client could count unanswered commits in its window, so that new transactions wait there.
+
+**Tests.** `BusyClientScenarioTest.refusesNothingAfterShortStallOfSequencer`, expected to fail, and its control `refusesNothingWithoutStall`.

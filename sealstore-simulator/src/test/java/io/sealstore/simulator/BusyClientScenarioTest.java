@@ -1,0 +1,105 @@
+package io.sealstore.simulator;
+
+import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.Key;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.server.NodeSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** One connection starts transactions at a fixed rate while a node stalls or restarts. */
+class BusyClientScenarioTest {
+  @AutoClose
+  private final SimulatedCluster cluster =
+      SimulatedCluster.startCluster(
+          /* seed= */ 1, ClusterSpec.of(1, 1, 1, 0).withSettings(NodeSettings.DEFAULT));
+
+  private final SimulatedClient client = cluster.connectClient();
+  private final List<Throwable> failures = new ArrayList<>();
+  private int startCount;
+
+  @Test
+  void refusesNothingWithoutStall() {
+    startTransactions(/* countPerMilli= */ 80);
+
+    cluster.runFor(Duration.ofMillis(1235));
+
+    assertThat(failures.size()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-stall-causes-refusals.md")
+  void refusesNothingAfterShortStallOfSequencer() {
+    startTransactions(/* countPerMilli= */ 80);
+    cluster.runFor(Duration.ofMillis(200));
+    SimulatedNode sequencer = cluster.getSequencer();
+
+    sequencer.pause();
+    cluster.runFor(Duration.ofMillis(535));
+    sequencer.resume();
+    cluster.runFor(Duration.ofMillis(500));
+
+    assertThat(failures.size()).isZero();
+  }
+
+  /** The gateway answers after 50 ms, as one does whose code is not compiled yet. */
+  @Test
+  @ExpectedToFail("journal/bug-cold-gateway-refusals.md")
+  void returnsToRestartedGatewayGradually() {
+    startTransactions(/* countPerMilli= */ 1);
+    cluster.runFor(Duration.ofMillis(200));
+    SimulatedNode gateway = cluster.getNode("gateway-0");
+    gateway.kill();
+    cluster.runFor(Duration.ofMillis(500));
+    List<String> gatewayIds = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .observeSends(sent -> {
+          if (sent.message() instanceof CommitRequest) {
+            gatewayIds.add(sent.receiverId());
+          }
+        });
+    cluster
+        .getNetwork()
+        .holdMessages(sent ->
+            sent.senderId().equals(gateway.getId()) && sent.receiverId().equals(client.getId()))
+        .setDelay(MILLISECONDS.toNanos(50));
+
+    gateway.start();
+    cluster.waitUntil(
+        () -> !gatewayIds.isEmpty() && gatewayIds.getLast().equals(gateway.getId()),
+        RECOVERY_TIMEOUT);
+    gatewayIds.clear();
+    cluster.runFor(Duration.ofMillis(500));
+
+    assertThat(Collections.frequency(gatewayIds, gateway.getId()))
+        .isLessThan(gatewayIds.size() / 2);
+  }
+
+  private void startTransactions(int countPerMilli) {
+    for (int count = 0; count < countPerMilli; count++) {
+      Key key = Key.of(ScenarioClient.TABLE, "record-" + startCount++);
+      var _ =
+          client
+              .getApi()
+              .runTransaction(transaction ->
+                  transaction
+                      .get(key)
+                      .thenAccept(_ -> transaction.put(key, new byte[1]))
+                      .thenApply(_ -> true))
+              .exceptionally(failure -> {
+                failures.add(failure);
+                return null;
+              });
+    }
+    client.getProcess().schedule(MILLISECONDS.toNanos(1), () -> startTransactions(countPerMilli));
+  }
+}

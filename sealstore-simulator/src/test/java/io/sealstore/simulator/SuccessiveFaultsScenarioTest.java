@@ -1,0 +1,147 @@
+package io.sealstore.simulator;
+
+import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.protocol.Role;
+import java.time.Duration;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A member fails after another node has paused, restarted or been drained. */
+@SuppressWarnings("NullAway.Init")
+class SuccessiveFaultsScenarioTest {
+  @AutoClose private SimulatedCluster cluster;
+
+  @Test
+  @ExpectedToFail("journal/bug-dead-host-plus-restart.md")
+  void commitsWhileOneLayoutServerIsDeadAndAnotherHasRestarted() {
+    assertCommitsAfterDeathAndRestart("layout");
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-dead-host-plus-restart.md")
+  void commitsWhileOneReplicaIsDeadAndAnotherHasRestarted() {
+    assertCommitsAfterDeathAndRestart("storage");
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-shrunken-group.md")
+  void commitsIfLayoutServerDiesWhenDroppedOneResumes() {
+    assertCommitsAfterDeathInShrunkenGroup("layout");
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-shrunken-group.md")
+  void commitsIfReplicaDiesWhenDroppedOneResumes() {
+    assertCommitsAfterDeathInShrunkenGroup("storage");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"layout", "storage"})
+  void commitsIfMemberDiesAfterDroppedMemberHasRejoined(String role) {
+    startCluster(/* spareCount= */ 0);
+    pauseUntilDropped(role + "-0").resume();
+    cluster.waitUntil(cluster::isFullyReplicated, RECOVERY_TIMEOUT);
+
+    cluster.getNode(role + "-1").kill();
+    cluster.getSequencer().kill();
+
+    assertCommitsResume();
+  }
+
+  @Test
+  void prefersSpareToDrainedNode() {
+    drainStorageNode();
+
+    assertSpareReplacesNextFailure();
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-drained-node-rejoins.md")
+  void prefersSpareToDrainedNodeThatHasRestarted() {
+    restartNode(drainStorageNode());
+
+    assertSpareReplacesNextFailure();
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-drained-node-rejoins.md")
+  void prefersSpareToDrainedNodeAfterLayoutServersHaveRestarted() {
+    drainStorageNode();
+    for (SimulatedNode server : cluster.getNodes(Role.LAYOUT)) {
+      restartNode(server);
+      cluster.waitUntil(cluster::isFullyReplicated, RECOVERY_TIMEOUT);
+    }
+
+    assertSpareReplacesNextFailure();
+  }
+
+  private void assertCommitsAfterDeathInShrunkenGroup(String role) {
+    startCluster(/* spareCount= */ 0);
+    SimulatedNode dropped = pauseUntilDropped(role + "-0");
+
+    dropped.resume();
+    cluster.getNode(role + "-1").kill();
+    cluster.getSequencer().kill();
+
+    assertCommitsResume();
+  }
+
+  private void assertCommitsAfterDeathAndRestart(String role) {
+    startCluster(/* spareCount= */ 1);
+
+    cluster.getNode(role + "-0").losePower();
+    restartNode(cluster.getNode(role + "-1"));
+    cluster.getSequencer().kill();
+
+    assertCommitsResume();
+  }
+
+  private void startCluster(int spareCount) {
+    cluster = SimulatedCluster.startCluster(/* seed= */ 1, ClusterSpec.of(1, 1, 1, spareCount));
+    new ScenarioClient(cluster).commitRecord(0, 10);
+  }
+
+  private SimulatedNode pauseUntilDropped(String nodeId) {
+    SimulatedNode node = cluster.getNode(nodeId);
+    node.pause();
+    cluster.waitUntil(() -> !cluster.getLayout().hasNode(nodeId), RECOVERY_TIMEOUT);
+    cluster.runFor(Duration.ofSeconds(1));
+    return node;
+  }
+
+  private SimulatedNode drainStorageNode() {
+    startCluster(/* spareCount= */ 2);
+    SimulatedNode node = cluster.getNode("storage-0");
+    cluster.pollUntil(
+        "storage-0 is drained",
+        () -> OnlineOperationsScenarioTest.requestDrain(cluster, node.getId()));
+    return node;
+  }
+
+  private void assertSpareReplacesNextFailure() {
+    cluster.runFor(Duration.ofSeconds(30));
+    SimulatedNode failed = cluster.getNode("storage-1");
+    failed.kill();
+    cluster.waitUntil(() -> !cluster.getLayout().hasNode(failed.getId()), RECOVERY_TIMEOUT);
+    cluster.waitUntil(cluster::isFullyReplicated, RECOVERY_TIMEOUT);
+
+    assertThat(cluster.getReplicas(0)).map(SimulatedNode::getId).doesNotContain("storage-0");
+  }
+
+  private void assertCommitsResume() {
+    var client = new SteadyClient(cluster, Duration.ofMillis(500));
+    cluster.runFor(Duration.ofSeconds(20));
+    client.resetMeasurements();
+    assertThat(client.getMaxGap()).isLessThan(PartitionCheck.MAX_GAP);
+  }
+
+  private static void restartNode(SimulatedNode node) {
+    node.kill();
+    node.start();
+  }
+}
