@@ -23,6 +23,7 @@ import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
+import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,7 @@ public final class LogGuard {
   /** Null if no role of this node uses the disk. */
   private final @Nullable OwnedDisk ownedDisk;
 
-  /** When each layout node has last answered from another log. */
+  /** When each layout node has last answered from another log, on its open connection. */
   private final Map<String, Long> conflictNanosByNodeId = new TreeMap<>();
 
   /** Delivers the last layout that has arrived before the disk was read. */
@@ -63,6 +64,9 @@ public final class LogGuard {
       disk.submit(Disk.Queue.BACKGROUND, new OwnerFile(DiskOwner.of(context))::read, _ -> {});
     }
     environment.setLogMismatchHandler(this::handleMismatch);
+    // The next incarnation of that layout node can belong to this log.
+    environment.addDisconnectHandler(peer ->
+        conflictNanosByNodeId.keySet().removeIf(id -> environment.getPeer(id).equals(peer)));
   }
 
   /** Returns the disk that the roles must use. */
@@ -136,8 +140,12 @@ public final class LogGuard {
     long nowNanos = environment.getNanoTime();
     conflictNanosByNodeId.put(senderId, nowNanos);
     conflictNanosByNodeId.values().removeIf(nanos -> nowNanos - nanos > Timing.LOSS_TIMEOUT_NANOS);
+    // Until a layout has arrived, any layout node can be a server of this log.
+    Layout layout = cluster.getLayout();
+    Collection<String> serverIds =
+        layout.isBootstrapped() ? layout.layoutServers().getNodeIds() : cluster.getLayoutNodeIds();
     long remainingServerCount =
-        cluster.getLayout().layoutServers().getNodeIds().stream()
+        serverIds.stream()
             .filter(id -> cluster.findNode(id) != null && !conflictNanosByNodeId.containsKey(id))
             .count();
     int tolerance = context.getTopology().tolerance();

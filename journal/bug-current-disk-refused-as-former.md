@@ -1,0 +1,30 @@
+# A node of the current log exited as if its disk were of a former log
+
+**Report.** current-disk-refused-as-former. Found by a random simulation, soon after [the log id](bug-log-identity.md) was added. It was in no release.
+
+**Symptom.** One layout node returned with the disk of a former log, was refused and was repaired. 1.3 s later a second one did the same.
+The third node, which had the right disk, exited and asked the operator to empty its data directory.
+
+**Cause.** A node stops when f+1 layout nodes answer with another log id. `LogGuard` counted each answer for 2 s, also after the
+incarnation that sent it had ended, so two faults in sequence counted as simultaneous.
+
+Reading that code showed a second case. A restarted node has no layout, and took the initial layout servers for its own. If two of those
+had become spares, returned with former disks and answered first, it exited too.
+
+**Wrong guess.** That an empty node had joined the former log through a layout node with a former disk. The trace showed no such node.
+That bug, empty-node-joins-former-log, exists and stays open; the node that it stops holds no data. Adopting an id only from f+1 layout nodes was
+not tried: an interrupted bootstrap needs an exception, and a node that reaches only f of them could no longer join.
+
+**Fix.** An answer counts only while its connection is open. Until a node has a layout, every layout node counts as one of its servers.
+
+**Cost.** A node with a former disk and no layout exits only when all but f of the layout nodes have answered. Until then it idles, and no role receives its messages.
+
+**Limit.** Behind a partition a node does not see the connection close, and still counts the answer for 2 s.
+
+**Tests.** `LogConflictScenarioTest`, one for each case, and an expected failure for the open bug.
+
+## A wrong oracle in the same runs
+
+Seed 765 ended with two operations without an outcome. Their client had read a stale snapshot at a resumed gateway of the former log and sent
+its commits there. The current log rightly answers "unknown" for a transaction id of another log, but `Workload` repeated the lookup forever.
+It now ends such an operation, and requires that the current log never commits it.

@@ -1,0 +1,107 @@
+package io.sealstore.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.Member;
+import io.sealstore.simulator.disk.SimulatedDirectory;
+import io.sealstore.simulator.runtime.Simulation;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A node of the current log keeps running while layout nodes answer from a former log. */
+class LogConflictScenarioTest {
+  private static final Duration ANSWER_DURATION = Duration.ofMillis(400);
+
+  @Test
+  void keepsNodeThatMeetsTwoFormerDisksOneAfterAnother() {
+    try (SimulatedCluster cluster = startAfterFormerLog(/* spareCount= */ 0)) {
+      SimulatedNode storageNode = cluster.getNode("storage-0");
+      Member member = storageNode.findMember();
+
+      for (String nodeId : List.of("layout-0", "layout-1")) {
+        SimulatedNode node = cluster.getNode(nodeId);
+        // The blocked links delay the refusal of the disk until the storage node has an answer.
+        Runnable repair =
+            cluster
+                .getNetwork()
+                .blockLinks(cluster.getSpec().topology().getNodeIds(Role.LAYOUT), List.of(nodeId));
+        mountFormerDisk(node);
+        cluster.runFor(ANSWER_DURATION);
+        assertThat(node.hasFormerLog()).isTrue();
+        node.replaceDirectory(new SimulatedDirectory(cluster.getSimulation()));
+        repair.run();
+        node.start();
+        cluster.pollUntil("the disk is repaired", cluster::isFullyReplicated);
+      }
+
+      assertThat(storageNode.findMember()).isEqualTo(member);
+    }
+  }
+
+  @Test
+  void keepsRestartedNodeThatFirstHearsTwoSparesWithFormerDisks() {
+    try (SimulatedCluster cluster = startAfterFormerLog(/* spareCount= */ 2)) {
+      List<String> spareIds = List.of("layout-0", "layout-1");
+      for (String nodeId : spareIds) {
+        cluster.getNode(nodeId).kill();
+        cluster.pollUntil(
+            "the layout server is replaced",
+            () ->
+                !cluster.getLayout().layoutServers().hasNode(nodeId)
+                    && cluster.isFullyReplicated());
+      }
+      spareIds.forEach(nodeId -> mountFormerDisk(cluster.getNode(nodeId)));
+      SimulatedNode storageNode = cluster.getNode("storage-0");
+      storageNode.kill();
+      Runnable repair =
+          cluster
+              .getNetwork()
+              .blockLinks(cluster.getLayout().layoutServers().getNodeIds(), List.of("storage-0"));
+
+      storageNode.start();
+      Member member = storageNode.findMember();
+      cluster.runFor(ANSWER_DURATION);
+      repair.run();
+
+      cluster.pollUntil("the cluster is repaired", cluster::isFullyReplicated);
+      assertThat(storageNode.findMember()).isEqualTo(member);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "empty-node-joins-former-log", withExceptions = AssertionError.class)
+  void keepsEmptyNodeThatFirstHearsSpareWithFormerDisk() {
+    try (SimulatedCluster cluster = startAfterFormerLog(/* spareCount= */ 1)) {
+      SimulatedNode storageNode = cluster.getNode("storage-3");
+      storageNode.replaceDirectory(new SimulatedDirectory(cluster.getSimulation()));
+      List<String> serverIds = cluster.getLayout().layoutServers().getNodeIds();
+      Runnable repair =
+          cluster.getNetwork().blockLinks(serverIds, List.of("layout-3", "storage-3"));
+      mountFormerDisk(cluster.getNode("layout-3"));
+
+      storageNode.start();
+      Member member = storageNode.findMember();
+      cluster.runFor(ANSWER_DURATION);
+      repair.run();
+      cluster.runFor(Duration.ofSeconds(5));
+
+      assertThat(storageNode.findMember()).isEqualTo(member);
+    }
+  }
+
+  private static SimulatedCluster startAfterFormerLog(int spareCount) {
+    var cluster = new SimulatedCluster(new Simulation(1), ClusterSpec.of(1, 1, 1, spareCount));
+    FormerLogs.runFormerLog(cluster, List.of());
+    cluster.startNodes();
+    cluster.waitUntilServing();
+    return cluster;
+  }
+
+  private static void mountFormerDisk(SimulatedNode node) {
+    node.replaceDirectory(node.copyFormerDirectory().orElseThrow());
+    node.start();
+  }
+}
