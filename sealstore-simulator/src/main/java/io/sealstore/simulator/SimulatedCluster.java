@@ -110,6 +110,11 @@ public final class SimulatedCluster implements AutoCloseable {
     oracles = Oracles.create(simulation, spec);
   }
 
+  /** Returns the id of the {@linkplain #abandonLog abandoned} log, if there is one. */
+  public Optional<Long> findFormerLogId() {
+    return Optional.ofNullable(formerLogId);
+  }
+
   public void waitUntilServing() {
     pollUntil(
         "every reader serves",

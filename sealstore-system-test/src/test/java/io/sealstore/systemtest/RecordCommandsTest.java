@@ -16,6 +16,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -196,8 +197,9 @@ class RecordCommandsTest {
     for (NodeConfig node : ClusterConfig.load(cluster.getClusterFile()).nodes()) {
       for (ByteBuf input :
           List.of(
-              createFrameHeader(Limits.MAX_FRAME_BYTES + 1),
-              createFrameHeader(3).writeMedium(0x010203),
+              createFrameHeader(Limits.MAX_FRAME_BYTES + 1, /* checksum= */ 0),
+              createFrameHeader(3, /* checksum= */ 0).writeMedium(0x010203),
+              createFrame(new byte[] {1, 2, 3}),
               Unpooled.copiedBuffer("GET / HTTP/1.1\r\n\r\n", UTF_8))) {
         assertNodeClosesConnection(node.address(), ByteBufUtil.getBytes(input));
       }
@@ -229,8 +231,15 @@ class RecordCommandsTest {
             cluster.getClusterFile().toString()));
   }
 
-  private static ByteBuf createFrameHeader(int size) {
-    return Unpooled.buffer().writeIntLE(size).writeIntLE(~size).writeIntLE(/* value= */ 0);
+  /** The checksum is right, so {@code message} reaches the decoder. */
+  private static ByteBuf createFrame(byte[] message) {
+    var checksum = new CRC32C();
+    checksum.update(message);
+    return createFrameHeader(message.length, (int) checksum.getValue()).writeBytes(message);
+  }
+
+  private static ByteBuf createFrameHeader(int size, int checksum) {
+    return Unpooled.buffer().writeIntLE(size).writeIntLE(~size).writeIntLE(checksum);
   }
 
   /** Completes the handshake by returning the node's own preamble, then sends {@code frames}. */

@@ -119,6 +119,19 @@ final class HistoryOracle {
     recordResult(operation, position);
   }
 
+  /** {@code repeat} has failed with the transaction id of {@code first}. */
+  void reportUndecidedRepeat(Operation repeat, Operation first) {
+    reportNotApplied(repeat);
+    EXACTLY_ONCE.check(
+        first.clientId.equals(repeat.clientId)
+            && first.idempotencyKey != null
+            && repeat.idempotencyKey != null
+            && first.idempotencyKey.name().equals(repeat.idempotencyKey.name()),
+        "%s has failed with the transaction id of %s, which has another client or idempotency key",
+        repeat,
+        first);
+  }
+
   void reportReusedKey(Operation operation) {
     reportNotApplied(operation);
     String name = requireNonNull(operation.idempotencyKey).name();

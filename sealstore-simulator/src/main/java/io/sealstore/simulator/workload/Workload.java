@@ -21,10 +21,11 @@ import io.sealstore.simulator.workload.OperationRunner.OperationKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -54,7 +55,7 @@ public final class Workload {
   private final List<SimulatedClient> clients = new ArrayList<>();
   private final List<OperationKind> weightedKinds = new ArrayList<>();
   private final Set<Operation> openOperations = new LinkedHashSet<>();
-  private final Set<String> unknownIds = new HashSet<>();
+  private final Map<String, Operation> unknownOperationsById = new HashMap<>();
   private final double deletionRate;
   private final long meanGapNanos;
   private final long maxTimeoutMillis;
@@ -272,9 +273,10 @@ public final class Workload {
         history.reportNotApplied(operation);
         endOperation(operation, "not_applied_" + notApplied.getReason());
       }
-      case OutcomeUnknownException unknown when unknownIds.contains(unknown.getTransactionId()) -> {
-        // The operation is a repeat, and could not decide the earlier commit.
-        history.reportNotApplied(operation);
+      case OutcomeUnknownException unknown
+          when unknownOperationsById.containsKey(unknown.getTransactionId()) -> {
+        history.reportUndecidedRepeat(
+            operation, unknownOperationsById.get(unknown.getTransactionId()));
         endOperation(operation, "earlier_outcome_unknown");
       }
       case OutcomeUnknownException unknown -> resolveOutcome(operation, unknown.getTransactionId());
@@ -297,7 +299,7 @@ public final class Workload {
   }
 
   private void resolveOutcome(Operation operation, String transactionId) {
-    unknownIds.add(transactionId);
+    unknownOperationsById.put(transactionId, operation);
     operation.isReportedUnknown = true;
     var _ =
         lookUpOutcome(transactionId)
@@ -340,11 +342,23 @@ public final class Workload {
                   .whenComplete((position, failure) -> {
                     if (failure == null) {
                       result.complete(new Lookup(/* isEvicted= */ false, position));
+                    } else if (isOfFormerLog(transactionId)) {
+                      // The current log cannot resolve it, and must never commit it.
+                      simulation.countPath("workload_former_log_lookups", 1);
+                      result.complete(new Lookup(/* isEvicted= */ false, Optional.empty()));
                     } else {
                       scheduleLookup(transactionId, result);
                     }
                   });
         });
+  }
+
+  private boolean isOfFormerLog(String transactionId) {
+    return cluster
+        .findFormerLogId()
+        .map(logId -> PrintableIds.formatId(PrintableIds.parseCancellation(transactionId), logId))
+        .filter(transactionId::equals)
+        .isPresent();
   }
 
   private void endOperation(Operation operation, String resultName) {
