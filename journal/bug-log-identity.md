@@ -29,18 +29,18 @@ which also finds swapped directories of earlier versions.
   id and no layout, the others ignore its votes, and the bootstrap never finishes. So any answer of a layout node sets the id.
 - *Writing the `owner` file before adopting the first layout.* A heartbeat of epoch 0 does not count, so a slow fsync would look like a failure.
 - *Exiting when any f+1 layout nodes have another id.* Two spares with former disks would then stop the whole cluster.
-- *A copy of the id in `storage.state`* instead of `owner.copy`. It protects against the same damage, and needs a second format change.
+- *A copy of the id in `storage.state`* instead of `owner.copy`. It protects against the same damage. It came later as a third copy, because a disk
+  without both `owner` files still trimmed the new log (`FormerLogScenarioTest.refusesFormerDiskWithoutOwnerFiles`). The trim offset is now lost together with the last copy.
 
 **Limits.**
 
 - Two logs that were both bootstrapped before this change have the same id, -1. Drawing one at the upgrade would refuse the disks of stopped spares.
 - A node with an empty disk believes the first layout node that answers. If that one has a former disk and has not exited yet, the new
   node exits too and must be emptied again. It held no data.
-- A storage directory that loses both `owner` files joins the first log that it hears of.
+- A storage directory that loses both `owner` files and its state file joins the first log that it hears of, with its former entries.
 
 **Cost.** One comparison per message, 13 bytes per connection, and two small files. A node with a disk joins only after it has read
 that disk, so a disk that hangs at the start also delays the node's other roles.
 
 **Tests.** `FormerLogScenarioTest`. A tenth of the simulator's random runs start after a former log, whose disks and paused processes return.
 `ReleasedFormatTest` opens directories without an id.
-`FormerLogScenarioTest.refusesFormerDiskWithoutOwnerFiles` is expected to fail: all storage nodes of the new log then adopt the former trim offset.

@@ -16,7 +16,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A cluster is created anew from the same file, and a disk or process of its former log returns.
@@ -58,9 +57,6 @@ class FormerLogScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "log-old-disk-trims-recreated-cluster",
-      withExceptions = AssertionError.class)
   void refusesFormerDiskWithoutOwnerFiles() {
     FormerLogs.runFormerLog(cluster, List.of());
     startNewLog();

@@ -6,6 +6,7 @@ import io.sealstore.log.disk.ReserveFile;
 import io.sealstore.log.disk.StateFile;
 import io.sealstore.log.layout.paxos.AcceptorState;
 import io.sealstore.log.storage.file.LegacyStorage;
+import io.sealstore.log.storage.file.StoredState;
 import io.sealstore.protocol.log.LogIds;
 import java.io.IOException;
 import java.util.List;
@@ -81,6 +82,10 @@ public final class OwnerFile {
             .read(directory)
             .map(state -> state.layout().logId())
             .orElse(LogIds.NONE);
-    return LegacyStorage.holdsLog(directory, owner) ? LogIds.LEGACY : layoutLogId;
+    long storageLogId =
+        LegacyStorage.holdsLog(directory, owner)
+            ? LogIds.LEGACY
+            : StoredState.readLogId(directory, owner);
+    return storageLogId == LogIds.NONE ? layoutLogId : storageLogId;
   }
 }

@@ -82,7 +82,9 @@ public final class LocalLog {
         .getCounter("storage_lost_records", "Records found damaged at start-up")
         .add(loaded.lostRecordCount());
     EntryIndex index = loaded.index();
-    var state = new StateStore(disk, DiskOwner.of(context), loaded.state());
+    var state =
+        new StateStore(
+            disk, DiskOwner.of(context), context.environment()::getLogId, loaded.state());
     var catalog = new FileCatalog(context, disk, settings, state);
     var space = new SpaceMonitor(context, disk, settings, catalog);
     var allocator =

@@ -6,6 +6,7 @@ import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.log.storage.file.FileScan.TailPolicy;
 import io.sealstore.log.storage.file.ProgressFile.Progress;
 import io.sealstore.log.storage.file.StorageState.FileList;
+import io.sealstore.protocol.log.LogIds;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -45,6 +46,7 @@ final class LogLoader {
   private final NavigableSet<String> names;
   private final StorageState storedState;
   private final boolean hasSyncedProgress;
+  private final long storedLogId;
   private final List<Progress> progressContents;
   private final Set<LogFile> expectedFiles;
   private final Map<LogFile, FileSummary> finalSummaries = new HashMap<>();
@@ -62,8 +64,11 @@ final class LogLoader {
     this.owner = owner;
     this.names = new TreeSet<>(directory.listFiles());
     StoredState stored =
-        StoredState.createFile(owner).read(directory).orElse(StoredState.of(StorageState.EMPTY));
+        StoredState.createFile(owner)
+            .read(directory)
+            .orElse(StoredState.of(StorageState.EMPTY, LogIds.NONE));
     this.storedState = stored.state();
+    this.storedLogId = stored.logId();
     this.hasSyncedProgress = stored.hasSyncedProgress();
     this.progressContents = new ProgressFile(owner).read(directory);
     this.expectedFiles = Set.copyOf(storedState.files().listAllFiles());
@@ -104,7 +109,7 @@ final class LogLoader {
                     .reduce(Position.NONE, Position::selectHigher))
             .withoutStartRecords(highestLostEpoch);
     directory.sync();
-    StoredState.createFile(owner).write(directory, StoredState.of(state));
+    StoredState.createFile(owner).write(directory, StoredState.of(state, storedLogId));
     // These two would destroy the evidence of a loss, so they follow the state.
     new ProgressFile(owner).reset(directory);
     rewriteIndexFiles(settings);

@@ -7,18 +7,21 @@ import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.log.disk.StateFile;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 
 /** Keeps the {@link StorageState} durable. Updates during one write are combined in the next. */
 final class StateStore {
   private final Disk disk;
+  private final LongSupplier logIdSource;
   private final StateFile<StoredState> file;
   private StorageState latestState;
   private StorageState durableState;
   private List<Runnable> callbacks = new ArrayList<>();
   private boolean isWriting;
 
-  StateStore(Disk disk, DiskOwner owner, StorageState state) {
+  StateStore(Disk disk, DiskOwner owner, LongSupplier logIdSource, StorageState state) {
+    this.logIdSource = logIdSource;
     this.disk = disk;
     this.file = StoredState.createFile(owner);
     this.latestState = state;
@@ -67,10 +70,11 @@ final class StateStore {
       return;
     }
     isWriting = true;
+    StoredState contents = StoredState.of(state, logIdSource.getAsLong());
     disk.submit(
         Disk.Queue.STORAGE_STATE,
         directory -> {
-          file.write(directory, StoredState.of(state));
+          file.write(directory, contents);
           return state;
         },
         writtenState -> {
