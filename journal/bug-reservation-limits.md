@@ -12,9 +12,9 @@ An attempt of any length can hold a reservation, but one of over 2 s loses it to
 **What remains.** An attempt can commit only if nobody writes its reads while it runs. If it is longer than the other writers can wait, either it or they must fail.
 It does, unless its priority is higher. The queue sees only the timeout of one HTTP request, which is 3 s for Python, so Python writers end nearly every long attempt.
 
-**A regression, which is open.** An independent tester (a model) found replay-stalled-long-holder-blocks-writers: an arrival expects a long attempt to end at its declared time,
-but the lease lasts 1.5 times as long. So a holder that has crashed makes writers fail with `OVERLOADED` until its lease ends.
-`ReservationTest.endsStalledLongAttemptBeforeWriterTimesOut` is expected to fail.
+**A regression.** An independent tester (a model) found replay-stalled-long-holder-blocks-writers: an arrival expects a long attempt to end at its declared time,
+but the lease lasts 1.5 times as long. So a holder that had crashed made writers fail with `OVERLOADED` until its lease ended. Now a waiter also ends the long attempts before it
+once it has waited for half of its timeout. `ReservationTest.endsStalledLongAttemptBeforeWriterTimesOut` shows it.
 
 **Cost.** Writers wait for a long attempt that they used to abort: in `long-attempts` the slowest takes 2.5 s instead of under 40 ms.
 `ContentionScenarioTest.delaysNobodyForLongAttempts` required the starvation, so it became `delaysWritersForOneLongAttemptAndCommitsIt`. Its limit of 40 ms

@@ -82,6 +82,9 @@ final class Reservation {
   /** The end of a holder's lease, or the last time at which a waiter has use for a grant. */
   long deadlineNanos;
 
+  /** When this waiter ends the long attempts before it, because one may have stalled. */
+  long preemptionNanos;
+
   long lastRequestNanos;
 
   @SuppressWarnings("EnumOrdinal") // Priorities are declared in ascending order.

@@ -168,10 +168,11 @@ public final class ReservationQueue {
     } else {
       joinWaitingReaders(reservation);
     }
+    long maxLongWaitNanos =
+        request.claim().isExpiry() ? LongAttempts.THRESHOLD_NANOS : timeoutNanos / 2;
+    reservation.preemptionNanos = nowNanos + maxLongWaitNanos;
     if (replaced == null) {
-      dismissLongAttempts(
-          reservation,
-          request.claim().isExpiry() ? LongAttempts.THRESHOLD_NANOS : timeoutNanos / 2);
+      dismissLongAttempts(reservation, maxLongWaitNanos);
     }
     Reservation blocker = findBlocker(reservation);
     if (blocker == null && !mayHold(reservation)) {
@@ -274,6 +275,14 @@ public final class ReservationQueue {
       }
     }
     removeReservations(expired);
+    for (Reservation waiter : List.copyOf(reservationsById.values())) {
+      if (!waiter.isHolder()
+          && nowNanos - waiter.preemptionNanos >= 0
+          && reservationsById.containsKey(waiter.id)) {
+        // Even an overdue attempt, whose remaining time is 0, exceeds a negative limit.
+        dismissLongAttempts(waiter, /* maxWaitNanos= */ -1);
+      }
+    }
     if (!reservationsById.isEmpty()) {
       sweepTimer.arm(Timing.TICK_NANOS);
     }

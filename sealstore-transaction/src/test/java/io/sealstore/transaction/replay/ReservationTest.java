@@ -128,7 +128,6 @@ class ReservationTest {
   }
 
   @Test
-  @ExpectedToFail("only an arrival ends a long attempt, and it expects the attempt to end in time")
   void endsStalledLongAttemptBeforeWriterTimesOut() {
     reserveClaim(1, new Claim(readKeys(SEAT), List.of(SEAT), 20_000_000, true, false));
     network.runFor(MILLISECONDS.toNanos(16_000));
