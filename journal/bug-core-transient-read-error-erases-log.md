@@ -10,7 +10,7 @@ log files for empty, and released those. The cluster then called itself not boot
 
 **Fix.** After a failed read, `DeviceCheck` reads the first block of up to 16 files from the device. If most fail, the incarnation ends before
 anything is changed. Otherwise the read is repeated, and counts as damage only if it fails again and a second check passes, so a fault that
-starts or ends in between does no harm. State files and all reads of log files use it, also those of a running node. Writing a probe file and
+starts or ends in between does no harm. All reads of log files use it, also those of a running node. An unreadable state or `layout` file always ends the incarnation. Writing a probe file and
 reading it back would have needed free space, and would have said nothing about the older files.
 
 **What remains.** A transient fault of only a minority of the files counts as damage of those. A node on which most files have a bad

@@ -1,4 +1,4 @@
-# log-unreadable-index-block-crash-loop
+# log-unreadable-index-block-crash-loop, unreadable-state-file-stops-node, replay-unreadable-state-remedy-fails
 
 **Found by** an independent tester (a model), log and disks. One block of an index file, `storage.state`, `layout` or `storage.budget`
 returned EIO. Every incarnation of that node failed, and after a stop of all nodes the cluster waited for it.
@@ -6,8 +6,14 @@ returned EIO. Every incarnation of that node failed, and after a stop of all nod
 **Cause.** Start-up rebuilt the index over the old file. Its last block is partial, so the kernel read it first, and the write failed.
 `StateFile` let a read error end the incarnation. The test's disk failed reads only, so a test of an unreadable index passed.
 
-**Fix.** An index file is deleted before it is written. An unreadable state file counts as missing, like one that fails its checksum.
-It is renamed to `NAME.unreadable` first, because the error may be transient, and the next write would destroy the only start records.
+**Fix.** An index file is deleted before it is written. An unreadable budget or `owner` file counts as missing.
 
-**Tests.** `RecoveryTest.losesNothingToUnreadableHeaderOrIndexFile`, whose disk now also fails a partial write to an unreadable block, and
-`RecoveryTest.keepsEntriesAndOldFileAfterUnreadableStateFile`.
+**Undone.** An unreadable `storage.state` or `layout` file also counted as missing at first, and was renamed so that an operator could bring it back. That took a read error for a
+loss. One tester [erased whole logs](bug-core-transient-read-error-erases-log.md) with it. After that was guarded, another (replay-unreadable-state-remedy-fails) showed that errors of only
+that file, or of a random 40% of all reads, still left the cluster refusing for good: the start in between had deleted an empty log file and reset the progress files, so the renamed
+state no longer fitted. That is worse than a node that does not start, so these two files end the incarnation again. The message now names the file and the remedy.
+
+**Open** (unreadable-state-file-stops-node). A lasting read error of one of these two files stops its node until the file is deleted. A second copy of each would end that without a guess.
+
+**Tests.** `RecoveryTest.losesNothingToUnreadableHeaderOrIndexFile`, whose disk now also fails a partial write to an unreadable block, `startsWithUnreadableBudgetFile` and
+`losesNothingToTransientReadErrorOfStateFile`. `keepsEntriesAfterLastingReadErrorOfStateFile` is expected to fail.

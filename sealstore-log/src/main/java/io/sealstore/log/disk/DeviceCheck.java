@@ -21,9 +21,7 @@ public final class DeviceCheck {
   public static void checkDevice(Directory directory, IOException readFailure) throws IOException {
     List<String> names =
         directory.listFiles().reversed().stream()
-            .filter(name ->
-                !name.endsWith(StateFile.TEMPORARY_SUFFIX)
-                    && !name.endsWith(StateFile.UNREADABLE_SUFFIX))
+            .filter(name -> !name.endsWith(StateFile.TEMPORARY_SUFFIX))
             .limit(MAX_FILE_COUNT)
             .toList();
     int readableCount = 0;

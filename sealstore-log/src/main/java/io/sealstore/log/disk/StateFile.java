@@ -17,9 +17,17 @@ public final class StateFile<T extends Record> {
   public static final long REWRITE_INTERVAL_NANOS = SECONDS.toNanos(60);
 
   static final String TEMPORARY_SUFFIX = ".tmp";
-  static final String UNREADABLE_SUFFIX = ".unreadable";
 
   private static final Logger LOG = LoggerFactory.getLogger(StateFile.class);
+
+  /** The rest of the device is readable. */
+  private static final class UnreadableFileException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    UnreadableFileException(String message, IOException cause) {
+      super(message, cause);
+    }
+  }
 
   private final String name;
   private final Envelope<T> envelope;
@@ -36,10 +44,10 @@ public final class StateFile<T extends Record> {
   }
 
   /**
-   * Returns the stored value, which is durable, or empty if the file is missing, unreadable or
-   * damaged. The caller treats both like an empty disk (rule 3).
+   * Returns the stored value, which is durable, or empty if the file is missing or damaged. The
+   * caller treats both like an empty disk (rule 3).
    *
-   * @throws IOException if the {@linkplain DeviceCheck whole device} is unreadable
+   * @throws IOException if it is unreadable. That may be transient, and its loss is irreversible.
    * @throws IncompatibleDiskException if the file has an unknown version or another owner
    */
   public Optional<T> read(Directory directory) throws IOException {
@@ -51,25 +59,30 @@ public final class StateFile<T extends Record> {
     byte[] contents;
     try {
       contents = readBytes(directory);
-    } catch (IOException firstFailure) {
-      DeviceCheck.checkDevice(directory, firstFailure);
-      try {
-        contents = readBytes(directory);
-      } catch (IOException e) {
-        DeviceCheck.checkDevice(directory, e);
-        // The error may still be transient, so the next write must not destroy the contents.
-        String newName = name + UNREADABLE_SUFFIX;
-        directory.renameFile(name, newName);
-        LOG.warn(
-            "file={} is unreadable; it is now file={} and counts as missing", name, newName, e);
-        return Optional.empty();
-      }
+    } catch (IOException e) {
+      DeviceCheck.checkDevice(directory, e);
+      throw new UnreadableFileException(
+          "file=%s is unreadable: %s. If that lasts and the other members are intact, delete it; the disk then counts as an old one"
+              .formatted(name, e.getMessage()),
+          e);
     }
     Optional<T> value = envelope.decode(name, contents);
     if (value.isEmpty()) {
       LOG.warn("file={} fails its checksum and is treated as missing", name);
     }
     return value;
+  }
+
+  /**
+   * Like {@link #read}, for contents that exist elsewhere: an unreadable file counts as missing.
+   */
+  public Optional<T> readIfReadable(Directory directory) throws IOException {
+    try {
+      return read(directory);
+    } catch (UnreadableFileException e) {
+      LOG.warn("file={} is unreadable and is treated as missing", name, e.getCause());
+      return Optional.empty();
+    }
   }
 
   /** Returns the format version of the file, from which {@link #read} has returned a value. */

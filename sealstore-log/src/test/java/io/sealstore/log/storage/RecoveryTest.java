@@ -15,7 +15,9 @@ import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import io.sealstore.protocol.message.LogMessage.Release;
 import io.sealstore.protocol.message.LogMessage.Trim;
 import io.sealstore.protocol.message.LogMessage.WriteMarkers;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -25,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Opening a data directory after a crash or with damaged files. */
 class RecoveryTest {
@@ -241,15 +244,39 @@ class RecoveryTest {
   }
 
   @Test
-  void keepsEntriesAndOldFileAfterUnreadableStateFile() {
+  void losesNothingToTransientReadErrorOfStateFile() {
     node.writeEntries(1, 1, 21);
     var stateFile = node.disk.openFile("storage.state");
     stateFile.unreadablePosition = 0;
+    fixture.expectsFailure = true;
+    assertThat(node.restart().failure).hasMessageContaining("file=storage.state is unreadable");
+    fixture.expectsFailure = false;
+
+    stateFile.unreadablePosition = -1;
 
     Sealed sealed = node.restart().sealEpoch(1);
     assertThat(sealed.entryRuns()).containsExactly(1, 1, 20);
-    assertThat(sealed.hasStartRecord(node.getSelf())).isFalse();
-    assertThat(node.disk.openFile("storage.state.unreadable")).isSameAs(stateFile);
+    assertThat(sealed.hasStartRecord(node.getSelf())).isTrue();
+  }
+
+  @Test
+  void startsWithUnreadableBudgetFile() throws IOException {
+    node.writeEntries(1, 1, 21);
+    var budgetFile = node.disk.openFile("storage.budget");
+    budgetFile.write(ByteBuffer.allocate(40), 0);
+    budgetFile.unreadablePosition = 0;
+
+    assertThat(node.restart().sealEpoch(1).hasStartRecord(node.getSelf())).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("unreadable-state-file-stops-node")
+  void keepsEntriesAfterLastingReadErrorOfStateFile() {
+    node.writeEntries(1, 1, 21);
+    node.disk.openFile("storage.state").unreadablePosition = 0;
+
+    Sealed sealed = node.restart().sealEpoch(1);
+    assertThat(sealed.entryRuns()).containsExactly(1, 1, 20);
   }
 
   @Test

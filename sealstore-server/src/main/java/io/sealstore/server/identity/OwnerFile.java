@@ -50,7 +50,7 @@ public final class OwnerFile {
     long logId = LogIds.NONE;
     int copyCount = 0;
     for (StateFile<Contents> copy : copies) {
-      long copyLogId = copy.read(directory).map(Contents::logId).orElse(LogIds.NONE);
+      long copyLogId = copy.readIfReadable(directory).map(Contents::logId).orElse(LogIds.NONE);
       if (copyLogId != LogIds.NONE && !LogIds.areConflicting(copyLogId, logId)) {
         logId = copyLogId;
         copyCount++;

@@ -46,7 +46,7 @@ final class CheckpointReserve {
   void start(Runnable onLoaded) {
     disk.submit(
         Disk.Queue.BACKGROUND,
-        file::read,
+        file::readIfReadable,
         stored -> {
           saved = stored.orElse(saved);
           reportedBytes = Math.max(reportedBytes, saved.checkpointBytes());
