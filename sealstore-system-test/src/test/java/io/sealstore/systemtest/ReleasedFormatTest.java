@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * promise in docs/formats.md: fix the change, and never regenerate an archive.
  */
 @ParameterizedClass
-@ValueSource(ints = {1, 2})
+@ValueSource(ints = {1, 2, 3})
 class ReleasedFormatTest {
   @Parameter int formatVersion;
   @TempDir Path directory;
