@@ -1,1 +1,29 @@
-# What the fixes cost
+# What the fixes of 0.3.0 cost
+
+## Speed
+
+[Benchmarks](../docs/benchmarks.md#14-cpus) has the runs of `onsale` beside 0.2.0, three each, alternately. Every audit passed, and no run had a refusal.
+
+- The median latency at 100,000 visits/s grew from 2.3 to 3.1 ms. The second fsync of each group is the likely cause; no fix was measured alone.
+- The closed loop's median fell from 231,000 to 210,000 commits/s. The ranges overlap, and the host disturbed one run of 0.2.0, so the figure is rough.
+- At the same rate of visits, 0.3.0 counts 5% fewer commits in every undisturbed run. That was not traced.
+- The runs on many machines were not repeated, so 250,000 commits/s with 40M records is not shown for 0.3.0.
+
+These costs were not measured:
+
+| Fix | Cost |
+|---|---|
+| Checksums of frames and records | A CRC per frame, and 4 bytes per record of a reader's memory |
+| Cluster time | One more round trip for a commit with a time to live |
+| Late requests | One more request per Python commit; 8 bytes per key in deletion pages and import batches, and one more round trip per batch |
+| False conflicts | A barrier and a validation before a last attempt reports `CONFLICT` |
+
+## Availability
+
+| Fix | Cost |
+|---|---|
+| No recovery from a clean stop's mark, which a volume snapshot can restore | After any stop of the whole cluster, a missing member needs `declare-lost` |
+| Leases at the layout nodes | Trims wait 15 s after the layout servers have restarted |
+| Slow replicas no longer evict each other | A planned epoch change pauses commits for up to 0.9 s, instead of 50 ms, if a member is slow |
+| Long attempts no longer starve | Writers wait for a long attempt that they used to abort: 2.5 s instead of under 40 ms in `long-attempts`. The test's limit for writers was loosened accordingly |
+| Log identity | A node with a former cluster's disk and no layout idles until all but F layout nodes have answered |

@@ -198,7 +198,17 @@ p99 of 285 ms, with 1,715 refusals/s. In the three final runs the slowest 1% of 
 
 ## Version 0.2.0
 
-[The final figures](../docs/benchmarks.md#14-cpus) show that **the regression is not removed.** The closed loop's median is 243,897 commits/s against 266,606 of
+Setup `small`: scale 0.1, with 4,096 clients on 3 connections. Commit `e6154587` alternated with version 0.1.0 (`8954518`). Each cluster ran
+an open loop for 12 s, and then a closed loop for 10 s.
+
+| Load | Version | 1,000 commits/s | Cold p50, ms | Cold p99, ms | Server CPU per commit, us |
+|---|---|---|---|---|---|
+| 280,000 visits/s | 0.2.0 | 207, 214, 218 | 7.0, 6.0, 5.2 | refused, 156, 110 | 41.0, 40.0, 39.4 |
+| | 0.1.0 | 176, 219, 218 | 14.7, 4.7, 4.9 | refused, 31.5, 20.1 | 44.8, 38.6, 39.2 |
+| Closed loop | 0.2.0 | 241, 244, 257 | 6.8, 6.8, 6.3 | 18.2, 17.7, 16.4 | 34.9, 34.7, 32.5 |
+| | 0.1.0 | 230, 281, 267 | 8.4, 7.6, 7.7 | 20.5, 14.1, 15.4 | 34.1, 30.3, 31.9 |
+
+These figures show that **the regression is not removed.** The closed loop's median is 243,897 commits/s against 266,606 of
 `8954518`, and the ranges overlap only through the old build's first run, which followed steal time. One earlier pair side by side on `tmpfs` had
 given 235 against 228 thousand. CPU per commit in the closed loops, in microseconds:
 
