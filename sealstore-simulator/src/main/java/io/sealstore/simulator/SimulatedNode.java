@@ -256,6 +256,11 @@ public final class SimulatedNode {
       simulation.countPath("node_refused_former_disks", 1);
       replaceDirectory(new SimulatedDirectory(simulation));
       scheduleRestart();
+    } else if (directory.isDamaged() && failure.toString().contains("the device has failed")) {
+      // The files are so few and small that some unreadable sectors amount to that.
+      simulation.countPath("node_replaced_failed_devices", 1);
+      replaceDirectory(new SimulatedDirectory(simulation));
+      scheduleRestart();
     } else if (failure instanceof FormerLogException && hasFormerLog()) {
       simulation.countPath("node_left_former_logs", 1);
       kill();

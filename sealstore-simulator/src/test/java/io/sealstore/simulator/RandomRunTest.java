@@ -24,6 +24,7 @@ class RandomRunTest {
           "checkpoint_takeovers_total",
           "client_reused_reads_total",
           "client_unknown_outcomes_total",
+          "disk_failed_reads",
           "disk_lost_directory_changes",
           "disk_torn_files",
           "filter_refreshes_total",

@@ -216,6 +216,11 @@ public final class SimulatedDirectory implements Directory {
             file.flipBitOnDevice(position, simulation.getRandom().nextInt(Byte.SIZE)));
   }
 
+  /** Like {@link #flipBit}, but every read of the sector fails until it is written again. */
+  public void makeSectorUnreadable(Predicate<String> selector) {
+    damageFile(selector, (_, file, position) -> file.makeSectorUnreadable(position));
+  }
+
   /** Drops the clean pages of all files, so that reads show what the device holds. */
   public void evictPageCache() {
     files.values().forEach(SimulatedFile::evictCleanSectors);
@@ -315,7 +320,11 @@ public final class SimulatedDirectory implements Directory {
     }
 
     @Override
-    public void read(ByteBuffer target, long position) {
+    public void read(ByteBuffer target, long position) throws IOException {
+      if (!file.isReadable(Math.toIntExact(position), target.remaining())) {
+        simulation.countPath("disk_failed_reads", 1);
+        throw new InjectedDiskFault("a sector from position=" + position + " on is unreadable");
+      }
       if (isCached) {
         file.read(target, Math.toIntExact(position));
       } else {

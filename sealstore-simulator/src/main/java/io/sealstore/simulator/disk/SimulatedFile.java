@@ -16,6 +16,9 @@ final class SimulatedFile {
   /** Sectors that the device's cache serves, although a failed flush never wrote them. */
   private final BitSet volatileSectors = new BitSet();
 
+  /** Sectors whose reads fail until they are written again. */
+  private final BitSet unreadableSectors = new BitSet();
+
   private byte[] cachedBytes = {};
   private byte[] durableBytes = {};
   private int size;
@@ -32,6 +35,11 @@ final class SimulatedFile {
       contentSize--;
     }
     return contentSize;
+  }
+
+  boolean isReadable(int position, int sizeBytes) {
+    int sector = unreadableSectors.nextSetBit(position / SECTOR_BYTES);
+    return sector < 0 || sector * SECTOR_BYTES >= Math.min(size, position + sizeBytes);
   }
 
   void read(ByteBuffer target, int position) {
@@ -65,6 +73,7 @@ final class SimulatedFile {
     }
     source.get(cachedBytes, position, source.remaining());
     dirtySectors.set(position / SECTOR_BYTES, Math.ceilDiv(end, SECTOR_BYTES));
+    unreadableSectors.andNot(dirtySectors);
     size = Math.max(size, end);
   }
 
@@ -124,6 +133,10 @@ final class SimulatedFile {
 
   void flipBitOnDevice(int position, int bitIndex) {
     durableBytes[position] ^= (byte) (1 << bitIndex);
+  }
+
+  void makeSectorUnreadable(int position) {
+    unreadableSectors.set(position / SECTOR_BYTES);
   }
 
   void truncate(int newSize) {

@@ -99,6 +99,14 @@ final class DiskFaults {
     return node::start;
   }
 
+  /** A node does not start with an unreadable state file, so those stay readable. */
+  @Nullable Runnable makeSectorsUnreadable(SimulatedNode node) {
+    return damageFiles(
+        node,
+        (directory, _) ->
+            directory.makeSectorUnreadable(name -> name.matches(".*\\.(log|index|progress2?)")));
+  }
+
   /**
    * Mounts the node's disk of a former log, if it has one. The operator empties it when refused.
    */

@@ -46,6 +46,7 @@ public final class FaultInjector {
       EnumSet.of(
           FaultKind.FAILED_FSYNC,
           FaultKind.BIT_FLIP,
+          FaultKind.UNREADABLE_SECTOR,
           FaultKind.TRUNCATED_FILE,
           FaultKind.DELETED_FILE,
           FaultKind.OLD_DISK);
@@ -273,6 +274,7 @@ public final class FaultInjector {
       case CRASH_IN_DISK_TASK -> diskFaults.crashInTask(node);
       case FAILED_FSYNC -> diskFaults.failSync(node);
       case BIT_FLIP -> diskFaults.damageFiles(node, SimulatedDirectory::flipBit);
+      case UNREADABLE_SECTOR -> diskFaults.makeSectorsUnreadable(node);
       case TRUNCATED_FILE -> diskFaults.damageFiles(node, SimulatedDirectory::truncateFile);
       case DELETED_FILE -> diskFaults.damageFiles(node, SimulatedDirectory::removeFile);
       case EMPTY_DISK -> diskFaults.emptyDisk(node);

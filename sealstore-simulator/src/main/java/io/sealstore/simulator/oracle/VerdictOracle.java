@@ -59,13 +59,15 @@ public final class VerdictOracle {
   private final List<ObjLongConsumer<TransactionRecord>> commitListeners = new ArrayList<>();
 
   private final PartOracle parts;
+  private final RetentionOracle retention;
   private long restoreBasePosition;
   private long lastCommitPosition;
 
   public VerdictOracle(Simulation simulation, ReplayFormat format) {
     this.expiries = new ExpiryOracle(simulation);
     commitListeners.add(expiries::checkCommit);
-
+    this.retention = new RetentionOracle(format);
+    commitListeners.add(retention::applyCommit);
     this.format = format;
     this.parts = new PartOracle(format);
     this.proposer = new Replayer(format, BucketRange.ALL, new Metrics());
@@ -197,12 +199,11 @@ public final class VerdictOracle {
               ? Verdict.MEMORY_FULL
               : Verdict.COMMITTED;
     }
-    boolean hasReads = record.getReadStart() < record.getReadEnd() || !record.getRanges().isEmpty();
     (outcome.verdict() == Verdict.COMMITTED ? SERIALIZABILITY : JUSTIFIED_VERDICT)
         .check(
             outcome.verdict() == expected
                 || (outcome.verdict() == Verdict.SNAPSHOT_TOO_OLD
-                    && (hasReads || record.getSnapshot() >= position)),
+                    && (record.getSnapshot() >= position || retention.maySnapshotBeTooOld(record))),
             "the record at position=%s has %s, but the model expects verdict=%s for %s",
             new Position(position),
             outcome,

@@ -28,11 +28,18 @@ import org.jspecify.annotations.Nullable;
 
 /** Checks what the client API returned against the log: values, outcomes and real-time order. */
 final class HistoryOracle {
+  private record ClientKey(String clientId, String idempotencyKeyName) {
+    ClientKey(Operation operation) {
+      this(operation.clientId, requireNonNull(operation.idempotencyKey).name());
+    }
+  }
+
   private final StateModel model;
   private final List<Attempt> attempts = new ArrayList<>();
   private final Map<Long, Operation> operationsByPosition = new HashMap<>();
   private final Map<String, Long> highestPositionsByClient = new HashMap<>();
   private final Map<String, List<Key>> lastWrittenKeysByClient = new HashMap<>();
+  private final Map<ClientKey, Long> lastUnknownReportNanos = new HashMap<>();
   private long highestPosition;
   private long operationCount;
 
@@ -42,11 +49,20 @@ final class HistoryOracle {
   }
 
   Operation beginOperation(
-      String clientId, boolean allowsStaleReads, @Nullable IdempotencyKey idempotencyKey) {
+      String clientId,
+      boolean allowsStaleReads,
+      @Nullable IdempotencyKey idempotencyKey,
+      long startNanos) {
     long ownPosition = highestPositionsByClient.getOrDefault(clientId, 0L);
     long minimumPosition = allowsStaleReads ? ownPosition : highestPosition;
     return new Operation(
-        ++operationCount, clientId, allowsStaleReads, minimumPosition, ownPosition, idempotencyKey);
+        ++operationCount,
+        clientId,
+        allowsStaleReads,
+        minimumPosition,
+        ownPosition,
+        idempotencyKey,
+        startNanos);
   }
 
   Attempt beginAttempt(Operation operation) {
@@ -110,13 +126,28 @@ final class HistoryOracle {
     Key key = IdempotencyRecord.createKey(requireNonNull(operation.idempotencyKey).name());
     getOrderProperty(operation)
         .check(
-            (requireNonNull(first).isReportedUnknown && first.clientId.equals(operation.clientId))
+            isRepeatOfUnknown(requireNonNull(first), operation)
                 || model.hasStateSince(
                     operation.minimumPosition, at -> model.getValue(key, at).version() == position),
             "%s is a duplicate of position=%s, whose key was deleted before it began",
             operation,
             new Position(position));
     recordResult(operation, position);
+  }
+
+  /** The call has ended with an unknown outcome at {@code nowNanos} of its client's clock. */
+  void reportUnknown(Operation operation, long nowNanos) {
+    if (operation.idempotencyKey != null) {
+      lastUnknownReportNanos.put(new ClientKey(operation), nowNanos);
+    }
+  }
+
+  /** A client outlasts the expiry of a key only for repeats less than its lifetime apart. */
+  private boolean isRepeatOfUnknown(Operation first, Operation repeat) {
+    return first.isReportedUnknown
+        && first.clientId.equals(repeat.clientId)
+        && repeat.startNanos - requireNonNull(lastUnknownReportNanos.get(new ClientKey(first)))
+            < requireNonNull(first.idempotencyKey).lifetime().toNanos();
   }
 
   /** {@code repeat} has failed with the transaction id of {@code first}. */

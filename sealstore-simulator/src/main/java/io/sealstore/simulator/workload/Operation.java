@@ -17,6 +17,9 @@ final class Operation {
 
   final @Nullable IdempotencyKey idempotencyKey;
 
+  /** The monotonic clock of its client before the call. */
+  final long startNanos;
+
   @Nullable Attempt lastAttempt;
 
   /** The position at which the log has committed it, or 0. */
@@ -33,13 +36,15 @@ final class Operation {
       boolean allowsStaleReads,
       long minimumPosition,
       long ownPosition,
-      @Nullable IdempotencyKey idempotencyKey) {
+      @Nullable IdempotencyKey idempotencyKey,
+      long startNanos) {
     this.id = id;
     this.clientId = clientId;
     this.allowsStaleReads = allowsStaleReads;
     this.minimumPosition = minimumPosition;
     this.ownPosition = ownPosition;
     this.idempotencyKey = idempotencyKey;
+    this.startNanos = startNanos;
   }
 
   boolean hasWrites() {

@@ -10,6 +10,7 @@ import io.sealstore.client.ReadMode;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.internal.transaction.PrintableIds;
+import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.simulator.SimulatedClient;
 import io.sealstore.simulator.SimulatedCluster;
@@ -218,8 +219,10 @@ public final class Workload {
     // A failed precondition is current in every read mode.
     boolean allowsStaleReads =
         options.readMode() == ReadMode.STALE && kind != OperationKind.CONDITIONAL;
+    Environment environment = client.getProcess().getEnvironment();
     Operation operation =
-        history.beginOperation(client.getId(), allowsStaleReads, options.idempotencyKey());
+        history.beginOperation(
+            client.getId(), allowsStaleReads, options.idempotencyKey(), environment.getNanoTime());
     if (simulation.isTracing()) {
       simulation.writeTrace("begin " + operation + " " + kind + " " + options);
     }
@@ -228,7 +231,8 @@ public final class Workload {
         .startOperation(kind, client.getApi(), options, operation)
         .handle((result, failure) -> {
           if (isOpen(client)) {
-            simulation.runCheck(() -> handleResult(operation, result, failure));
+            simulation.runCheck(
+                () -> handleResult(operation, result, failure, environment.getNanoTime()));
             if (operation.commitPosition != 0) {
               // The reader of another client's gateway may not have applied the commit yet.
               simulation.schedule(0, this::startDeletion);
@@ -246,10 +250,16 @@ public final class Workload {
   }
 
   private void handleResult(
-      Operation operation, TransactionResult<?> result, @Nullable Throwable failure) {
+      Operation operation,
+      TransactionResult<?> result,
+      @Nullable Throwable failure,
+      long nowNanos) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     if (simulation.isTracing()) {
       simulation.writeTrace("end " + operation + " " + (cause == null ? result : cause));
+    }
+    if (cause instanceof OutcomeUnknownException) {
+      history.reportUnknown(operation, nowNanos);
     }
     switch (cause) {
       case null -> handleSuccess(operation, result);
