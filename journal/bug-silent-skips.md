@@ -1,0 +1,15 @@
+# silent-skips, checks-outside-ci
+
+Found by a review of the project's records (by a model).
+
+**How it showed.** `FullDiskTest` and `InodesTest` are skipped without mount rights, an eviction test on tmpfs, and a TLS test without epoll, and CI passed all the same. The write-error,
+device-damage and power-loss checks, the Java mutants and the full tier of models ran only when somebody remembered them.
+
+**Fix.** `scripts/test` prints every skipped test with its reason, and with `CI=true` fails if there is one. `DeviceFaultTest` runs the three device checks, each with both
+mount options, so they fall under the same rule. With `CI=true` the script also runs `model-check --full` and `mutation-check`.
+
+**What did not work.** Surefire's count of skipped tests is of no use, because JUnit Pioneer reports an expected failure as a skip. Looking for its extension anywhere in the
+stack trace is wrong too: an expected failure whose assumption fails has it there as well. Only the first frame tells the two apart. A condition in each `assumeTrue` would
+have missed `@Disabled` and every later test.
+
+**Test.** With `java.io.tmpdir` on a tmpfs, `FileDiskTest` skips its eviction test, and `scripts/list-skipped-tests` names it and exits with 1.
