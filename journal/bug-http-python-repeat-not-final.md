@@ -23,15 +23,15 @@ If the lookup fails too, `OutcomeUnknownError` carries the id for `resolve_outco
 before a repeat with the same key. If that commit may have applied, the repeat reports no refusal, only a result or another
 unknown outcome.
 
-**Cost.** One more HTTP request for each commit, and a read barrier if the gateway's thread has seen no position for a second. The
+**Cost.** One more HTTP request for each commit, with a read barrier, and a second barrier if it has a key. The
 client needs a gateway of this version.
 [Copies of one id](bug-http-previous-id-false-not-committed.md) has the later corrections.
 
-**Still open.** A repeat that writes nothing, in a client that has neither the first call's id nor has resolved it, is not final.
-Only the log can end the first commit, by its id or by a change of a record that it read. A record for every refused call would
-change what a key means: today a call without writes leaves its key unused. Deriving the slot from the key would let concurrent
-calls with one key make each other's outcomes unknown. Neither was built.
-`test_cancels_commit_with_unknown_outcome_before_repeat_of_client_without_its_id` is expected to fail.
+**A repeat in a client without the first call's id** commits a [fence](bug-java-payment-repeat-not-held.md) before it reports that it
+wrote nothing. A request can wait unread, so its id tells the gateway how old it is: the origin position now follows a barrier, and an id
+passes only a fence at or below it. `test_cancels_commit_with_unknown_outcome_before_repeat_of_client_without_its_id` shows that.
+
+No fix is possible for an HTTP request without an id. Its bytes equal those of a new call with the same key, which must be able to commit.
 
 **Tests.** `test_cancels_delayed_commit_with_key_before_it_reports_no_effect`,
 `test_cancels_commit_with_unknown_outcome_before_its_repeat`,

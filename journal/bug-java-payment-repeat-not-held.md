@@ -19,10 +19,20 @@ The same mistake was in two more places:
 - The manual offered an idempotency key in place of `resolveOutcome`, but a repeat that fails or writes nothing leaves the key unused. The client now remembers
   the unknown commits of each key, and a repeat cancels them before it starts.
 
-**What remains.** A repeat in another process lacks the transaction id. It could stop the first commit only by using up the key, and the manual promises that a
-transaction without writes does not. The manual says which answers are final there, and
-`LateCommitTest.keepsRefusalOfRepeatInOtherClient` is expected to fail.
+**A repeat in another process** lacks the transaction id. I first concluded that it could stop the first commit only by using up the key, which the manual excludes. That was wrong:
+the first commit depends on the *version* of the key's record, and a version can change while the key stays unused. So a call with a key that commits nothing now first puts a
+fence, a record of one byte that every client reads as an unused key (`IdempotencyFence`). The fence is conditional, so it never replaces the record of a commit.
 
-**Cost.** A refusal is a commit. A refused order id or payment id stays refused.
+| Option | Why not |
+|---|---|
+| Delete the absent record | It leaves no tombstone, and a conditional commit is compared only when it arrives. |
+| A fence that expires at once, and an `UnchangedRange` condition since the origin | It needs no memory, but adds a range read to every conditional commit with a key, and fails when a reader's snapshots are discarded. Not built. |
+| A fixed number of fences that keys share | The refusals of a sold-out sale would abort unrelated commits. |
 
-**Tests.** `LateCommitTest`, `DataModellingTest`, and in `RepeatTest` the last two.
+**What cannot be final.** A repeat that times out or is refused for capacity cannot write. It does not know that it is a repeat, and has no id to report as unknown. It says to try again.
+A fence also ends with its key, by expiry or deletion, as the record of a commit does.
+
+**Cost.** A refusal is a commit, and takes the memory of a key (117 bytes) for the key's lifetime. While disks or that shard are full, such a call fails with `DISK_FULL` or `MEMORY_FULL`.
+A conditional commit that meets a fence needs a second round trip. In the example and the recipe, a refused order id or payment id stays refused.
+
+**Tests.** `RepeatScenarioTest`, `LateCommitTest`, `DataModellingTest`, in `RepeatTest` the last two, and `idempotency_model.pml`.

@@ -321,7 +321,6 @@ class ClientTest(unittest.TestCase):
         delayed_commits[0]()
         self.assertEqual(self.client.get_counter(self.counter), 0)
 
-    @unittest.expectedFailure
     def test_cancels_commit_with_unknown_outcome_before_repeat_of_client_without_its_id(self):
         delayed_commits, key = [], IdempotencyKey(self.partition)
         self.sell_seat_with_unknown_outcome(self.delay_commit_behind_conflict(delayed_commits), key)

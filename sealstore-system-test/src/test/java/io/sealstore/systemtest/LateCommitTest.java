@@ -31,7 +31,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commits that reach the log only after their caller has repeated the call elsewhere. */
 @ExtendWith(SharedCluster.class)
@@ -116,9 +115,6 @@ class LateCommitTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a repeat without writes cannot abort a commit whose id it lacks",
-      withExceptions = AssertionError.class)
   void keepsRefusalOfRepeatInOtherClient() throws Exception {
     proxy = new DelayingProxy(cluster, triggerText);
     Key sold = Key.of("sold", triggerText);

@@ -19,6 +19,7 @@ import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Scheduler;
+import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.protocol.transaction.VersionedValue;
@@ -202,6 +203,16 @@ public final class ScriptedCluster implements Scheduler, ClientHost {
 
   public CommitRequest acceptCommit() {
     return answerCommit(Verdict.COMMITTED, 0, true);
+  }
+
+  /** Commits the fence of an idempotency key, after the read of its origin if it needs one. */
+  public void acceptFence() {
+    if (isNextRequest(ReadRequest.class)) {
+      answerRead(SNAPSHOT);
+    }
+    assertThat(acceptCommit().transaction().mutations())
+        .singleElement()
+        .matches(mutation -> IdempotencyRecord.isFence(mutation.key(), mutation.value()));
   }
 
   public <M extends ClientMessage> M refuseRequest(Class<M> type, Refusal.Reason reason) {

@@ -20,16 +20,21 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * value = u8 1, i64 clientMillis
  *       | u8 (flags:4, 2:4), [1: u40 fingerprint], [2: result]
+ *       | u8 3
  * </pre>
  *
  * A record of version 2 has an expiry time. Numbers are big-endian. With 40 bits of fingerprint,
  * the record of a key of 36 characters fits a block of 72 bytes.
+ *
+ * <p>A value of version 3 is a fence. It leaves the key unused, and exists only to change the
+ * version of the record.
  */
 public record IdempotencyRecord(OptionalLong fingerprint, byte @Nullable [] result) {
   public static final int PARTITION_COUNT = 256;
 
   private static final String TABLE_NAME = "idempotency";
   private static final byte FORMAT_VERSION = 2;
+  private static final byte FENCE_VERSION = 3;
   private static final int VERSION_MASK = 0xF;
   private static final int HAS_FINGERPRINT = 0x10;
   private static final int HAS_RESULT = 0x20;
@@ -70,6 +75,21 @@ public record IdempotencyRecord(OptionalLong fingerprint, byte @Nullable [] resu
         && ByteBuffer.wrap(value).getLong(1) < nowMillis - VERSION_1_LIFETIME_MILLIS;
   }
 
+  public static byte[] encodeFence() {
+    return new byte[] {FENCE_VERSION};
+  }
+
+  /** Returns whether {@code value}, of the record of an idempotency key, is a fence. */
+  public static boolean isFence(byte[] value) {
+    return value.length == 1 && value[0] == FENCE_VERSION;
+  }
+
+  /** Returns whether the record with {@code key} and {@code value}, of any table, is a fence. */
+  public static boolean isFence(Key key, byte[] value) {
+    return isFence(value) && key.getTable().equals(createKey("").getTable());
+  }
+
+  /** Decodes a value that is not a fence. */
   public static IdempotencyRecord decodeValue(byte[] value) {
     ByteBuffer input = ByteBuffer.wrap(value);
     byte flags = input.get();

@@ -278,7 +278,11 @@ final class Deleter {
               : "workload_deleted_records",
           1);
     }
-    deletion.committedCount += mutations.size();
+    deletion.committedCount +=
+        mutations.stream()
+            .map(Mutation::key)
+            .filter(key -> !IdempotencyRecord.isFence(key, model.getValue(key, position).value()))
+            .count();
     simulation.countPath("workload_later_deletion_pages", deletion.commitCount++ > 0 ? 1 : 0);
     DELETION.check(
         deletion.committedCount <= deletion.limit, "%s exceeds limit=%s", deletion, deletion.limit);

@@ -14,6 +14,7 @@ import io.sealstore.client.IdempotencyKey;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.protocol.transaction.VersionedValue;
 import io.sealstore.simulator.oracle.StateModel;
 import io.sealstore.simulator.oracle.VerdictOracle;
 import io.sealstore.simulator.runtime.Property;
@@ -232,6 +233,7 @@ final class HistoryOracle {
 
   /** Runs for every commit, acknowledged or not, before the model applies its writes. */
   private void checkCommit(TransactionRecord record, long position) {
+    checkFences(record, position);
     List<Mutation> mutations =
         record.mutations().stream()
             .filter(mutation -> mutation.key().getTable().equals(KeySpace.TABLE))
@@ -273,14 +275,26 @@ final class HistoryOracle {
         new Position(position));
     EXACTLY_ONCE.check(
         operation.commitPosition == 0
-            && (operation.idempotencyKey == null
-                || !model
-                    .getValue(
-                        IdempotencyRecord.createKey(operation.idempotencyKey.name()), position)
-                    .isPresent()),
+            && (operation.idempotencyKey == null || isUnused(operation.idempotencyKey, position)),
         "%s or its idempotency key is committed again at position=%s",
         operation,
         new Position(position));
+  }
+
+  private boolean isUnused(IdempotencyKey key, long position) {
+    VersionedValue record = model.getValue(IdempotencyRecord.createKey(key.name()), position);
+    return !record.isPresent() || IdempotencyRecord.isFence(record.value());
+  }
+
+  private void checkFences(TransactionRecord record, long position) {
+    for (Mutation mutation : record.mutations()) {
+      EXACTLY_ONCE.check(
+          !IdempotencyRecord.isFence(mutation.key(), mutation.value())
+              || isUnused(IdempotencyKey.of(mutation.key().getSortKey()), position),
+          "%s replaces the used idempotency key=%s with a fence",
+          record,
+          mutation.key());
+    }
   }
 
   private void checkObservations(Property property, Attempt attempt, long position) {

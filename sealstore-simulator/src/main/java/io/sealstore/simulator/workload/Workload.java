@@ -276,7 +276,7 @@ public final class Workload {
           when notApplied.getReason() != NotAppliedException.Reason.INVALID_REQUEST -> {
         Property.JUSTIFIED_VERDICT.check(
             notApplied.getReason() != NotAppliedException.Reason.MEMORY_FULL
-                || (operation.hasWrites()
+                || ((operation.hasWrites() || operation.idempotencyKey != null)
                     && cluster.getNodes().stream().anyMatch(SimulatedNode::hasHadMemoryLimit)),
             "%s was refused for memory, but writes nothing or no reader has had a limit",
             operation);

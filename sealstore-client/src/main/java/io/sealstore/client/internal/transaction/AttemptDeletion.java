@@ -6,6 +6,8 @@ import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.client.RangeDeletion;
 import io.sealstore.client.ScanQuery;
+import io.sealstore.client.VersionedRecord;
+import io.sealstore.protocol.transaction.IdempotencyRecord;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -24,6 +26,9 @@ final class AttemptDeletion {
   private final long maxVersion;
   private final List<Key> keys = new ArrayList<>();
 
+  /** The fences among {@link #keys}, which stand for unused idempotency keys. */
+  private int fenceCount;
+
   /**
    * The commit conflicts with a write in the scanned range if {@code isRangeTracked}, and otherwise
    * with one of a deleted key. So however late it arrives, it deletes nothing that it has not read.
@@ -39,7 +44,7 @@ final class AttemptDeletion {
     return collectKeys(query, query.getLimit())
         .thenApply(nextQuery -> {
           attempt.writes.deleteAll(keys);
-          return new RangeDeletion(keys.size(), nextQuery);
+          return new RangeDeletion(keys.size() - fenceCount, nextQuery);
         });
   }
 
@@ -50,7 +55,7 @@ final class AttemptDeletion {
         .thenCompose(page -> {
           page.records().stream()
               .filter(record -> record.version() <= maxVersion)
-              .forEach(record -> addKey(record.key()));
+              .forEach(this::addRecord);
           int restCount = remainingCount - page.records().size();
           Optional<ScanQuery> rest = page.nextQuery().map(next -> next.withLimit(query.getLimit()));
           return rest.isEmpty() || restCount == 0
@@ -59,7 +64,9 @@ final class AttemptDeletion {
         });
   }
 
-  private void addKey(Key key) {
+  private void addRecord(VersionedRecord record) {
+    Key key = record.key();
+    fenceCount += IdempotencyRecord.isFence(key, record.value()) ? 1 : 0;
     keys.add(key);
     Limits.checkLimit("writeCount", keys.size(), Limits.MAX_TRANSACTION_KEYS);
     if (!isRangeTracked) {

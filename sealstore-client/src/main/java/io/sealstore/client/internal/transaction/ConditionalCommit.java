@@ -41,8 +41,8 @@ final class ConditionalCommit implements Commit.Listener {
   /** Has the id and origin position that the caller has fixed, or is null. */
   private final PrintableIds.@Nullable ParsedId fixedId;
 
-  /** The absence of the idempotency key, if there is one, and then the preconditions. */
-  private final List<Condition> conditions;
+  /** The version of the unused idempotency key, if there is one, and then the preconditions. */
+  private List<Condition> conditions;
 
   private final WriteBuffer writes = new WriteBuffer();
   private final CompletableFuture<TransactionResult<@Nullable Void>> result =
@@ -87,7 +87,7 @@ final class ConditionalCommit implements Commit.Listener {
   }
 
   CompletableFuture<TransactionResult<@Nullable Void>> startCommit() {
-    Repeat.startCall(session, options, idempotencyKey, this::sendCommit, result);
+    Repeat.startCall(session, options, idempotencyKey, this::sendFirstCommit, result);
     return fixedId == null
         ? result
         : new FixedIdConfirmation(session, options, deadlineNanos, fixedId, writes)
@@ -103,11 +103,16 @@ final class ConditionalCommit implements Commit.Listener {
   @Override
   public void handleOutcome(CommitReply reply) {
     Outcome outcome = reply.outcome();
-    if (!reply.isFromLog() && !reply.mismatches().stream().allMatch(this::isOutdatedRead)) {
+    isFixedIdDecided = fixedId != null && reply.isFromLog();
+    List<Mismatch> mismatches = acceptUnusedKey(reply.mismatches());
+    if (mismatches.isEmpty() && !reply.mismatches().isEmpty()) {
+      handleNewKeyVersion(reply);
+      return;
+    }
+    if (!reply.isFromLog() && !mismatches.stream().allMatch(this::isOutdatedRead)) {
       contender.declineTurn();
     }
     contender.finishAttempt(reply);
-    isFixedIdDecided = fixedId != null && reply.isFromLog();
     switch (outcome.verdict()) {
       case COMMITTED ->
           result.complete(
@@ -125,8 +130,8 @@ final class ConditionalCommit implements Commit.Listener {
             outcome.verdict() == Verdict.CONFLICT
                 ? Retry.Cause.CONFLICT
                 : Retry.Cause.SNAPSHOT_TOO_OLD;
-        if (!reply.mismatches().isEmpty()) {
-          handleMismatches(reply.mismatches());
+        if (!mismatches.isEmpty()) {
+          handleMismatches(mismatches);
         } else if (isFixedIdDecided && outcome.verdict() == Verdict.CANCELLED) {
           handleFailure(
               new NotAppliedException(Reason.CANCELLED, null, "the log cancelled the record"));
@@ -154,6 +159,11 @@ final class ConditionalCommit implements Commit.Listener {
         && (refusal.getReason() == Reason.DISK_FULL || refusal.getReason() == Reason.MEMORY_FULL)) {
       // The gateway checks the capacity before the key, and a repeat needs none.
       lookUpDuplicate(idempotencyKey, () -> reportFailure(failure));
+    } else if (idempotencyKey != null && IdempotencyFence.isRequiredFor(failure)) {
+      Runnable report = () -> reportFailure(failure);
+      new IdempotencyFence<@Nullable Void>(
+              session, options, deadlineNanos, idempotencyKey, retries, result, report)
+          .commitFence(conditions.get(0).version());
     } else {
       reportFailure(failure);
     }
@@ -175,6 +185,65 @@ final class ConditionalCommit implements Commit.Listener {
         ? key
         : new IdempotencyKey(
             key.name(), key.lifetime(), OptionalLong.of(Fingerprints.hashWrites(writes)));
+  }
+
+  /** Updates the condition on the idempotency key if that is unused, and returns the rest. */
+  private List<Mismatch> acceptUnusedKey(List<Mismatch> mismatches) {
+    if (idempotencyKey == null
+        || mismatches.isEmpty()
+        || mismatches.get(0).index() != 0
+        || !IdempotencyRecords.isUnused(mismatches.get(0))) {
+      return mismatches;
+    }
+    setKeyVersion(mismatches.get(0).record().version());
+    return mismatches.subList(1, mismatches.size());
+  }
+
+  /** Replaces the list, because a request that was sent keeps it. */
+  private void setKeyVersion(long version) {
+    conditions = new ArrayList<>(conditions);
+    conditions.set(0, Condition.ofVersion(conditions.get(0).key(), version));
+  }
+
+  /**
+   * A fence costs a waiting caller neither an attempt nor its turn. The caller of a fixed id is in
+   * another process and may have given up, so there it ends the call.
+   */
+  private void handleNewKeyVersion(CommitReply reply) {
+    if (reply.isFromLog()) {
+      contender.finishAttempt(reply);
+    }
+    if (fixedId == null) {
+      sendCommit();
+    } else {
+      String detail =
+          "a call with the same idempotency key has ended without a commit; use a new id";
+      handleFailure(new NotAppliedException(Reason.CANCELLED, null, detail));
+    }
+  }
+
+  /** Every copy of a fixed id passes only a fence that precedes the id. */
+  private void sendFirstCommit() {
+    if (fixedId == null || idempotencyKey == null) {
+      sendCommit();
+      return;
+    }
+    long originPosition = fixedId.cancellation().originPosition();
+    var unused =
+        new RecordLookup(session, options, deadlineNanos, conditions.get(0).key())
+            .startRequest()
+            .handle((record, failure) -> {
+              if (failure != null) {
+                handleFailure((RuntimeException) failure);
+                return null;
+              }
+              record
+                  .filter(fence ->
+                      IdempotencyRecord.isFence(fence.value()) && fence.version() <= originPosition)
+                  .ifPresent(fence -> setKeyVersion(fence.version()));
+              sendCommit();
+              return null;
+            });
   }
 
   /** The caller is likely to read again and to write, so the waiters keep their turns. */

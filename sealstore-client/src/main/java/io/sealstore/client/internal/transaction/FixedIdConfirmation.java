@@ -29,6 +29,7 @@ record FixedIdConfirmation(
       EnumSet.of(
           Reason.CONDITION_FAILED,
           Reason.CONFLICT,
+          Reason.CANCELLED,
           Reason.SNAPSHOT_TOO_OLD,
           Reason.IDEMPOTENCY_KEY_REUSED);
 

@@ -9,7 +9,9 @@ import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.VersionedRecord;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
+import io.sealstore.protocol.transaction.Mismatch;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,17 @@ final class IdempotencyRecords {
     }
   }
 
+  /** Returns whether the {@code record} of a key is that of a commit. */
+  static boolean isUsed(Optional<VersionedRecord> record) {
+    return record.isPresent() && !IdempotencyRecord.isFence(record.get().value());
+  }
+
+  /** Returns whether {@code mismatch}, of the first condition of a commit, shows an unused key. */
+  static boolean isUnused(Mismatch mismatch) {
+    return mismatch.record().version() == VersionedRecord.ABSENT_VERSION
+        || IdempotencyRecord.isFence(mismatch.record().value());
+  }
+
   /** Completes a transaction as a repeat, or runs {@code onAbsence} if {@code key} is unused. */
   static <T extends @Nullable Object> void lookUpDuplicate(
       Session session,
@@ -48,7 +61,7 @@ final class IdempotencyRecords {
             .handle((lookup, error) -> {
               if (error != null) {
                 result.completeExceptionally(error);
-              } else if (lookup.isPresent()) {
+              } else if (isUsed(lookup)) {
                 completeRepeat(key, lookup.get(), retries, result);
               } else {
                 onAbsence.run();

@@ -8,22 +8,15 @@ import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 
 /**
- * Creates an id and an origin position (rule 9) that belong to no session. If the client knows no
- * recent released position, a keyless read fetches one.
+ * Creates an id and an origin position (rule 9) that belong to no session. The origin follows a
+ * barrier, so only a later {@link IdempotencyFence} lies above it.
  */
 final class TransactionIdRequest extends SingleRequest<String> {
   TransactionIdRequest(Session session, TransactionOptions options) {
     super(session, options);
-  }
-
-  @Override
-  CompletableFuture<String> startRequest() {
-    session.dispatcher.dispatchTask(this::selectOrigin, result);
-    return result;
   }
 
   @Override
@@ -36,19 +29,6 @@ final class TransactionIdRequest extends SingleRequest<String> {
   protected void handleReply(ClientMessage reply) {
     long originPosition = ((ReadReply) reply).snapshot();
     session.recordRecentPosition(originPosition);
-    completeId(originPosition);
-  }
-
-  private void selectOrigin() {
-    long recentPosition = session.recentPosition.getPosition(session.environment.getNanoTime());
-    if (recentPosition == RecentPosition.NO_POSITION) {
-      session.dispatcher.submitRequest(this);
-    } else {
-      completeId(recentPosition);
-    }
-  }
-
-  private void completeId(long originPosition) {
     RandomGenerator random = session.environment.getRandom();
     // Each id has a slot of its own, because nothing orders the uses of a shared one.
     var id = new TransactionId(random.nextLong(), 0, random.nextLong(1, Long.MAX_VALUE / 2));

@@ -52,6 +52,10 @@ final class TransactionRunner<T extends @Nullable Object>
 
   private @Nullable CompletableFuture<Optional<VersionedRecord>> idempotencyLookup;
   private @Nullable VersionedRecord idempotencyRecord;
+
+  /** The version with which an attempt has last found the idempotency key unused. */
+  private long unusedKeyVersion = VersionedRecord.ABSENT_VERSION;
+
   private @Nullable CommitReply conflictReply;
   private @Nullable StageWait stageWait;
   private @Nullable T functionValue;
@@ -159,7 +163,7 @@ final class TransactionRunner<T extends @Nullable Object>
           attempt.writes,
           deadlineNanos - options.timeout().toNanos(),
           failure);
-      result.completeExceptionally(failure);
+      failTransaction(failure);
     } else if (notApplied.getReason() == Reason.SNAPSHOT_TOO_OLD && canRetry()) {
       snapshotPolicy.requireBarrier();
       retryTransaction(new Retry(Retry.Cause.SNAPSHOT_TOO_OLD, Optional.empty()));
@@ -261,7 +265,7 @@ final class TransactionRunner<T extends @Nullable Object>
             (keys, values) -> ReadView.convertRecords(keys, values).get(0));
     attempt.deferRead(read);
     return read.result.whenComplete((record, error) -> {
-      if (error != null || record.isPresent()) {
+      if (error != null || IdempotencyRecords.isUsed(record)) {
         attempt.endAttempt();
       }
     });
@@ -305,13 +309,16 @@ final class TransactionRunner<T extends @Nullable Object>
     attempt.runDeferredRead();
     var unused =
         lookup.handle((record, error) -> {
-          if (error != null || record.isPresent()) {
+          if (error != null || IdempotencyRecords.isUsed(record)) {
             // The key may have been deleted since the snapshot, so its read is validated too.
             idempotencyRecord = error == null ? record.get() : null;
             functionError = unwrapError(error);
             if (idempotencyRecord != null) {
               attempt.retainRead(idempotencyRecord.key());
             }
+          } else {
+            unusedKeyVersion =
+                record.map(VersionedRecord::version).orElse(VersionedRecord.ABSENT_VERSION);
           }
           finishAttempt();
           return null;
@@ -481,18 +488,38 @@ final class TransactionRunner<T extends @Nullable Object>
   }
 
   private void returnWithoutWrites(long snapshot) {
-    if (functionError != null) {
-      result.completeExceptionally(functionError);
+    Throwable error = functionError;
+    if (error != null) {
+      fenceKey(() -> result.completeExceptionally(error));
     } else if (idempotencyRecord != null) {
       IdempotencyRecords.completeRepeat(
           requireNonNull(options.idempotencyKey()), idempotencyRecord, retries, result);
     } else {
-      completeTransaction(Kind.READ_ONLY, snapshot);
+      fenceKey(() -> completeTransaction(Kind.READ_ONLY, snapshot));
     }
   }
 
-  private void failTransaction(NotAppliedException failure) {
-    result.completeExceptionally(retries.isEmpty() ? failure : failure.withRetries(retries));
+  private void failTransaction(RuntimeException failure) {
+    RuntimeException reported =
+        failure instanceof NotAppliedException notApplied && !retries.isEmpty()
+            ? notApplied.withRetries(retries)
+            : failure;
+    if (IdempotencyFence.isRequiredFor(failure)) {
+      fenceKey(() -> result.completeExceptionally(reported));
+    } else {
+      result.completeExceptionally(reported);
+    }
+  }
+
+  /** Runs {@code report} once no earlier commit with the idempotency key, if any, can apply. */
+  private void fenceKey(Runnable report) {
+    IdempotencyKey key = options.idempotencyKey();
+    if (key == null) {
+      report.run();
+    } else {
+      new IdempotencyFence<T>(session, options, deadlineNanos, key, retries, result, report)
+          .commitFence(unusedKeyVersion);
+    }
   }
 
   private void completeTransaction(Kind kind, long position) {

@@ -138,6 +138,7 @@ class FixedTransactionIdTest {
     var unused =
         startCommit(
             DEFAULT.withIdempotencyKey(IdempotencyKey.of("k").withoutFingerprint()), createId());
+    cluster.answerRead(SNAPSHOT, VersionedValue.ABSENT);
 
     byte[] value = cluster.acceptCommit().transaction().mutations().get(1).value();
     assertThat(IdempotencyRecord.decodeValue(value).fingerprint()).isEmpty();

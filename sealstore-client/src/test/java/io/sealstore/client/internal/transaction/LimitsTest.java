@@ -49,7 +49,10 @@ class LimitsTest {
 
   @Test
   void rejectsOneMoreReadOrPrecondition() {
-    assertThat(getFailure(runFunction(MAX_TRANSACTION_KEYS + 1), IllegalArgumentException.class))
+    var result = runFunction(MAX_TRANSACTION_KEYS + 1);
+    cluster.acceptFence();
+
+    assertThat(getFailure(result, IllegalArgumentException.class))
         .hasMessage("readCount=20001 exceeds the limit of 20000");
     assertThatIllegalArgumentException()
         .isThrownBy(() -> commitConditionally(DEFAULT, MAX_TRANSACTION_KEYS + 1).isDone())

@@ -110,6 +110,7 @@ class RepeatTest {
     cluster.answerRead(SNAPSHOT, ABSENT, ABSENT);
     cluster.answerCommit(Verdict.CONFLICT, RECORD_KEY.getHash(), /* isFromLog= */ false);
     cluster.answerRead(SNAPSHOT, ABSENT);
+    cluster.acceptFence();
 
     assertThat(getFailure(result, NotAppliedException.class).getKey()).isEmpty();
   }
@@ -195,6 +196,7 @@ class RepeatTest {
       cluster.answerRead(LATER_SNAPSHOT, ABSENT);
     }
     cluster.answerRead(LATER_SNAPSHOT, ABSENT, createValue("held"));
+    cluster.acceptFence();
 
     assertThat(cancellation)
         .isEqualTo(TransactionRecord.ofCancellation(first.id(), first.originPosition()));
