@@ -1,6 +1,7 @@
 """Tests against a running cluster, whose gateway is at the environment variable SEALSTORE_URL."""
 
 import http.server
+import itertools
 import json
 import os
 import socket
@@ -293,6 +294,25 @@ class ClientTest(unittest.TestCase):
         client = self.connect_with_faults([lambda forward: drop_reply(forward) or create_refusal(429, "overloaded")])
         client.run_transaction(lambda tx: tx.add_to_counter(self.counter, 1))
         self.assertEqual(self.client.get_counter(self.counter), 1)
+
+    @unittest.expectedFailure
+    def test_reports_commit_whose_repeat_by_proxy_is_refused_for_capacity(self):
+        client = self.connect_with_faults([lambda forward: drop_reply(forward) or create_refusal(507, "memory_full")])
+        self.assertTrue(client.run_transaction(self.sell_seat).value)
+
+    @unittest.expectedFailure
+    def test_cancels_delayed_copy_before_it_reports_refusal_for_capacity(self):
+        delayed_commits = []
+        client = self.connect_with_faults([lambda forward: delayed_commits.append(forward) or create_refusal(507, "disk_full")])
+        self.assertRaisesRegex(NotAppliedError, "disk_full", client.run_transaction, self.sell_seat)
+        delayed_commits[0]()
+        self.assertEqual(self.client.get_counter(self.counter), 0)
+
+    @unittest.expectedFailure
+    def test_reports_unknown_outcome_if_overload_after_repeat_by_proxy_lasts(self):
+        refusal = create_refusal(503, "overloaded")
+        client = self.connect_with_faults(itertools.chain([lambda forward: drop_reply(forward) or refusal], itertools.repeat(lambda _: refusal)))
+        self.assertRaises(OutcomeUnknownError, client.run_transaction, self.sell_seat, timeout_seconds=5)
 
     def test_cancels_delayed_copy_of_refused_request(self):
         delayed_commits = []

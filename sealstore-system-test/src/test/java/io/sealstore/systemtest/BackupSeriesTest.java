@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
 import io.sealstore.client.SealstoreClient;
+import io.sealstore.client.VersionedRecord;
 import io.sealstore.tools.admin.Polling;
 import io.sealstore.tools.backup.BackupManifest;
 import io.sealstore.tools.backup.BackupSeries;
@@ -81,20 +82,29 @@ class BackupSeriesTest {
 
   @Test
   @ExpectedToFail(value = "backup-range-includes-restore", withExceptions = AssertionError.class)
-  void reportsNoRangeAcrossRestoreIntoEmptiedCluster() throws Exception {
-    Path empty = directory.resolve("empty");
-    source.runSubcommand("backup", "--to", empty).assertSuccess();
+  void restoresEmptyStateAtPositionWithinRestore() throws Exception {
+    Path first = directory.resolve("first");
     startBackup();
-    long earlierPosition = putSeat(source, "a", 1);
-    waitUntilCovered(earlierPosition);
+    waitUntilCovered(putSeat(source, "a", 1));
+    source.runSubcommand("backup", "--to", first).assertSuccess();
     source.runSubcommand("delete", "seat", "a").assertSuccess();
-    source.runSubcommand("restore", "--from", empty).assertSuccess();
-    long laterPosition = putSeat(source, "b", 1);
-    waitUntilCovered(laterPosition);
+    source.runSubcommand("restore", "--from", first).assertSuccess();
+    long restoredVersion = readSeat(source, "a").orElseThrow().version();
+    waitUntilCovered(putSeat(source, "b", 1));
 
-    assertThat(BackupSeries.mergeRanges(new BackupSeries(series).readGenerations()))
-        .noneMatch(range ->
-            range.firstPosition() <= earlierPosition && range.lastPosition() >= laterPosition);
+    try (var target = ProcessCluster.startCluster(directory.resolve("target"), 0)) {
+      target
+          .runSubcommand("restore", "--from", series, "--position", restoredVersion)
+          .assertSuccess();
+
+      assertThat(readSeat(target, "a")).isEmpty();
+    }
+  }
+
+  private static Optional<VersionedRecord> readSeat(ProcessCluster cluster, String name) {
+    try (var client = cluster.connectClient()) {
+      return client.runReadOnly(tx -> tx.getRecord(Key.of("seat", name))).value();
+    }
   }
 
   @Test

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -206,6 +207,28 @@ class HttpApiTest {
     JsonNode page =
         gateway.postJson("/v1/scan", Map.of("table", table, "partitionKey", "p")).parseJson(200);
     assertThat(page.findValuesAsString("sortKey")).containsExactly("a", "c");
+  }
+
+  @Test
+  @ExpectedToFail("client-limited-deletion-repeat")
+  void deletesNoFurtherRecordsInRepeatOfLimitedDeletion() throws Exception {
+    for (String sortKey : List.of("a", "b", "c")) {
+      commitPut(createKey(sortKey), "waiting");
+    }
+    Map<String, Object> request = new HashMap<>(Map.of("table", table, "partitionKey", "p"));
+    request.putAll(Map.of("limit", 1, "idempotencyKey", table));
+
+    JsonNode first = gateway.postJson("/v1/delete-range", request).parseJson(200);
+    assertThat(gateway.postJson("/v1/delete-range", request).parseJson(200)).isEqualTo(first);
+    gateway.postJson("/v1/scan", request).parseJson(400);
+    request.put("limit", 2);
+    gateway.postJson("/v1/delete-range", request).parseJson(422);
+    gateway.postJson("/v1/delete-range", first.get("next")).parseJson(200);
+
+    JsonNode page =
+        gateway.postJson("/v1/scan", Map.of("table", table, "partitionKey", "p")).parseJson(200);
+    assertThat(first.get("deletedCount").asInt()).isOne();
+    assertThat(page.findValuesAsString("sortKey")).containsExactly("c");
   }
 
   /** The commit uses another client, so no thread of the gateway has seen its position. */

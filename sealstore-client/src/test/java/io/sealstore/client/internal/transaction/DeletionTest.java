@@ -30,6 +30,7 @@ import io.sealstore.protocol.transaction.Verdict;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Range deletions in one transaction and in several. */
 class DeletionTest {
@@ -123,6 +124,18 @@ class DeletionTest {
     answerScanWithMaximumRowCount();
 
     assertThat(getFailure(result, IllegalArgumentException.class))
+        .hasMessageContaining("writeCount=20001");
+  }
+
+  @Test
+  @ExpectedToFail("history-async-delete-range-drops-put")
+  void failsTransactionWhoseIgnoredDeletionFailsBeforeItsEnd() {
+    AsyncTransaction tx = cluster.client.beginTransaction(DEFAULT);
+    tx.put(Key.of("t", "other"), VALUE);
+    var unusedDeletion = tx.deleteRange(PARTITION);
+    answerScanWithMaximumRowCount();
+
+    assertThat(getFailure(tx.commit(), IllegalArgumentException.class))
         .hasMessageContaining("writeCount=20001");
   }
 

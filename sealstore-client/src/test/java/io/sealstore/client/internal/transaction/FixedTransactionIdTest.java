@@ -19,6 +19,7 @@ import io.sealstore.client.TransactionResult;
 import io.sealstore.client.internal.ScriptedCluster;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Mismatch;
@@ -33,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Conditional commits under an id that the caller knows beforehand. */
 class FixedTransactionIdTest {
@@ -104,6 +106,27 @@ class FixedTransactionIdTest {
     assertThat(getFailure(result, NotAppliedException.class).getReason())
         .isEqualTo(Reason.DISK_FULL);
     assertThat(cluster.hasRequests()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("http-reused-id-closes-client")
+  void reportsBoundOfOtherRequestWithSameId() {
+    var result = startCommit(DEFAULT, createId());
+    cluster.answerCommit(Verdict.OUT_OF_BOUNDS, /* causeHash= */ 7, /* isFromLog= */ true);
+
+    NotAppliedException failure = getFailure(result, NotAppliedException.class);
+    assertThat(failure.getReason()).isEqualTo(Reason.CANCELLED);
+    assertThat(failure).hasMessageContaining("another request");
+  }
+
+  @Test
+  @ExpectedToFail("http-reused-id-closes-client")
+  void reusesNoWritesThatOtherRequestWithSameIdMayHaveReplaced() {
+    var unusedCommit = startCommit(DEFAULT, createId());
+    cluster.acceptCommit();
+    var unusedRead = cluster.client.runTransaction(tx -> tx.get(KEY));
+
+    assertThat(cluster.isNextRequest(ReadRequest.class)).isTrue();
   }
 
   @Test
