@@ -14,6 +14,10 @@ A `get` after the call still returned the deleted record, and a function that di
 | Refuse every call during a deletion | Breaks correct programs, such as two deletions in different partitions. |
 | Number the writes, and skip the later ones | Repairs the put only. Each later read would need its own copy of the buffer. |
 
+That left a deletion that exceeded a limit *before* the function ended: only its future failed, and if the function ignored that, the rest committed. The client cannot know whether
+a future was checked, so in the asynchronous API a failed deletion now fails the attempt, as a failed read does. The blocking call throws, and its caller can still continue.
+
 **Cost.** The deletions of one attempt scan one after the other. A queued write that exceeds a limit of the transaction fails the commit instead of its own call.
+An asynchronous function cannot fall back to a smaller deletion within the same call.
 
 **Tests.** `DeletionTest`, from `keepsPutsThatFollowUnfinishedDeletion` to `failsTransactionWhoseQueuedWriteExceedsLimit`.

@@ -13,9 +13,8 @@ public interface AsyncTransaction extends AsyncReadTransaction, WriteOperations 
 
   /**
    * See {@link Transaction#deleteRange}. Later calls of this attempt, and its commit, take effect
-   * after the deletion. If a write among them exceeds a limit of the transaction, the commit fails.
-   * A deletion that exceeds one deletes nothing and fails its future; if that happens before the
-   * attempt ends, the caller must check it.
+   * after the deletion. If the deletion, or a write among them, exceeds a limit of the transaction,
+   * the commit fails.
    */
   default CompletableFuture<RangeDeletion> deleteRange(ScanQuery query) {
     return deleteRange(query, ChangeFeed.NO_BOUND);
@@ -26,6 +25,14 @@ public interface AsyncTransaction extends AsyncReadTransaction, WriteOperations 
    * remains. It counts toward the limit of {@code query}.
    */
   CompletableFuture<RangeDeletion> deleteRange(ScanQuery query, Position through);
+
+  /**
+   * As {@link #deleteRange(ScanQuery)}, for a caller that throws a failure. The attempt can then
+   * continue without the deletion.
+   *
+   * @hidden
+   */
+  CompletableFuture<RangeDeletion> deleteRangeForBlockingCall(ScanQuery query);
 
   /**
    * Makes the commit conflict like a read of {@code keys}, without a transfer of their values.

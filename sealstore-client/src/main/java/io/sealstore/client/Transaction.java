@@ -49,7 +49,7 @@ public final class Transaction extends ReadTransaction implements WriteOperation
    * and each record counts as one write. {@link SealstoreClient#deleteRange} deletes any number.
    */
   public RangeDeletion deleteRange(ScanQuery query) {
-    return BlockingCalls.awaitCall(() -> transaction.deleteRange(query));
+    return BlockingCalls.awaitCall(() -> transaction.deleteRangeForBlockingCall(query));
   }
 
   /**

@@ -19,7 +19,7 @@ final class CallQueue {
   private volatile boolean isClosed;
   private volatile @Nullable Throwable unreportedFailure;
 
-  /** Returns the failure of a write or deletion that the caller could not see before its end. */
+  /** Returns the failure of a write or deletion that the caller may not have seen. */
   @Nullable Throwable getUnreportedFailure() {
     return unreportedFailure;
   }
@@ -41,15 +41,19 @@ final class CallQueue {
     return result;
   }
 
-  /** The result completes after the calls that waited, so the caller's next write does not wait. */
-  <T> CompletableFuture<T> startDeletion(Supplier<CompletableFuture<T>> deletion) {
+  /**
+   * The result completes after the calls that waited, so the caller's next write does not wait.
+   * Unless it {@code isAwaited}, the caller can miss its failure, which then fails the attempt.
+   */
+  <T> CompletableFuture<T> startDeletion(
+      Supplier<CompletableFuture<T>> deletion, boolean isAwaited) {
     if (isClosed) {
       return CompletableFuture.failedFuture(new IllegalStateException(Attempt.ENDED_DETAIL));
     }
     var turn = new CompletableFuture<Boolean>();
     CompletableFuture<T> result =
         turn.thenCompose(hasTurn -> deletion.get())
-            .whenComplete((value, failure) -> finishDeletion(failure));
+            .whenComplete((value, failure) -> finishDeletion(failure, isAwaited));
     synchronized (this) {
       if (waitingCalls == null) {
         waitingCalls = new ArrayDeque<>();
@@ -100,8 +104,8 @@ final class CallQueue {
     }
   }
 
-  private void finishDeletion(@Nullable Throwable failure) {
-    if (failure != null && isClosed) {
+  private void finishDeletion(@Nullable Throwable failure, boolean isAwaited) {
+    if (failure != null && (isClosed || !isAwaited)) {
       unreportedFailure = failure;
     }
     setDeleting(false);

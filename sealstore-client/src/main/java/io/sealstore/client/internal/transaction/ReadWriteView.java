@@ -60,9 +60,20 @@ final class ReadWriteView extends ReadView implements AsyncTransaction {
 
   @Override
   public CompletableFuture<RangeDeletion> deleteRange(ScanQuery query, Position through) {
-    return attempt.calls.startDeletion(() ->
-        new AttemptDeletion(attempt, /* isRangeTracked= */ true, through.value())
-            .deleteRange(query));
+    return startDeletion(query, through.value(), /* isAwaited= */ false);
+  }
+
+  @Override
+  public CompletableFuture<RangeDeletion> deleteRangeForBlockingCall(ScanQuery query) {
+    return startDeletion(query, Long.MAX_VALUE, /* isAwaited= */ true);
+  }
+
+  private CompletableFuture<RangeDeletion> startDeletion(
+      ScanQuery query, long maxVersion, boolean isAwaited) {
+    return attempt.calls.startDeletion(
+        () ->
+            new AttemptDeletion(attempt, /* isRangeTracked= */ true, maxVersion).deleteRange(query),
+        isAwaited);
   }
 
   @Override

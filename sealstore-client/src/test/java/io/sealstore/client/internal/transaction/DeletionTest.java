@@ -30,7 +30,6 @@ import io.sealstore.protocol.transaction.Verdict;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Range deletions in one transaction and in several. */
 class DeletionTest {
@@ -128,7 +127,6 @@ class DeletionTest {
   }
 
   @Test
-  @ExpectedToFail("history-async-delete-range-drops-put")
   void failsTransactionWhoseIgnoredDeletionFailsBeforeItsEnd() {
     AsyncTransaction tx = cluster.client.beginTransaction(DEFAULT);
     tx.put(Key.of("t", "other"), VALUE);
