@@ -12,6 +12,10 @@ Refusing every limit would have broken programs that work. Putting the remaining
 My first fix caused the second bug, which another independent tester (a model) found. After a conflict it left the rewritten records, as a deletion in pages does, and
 deleted as many others behind them. A limited deletion now is exactly `tx.deleteRange` with retries.
 
+**Over HTTP,** each copy of `/v1/delete-range` deleted `limit` further records, and a lost response left nothing to resolve. The request now takes an `idempotencyKey`, whose stored result
+gives every copy the first response. A request without one has no identity, like a commit without a key or an id: its copy equals a second call, which must delete further records.
+Selecting the records at `throughPosition` would need no key, but fails once that snapshot is discarded, as after the outage that lost the response.
+
 **Cost.** A limited deletion that finds over 20,000 records, or 8 MiB of keys, throws `IllegalArgumentException` and deletes nothing.
 
-**Tests.** In `DeletionTest`, `deletesLimitedQueryInOneTransaction` and `deletesNothingBeyondLimitAfterConflict`.
+**Tests.** In `DeletionTest`, `deletesLimitedQueryInOneTransaction` and `deletesNothingBeyondLimitAfterConflict`; `HttpApiTest.deletesNoFurtherRecordsInRepeatOfLimitedDeletion`.

@@ -18,4 +18,5 @@ errors. Sending blank strings in Base64 would break the documented form of respo
 
 **Cost.** None.
 
-**Tests.** None, because it needs the generator.
+**Test.** `OpenApiTest.hasNoOptionalValueWithoutType`, expected to fail. It checks the cause in the schema, and does not run the generator. Requiring `value` would change the
+documented response for an absent record.

@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.sealstore.client.internal.ClientCore;
 import io.sealstore.client.internal.request.RequestChannel;
 import io.sealstore.transport.ClusterAddresses;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 
 /**
@@ -15,11 +16,17 @@ public final class ClientConnection implements AutoCloseable {
   private final ClientCore core;
   private final RequestChannel channel;
   private final ScheduledExecutorService eventLoop;
+  private final Future<?> termination;
 
-  ClientConnection(ClientCore core, RequestChannel channel, ScheduledExecutorService eventLoop) {
+  ClientConnection(
+      ClientCore core,
+      RequestChannel channel,
+      ScheduledExecutorService eventLoop,
+      Future<?> termination) {
     this.core = core;
     this.channel = channel;
     this.eventLoop = eventLoop;
+    this.termination = termination;
   }
 
   /**
@@ -48,6 +55,15 @@ public final class ClientConnection implements AutoCloseable {
    */
   public ScheduledExecutorService getEventLoop() {
     return eventLoop;
+  }
+
+  /**
+   * Returns whether the client's thread has ended, as after an internal error.
+   *
+   * @hidden
+   */
+  public boolean isTerminated() {
+    return termination.isDone();
   }
 
   /**

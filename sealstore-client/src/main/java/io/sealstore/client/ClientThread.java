@@ -41,7 +41,10 @@ final class ClientThread implements ClientHost {
 
   ClientConnection createConnection(int gatewayIndex, @Nullable String preferredGatewayId) {
     return new ClientConnection(
-        core, core.createChannel(gatewayIndex, preferredGatewayId), eventLoop);
+        core,
+        core.createChannel(gatewayIndex, preferredGatewayId),
+        eventLoop,
+        host.getTermination());
   }
 
   void updateCluster(ClusterConfig cluster) {

@@ -138,8 +138,11 @@ public final class HttpService implements AutoCloseable {
     routes.addAll(new NodeRoutes(node.id(), adminClient, metrics, eventLoop).getRoutes());
     routes.addAll(new StatusRoutes(currentConfig, adminClient).getRoutes());
     if (node.hasRole(Role.GATEWAY)) {
-      var connection = ClientConnection.openOnEventLoop(eventLoop, config, addresses, node.id());
-      routes.addAll(ApiRoutes.createRoutes(connection::createClient, eventLoop, deletions));
+      routes.addAll(
+          ApiRoutes.createRoutes(
+              () -> ClientConnection.openOnEventLoop(eventLoop, config, addresses, node.id()),
+              eventLoop,
+              deletions));
     }
     return routes;
   }

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -210,7 +209,6 @@ class HttpApiTest {
   }
 
   @Test
-  @ExpectedToFail("client-limited-deletion-repeat")
   void deletesNoFurtherRecordsInRepeatOfLimitedDeletion() throws Exception {
     for (String sortKey : List.of("a", "b", "c")) {
       commitPut(createKey(sortKey), "waiting");

@@ -1,6 +1,6 @@
 package io.sealstore.http.api;
 
-import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.ClientConnection;
 import io.sealstore.http.api.Bodies.CommitRequest;
 import io.sealstore.http.api.Bodies.DeleteIdempotencyKeysRequest;
 import io.sealstore.http.api.Bodies.OutcomeRequest;
@@ -21,13 +21,16 @@ import java.util.function.Supplier;
 public final class ApiRoutes {
   private ApiRoutes() {}
 
-  /** Returns routes whose clients come from {@code clientFactory} and run on {@code eventLoop}. */
+  /**
+   * Returns routes whose connections come from {@code connectionFactory} and run on {@code
+   * eventLoop}.
+   */
   public static List<Route> createRoutes(
-      Supplier<AsyncSealstoreClient> clientFactory, Executor eventLoop, DeletionBudget deletions) {
-    AsyncSealstoreClient client = clientFactory.get();
-    var reads = new ReadHandler(client);
-    var commits = new CommitHandler(client, deletions);
-    var reservations = new ReservationHandler(client);
+      Supplier<ClientConnection> connectionFactory, Executor eventLoop, DeletionBudget deletions) {
+    var clients = new ApiClients(connectionFactory);
+    var reads = new ReadHandler(clients::getSharedClient);
+    var commits = new CommitHandler(clients::getSharedClient, deletions);
+    var reservations = new ReservationHandler(clients::getSharedClient);
     var pages = new ChangePages();
     return List.of(
         Route.ofPost("/v1/read", Access.READ_ONLY, ReadRequest.class, reads::readKeys),
@@ -58,7 +61,8 @@ public final class ApiRoutes {
         Route.ofGet(
                 "/v1/changes",
                 request ->
-                    new ChangeStream(clientFactory.get(), pages, eventLoop, request).startStream())
+                    new ChangeStream(clients.createClient(), pages, eventLoop, request)
+                        .startStream())
             .withKind(Route.Kind.STREAM),
         Route.ofResource("/openapi.json", ApiRoutes.class, "openapi.json", Response.JSON));
   }

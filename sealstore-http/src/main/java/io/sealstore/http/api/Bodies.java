@@ -37,6 +37,7 @@ interface Bodies {
       @Nullable Integer limit,
       @Nullable Boolean reverse,
       @Nullable Long throughPosition,
+      @Nullable String idempotencyKey,
       @Nullable Options options) {}
 
   record ScanResponse(long position, List<StoredRecord> records, @Nullable ScanRequest next) {}

@@ -6,8 +6,10 @@ import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.IdempotencyKey;
 import io.sealstore.client.Precondition;
+import io.sealstore.client.RangeDeletion;
 import io.sealstore.client.ReadMode;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
@@ -32,11 +34,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,10 +51,10 @@ final class CommitHandler {
   /** How many keys the client library deletes in one transaction. */
   private static final int IDEMPOTENCY_KEYS_PER_PAGE = 2048;
 
-  private final AsyncSealstoreClient client;
+  private final Supplier<AsyncSealstoreClient> client;
   private final DeletionBudget deletions;
 
-  CommitHandler(AsyncSealstoreClient client, DeletionBudget deletions) {
+  CommitHandler(Supplier<AsyncSealstoreClient> client, DeletionBudget deletions) {
     this.client = client;
     this.deletions = deletions;
   }
@@ -74,12 +78,13 @@ final class CommitHandler {
     if (request.reservationId() != null) {
       commit =
           client
+              .get()
               .getReservation(request.reservationId())
               .commitConditionally(options, transactionId, preconditions, writer);
     } else if (transactionId != null) {
-      commit = client.commitConditionally(options, transactionId, preconditions, writer);
+      commit = client.get().commitConditionally(options, transactionId, preconditions, writer);
     } else {
-      commit = client.commitConditionally(options, preconditions, writer);
+      commit = client.get().commitConditionally(options, preconditions, writer);
     }
     return createResponse(
         commit,
@@ -93,18 +98,35 @@ final class CommitHandler {
   CompletionStage<DeleteRangeResponse> deleteRange(ScanRequest request) {
     ScanQuery query =
         ScanRequests.createQuery(request, Limits.MAX_TRANSACTION_KEYS, DEFAULT_DELETE_LIMIT);
-    TransactionOptions options = createOptions(request.options());
+    TransactionOptions options = createDeletionOptions(request, query);
     Position through = createBound(request.throughPosition());
+    Function<AsyncTransaction, CompletionStage<RangeDeletion>> function =
+        tx ->
+            tx.deleteRange(query, through)
+                .thenApply(deletion -> {
+                  if (options.idempotencyKey() != null) {
+                    tx.setStoredResult(StoredDeletions.encodeResult(deletion));
+                  }
+                  return deletion;
+                });
     return createResponse(
-        deletions.runDeletion(
-            query.getLimit(),
-            request.partitionKey().length,
-            () -> client.runTransaction(options, tx -> tx.deleteRange(query, through))),
+        deletions
+            .runDeletion(
+                query.getLimit(),
+                request.partitionKey().length,
+                () -> client.get().runTransaction(options, function))
+            .thenApply(result -> {
+              RangeDeletion deletion =
+                  result.isDuplicate()
+                      ? StoredDeletions.decodeResult(result, query)
+                      : result.value();
+              return Map.entry(result.position(), deletion);
+            }),
         result ->
             new DeleteRangeResponse(
-                result.position().value(),
-                result.value().deletedCount(),
-                ScanRequests.createNextRequest(request, result.value().nextQuery())));
+                result.getKey().value(),
+                result.getValue().deletedCount(),
+                ScanRequests.createNextRequest(request, result.getValue().nextQuery())));
   }
 
   CompletionStage<DeleteIdempotencyKeysResponse> deleteIdempotencyKeys(
@@ -114,7 +136,7 @@ final class CommitHandler {
     String prefix = request.prefix();
     if (request.key() != null && prefix == null) {
       return createResponse(
-          client.deleteIdempotencyKey(options, request.key(), through),
+          client.get().deleteIdempotencyKey(options, request.key(), through),
           existed -> new DeleteIdempotencyKeysResponse(existed ? 1 : 0));
     }
     if (request.key() == null && prefix != null) {
@@ -122,7 +144,7 @@ final class CommitHandler {
           deletions.runDeletion(
               IDEMPOTENCY_KEYS_PER_PAGE,
               /* partitionKeyBytes= */ 3,
-              () -> client.deleteIdempotencyKeys(options, prefix, through)),
+              () -> client.get().deleteIdempotencyKeys(options, prefix, through)),
           DeleteIdempotencyKeysResponse::new);
     }
     throw new IllegalArgumentException("exactly one of key and prefix is required");
@@ -130,12 +152,14 @@ final class CommitHandler {
 
   CompletionStage<TransactionIdResponse> createTransactionId(TransactionIdRequest request) {
     return client
+        .get()
         .createTransactionId(createOptions(request.options()))
         .thenApply(TransactionIdResponse::new);
   }
 
   CompletionStage<OutcomeResponse> resolveOutcome(OutcomeRequest request) {
     return client
+        .get()
         .resolveOutcome(Options.toTransactionOptions(request.options()), request.transactionId())
         .thenApply(position ->
             new OutcomeResponse(position.isPresent(), position.map(Position::value).orElse(null)));
@@ -165,6 +189,13 @@ final class CommitHandler {
       throw new IllegalArgumentException("options.stale=true is not valid for a commit");
     }
     return options;
+  }
+
+  private static TransactionOptions createDeletionOptions(ScanRequest request, ScanQuery query) {
+    TransactionOptions options = createOptions(request.options());
+    return request.idempotencyKey() == null
+        ? options
+        : options.withIdempotencyKey(StoredDeletions.createKey(request.idempotencyKey(), query));
   }
 
   private static Position createBound(@Nullable Long throughPosition) {

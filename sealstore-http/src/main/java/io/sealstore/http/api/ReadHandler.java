@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers each read and scan with one read-only transaction. */
@@ -36,9 +37,9 @@ final class ReadHandler {
 
   private record Values(List<StoredRecord> records, List<CounterValue> counters) {}
 
-  private final AsyncSealstoreClient client;
+  private final Supplier<AsyncSealstoreClient> client;
 
-  ReadHandler(AsyncSealstoreClient client) {
+  ReadHandler(Supplier<AsyncSealstoreClient> client) {
     this.client = client;
   }
 
@@ -47,6 +48,7 @@ final class ReadHandler {
     List<Key> counters = requireNonNullElse(request.counters(), List.of());
     ScanRequests.checkCount("keyCount", keys.size() + counters.size(), MAX_RECORD_COUNT);
     return client
+        .get()
         .runReadOnly(
             createOptions(request.options()),
             tx ->
@@ -63,6 +65,7 @@ final class ReadHandler {
   CompletionStage<ScanResponse> scanPartition(ScanRequest request) {
     ScanQuery query = createQuery(request);
     return client
+        .get()
         .runReadOnly(createOptions(request.options()), tx -> tx.scan(query))
         .thenApply(result ->
             new ScanResponse(
@@ -74,6 +77,7 @@ final class ReadHandler {
   CompletionStage<CounterScanResponse> scanCounters(ScanRequest request) {
     ScanQuery query = createQuery(request);
     return client
+        .get()
         .runReadOnly(createOptions(request.options()), tx -> tx.scanCounters(query))
         .thenApply(result ->
             new CounterScanResponse(
@@ -86,13 +90,16 @@ final class ReadHandler {
 
   CompletionStage<PositionResponse> fetchPosition(PositionRequest request) {
     return client
+        .get()
         .fetchLatestPosition(Options.toTransactionOptions(request.options()))
         .thenApply(position -> new PositionResponse(position.value()));
   }
 
   private static ScanQuery createQuery(ScanRequest request) {
-    if (request.throughPosition() != null) {
-      throw new IllegalArgumentException("throughPosition is valid only for a deletion");
+    if (request.throughPosition() != null || request.idempotencyKey() != null) {
+      throw new IllegalArgumentException(
+          (request.throughPosition() != null ? "throughPosition" : "idempotencyKey")
+              + " is valid only for a deletion");
     }
     return ScanRequests.createQuery(request, MAX_RECORD_COUNT, DEFAULT_SCAN_LIMIT);
   }

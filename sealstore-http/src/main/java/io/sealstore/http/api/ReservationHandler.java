@@ -13,18 +13,20 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Supplier;
 
 /** Gives a transaction that spans several requests its turn on contended keys. */
 final class ReservationHandler {
-  private final AsyncSealstoreClient client;
+  private final Supplier<AsyncSealstoreClient> client;
 
-  ReservationHandler(AsyncSealstoreClient client) {
+  ReservationHandler(Supplier<AsyncSealstoreClient> client) {
     this.client = client;
   }
 
   CompletionStage<ReserveResponse> pollTurn(ReserveRequest request) {
     Integer remainingMillis = request.remainingMillis();
     return client
+        .get()
         .getReservation(request.reservationId())
         .pollTurn(
             Options.toTransactionOptions(request.options()),
@@ -40,6 +42,7 @@ final class ReservationHandler {
 
   CompletionStage<UnreserveResponse> releaseTurn(UnreserveRequest request) {
     return client
+        .get()
         .getReservation(request.reservationId())
         .releaseTurn()
         .thenApply(_ -> new UnreserveResponse());

@@ -54,6 +54,7 @@ final class ScanRequests {
                 previous.limit(),
                 previous.reverse(),
                 previous.throughPosition(),
+                /* idempotencyKey= */ null,
                 previous.options()))
         .orElse(null);
   }

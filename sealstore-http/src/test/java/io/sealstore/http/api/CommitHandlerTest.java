@@ -35,7 +35,7 @@ class CommitHandlerTest {
 
   @Test
   void refusesDeletionsWhoseKeysExceedTheBudgetUntilOneEnds() {
-    var handler = new CommitHandler(client, new DeletionBudget(Limits.MAX_TRANSACTION_BYTES));
+    var handler = new CommitHandler(() -> client, new DeletionBudget(Limits.MAX_TRANSACTION_BYTES));
     ScanRequest range =
         parseBody("{\"table\":\"t\",\"partitionKey\":\"p\",\"limit\":20000}", ScanRequest.class);
     var keys = parseBody("{\"prefix\":\"\"}", DeleteIdempotencyKeysRequest.class);

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -69,6 +70,18 @@ class OpenApiTest {
   void listsEveryErrorCode() {
     assertThat(readStrings(SCHEMAS.at("/ErrorBody/properties/error/enum")))
         .isEqualTo(Stream.of(ErrorCode.values()).map(ErrorCode::toString).toList());
+  }
+
+  /**
+   * OpenAPI Generator wraps such a property in JsonNullable, which reads a blank string as absent.
+   */
+  @Test
+  @ExpectedToFail("journal/bug-http-generated-client-drops-blank-bytes.md")
+  void hasNoOptionalValueWithoutType() {
+    boolean isRequired = readStrings(SCHEMAS.at("/StoredRecord/required")).contains("value");
+    JsonNode schema = SCHEMAS.get(formatSchemaType(SCHEMAS.at("/StoredRecord/properties/value")));
+
+    assertThat(isRequired || schema.has("type")).isTrue();
   }
 
   @Test

@@ -136,7 +136,11 @@ final class Commit extends Request {
         writes.getCounterUpdates().stream()
             .filter(candidate -> candidate.key().getHash() == outcome.causeHash())
             .findFirst()
-            .orElseThrow();
+            .orElse(null);
+    if (update == null) {
+      return new NotAppliedException(
+          Reason.CANCELLED, null, "another request has used this transaction id; use a new id");
+    }
     Key name = update.key().toCounterName();
     if (outcome.verdict() == Verdict.MEMORY_FULL) {
       return new NotAppliedException(
@@ -221,7 +225,8 @@ final class Commit extends Request {
         session.advanceKnownPosition(reply.snapshot());
         session.recordRecentPosition(reply.snapshot());
       }
-      if (outcome.verdict() == Verdict.COMMITTED) {
+      // The verdict of a fixed id can be that of a request with other writes.
+      if (outcome.verdict() == Verdict.COMMITTED && fixedId == null) {
         session.lastCommit.replaceCommit(
             record.id().sequence(),
             writes,

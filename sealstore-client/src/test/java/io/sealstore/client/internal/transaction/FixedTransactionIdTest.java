@@ -34,7 +34,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Conditional commits under an id that the caller knows beforehand. */
 class FixedTransactionIdTest {
@@ -109,7 +108,6 @@ class FixedTransactionIdTest {
   }
 
   @Test
-  @ExpectedToFail("http-reused-id-closes-client")
   void reportsBoundOfOtherRequestWithSameId() {
     var result = startCommit(DEFAULT, createId());
     cluster.answerCommit(Verdict.OUT_OF_BOUNDS, /* causeHash= */ 7, /* isFromLog= */ true);
@@ -120,7 +118,6 @@ class FixedTransactionIdTest {
   }
 
   @Test
-  @ExpectedToFail("http-reused-id-closes-client")
   void reusesNoWritesThatOtherRequestWithSameIdMayHaveReplaced() {
     var unusedCommit = startCommit(DEFAULT, createId());
     cluster.acceptCommit();
