@@ -20,7 +20,8 @@ key. A conditional commit now looks its key up before it reports `MEMORY_FULL` o
 
 **Cost.** A request can hold a quarter more objects. A commit with a key that a full store refuses costs one read.
 
-**Still open.** A function that writes nothing is validated by a commit with one more condition, which always fails, so it can read only 19,999 keys
-(`test_validates_maximum_read_count_with_idempotency_key`, expected to fail). Validating in two requests would miss a key that is created and deleted between them.
+A function that writes nothing was validated by a commit with one more condition, which always fails, so it could read only 19,999 keys. Now the condition of its last read is the one that
+fails, and the error reports that record's version (`test_validates_maximum_read_count_with_idempotency_key`). Only a function that reads nothing but ranges still needs the extra condition.
+Validating in two requests would miss a key that is created and deleted between them.
 
 **Tests.** `test_commits_only_writes_of_function` and `test_reads_and_writes_maximum_key_count` in `python/tests/test_client.py`.

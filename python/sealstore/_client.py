@@ -23,9 +23,9 @@ INVALID_WRITE_REASONS = ("invalid_request", "body_too_large")
 # The largest keys of one page stay below the size limit of a transaction.
 DELETION_PAGE_SIZE = 2048
 
-# A commit needs a write. This key's is never applied, because no commit has the position in FAILING_CONDITION.
-ABSENT_KEY = encode_key(Key("sealstore-python", ""))
-FAILING_CONDITION = {"key": ABSENT_KEY, "version": "1"}
+# A commit needs a write. This key's is never applied, because no commit has the position FAILING_VERSION.
+ABSENT_KEY = Key("sealstore-python", "")
+FAILING_VERSION = "1"
 
 
 class Client:
@@ -222,13 +222,17 @@ class Client:
         """Raises NotAppliedError if a read is outdated. Returns the reply of the commit that used key, if any."""
         if key is None and transaction._snapshot_count <= 1:
             return None
-        # The last condition always fails, so nothing is written, and the error lists any other that fails.
-        conditions = transaction._encode_conditions() + [FAILING_CONDITION]
-        request = {"conditions": conditions, "deletes": [ABSENT_KEY], **encode_idempotency_key(key)}
+        # The last condition always fails, so nothing is written. The error has its key's version, and any other that fails.
+        conditions, last_read = transaction._encode_conditions(), transaction._find_last_read()
+        if last_read is not None:
+            conditions.pop()
+        last_key, last_version = last_read or (ABSENT_KEY, 0)
+        conditions.append({"key": encode_key(last_key), "version": FAILING_VERSION})
+        request = {"conditions": conditions, "deletes": [encode_key(ABSENT_KEY)], **encode_idempotency_key(key)}
         try:
             return self._gateways.send_request("commit", request, deadline)
         except NotAppliedError as error:
-            if error.failed_condition_count != 1 or error.key != decode_key(ABSENT_KEY):
+            if error.key != last_key or list(error.failed_versions) != [last_version]:
                 raise
             return None
 

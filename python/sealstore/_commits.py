@@ -4,9 +4,12 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from ._errors import NotAppliedError, OutcomeUnknownError
+from ._errors import NotAppliedError, OutcomeUnknownError, UnsentRequestError
 from ._gateways import TRANSIENT_REASONS, Deadline, Gateways
 from ._values import IdempotencyKey, Json
+
+# These hold only for one copy of a request, and a proxy may have sent another.
+SINGLE_COPY_REASONS = (*TRANSIENT_REASONS, "disk_full", "memory_full")
 
 
 @dataclass
@@ -128,20 +131,19 @@ class Committer:
         return committed_reply
 
     def _send_commit(self, request: Json, deadline: Deadline) -> Json:
-        """Raises NotAppliedError with a transient reason only if the cluster has cancelled the id."""
-        while True:
-            try:
-                return self._gateways.send_once("commit", request, deadline)
-            except NotAppliedError as error:
-                if error.reason not in TRANSIENT_REASONS:
-                    raise
-                # A proxy may have sent a second copy, whose outcome only the same id finds.
-                deadline.wait_for_retry(error)
-            except OutcomeUnknownError as error:
-                position = self.resolve_outcome(request["transactionId"], deadline)
-                if position is None:
-                    raise NotAppliedError("unavailable", f"the commit had no effect: {error}") from error
-                return {"position": position, "duplicate": False, **select_stored_result(request)}
+        """Raises NotAppliedError only if no copy of the request can take effect."""
+        try:
+            return self._gateways.send_once("commit", request, deadline)
+        except NotAppliedError as error:
+            if error.reason not in SINGLE_COPY_REASONS or isinstance(error, UnsentRequestError):
+                raise
+            failure = error
+        except OutcomeUnknownError as error:
+            failure = NotAppliedError("unavailable", f"the commit had no effect: {error}")
+        position = self.resolve_outcome(request["transactionId"], deadline)
+        if position is None:
+            raise failure
+        return {"position": position, "duplicate": False, **select_stored_result(request)}
 
 
 def select_stored_result(request: Json) -> Json:

@@ -1,5 +1,7 @@
 """The failures of a call."""
 
+from collections.abc import Sequence
+
 from ._values import Key
 
 
@@ -14,15 +16,20 @@ class NotAppliedError(SealstoreError):
     the conflicting record or of the counter that is out of bounds.
     """
 
-    def __init__(self, reason: str, message: str, key: Key | None = None, failed_condition_count: int = 0) -> None:
+    def __init__(self, reason: str, message: str, key: Key | None = None, failed_versions: Sequence[int] = ()) -> None:
         super().__init__(reason, message, key)
         self.reason = reason
         self.message = message
         self.key = key
-        self.failed_condition_count = failed_condition_count
+        self.failed_versions = failed_versions
+        self.failed_condition_count = len(failed_versions)
 
     def __str__(self) -> str:
         return f"reason={self.reason}: {self.message}"
+
+
+class UnsentRequestError(NotAppliedError):
+    """No connection could be opened, so no copy of the request exists."""
 
 
 class OutcomeUnknownError(SealstoreError):

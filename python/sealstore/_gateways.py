@@ -14,7 +14,7 @@ from contextlib import suppress
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from ._errors import NotAppliedError, OutcomeUnknownError
+from ._errors import NotAppliedError, OutcomeUnknownError, UnsentRequestError
 from ._values import Json, decode_key
 
 # The time after which a silent gateway is left. Within a call, it doubles whenever it passes at that gateway.
@@ -127,7 +127,8 @@ class Gateway:
             return reply
         if isinstance(reply, dict) and reply.get("outcome") == "not_applied":
             key = decode_key(reply["key"]) if "key" in reply else None
-            raise NotAppliedError(reply["error"], reply["message"], key, len(reply.get("failedConditions", ())))
+            versions = [int(condition["version"]) for condition in reply.get("failedConditions", ())]
+            raise NotAppliedError(reply["error"], reply["message"], key, versions)
         is_forgotten = isinstance(reply, dict) and reply.get("forgotten") is True
         raise OutcomeUnknownError(f"url={self._url}: status={response.status}, body={reply}", None, is_forgotten)
 
@@ -156,7 +157,7 @@ class Gateway:
             connection.connect()
         except OSError as error:
             connection.close()
-            raise NotAppliedError("unavailable", f"cannot connect to url={self._url}: {error}") from error
+            raise UnsentRequestError("unavailable", f"cannot connect to url={self._url}: {error}") from error
         return connection
 
 

@@ -95,6 +95,12 @@ class Transaction:
             for key, record in self._records.items()
         ]
 
+    def _find_last_read(self) -> tuple[Key, int] | None:
+        """Returns the key and the version of the last condition, unless that is a range."""
+        for key, record in reversed(self._records.items()):
+            return key, record.version if record else 0
+        return None
+
     def _encode_claim(self, conflict_key: Key | None) -> Json:
         """Returns the fields of a reservation for an attempt like this one."""
         written_keys = sorted(self._written_values, key=lambda key: key != conflict_key)

@@ -149,6 +149,16 @@ class ClientTest(unittest.TestCase):
             self.client.run_transaction(raise_value)
         self.assertEqual(self.client.get_records([self.counter]), [None])
 
+    def test_validates_last_read_of_function_without_writes(self):
+        def read_outdated_value(tx):
+            tx.get(self.counter)
+            value = tx.get(self.seat)
+            if value is None:
+                self.put_value(self.seat, "current")
+            return value
+
+        self.assertEqual(self.client.run_transaction(read_outdated_value).value, b"current")
+
     def test_validates_reads_before_any_type_of_exception(self):
         for error in (NotAppliedError("unbalanced", ""), OutcomeUnknownError(), SystemExit()):
             self.delete_record(self.seat)
@@ -187,7 +197,6 @@ class ClientTest(unittest.TestCase):
         position = self.client.run_transaction(rewrite_records).position
         self.assertEqual(self.client.get_records(keys[-1:])[0].version, position)
 
-    @unittest.expectedFailure
     def test_validates_maximum_read_count_with_idempotency_key(self):
         keys = [self.create_key(str(index)) for index in range(20_000)]
         self.client.run_transaction(
@@ -295,12 +304,10 @@ class ClientTest(unittest.TestCase):
         client.run_transaction(lambda tx: tx.add_to_counter(self.counter, 1))
         self.assertEqual(self.client.get_counter(self.counter), 1)
 
-    @unittest.expectedFailure
     def test_reports_commit_whose_repeat_by_proxy_is_refused_for_capacity(self):
         client = self.connect_with_faults([lambda forward: drop_reply(forward) or create_refusal(507, "memory_full")])
         self.assertTrue(client.run_transaction(self.sell_seat).value)
 
-    @unittest.expectedFailure
     def test_cancels_delayed_copy_before_it_reports_refusal_for_capacity(self):
         delayed_commits = []
         client = self.connect_with_faults([lambda forward: delayed_commits.append(forward) or create_refusal(507, "disk_full")])
@@ -308,7 +315,6 @@ class ClientTest(unittest.TestCase):
         delayed_commits[0]()
         self.assertEqual(self.client.get_counter(self.counter), 0)
 
-    @unittest.expectedFailure
     def test_reports_unknown_outcome_if_overload_after_repeat_by_proxy_lasts(self):
         refusal = create_refusal(503, "overloaded")
         client = self.connect_with_faults(itertools.chain([lambda forward: drop_reply(forward) or refusal], itertools.repeat(lambda _: refusal)))
