@@ -1,6 +1,6 @@
 # status-page-wrong-moments
 
-**Open. Found by** an independent tester (a model). These are four faults of the status page, each with a test in `StatusPageTest` that is expected to fail.
+**Found by** an independent tester (a model). These are four faults of the status page, each with a test in `StatusPageTest`.
 
 | Symptom | Cause | Test |
 |---|---|---|
@@ -11,4 +11,7 @@
 
 The first three tests replace the page's `fetch`, because the real moments are too short to meet reliably. A paused reader alone stayed within the page's timeout.
 
-**Fix.** The first three need a few lines of `status.js`. For the last, a majority of the layout servers and one reader per shard would suffice; that was not tried.
+**Fix.** The page shows "No epoch yet" only for epoch 0, turns to "Unknown" after 3 s without an answer, and escapes invisible characters. The node waits 2 s
+for each round of the hot keys' requests. Waiting only for a majority and one reader per shard was not built, because the inspector does not know the readers' buckets.
+
+**Cost.** A key whose readers all need over 2 s is shown as its hash.

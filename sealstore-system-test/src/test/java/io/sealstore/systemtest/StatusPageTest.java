@@ -25,7 +25,6 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The status page in a real browser. It leaves a screenshot in {@code target/status-page.png}. */
 @ExtendWith(SharedCluster.class)
@@ -66,7 +65,6 @@ class StatusPageTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-status-page-wrong-moments.md")
   void showsNoHealthyStateWhileServingNodeIsSilent() throws Exception {
     try (var browser = new Browser(directory)) {
       openHealthyPage(browser);
@@ -84,7 +82,6 @@ class StatusPageTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-status-page-wrong-moments.md")
   void showsMissingEpochHistoryAsUnknown() throws Exception {
     try (var browser = new Browser(directory)) {
       openHealthyPage(browser);
@@ -101,7 +98,6 @@ class StatusPageTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-status-page-wrong-moments.md")
   void escapesInvisibleCharactersOfKeys() throws Exception {
     try (var browser = new Browser(directory)) {
       openHealthyPage(browser);
@@ -161,7 +157,6 @@ class StatusPageTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-status-page-wrong-moments.md")
   void answersHotKeysWithinTimeoutOfPageWhileReaderAndLayoutServerArePaused() throws Exception {
     try (var ownCluster =
         new ProcessCluster(directory.resolve("cluster"), new LocalTopology(1, 1, 1, 0, 1, 2, 1))) {

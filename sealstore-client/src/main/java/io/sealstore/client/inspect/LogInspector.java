@@ -10,6 +10,7 @@ import io.sealstore.protocol.message.AdminMessage.HotKeysRequest;
 import io.sealstore.protocol.message.AdminMessage.KeyLookupReply;
 import io.sealstore.protocol.message.AdminMessage.KeyLookupRequest;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,10 +32,17 @@ public final class LogInspector implements AutoCloseable {
    */
   public record HotKey(long hash, @Nullable Key key, boolean isRange, long conflictCount) {}
 
+  private static final Duration DEFAULT_REQUEST_TIMEOUT = Duration.ofSeconds(10);
+
   private final NodeQueries queries;
 
   public LogInspector(ClientConfig config) {
-    queries = new NodeQueries(config);
+    this(config, DEFAULT_REQUEST_TIMEOUT);
+  }
+
+  /** Creates an inspector that waits {@code requestTimeout} for each reply of a node. */
+  public LogInspector(ClientConfig config, Duration requestTimeout) {
+    queries = new NodeQueries(config, requestTimeout);
   }
 
   /**

@@ -26,20 +26,20 @@ import java.util.function.LongFunction;
 
 /** Requests to individual nodes. */
 final class NodeQueries implements AutoCloseable {
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
-
   final Topology topology;
   final CopyReader copyReader = new CopyReader(this::readEntries);
   private final AdminClient client;
+  private final Duration timeout;
 
-  NodeQueries(ClientConfig config) {
+  NodeQueries(ClientConfig config, Duration timeout) {
+    this.timeout = timeout;
     topology = config.cluster().toTopology();
     client = new AdminClient(config.toClusterAddresses());
   }
 
   <R extends Message> R sendRequest(
       String nodeId, LongFunction<Message> requestFactory, Class<R> replyType) throws IOException {
-    return waitForResult(client.sendRequest(nodeId, requestFactory, replyType, TIMEOUT));
+    return waitForResult(client.sendRequest(nodeId, requestFactory, replyType, timeout));
   }
 
   /** Returns the log of the node that has answered last. */
@@ -69,7 +69,7 @@ final class NodeQueries implements AutoCloseable {
       throws IOException {
     Map<String, CompletableFuture<R>> calls = new LinkedHashMap<>();
     nodeIds.forEach(
-        id -> calls.put(id, client.sendRequest(id, requestFactory, replyType, TIMEOUT)));
+        id -> calls.put(id, client.sendRequest(id, requestFactory, replyType, timeout)));
     Map<String, R> replies = new LinkedHashMap<>();
     String lastError = "";
     for (Map.Entry<String, CompletableFuture<R>> call : calls.entrySet()) {
@@ -120,7 +120,7 @@ final class NodeQueries implements AutoCloseable {
         nodeId,
         id -> new ReadEntries(id, epoch, offsets, TagRange.ALL),
         StoredEntries.class,
-        TIMEOUT);
+        timeout);
   }
 
   private static String describeFailure(CompletionException failure) {

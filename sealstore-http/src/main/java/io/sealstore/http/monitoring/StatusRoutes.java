@@ -37,6 +37,9 @@ public final class StatusRoutes {
   private static final Duration HOT_KEYS_MAX_AGE = Duration.ofSeconds(4);
   private static final int HOT_KEY_COUNT = 10;
 
+  /** Three rounds of requests must end within the 8 s for which the page waits. */
+  private static final Duration HOT_KEYS_REQUEST_TIMEOUT = Duration.ofSeconds(2);
+
   /** The cumulative metrics of one reader or gateway. The page computes the rates. */
   private record NodeMetrics(
       Member member, Map<String, Long> values, Map<String, long[]> histograms) {}
@@ -111,7 +114,7 @@ public final class StatusRoutes {
   private CompletableFuture<List<LogInspector.HotKey>> fetchHotKeys() {
     return CompletableFuture.supplyAsync(
         () -> {
-          try (var inspector = new LogInspector(currentConfig.get())) {
+          try (var inspector = new LogInspector(currentConfig.get(), HOT_KEYS_REQUEST_TIMEOUT)) {
             return inspector.fetchHotKeys(HOT_KEY_COUNT);
           } catch (IOException e) {
             throw new CompletionException(e);

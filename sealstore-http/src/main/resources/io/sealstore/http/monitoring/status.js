@@ -2,6 +2,7 @@
 
 const POLL_INTERVAL_MILLIS = 1000;
 const FETCH_TIMEOUT_MILLIS = 8000;
+const MAX_SILENCE_MILLIS = 3000;
 const WINDOW_LENGTH = 5;
 const RATE_HISTORY_LENGTH = 120;
 
@@ -19,7 +20,10 @@ const formatCount = (value) => Math.round(value).toLocaleString("en-US");
 // Offsets are strings, and after a restore can exceed the exact range of a number.
 const subtractOffsets = (high, low) => Number(BigInt(high) - BigInt(low));
 const formatMember = (member) => `${member.nodeId}/${member.incarnation}`;
-const formatBytes = (bytes = "") => (typeof bytes === "string" ? bytes : `base64:${bytes.base64}`);
+// These are invisible, collapse or change the direction of the text. A backslash starts an escape.
+const ESCAPED_CHARACTERS = /^ | $| (?= )|(?! )[\p{C}\p{Z}\p{Default_Ignorable_Code_Point}\\]/gu;
+const escapeText = (text) => text.replace(ESCAPED_CHARACTERS, (match) => `\\x{${match.codePointAt(0).toString(16)}}`);
+const formatBytes = (bytes = "") => (typeof bytes === "string" ? escapeText(bytes) : `base64:${bytes.base64}`);
 
 /** Changes the page only where it differs, because replacing a text clears its selection. */
 function setText(element, text) {
@@ -212,18 +216,20 @@ function renderOverview(overview) {
   const epochRows = (status?.epochChanges ?? []).map((change) => ({
     cells: [change.epoch, change.reason, formatAge(change.ageMillis)],
   }));
-  renderRows("epochs", epochRows.reverse(), status ? "No epoch yet" : "Unknown");
+  renderRows("epochs", epochRows.reverse(), Number(status?.layout.epoch) === 0 ? "No epoch yet" : "Unknown");
 }
 
 function createHotKeyRow({ hash, key, isRange, conflictCount }) {
   const cells = key
-    ? [key.table, formatBytes(key.partitionKey), isRange ? "(range)" : formatBytes(key.sortKey)]
+    ? [escapeText(key.table), formatBytes(key.partitionKey), isRange ? "(range)" : formatBytes(key.sortKey)]
     : ["", `(no record, hash ${BigInt.asUintN(64, BigInt(hash)).toString(16)})`, ""];
   return { cells: [...cells, formatCount(conflictCount)] };
 }
 
-async function pollDocument(path, renderDocument, renderError) {
+/** The document counts as outdated once a request has had no answer for maxSilenceMillis. */
+async function pollDocument(path, maxSilenceMillis, renderDocument, renderError) {
   for (;;) {
+    const silenceTimer = setTimeout(renderError, maxSilenceMillis, "Cannot update: the node does not answer.");
     try {
       const response = await fetch(path, { signal: AbortSignal.timeout(FETCH_TIMEOUT_MILLIS) });
       const body = await response.json();
@@ -234,6 +240,7 @@ async function pollDocument(path, renderDocument, renderError) {
     } catch (error) {
       renderError(`Cannot update: ${error.message}.`);
     }
+    clearTimeout(silenceTimer);
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MILLIS));
   }
 }
@@ -241,6 +248,7 @@ async function pollDocument(path, renderDocument, renderError) {
 const mainElement = document.querySelector("main");
 pollDocument(
   "status.json",
+  MAX_SILENCE_MILLIS,
   (overview) => {
     renderOverview(overview);
     mainElement.className = "";
@@ -253,6 +261,7 @@ pollDocument(
 );
 pollDocument(
   "hot-keys.json",
+  FETCH_TIMEOUT_MILLIS,
   (hotKeys) => renderRows("hot-keys", hotKeys.map(createHotKeyRow), "No recent conflicts"),
   (message) => renderRows("hot-keys", [], message),
 );
