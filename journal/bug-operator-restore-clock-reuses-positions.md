@@ -14,5 +14,18 @@ Refusing every time before the backup's was rejected: after a cluster with fast 
 
 **Cost.** None. What remains needs most clocks of a cluster to be wrong: a restore then cannot know of an earlier restore at a later time, because nothing records it.
 
+**No fix is possible for that** from what a restore has. Take one backup, and a new cluster whose clocks read T. In one execution they are right, and this is the first restore. In another they
+are behind, and a lost cluster was restored from the same backup when its clocks also read T. The inputs are equal, so no rule starts above its own earlier result.
+
+| Further input | Why not |
+|---|---|
+| A list of restores in the backup's directory | The directory can be read-only or a copy. Without a clock, each entry must also add the margin of 2^40, which exhausts the offsets after about 100 drills. |
+| The clock of the host that runs `restore` | It was the first bug, and the larger of two times is wrong whenever either is fast. |
+| A random start | Old versions would rarely match, but old feed and minimum positions would lie above the new log in half of all cases. |
+
+**The tester's second script** still reports that the new position "is below" the old one, although it prints a larger one. It uses that message for any failure, and also expects a read with the
+lost cluster's minimum position to succeed. That read is now refused [on purpose](bug-restore-minimum-position.md), because the commit is absent.
+`RestoreTest.reachesOnlyMinimumPositionsThatRestoresInclude` covers it.
+
 **Tests.** `StartOffsetsTest`; `ArchitectureTest.forbidsWallClockOfHostInBackups` no longer exempts `Restore`.
 `StartOffsetsTest.startsAboveEarlierRestoreIfClocksOfNewClusterAreBehind` is expected to fail.

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The range, the retention and the lease of a continuous backup under faults. */
@@ -81,7 +80,6 @@ class BackupSeriesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "backup-range-includes-restore", withExceptions = AssertionError.class)
   void restoresEmptyStateAtPositionWithinRestore() throws Exception {
     Path first = directory.resolve("first");
     startBackup();

@@ -96,10 +96,10 @@ class BackupTest {
       }
 
       target.runSubcommand("get", "seat", "section-1").assertFailure("incomplete restore");
-      runCommand(arguments).assertFailure("incomplete restore");
       target.waitUntilStatus(status ->
           !status.get("available").asBoolean()
               && status.get("problems").toString().contains("incomplete restore"));
+      target.runSubcommand("restore", "--from", backup).assertSuccess();
     }
   }
 

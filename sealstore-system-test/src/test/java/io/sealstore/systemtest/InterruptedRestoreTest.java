@@ -1,41 +1,104 @@
 package io.sealstore.systemtest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
+import io.sealstore.Position;
+import io.sealstore.client.ClientConfig;
+import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.Transaction;
+import io.sealstore.tools.admin.ClusterAdmin;
+import io.sealstore.tools.bulk.BulkRecord;
+import io.sealstore.tools.bulk.BulkWriter;
 import io.sealstore.transaction.replay.RestoreFence;
 import java.nio.file.Path;
 import java.util.Map;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Like every operations command, a restore can be interrupted and repeated. */
 class InterruptedRestoreTest {
   private static final Key SEAT = Key.of("seat", "1");
   private static final long FENCE_VALUE = -7;
 
-  @Test
-  @ExpectedToFail("a restore cannot take over the fence of an earlier one")
-  void repeatsRestoreThatEndedAfterItsFirstCommit(@TempDir Path directory) throws Exception {
-    Path backup = directory.resolve("backup");
+  private static Path backup;
+
+  @BeforeAll
+  static void createBackup(@TempDir Path directory) throws Exception {
+    backup = directory.resolve("backup");
     try (var source = ProcessCluster.startCluster(directory.resolve("source"), 0);
         var client = source.connectClient()) {
-      client.commitConditionally(Map.of(), writes -> writes.put(SEAT, new byte[1]));
+      client.commitConditionally(
+          Map.of(),
+          writes -> {
+            writes.put(SEAT, new byte[1]);
+            writes.addToCounter(SEAT, 3, /* minimum= */ 0);
+          });
       source.runSubcommand("backup", "--to", backup).assertSuccess();
     }
+  }
+
+  @Test
+  void repeatsRestoreThatEndedAfterItsFirstCommit(@TempDir Path directory) throws Exception {
     try (var target = ProcessCluster.startCluster(directory.resolve("target"), 0);
         var client = target.connectClient()) {
-      // The first commit of a restore. A killed process could have got further, or have finished.
-      Transaction fence = client.beginTransaction();
-      fence.getCounter(RestoreFence.COUNTER_NAME);
-      fence.addToCounter(RestoreFence.COUNTER_NAME, FENCE_VALUE, FENCE_VALUE, FENCE_VALUE);
-      fence.commit();
+      setFence(client, FENCE_VALUE);
 
       target.runSubcommand("restore", "--from", backup).assertSuccess();
 
       assertThat(client.runReadOnly(transaction -> transaction.get(SEAT)).value()).isPresent();
     }
+  }
+
+  @Test
+  void removesRecordsOfOtherBackupAndExcludesTheirRestore(@TempDir Path directory)
+      throws Exception {
+    Key other = Key.of("seat", "2");
+    try (var target = ProcessCluster.startCluster(directory.resolve("target"), 0);
+        var client = target.connectClient();
+        var admin = new ClusterAdmin(ClientConfig.load(target.getClusterFile()));
+        var earlier = new BulkWriter(ClientConfig.load(target.getClusterFile()), (_, _) -> {})) {
+      setFence(client, FENCE_VALUE);
+      earlier.requireFence(FENCE_VALUE);
+      // The other backup's log was decades ahead of the calendar.
+      long startOffset = 3L << 45;
+      admin.advanceOffsets(startOffset, ProcessCluster.TIMEOUT);
+      earlier.changeFence(-Position.getSnapshotAt(startOffset - 1));
+      earlier.addRecord(new BulkRecord(SEAT, new byte[2]));
+      earlier.addRecord(new BulkRecord(other, new byte[2], /* expiryMillis= */ 1));
+      earlier.addRecord(BulkRecord.ofCounter(SEAT, 40));
+      earlier.addRecord(BulkRecord.ofCounter(other, Long.MIN_VALUE));
+      earlier.finishWrites();
+
+      target.runSubcommand("restore", "--from", backup).assertSuccess();
+
+      earlier.addRecord(new BulkRecord(SEAT, new byte[2]));
+      assertThatThrownBy(earlier::finishWrites).hasMessageContaining("OUT_OF_BOUNDS");
+      Transaction reads = client.beginTransaction();
+      assertThat(reads.get(SEAT)).contains(new byte[1]);
+      assertThat(reads.get(other)).isEmpty();
+      assertThat(reads.getCounter(SEAT)).isEqualTo(3);
+      assertThat(reads.getCounter(other)).isZero();
+    }
+  }
+
+  @Test
+  void keepsCommitsBehindFenceOfVersion1(@TempDir Path directory) throws Exception {
+    try (var target = ProcessCluster.startCluster(directory.resolve("target"), 0);
+        var client = target.connectClient()) {
+      setFence(client, -1);
+
+      target.runSubcommand("restore", "--from", backup).assertFailure("commits of clients");
+    }
+  }
+
+  /** The first commit of a restore. A killed process could have got further, or have finished. */
+  private static void setFence(SealstoreClient client, long value) {
+    Transaction fence = client.beginTransaction();
+    fence.getCounter(RestoreFence.COUNTER_NAME);
+    fence.addToCounter(RestoreFence.COUNTER_NAME, value, value, value);
+    fence.commit();
   }
 }

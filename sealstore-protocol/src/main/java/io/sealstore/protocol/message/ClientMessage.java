@@ -167,8 +167,7 @@ public sealed interface ClientMessage extends Message {
   record Refusal(long requestId, Reason reason, String detail) implements ClientMessage {
     /** Explains the refusal of a read during a restore, and the verdict {@code RESTORING}. */
     public static final String RESTORE_DETAIL =
-        "the cluster holds an incomplete restore; if no restore is running, delete the data"
-            + " directories of all nodes and restore again";
+        "the cluster holds an incomplete restore; if no restore is running, restore again";
 
     /** Why a request was refused. */
     public enum Reason {

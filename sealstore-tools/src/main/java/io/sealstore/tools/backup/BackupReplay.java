@@ -12,6 +12,7 @@ import io.sealstore.transaction.checkpoint.EntrySource;
 import io.sealstore.transaction.format.MutationSink;
 import io.sealstore.transaction.replay.ReplayFormat;
 import io.sealstore.transaction.replay.Replayer;
+import io.sealstore.transaction.replay.RestoreFence;
 import io.sealstore.transaction.store.RecordStore;
 import io.sealstore.transaction.store.StoreSettings;
 import java.io.IOException;
@@ -77,6 +78,16 @@ public final class BackupReplay {
    * Passes the state that includes the commits through {@code position}, and counts its records.
    */
   long replayThrough(long position, PassHandler handler) throws IOException, InterruptedException {
+    return replayPasses(position, handler, /* ignoresFence= */ false);
+  }
+
+  /** Passes the last state, with the records that an incomplete restore has written. */
+  void replayIncompleteRestore(PassHandler handler) throws IOException, InterruptedException {
+    var _ = replayPasses(manifest.getLastPosition(), handler, /* ignoresFence= */ true);
+  }
+
+  private long replayPasses(long position, PassHandler handler, boolean ignoresFence)
+      throws IOException, InterruptedException {
     long[] recordDigests = new long[manifest.segments().size()];
     long recordCount = 0;
     for (passIndex = 0; passIndex < passCount; passIndex++) {
@@ -97,14 +108,32 @@ public final class BackupReplay {
             checkDigest("recordDigest", recordDigests[index], expected.recordDigest());
           }
         }
-        if (replayer.isFenced()) {
-          throw new IOException("position=" + position + " is within an incomplete restore");
+        if (!replayer.isFenced() || ignoresFence) {
+          recordCount += store.getRecordCount();
+          handler.handlePass(store, buckets);
+        } else {
+          passStateBeforeRestore(position, replayer, buckets, handler);
         }
-        recordCount += store.getRecordCount();
-        handler.handlePass(store, buckets);
       }
     }
     return recordCount;
+  }
+
+  /**
+   * A restore begins in an empty cluster, and takes effect with its last record. A backup that ends
+   * before that record must not pass for one of the restored data.
+   */
+  private void passStateBeforeRestore(
+      long position, Replayer replayer, BucketRange buckets, PassHandler handler)
+      throws IOException, InterruptedException {
+    if (position == manifest.getLastPosition()
+        || replayer.getCounterValue(RestoreFence.COUNTER_KEY)
+            > RestoreTakeover.MAX_EXCLUSIVE_FENCE) {
+      throw new IOException("position=" + position + " is within an incomplete restore");
+    }
+    try (var emptyStore = new RecordStore(STORE_SETTINGS)) {
+      handler.handlePass(emptyStore, buckets);
+    }
   }
 
   private void loadCheckpoints(BucketRange buckets, Replayer replayer, RecordStore store)

@@ -25,6 +25,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the state of a backup into an empty cluster with ordinary transactions, at positions above
@@ -68,6 +69,9 @@ public final class Restore {
         var writer = new BulkWriter(config, this::recordCommit)) {
       admin.bindToLog();
       Transaction fence = beginInEmptyCluster(client, admin);
+      if (fence == null) {
+        writer.requireFence(new RestoreTakeover(config, client, progress).takeOverFence(settings));
+      }
       new BackupReplay(
               point.generation().directory(), point.generation().manifest(), settings, progress)
           .replayThrough(
@@ -75,8 +79,14 @@ public final class Restore {
               (store, buckets) -> {
                 // After the first pass, so that most damaged backups leave the cluster unchanged.
                 if (basePosition == 0) {
-                  long startOffset = chooseStartOffset(admin, point);
-                  writer.requireFence(setFence(fence));
+                  // An incomplete restore may have left a longer gap.
+                  long startOffset =
+                      Math.max(
+                          chooseStartOffset(admin, point),
+                          client.fetchLatestPosition().getOffset() + 1);
+                  if (fence != null) {
+                    writer.requireFence(setFence(fence));
+                  }
                   advanceOffsets(admin, startOffset);
                   lastWritePosition.set(writer.changeFence(-basePosition).value());
                 }
@@ -96,14 +106,23 @@ public final class Restore {
     }
   }
 
-  /** Returns a transaction that can set the fence only while the cluster remains unwritten. */
-  private Transaction beginInEmptyCluster(SealstoreClient client, ClusterAdmin admin)
+  /**
+   * Returns a transaction that can set the fence only while the cluster remains unwritten, or null
+   * if another restore is running or was interrupted.
+   */
+  private @Nullable Transaction beginInEmptyCluster(SealstoreClient client, ClusterAdmin admin)
       throws IOException, InterruptedException {
     // Unlike the transaction, this reports an unreachable cluster after the usual timeout.
     Position start = client.fetchLatestPosition();
     Transaction transaction = client.beginTransaction(FENCE_OPTIONS.withMinimumPosition(start));
-    // Fails with the fence's explanation if another restore is running or was interrupted.
-    var _ = transaction.getCounter(RestoreFence.COUNTER_NAME);
+    try {
+      var _ = transaction.getCounter(RestoreFence.COUNTER_NAME);
+    } catch (NotAppliedException e) {
+      if (e.getReason() != NotAppliedException.Reason.INVALID_REQUEST) {
+        throw e;
+      }
+      return null;
+    }
     if (fetchRecordDigest(admin, client.fetchLatestPosition().value()) != 0) {
       throw new IOException(
           "clusterId="

@@ -87,7 +87,7 @@ public final class BulkWriter implements AutoCloseable {
     }
   }
 
-  /** The caller has set the fence to {@code value} in an empty cluster, so counters start at 0. */
+  /** The fence has {@code value}. It refuses reads, so the value of each counter is then added. */
   public void requireFence(long value) {
     fenceValue = value;
   }
@@ -182,7 +182,9 @@ public final class BulkWriter implements AutoCloseable {
 
   private static void putRecords(WriteOperations writes, List<BulkRecord> records) {
     for (BulkRecord record : records) {
-      if (record.expiryMillis() != Mutation.NO_EXPIRY) {
+      if (record.isDelete()) {
+        writes.delete(record.key());
+      } else if (record.expiryMillis() != Mutation.NO_EXPIRY) {
         writes.put(record.key(), record.value(), Instant.ofEpochMilli(record.expiryMillis()));
       } else if (!record.key().isCounter()) {
         writes.put(record.key(), record.value());
