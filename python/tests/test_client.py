@@ -1,10 +1,13 @@
 """Tests against a running cluster, whose gateway is at the environment variable SEALSTORE_URL."""
 
+import asyncio
 import http.server
 import itertools
 import json
 import os
+import signal
 import socket
+import sys
 import threading
 import time
 import unittest
@@ -172,6 +175,23 @@ class ClientTest(unittest.TestCase):
                 return value
 
             self.assertEqual(self.client.run_transaction(raise_after_outdated_read).value, b"current")
+
+    @unittest.expectedFailure
+    def test_passes_on_interruption_despite_outdated_read(self):
+        def read_until_interruption(tx):
+            if tx.get(self.seat) is None:
+                self.put_value(self.seat, "current")
+                tx.get(self.counter)
+                interrupt_function()
+
+        def cancel_task():
+            raise asyncio.CancelledError()
+
+        self.addCleanup(signal.signal, signal.SIGUSR1, signal.signal(signal.SIGUSR1, lambda *_: sys.exit(143)))
+        interruptions = {SystemExit: lambda: signal.raise_signal(signal.SIGUSR1), asyncio.CancelledError: cancel_task}
+        for error_type, interrupt_function in interruptions.items():
+            self.delete_record(self.seat)
+            self.assertRaises(error_type, self.client.run_transaction, read_until_interruption)
 
     def test_validates_reads_before_it_reports_invalid_write(self):
         def put_value_of_read_size(tx):
