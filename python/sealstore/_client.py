@@ -2,6 +2,7 @@
 
 import os
 import time
+import traceback
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import cast
@@ -183,9 +184,9 @@ class Client:
         value, failure, reply = cast(T, None), None, None
         try:
             value = function(transaction)
-        except KeyboardInterrupt:
-            raise
         except BaseException as error:
+            if is_interruption(error):
+                raise
             # Even the failure of a read can result from outdated ones, which selected its keys.
             failure = error
         contender.record_attempt(time.monotonic() - start_time)
@@ -235,6 +236,20 @@ class Client:
             if error.key != last_key or list(error.failed_versions) != [last_version]:
                 raise
             return None
+
+
+def is_interruption(error: BaseException) -> bool:
+    """Returns whether error comes from outside the function, and so does not depend on its reads."""
+    if not isinstance(error, SystemExit):
+        return not isinstance(error, Exception)
+    # A signal handler gets the frame that it has interrupted as an argument, possibly in *args.
+    frames = [frame for frame, _ in traceback.walk_tb(error.__traceback__)]
+    return any(
+        argument is caller
+        for caller, frame in zip(frames, frames[1:])
+        for value in frame.f_locals.values()
+        for argument in (value if isinstance(value, tuple) else (value,))
+    )
 
 
 def decode_result(reply: Json, value: T) -> Result[T]:

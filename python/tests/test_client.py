@@ -176,7 +176,6 @@ class ClientTest(unittest.TestCase):
 
             self.assertEqual(self.client.run_transaction(raise_after_outdated_read).value, b"current")
 
-    @unittest.expectedFailure
     def test_passes_on_interruption_despite_outdated_read(self):
         def read_until_interruption(tx):
             if tx.get(self.seat) is None:
