@@ -1,14 +1,25 @@
 # slow-gateway-weight-undershoots
 
-**Found in** the project's own records: a simulator test that passes with its seed was run with others. The bug is open.
+**Found in** the project's own records: a simulator test that passes with its seed was run with others.
 
 **How it showed.** One gateway has all clients, and an empty one that is no faster returns. The first should give up half of its clients.
 `SlowGatewayScenarioTest.givesOnlyHalfOfItsClientsToEmptyGatewayThatIsNoFaster` failed for 15 of 60 seeds. With seed 3 the weight fell to 30, where 50 is the limit.
-More clients move than necessary. `balancesLatencyWithoutOscillation` also failed once at a utilization of 0.85, with 87 moves against a limit of 80.
+`balancesLatencyWithoutOscillation` failed for 2 of 40 at a utilization of 0.85, and `leavesStarvedGatewayUntilItRecovers` for 6 of 24.
 
-**Cause.** Not established. `LatencyWeight` sets the weight.
+| Cause | Fix | Effect |
+|---|---|---|
+| A weight excludes a random share of all clients, so the gateway sent its own away while the other's waited 3 to 6 s to return. If the first steps happened to move few, they doubled. | A client selects its gateway anew whenever the weight of the current one falls. After another gateway's return the first step is to 99, which moves little more than that gateway's clients, and it is measured after 2 s. | No failure in 48 seeds |
+| At 97% of the capacity the others have room for 1.5 clients each, and a step of 10 moved 5 to 9 | Steps of 5, also upwards once a raise has been taken back | 2 to 26 migrations in 30 s instead of 2 to 81, in 40 seeds |
+| A starved process answers some probes at once. After two of them the first step was a small one. | Severity follows the mean evidence of about ten samples | With the next fix, 3% of 400 seeds miss the 3 s |
+| A client needed three requests to leave: one for the weight, one for the ping, and one to the new gateway | It pings when it gets the weight | About 200 ms |
+| | A weight that is at least halved is sent to all clients at once | 200 ms; 2% of the seeds |
+| The sum of the evidence varies widely for a starved process | The part of a ratio above 5 counts eleven times instead of seven, up to 9 instead of 12, so one sample counts about as much as before | 0.5% of the seeds; no false step in 24 noisy runs |
 
-**What failed.** Two changes of `LatencyWeight` each broke `leavesSlowGatewayForEmptyOneInSteps`, and were dropped.
+**What failed.** Two earlier changes of `LatencyWeight` alone each broke `leavesSlowGatewayForEmptyOneInSteps`. None could have sufficed: a weight of
+exactly 50 leaves 8 to 11 of 20 clients with a probability of only 0.62.
 
-**Test.** `SlowGatewayScenarioTest.givesOnlyHalfOfItsClientsToEmptyGatewayWithEverySeed` is expected to fail. It tries 48 seeds and stops at the first failure,
-because any change of message traffic changes which seeds fail. For the same reason such a change can make the test with one seed fail.
+**What remains.** Thresholds and probe times are random, so no bound holds for every seed. With 2 of 400 seeds the last client left the starved gateway after 3.0 and 3.2 s; the median is 2.0 s.
+
+**Cost.** The clients of a returned gateway make their handshakes at once if the gateway that they use is slow.
+
+**Test.** `SlowGatewayScenarioTest.givesOnlyHalfOfItsClientsToEmptyGatewayWithEverySeed` runs 48 seeds.

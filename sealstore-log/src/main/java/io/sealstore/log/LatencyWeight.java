@@ -21,21 +21,36 @@ public final class LatencyWeight {
   /** Noise rarely exceeds this ratio, so the part above it counts more. */
   private static final double LOG_SEVERE_RATIO = StrictMath.log(5);
 
-  private static final int SEVERITY_FACTOR = 6;
+  private static final int SEVERITY_FACTOR = 10;
 
   /** Bounds the effect of one sample. */
-  private static final double LOG_MAX_RATIO = StrictMath.log(12);
+  private static final double LOG_MAX_RATIO = StrictMath.log(9);
 
-  /** A ratio of 2 reaches this after 174 samples, one of 3 after 73, and one of 12 after 7. */
+  /** A ratio of 2 reaches this after 174 samples, one of 3 after 73, and one of 9 after 7. */
   private static final double SLOW_EVIDENCE = 50;
 
   /** The reference consists of such means, and must follow a rise of all latencies in time. */
   private static final double SMOOTHING_FACTOR = 0.4;
 
+  /** A starved process answers some probes at once, so its last samples do not show severity. */
+  private static final double EVIDENCE_SMOOTHING_FACTOR = 0.1;
+
   private static final int STEP = 10;
+
+  /** Near saturation a whole step is more than the others can take, or than this node can. */
+  private static final int SMALL_STEP = STEP / 2;
 
   /** Clients need several samples' time to leave, and the queues to drain. */
   private static final int SETTLING_SAMPLES = 4;
+
+  /** A step to this weight moves only the clients that are about to return to another node. */
+  private static final int NEARLY_FULL = GatewayWeight.FULL - 1;
+
+  /** Those clients leave, and the other node's latency under their load reaches the reference. */
+  private static final int RETURN_SAMPLES = 20;
+
+  /** Without that step, a node that has come back has its own clients again after this time. */
+  private static final int MAX_RETURN_SAMPLES = 60;
 
   /** Clients need this long to return. It doubles whenever a raise has to be taken back. */
   private static final int MIN_RAISE_SAMPLES = 40;
@@ -43,10 +58,12 @@ public final class LatencyWeight {
   private static final int MAX_RAISE_DOUBLINGS = 5;
 
   private double meanLogLatency = getLogLatency(0);
+  private double meanEvidence;
   private int weight = GatewayWeight.FULL;
   private int reduction = STEP;
   private int raiseDoublingCount;
   private boolean wasRaised;
+  private int remainingReturnSamples;
 
   // Since the last step.
   private long sampleCount;
@@ -63,6 +80,11 @@ public final class LatencyWeight {
     return Math.max(0, Math.round(StrictMath.exp(meanLogLatency)) - TOLERATED_DELAY_NANOS);
   }
 
+  /** Another node has come back. Until it has clients, its latency is no valid reference. */
+  public void recordNodeReturn() {
+    remainingReturnSamples = MAX_RETURN_SAMPLES;
+  }
+
   /**
    * Adds one of about ten samples a second.
    *
@@ -70,6 +92,9 @@ public final class LatencyWeight {
    *     then pass the same clients around.
    */
   public void addSample(long latencyNanos, long referenceNanos, boolean isLoadShifting) {
+    boolean isReturnPending = remainingReturnSamples > 0;
+    boolean allowsQuickSteps = !isLoadShifting && !isReturnPending;
+    remainingReturnSamples -= isReturnPending ? 1 : 0;
     double logLatency = getLogLatency(latencyNanos);
     meanLogLatency += SMOOTHING_FACTOR * (logLatency - meanLogLatency);
     if (++sampleCount <= SETTLING_SAMPLES) {
@@ -77,34 +102,40 @@ public final class LatencyWeight {
     }
     double logReference = getLogLatency(referenceNanos);
     addEvidence(logLatency, logReference);
-    boolean isReduced = weight < GatewayWeight.FULL;
+    boolean isReduced = weight < NEARLY_FULL;
     boolean isSlow =
-        slowEvidence >= (isReduced && !isLoadShifting ? SLOW_EVIDENCE / 10 : SLOW_EVIDENCE);
+        slowEvidence >= (isReduced && allowsQuickSteps ? SLOW_EVIDENCE / 10 : SLOW_EVIDENCE);
     if (isSlow && weight == GatewayWeight.LOWEST) {
       wasSlowWithoutLoad |= !isLastStepRecent();
       slowEvidence = 0;
       fastEvidence = 0;
+    } else if (isSlow && isReturnPending && weight == GatewayWeight.FULL) {
+      setWeight(NEARLY_FULL);
+      sampleCount = SETTLING_SAMPLES - RETURN_SAMPLES;
+      remainingReturnSamples = 0;
     } else if (isSlow) {
       reduceWeight(
           /* isSevere= */ !isReduced
-              && !isLoadShifting
-              && meanLogLatency - logReference > LOG_SEVERE_RATIO);
-    } else if (isReduced && fastEvidence >= MIN_RAISE_SAMPLES << raiseDoublingCount) {
+              && allowsQuickSteps
+              && meanEvidence > LOG_SEVERE_RATIO - LOG_SLOW_RATIO);
+    } else if (weight < GatewayWeight.FULL
+        && fastEvidence >= MIN_RAISE_SAMPLES << raiseDoublingCount) {
+      int step = raiseDoublingCount > 0 ? SMALL_STEP : STEP;
       raiseDoublingCount -= wasRaised && raiseDoublingCount > 0 ? 1 : 0;
-      setWeight(wasSlowWithoutLoad ? GatewayWeight.FULL : weight / STEP * STEP + STEP);
+      setWeight(wasSlowWithoutLoad ? GatewayWeight.FULL : weight / step * step + step);
     }
   }
 
   /** A severely slow node keeps half at first, because the others may not have room for more. */
   private void reduceWeight(boolean isSevere) {
-    if (weight < GatewayWeight.FULL && !wasRaised && isLastStepRecent()) {
+    if (weight < NEARLY_FULL && !wasRaised && isLastStepRecent()) {
       // A node that is slow again at once has a fault, or far too much load.
       reduction = Math.min(2 * reduction, GatewayWeight.FULL);
     } else {
-      reduction = isSevere ? GatewayWeight.FULL / 2 : STEP;
+      reduction = isSevere ? GatewayWeight.FULL / 2 : SMALL_STEP;
     }
     raiseDoublingCount = Math.min(raiseDoublingCount + (wasRaised ? 1 : 0), MAX_RAISE_DOUBLINGS);
-    setWeight(weight - reduction);
+    setWeight(Math.ceilDiv(weight, SMALL_STEP) * SMALL_STEP - reduction);
   }
 
   private boolean isLastStepRecent() {
@@ -114,8 +145,9 @@ public final class LatencyWeight {
   private void addEvidence(double logLatency, double logReference) {
     double logRatio = Math.min(logLatency - logReference, LOG_MAX_RATIO);
     double severity = Math.max(0, logRatio - LOG_SEVERE_RATIO);
-    slowEvidence =
-        Math.max(0, slowEvidence + logRatio - LOG_SLOW_RATIO + SEVERITY_FACTOR * severity);
+    double evidence = logRatio - LOG_SLOW_RATIO + SEVERITY_FACTOR * severity;
+    slowEvidence = Math.max(0, slowEvidence + evidence);
+    meanEvidence += EVIDENCE_SMOOTHING_FACTOR * (evidence - meanEvidence);
     boolean isFast = meanLogLatency - logReference < LOG_FAST_RATIO;
     fastEvidence = Math.max(0, fastEvidence + (isFast ? 1 : -1));
   }

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clients leave a gateway that is slower than most, and only such a gateway. */
 @SuppressWarnings("NullAway.Init")
@@ -66,21 +65,24 @@ class SlowGatewayScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-slow-gateway-assertion-removed.md")
   void keepsHalfOfItsClientsForOneSecondAfterFirstStep() {
     for (seed = 1; seed <= 12; seed++) {
-      gatewayIdsByClient.clear();
-      startLoadOnOneOfTwoGateways();
-      gateway.getHost().setCongestion(MILLISECONDS.toNanos(30));
-      gateways.getLast().start();
-
-      cluster.waitUntil(() -> countClients(gateway) <= 11, Duration.ofSeconds(4));
-      cluster.runFor(Duration.ofSeconds(1));
-
-      assertThat(countClients(gateway)).isBetween(8, 11);
-      cluster.waitUntil(() -> countClients(gateway) == 0, Duration.ofSeconds(5));
+      assertSlowGatewayKeepsHalfOfClientsAtFirst();
       cluster.close();
+      gatewayIdsByClient.clear();
     }
+  }
+
+  private void assertSlowGatewayKeepsHalfOfClientsAtFirst() {
+    startLoadOnOneOfTwoGateways();
+    gateway.getHost().setCongestion(MILLISECONDS.toNanos(30));
+    gateways.getLast().start();
+
+    cluster.waitUntil(() -> countClients(gateway) <= 11, Duration.ofSeconds(4));
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(countClients(gateway)).as("clientCount, seed=%d", seed).isBetween(8, 11);
+    cluster.waitUntil(() -> countClients(gateway) == 0, Duration.ofSeconds(5));
   }
 
   /** The latency of a gateway without clients does not show how many it can serve. */
@@ -89,9 +91,7 @@ class SlowGatewayScenarioTest {
     assertEmptyGatewayGetsHalfOfClients();
   }
 
-  /** One seed in four fails, so all 48 pass with a probability of one in a million. */
   @Test
-  @ExpectedToFail(value = "slow-gateway-weight-undershoots", withExceptions = AssertionError.class)
   void givesOnlyHalfOfItsClientsToEmptyGatewayWithEverySeed() {
     for (seed = 1; seed <= 48; seed++) {
       assertEmptyGatewayGetsHalfOfClients();

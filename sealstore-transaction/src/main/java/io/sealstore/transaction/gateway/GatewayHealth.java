@@ -1,7 +1,6 @@
 package io.sealstore.transaction.gateway;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.sealstore.log.LatencyWeight;
 import io.sealstore.log.NodeContext;
@@ -28,9 +27,6 @@ final class GatewayHealth {
   /** Within this time the other gateways report a stall that they share, or their recovery. */
   private static final long REPORT_DELAY_NANOS = 5 * Timing.HEARTBEAT_INTERVAL_NANOS;
 
-  /** A gateway that has come back has its own clients again after this time. */
-  private static final long RETURN_DELAY_NANOS = SECONDS.toNanos(6);
-
   private record ReceivedSummary(long receiveNanos, GatewaySummary summary) {}
 
   private final NodeContext context;
@@ -46,9 +42,6 @@ final class GatewayHealth {
   private final Map<String, Integer> weightsByGatewayId = new TreeMap<>();
   private long stallNanos = ReadProber.NEVER_ANSWERED_NANOS;
   private long lastOutageNanos;
-
-  /** Until then the median may be that of a gateway without clients. */
-  private long returnEndNanos;
 
   /** The last time at which this gateway was not stalled, or no other may have worked. */
   private long lagStartNanos;
@@ -89,6 +82,7 @@ final class GatewayHealth {
   /** Tells the heartbeats and the clients of a change. */
   void publishWeights() {
     int weight = getWeight();
+    boolean mustMostClientsLeave = weight <= context.health().gateway.weight() / 2;
     context.health().gateway =
         new GatewayState(
             stallNanos >= Timing.STALL_TIMEOUT_NANOS, weight, latencyWeight.getLatencyNanos());
@@ -98,7 +92,7 @@ final class GatewayHealth {
             .filter(entry -> entry.getValue() < GatewayWeight.FULL)
             .map(entry -> new GatewayWeight(entry.getKey(), entry.getValue()))
             .toList(),
-        /* isUrgent= */ weight == GatewayWeight.UNAVAILABLE);
+        /* isUrgent= */ mustMostClientsLeave);
   }
 
   private int getWeight() {
@@ -178,7 +172,7 @@ final class GatewayHealth {
     // After an outage of all gateways, each still has its own clients.
     if (countUnavailableGateways() < unavailableCount
         && environment.getNanoTime() - lastOutageNanos > REPORT_DELAY_NANOS) {
-      returnEndNanos = clock.getTickNanos() + RETURN_DELAY_NANOS;
+      latencyWeight.recordNodeReturn();
     }
   }
 
@@ -205,10 +199,7 @@ final class GatewayHealth {
               .mapToLong(GatewaySummary::medianLatencyNanos)
               .max()
               .orElse(latencyNanos);
-      latencyWeight.addSample(
-          latencyNanos,
-          medianNanos,
-          /* isLoadShifting= */ clock.getTickNanos() < returnEndNanos || isClusterBusy());
+      latencyWeight.addSample(latencyNanos, medianNanos, isClusterBusy());
     }
   }
 }

@@ -302,13 +302,16 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
         activity.recordDelay(tickNanos - pingTickNanos, /* wasTimeoutDoubled= */ false);
       }
       recordReply(tickNanos, false);
+      int previousWeight = getSelector().getWeight(gatewayId);
       getSelector().setWeights(pong.weights());
       state = getSelector().isUnavailable(gatewayId) ? State.UNAVAILABLE : State.CONNECTED;
       if (state == State.UNAVAILABLE) {
         leaveUnavailableGateway(nowNanos);
-      } else if (candidate == null && !getSelector().acceptsConnection(gatewayId)) {
+      } else if (candidate == null
+          && (getSelector().getWeight(gatewayId) < previousWeight
+              || !getSelector().acceptsConnection(gatewayId))) {
         // The gateway paces this by its changes of weight, and measures the result of each.
-        nextMigrationNanos = nowNanos;
+        startMigration(nowNanos);
       }
     }
   }

@@ -48,8 +48,12 @@ final class GatewaySelector {
     weights = newWeights;
   }
 
+  int getWeight(String gatewayId) {
+    return GatewayWeight.findWeight(weights, gatewayId);
+  }
+
   boolean isUnavailable(String gatewayId) {
-    return GatewayWeight.findWeight(weights, gatewayId) == GatewayWeight.UNAVAILABLE;
+    return getWeight(gatewayId) == GatewayWeight.UNAVAILABLE;
   }
 
   boolean acceptsConnection(String gatewayId) {
