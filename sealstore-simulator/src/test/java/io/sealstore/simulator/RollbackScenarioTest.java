@@ -3,6 +3,8 @@ package io.sealstore.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.Segment;
+import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.AdminMessage.DeclareLostRequest;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import io.sealstore.simulator.disk.SimulatedDirectory;
@@ -58,14 +60,7 @@ class RollbackScenarioTest {
     commitAndRollBack("storage-0", "storage-1");
     cluster.getNode("storage-2").kill();
     List.of("storage-0", "storage-1").forEach(nodeId -> cluster.getNode(nodeId).start());
-    cluster.runFor(Duration.ofSeconds(1));
-    for (SimulatedNode server : cluster.getNodes(Role.LAYOUT)) {
-      var _ =
-          cluster
-              .getOperator()
-              .sendRequest(
-                  server.getId(), id -> new DeclareLostRequest(id, 1, List.of("storage-2")));
-    }
+    declareLost("storage-2");
     assertRefusal();
 
     cluster
@@ -77,6 +72,43 @@ class RollbackScenarioTest {
 
     new ScenarioClient(cluster).commitRecord(1, 10);
     new ConvergenceCheck(cluster).waitUntilConverged();
+  }
+
+  /** The declared node compares its disk with that end when it returns. */
+  @Test
+  @ExpectedToFail("core-returning-node-hides-loss-after-trim")
+  void keepsEndOfEpochWithDeclarationAfterTrim() {
+    var client = new ScenarioClient(cluster);
+    client.commitRecord(0, 10);
+    cluster.getNodes(Role.STORAGE).forEach(SimulatedNode::kill);
+    List.of("storage-0", "storage-1").forEach(nodeId -> cluster.getNode(nodeId).start());
+    declareLost("storage-2");
+    cluster.pollUntil("the epoch ends", () -> cluster.getLayout().epoch() > 1);
+    long endOffset = cluster.getLogOracle().getLayout(2).startOffset();
+    client.commitRecord(1, 10);
+    cluster.getOperator().sendRequest("reader-0", CheckpointRequest::new);
+    cluster.pollUntil(
+        "the log is trimmed",
+        () -> cluster.getNode("storage-0").getHealth().trimOffset() > endOffset);
+    cluster.getSequencer().kill();
+    cluster.pollUntil("the layout is trimmed", () -> cluster.getLayout().trimOffset() > endOffset);
+
+    assertThat(cluster.getLayout().sealedSegments())
+        .filteredOn(segment -> segment.epoch() == 1)
+        .extracting(Segment::endOffset)
+        .containsExactly(endOffset);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    new ConvergenceCheck(cluster).waitUntilConverged();
+  }
+
+  private void declareLost(String nodeId) {
+    cluster.runFor(Duration.ofSeconds(1));
+    for (SimulatedNode server : cluster.getNodes(Role.LAYOUT)) {
+      var _ =
+          cluster
+              .getOperator()
+              .sendRequest(server.getId(), id -> new DeclareLostRequest(id, 1, List.of(nodeId)));
+    }
   }
 
   private void commitAndRollBack(String... nodeIds) {

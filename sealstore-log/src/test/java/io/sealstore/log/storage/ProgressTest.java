@@ -2,10 +2,16 @@ package io.sealstore.log.storage;
 
 import static io.sealstore.log.storage.StorageFixture.SETTINGS;
 import static io.sealstore.log.storage.StorageFixture.createEntry;
+import static io.sealstore.log.storage.StorageFixture.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealstore.log.MemoryDirectory;
+import io.sealstore.log.disk.Directory;
 import io.sealstore.log.storage.StorageFixture.Node;
+import io.sealstore.log.storage.file.FileSettings;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -14,10 +20,23 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the progress files prove about the end of the log. */
 class ProgressTest {
   static final List<String> NAMES = List.of("storage.progress", "storage.progress2");
+  private static final int LAST_GROUP_POSITION = 2 * Directory.BLOCK_BYTES;
+  private static final StorageSettings SETTINGS_WITH_LARGE_FILES =
+      new StorageSettings(
+          new FileSettings(
+              MemoryDirectory.SECTOR_BYTES, 32 << 10, 32 << 10, 16 << 10, 64 << 10, 8 << 10),
+          SETTINGS.maxBacklogBytes(),
+          SETTINGS.cacheBytes(),
+          SETTINGS.maxReplyBytes(),
+          SETTINGS.maxReadBytes(),
+          SETTINGS.maxPeerQueueBytes(),
+          SETTINGS.repairBytesPerSecond(),
+          SETTINGS.scrubBytesPerSecond());
 
   private final StorageFixture fixture = new StorageFixture(4);
   private final Node node = fixture.startMember(SETTINGS);
@@ -76,6 +95,54 @@ class ProgressTest {
     assertThat(node.restart().sealEpoch(1).lostOffset()).isEqualTo(3);
   }
 
+  /** The distances hit the group's summary, the salt, the size, the checksum and the entry. */
+  @Test
+  @ExpectedToFail("last-write-damage")
+  void countsAsOldDiskAfterDamageToLastGroupAndItsOnlySummary() {
+    for (int distance : new int[] {-60, -32, -8, -4, 500}) {
+      for (long offset = 3; offset <= 4; offset++) {
+        Node member = writeLastGroupAndDamageItsSummary();
+        member.disk.corruptEntry(createEntry(1, offset), distance);
+
+        assertThat(member.restart().restart().sealEpoch(1).hasStartRecord(member.getSelf()))
+            .as("offset=%s, distance=%s", offset, distance)
+            .isFalse();
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail("last-write-damage")
+  void countsAsOldDiskIfLastGroupIsUnreadableAndItsOnlySummaryDamaged() {
+    Node member = writeLastGroupAndDamageItsSummary();
+    member.disk.openFile(member.disk.listLogFiles().getFirst()).unreadablePosition =
+        LAST_GROUP_POSITION;
+
+    assertThat(member.restart().sealEpoch(1).hasStartRecord(member.getSelf())).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      "last-write-damage: a progress file that tears in an idle log leaves the same bytes")
+  void countsAsOldDiskIfLastGroupIsZeroedAndItsOnlySummaryDamaged() throws IOException {
+    Node member = writeLastGroupAndDamageItsSummary();
+    member
+        .disk
+        .openFile(member.disk.listLogFiles().getFirst())
+        .write(ByteBuffer.allocate(4096), LAST_GROUP_POSITION);
+
+    assertThat(member.restart().sealEpoch(1).hasStartRecord(member.getSelf())).isFalse();
+  }
+
+  @Test
+  void keepsIntactLastGroupWhoseOnlySummaryIsDamaged() {
+    Node member = writeLastGroupAndDamageItsSummary();
+
+    Sealed sealed = member.restart().sealEpoch(1);
+    assertThat(sealed.entryRuns()).containsExactly(1, 1, 5);
+    assertThat(sealed.hasStartRecord(member.getSelf())).isTrue();
+  }
+
   @ParameterizedTest
   @FieldSource("NAMES")
   void countsAsOldDiskAfterTruncationOfLogAndProgressFile(String name) {
@@ -121,6 +188,19 @@ class ProgressTest {
     Sealed sealed = node.restart().sealEpoch(1);
     assertThat(sealed.entryRuns()).containsExactly(1, 1, 3);
     assertThat(sealed.hasStartRecord(node.getSelf())).isTrue();
+  }
+
+  /** The last group holds the offsets 3 and 4, and has a block of the device to itself. */
+  private Node writeLastGroupAndDamageItsSummary() {
+    Node member = fixture.startMember(SETTINGS_WITH_LARGE_FILES);
+    member.deliver(createWrite(1, 1), createWrite(1, 2));
+    fixture.runFor(1);
+    member.writeEntries(1, 5, 6);
+    member.deliver(createWrite(1, 3), createWrite(1, 4));
+    fixture.runFor(1);
+    assertThat(member.takeAcknowledgedOffsets()).contains(3, 4);
+    member.disk.openFile(NAMES.getFirst()).flipBit(40);
+    return member;
   }
 
   private void failFsyncOfEntry(long offset) {

@@ -1,0 +1,214 @@
+package io.sealstore.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.log.disk.IncompatibleDiskException;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.message.AdminMessage.BootstrapReply;
+import io.sealstore.simulator.disk.SimulatedDirectory;
+import io.sealstore.simulator.runtime.Simulation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Data directories that name no log start, and one of them can be of a former log. */
+class UpgradeScenarioTest {
+  private static final String TABLE = "current";
+  private static final int RECORD_COUNT = 20;
+  private static final Duration SETTLING_DURATION = Duration.ofSeconds(20);
+
+  private final Simulation simulation = new Simulation(1);
+  private final UpgradedCluster cluster =
+      new UpgradedCluster(simulation, ClusterSpec.of(1, 1, 1, /* spareCount= */ 1));
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  @ExpectedToFail("log-identity")
+  void ignoresTrimOffsetOfFormerSpare() throws IOException {
+    runFormerLog(/* epochCount= */ 1);
+    cluster.trimLog(2 * RECORD_COUNT);
+    upgradeWithFormerDisk("storage-3");
+
+    replaceReplicaBySpare();
+    checkRecords(cluster);
+  }
+
+  @Test
+  @ExpectedToFail("log-identity")
+  void ignoresHigherLayoutOfFormerSpare() throws IOException {
+    runFormerLog(/* epochCount= */ 5);
+    upgradeWithFormerDisk("layout-3");
+
+    assertThat(cluster.getLayout().epoch()).isLessThan(5);
+    checkRecords(cluster);
+  }
+
+  @Test
+  @ExpectedToFail("log-identity")
+  void refusesFormerEntriesOnMember() throws IOException {
+    runFormerLog(/* epochCount= */ 1);
+    upgradeWithFormerDisk("storage-0");
+
+    checkRefusalAndRepair("storage-0");
+  }
+
+  @Test
+  @ExpectedToFail("log-old-disk-trims-recreated-cluster")
+  void refusesFormerEntriesWithoutOwnerFilesAndState() {
+    runFormerLog(/* epochCount= */ 1);
+    SimulatedDirectory formerDirectory = cluster.getNode("storage-0").getDirectory().createCopy();
+    removeLogId(formerDirectory);
+    runCurrentLog();
+    cluster.advanceEpoch();
+    startWithFormerDisk("storage-0", formerDirectory);
+
+    checkRefusalAndRepair("storage-0");
+  }
+
+  @Test
+  @ExpectedToFail("log-identity: both owner files have the id of all upgraded logs")
+  void ignoresFormerSpareThatWasUpgradedWithItsLog() throws IOException {
+    runFormerLog(/* epochCount= */ 1);
+    cluster.trimLog(2 * RECORD_COUNT);
+    cluster.convertToVersion2();
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(SETTLING_DURATION);
+    SimulatedDirectory formerDirectory = cluster.getNode("storage-3").getDirectory().createCopy();
+    runCurrentLog();
+    cluster.convertToVersion2();
+    startWithFormerDisk("storage-3", formerDirectory);
+
+    assertThat(cluster.getNode("storage-0").getHealth().trimOffset()).isLessThan(RECORD_COUNT);
+  }
+
+  @Test
+  void refusesBootstrapBesideFormerSpare() throws IOException {
+    runFormerLog(/* epochCount= */ 1);
+    cluster.trimLog(2 * RECORD_COUNT);
+    cluster.convertToVersion2();
+    cluster.getNodes().stream()
+        .filter(node -> !node.getId().equals("storage-3"))
+        .forEach(node -> node.replaceDirectory(new SimulatedDirectory(simulation)));
+    cluster.getNodes().forEach(SimulatedNode::start);
+
+    cluster.waitForBootstrapReply(BootstrapReply.State.REFUSED);
+  }
+
+  @Test
+  void keepsOwnEntriesWithoutOwnerFilesAndState() {
+    runCurrentLog();
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    removeLogId(cluster.getNode("storage-0").getDirectory());
+
+    checkRecords(cluster);
+  }
+
+  @Test
+  void admitsFormerMemberThatStartsAfterUpgrade() throws IOException {
+    runCurrentLog();
+    replaceReplicaBySpare();
+    cluster.convertToVersion2();
+    SimulatedNode formerMember = cluster.getNode("storage-0");
+    cluster.getNodes().stream()
+        .filter(node -> !node.equals(formerMember))
+        .forEach(SimulatedNode::start);
+    cluster.runFor(SETTLING_DURATION);
+    formerMember.start();
+
+    cluster.pollUntil(() -> formerMember.getHealth().isStorageReady());
+    checkRecords(cluster);
+  }
+
+  /** The last version stops during a failover, and the first starts of this one lose power. */
+  @Test
+  void upgradesRandomClusters() throws IOException {
+    for (long seed = 1; seed <= 30; seed++) {
+      var random = new Simulation(seed);
+      try (var upgraded = new UpgradedCluster(random, ClusterSpec.drawSpec(random))) {
+        upgraded.createLog();
+        upgraded.putRecords(TABLE, RECORD_COUNT);
+        for (int faultCount = 0; faultCount < 4; faultCount++) {
+          upgraded.getNodes().forEach(SimulatedNode::start);
+          random.drawElement(List.copyOf(upgraded.getNodes())).kill();
+          upgraded.runFor(Duration.ofMillis(random.drawLogUniform(1, 20_000)));
+        }
+        upgraded.convertToVersion2();
+        upgraded.getNodes().forEach(SimulatedNode::start);
+        upgraded.runFor(Duration.ofMillis(random.drawLogUniform(1, 2000)));
+        upgraded.getNodes().forEach(SimulatedNode::losePower);
+
+        checkRecords(upgraded);
+        upgraded.pollUntil(
+            () -> upgraded.getNodes().stream().allMatch(UpgradeScenarioTest::hasOpenedDisk));
+      }
+    }
+  }
+
+  private static boolean hasOpenedDisk(SimulatedNode node) {
+    return (!node.hasRole(Role.STORAGE) || node.getHealth().isStorageReady())
+        && (!node.hasRole(Role.LAYOUT) || node.getHealth().storedEpoch() > 0);
+  }
+
+  private void runFormerLog(int epochCount) {
+    cluster.createLog();
+    cluster.putRecords(FormerLogs.TABLE, 2 * RECORD_COUNT);
+    while (cluster.getLayout().epoch() < epochCount) {
+      cluster.advanceEpoch();
+    }
+    cluster.runFor(Duration.ofSeconds(1));
+  }
+
+  private void runCurrentLog() {
+    cluster.createLog();
+    cluster.putRecords(TABLE, RECORD_COUNT);
+  }
+
+  private void upgradeWithFormerDisk(String nodeId) throws IOException {
+    cluster.convertToVersion2();
+    SimulatedDirectory formerDirectory = cluster.getNode(nodeId).getDirectory().createCopy();
+    runCurrentLog();
+    cluster.convertToVersion2();
+    startWithFormerDisk(nodeId, formerDirectory);
+  }
+
+  private void startWithFormerDisk(String nodeId, SimulatedDirectory formerDirectory) {
+    cluster.getNode(nodeId).replaceDirectory(formerDirectory);
+    cluster.getNode(nodeId).expectFailure(IncompatibleDiskException.class);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(SETTLING_DURATION);
+  }
+
+  private static void removeLogId(SimulatedDirectory directory) {
+    List.of("owner", "owner.copy", "storage.state")
+        .forEach(name -> directory.removeFile(name::equals));
+  }
+
+  private void replaceReplicaBySpare() {
+    cluster.getNode("storage-0").kill();
+    cluster.pollUntil(() -> cluster.getLayout().hasNode("storage-3"));
+    cluster.runFor(Duration.ofSeconds(2));
+  }
+
+  private void checkRefusalAndRepair(String nodeId) {
+    SimulatedNode node = cluster.getNode(nodeId);
+    assertThat(node.getDirectory().listFiles()).doesNotContain("owner");
+    assertThat(node.getHealth().isStorageReady()).isFalse();
+    node.replaceDirectory(new SimulatedDirectory(simulation));
+    checkRecords(cluster);
+  }
+
+  /** Restarts all nodes first, so that the readers need the whole log. */
+  private static void checkRecords(UpgradedCluster upgraded) {
+    upgraded.getNodes().forEach(SimulatedNode::kill);
+    upgraded.getNodes().forEach(SimulatedNode::start);
+    assertThat(upgraded.countRecords(TABLE, RECORD_COUNT)).isEqualTo(RECORD_COUNT);
+    assertThat(upgraded.countRecords(FormerLogs.TABLE, RECORD_COUNT)).isZero();
+  }
+}

@@ -1,0 +1,212 @@
+package io.sealstore.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.Key;
+import io.sealstore.client.AsyncSealstoreClient;
+import io.sealstore.client.TransactionOptions;
+import io.sealstore.log.disk.Directory;
+import io.sealstore.log.disk.DiskOwner;
+import io.sealstore.log.disk.StateFile;
+import io.sealstore.log.layout.paxos.AcceptorState;
+import io.sealstore.log.storage.file.StorageState;
+import io.sealstore.log.storage.file.StoredState;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.message.AdminMessage.BootstrapReply;
+import io.sealstore.protocol.message.AdminMessage.BootstrapRequest;
+import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
+import io.sealstore.simulator.disk.SimulatedDirectory;
+import io.sealstore.simulator.runtime.SimulatedNetwork;
+import io.sealstore.simulator.runtime.Simulation;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * A simulated cluster whose data directories can lose their log id, as those of version 0.2.0 lack
+ * it. It has no oracles, because they tell logs apart by that id.
+ */
+final class UpgradedCluster implements AutoCloseable {
+  private final Simulation simulation;
+  private final SimulatedNetwork network;
+  private final Topology topology;
+  private final Operator operator;
+  private final Map<String, SimulatedNode> nodes = new LinkedHashMap<>();
+  private Layout layout = Layout.NONE;
+  private int clientCount;
+
+  UpgradedCluster(Simulation simulation, ClusterSpec spec) {
+    this.simulation = simulation;
+    this.network = new SimulatedNetwork(simulation, spec.networkLatencyNanos());
+    this.topology = spec.topology();
+    this.operator = new Operator(simulation, network.addHost(SimulatedCluster.OPERATOR_ID));
+    for (Topology.Node node : topology.nodes()) {
+      nodes.put(
+          node.id(),
+          new SimulatedNode(simulation, spec, network.addHost(node.id()), this::observeLayout));
+    }
+  }
+
+  SimulatedNode getNode(String nodeId) {
+    return nodes.get(nodeId);
+  }
+
+  Collection<SimulatedNode> getNodes() {
+    return nodes.values();
+  }
+
+  /** Returns the highest layout that any node has adopted since the last bootstrap. */
+  Layout getLayout() {
+    return layout;
+  }
+
+  /** Empties all data directories, and bootstraps. */
+  void createLog() {
+    getNodes().forEach(node -> node.replaceDirectory(new SimulatedDirectory(simulation)));
+    runFor(Duration.ofSeconds(1));
+    layout = Layout.NONE;
+    getNodes().forEach(SimulatedNode::start);
+    waitForBootstrapReply(BootstrapReply.State.BOOTSTRAPPED);
+    runFor(Duration.ofSeconds(2));
+  }
+
+  void waitForBootstrapReply(BootstrapReply.State expectedState) {
+    pollUntil(() ->
+        operator
+            .fetchReply(
+                topology.getNodeIds(Role.LAYOUT).getFirst(),
+                BootstrapRequest::new,
+                BootstrapReply.class)
+            .filter(reply -> reply.state() == expectedState)
+            .isPresent());
+  }
+
+  /** Restarts the sequencer. */
+  void advanceEpoch() {
+    long epoch = layout.epoch();
+    SimulatedNode sequencer = getNode(layout.sequencer().nodeId());
+    sequencer.kill();
+    sequencer.start();
+    pollUntil(() -> layout.epoch() > epoch);
+  }
+
+  void trimLog(long minTrimOffset) {
+    operator.sendRequest(topology.getNodeIds(Role.READER).getFirst(), CheckpointRequest::new);
+    pollUntil(() ->
+        topology.getNodeIds(Role.STORAGE).stream()
+            .allMatch(nodeId -> getNode(nodeId).getHealth().trimOffset() >= minTrimOffset));
+  }
+
+  void putRecords(String table, int recordCount) {
+    AsyncSealstoreClient client = connectClient();
+    for (int index = 0; index < recordCount; index++) {
+      Key key = Key.of(table, "record-" + index);
+      waitForResult(
+          client.commitConditionally(
+              TransactionOptions.DEFAULT, List.of(), writes -> writes.put(key, new byte[] {1})));
+    }
+  }
+
+  /** Returns how many of the first {@code recordCount} records of {@code table} exist. */
+  long countRecords(String table, int recordCount) {
+    AsyncSealstoreClient client = connectClient();
+    return IntStream.range(0, recordCount)
+        .mapToObj(index -> Key.of(table, "record-" + index))
+        .filter(key ->
+            waitForResult(client.runReadOnly(transaction -> transaction.get(key)))
+                .value()
+                .isPresent())
+        .count();
+  }
+
+  /** Kills all nodes, and rewrites their states in the formats of version 0.2.0. */
+  void convertToVersion2() throws IOException {
+    getNodes().forEach(SimulatedNode::kill);
+    for (SimulatedNode node : getNodes()) {
+      convertDirectory(node.getDirectory(), new DiskOwner(topology.clusterId(), node.getId()));
+    }
+    runFor(Duration.ofSeconds(1));
+  }
+
+  void runFor(Duration duration) {
+    simulation.runUntil(() -> false, duration.toNanos());
+  }
+
+  void pollUntil(BooleanSupplier condition) {
+    long deadlineNanos = simulation.getNanoTime() + SimulatedCluster.RECOVERY_TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(simulation.getNanoTime())
+          .as("time, with layout=%s", layout)
+          .isLessThan(deadlineNanos);
+      runFor(Duration.ofMillis(20));
+    }
+  }
+
+  @Override
+  public void close() {
+    network.getHostIds().forEach(hostId -> network.getHost(hostId).killProcess());
+  }
+
+  private void observeLayout(Layout adopted) {
+    if (adopted.epoch() > layout.epoch()) {
+      layout = adopted;
+    }
+  }
+
+  private AsyncSealstoreClient connectClient() {
+    return new SimulatedClient(
+            simulation,
+            network.addHost("client-" + clientCount++),
+            topology.getNodeIds(Role.GATEWAY),
+            0)
+        .getApi();
+  }
+
+  private <T> T waitForResult(CompletableFuture<T> future) {
+    pollUntil(future::isDone);
+    return future.join();
+  }
+
+  private static void convertDirectory(Directory directory, DiskOwner owner) throws IOException {
+    directory.deleteFile("owner");
+    directory.deleteFile("owner.copy");
+    var storage = new StateFile<>("storage.state", StoredState.class, 3, owner).read(directory);
+    if (storage.isPresent()) {
+      new StateFile<>("storage.state", StorageState.class, 2, owner)
+          .write(directory, storage.get().state());
+    }
+    var acceptor = AcceptorState.createFile(owner).read(directory);
+    if (acceptor.isPresent()) {
+      AcceptorState state = acceptor.get();
+      new StateFile<>("layout", AcceptorState.Version1.class, 1, owner)
+          .write(
+              directory,
+              new AcceptorState.Version1(
+                  state.startRecords(),
+                  convertLayout(state.layout()),
+                  state.promisedBallot(),
+                  state.acceptedBallot(),
+                  convertLayout(state.acceptedLayout())));
+    }
+  }
+
+  private static AcceptorState.LayoutVersion1 convertLayout(Layout layout) {
+    return new AcceptorState.LayoutVersion1(
+        layout.epoch(),
+        layout.tolerance(),
+        layout.startOffset(),
+        layout.trimOffset(),
+        layout.sequencer(),
+        layout.layoutServers(),
+        layout.stripes(),
+        layout.sealedSegments());
+  }
+}
