@@ -97,7 +97,6 @@ class ProgressTest {
 
   /** The distances hit the group's summary, the salt, the size, the checksum and the entry. */
   @Test
-  @ExpectedToFail("last-write-damage")
   void countsAsOldDiskAfterDamageToLastGroupAndItsOnlySummary() {
     for (int distance : new int[] {-60, -32, -8, -4, 500}) {
       for (long offset = 3; offset <= 4; offset++) {
@@ -112,7 +111,6 @@ class ProgressTest {
   }
 
   @Test
-  @ExpectedToFail("last-write-damage")
   void countsAsOldDiskIfLastGroupIsUnreadableAndItsOnlySummaryDamaged() {
     Node member = writeLastGroupAndDamageItsSummary();
     member.disk.openFile(member.disk.listLogFiles().getFirst()).unreadablePosition =

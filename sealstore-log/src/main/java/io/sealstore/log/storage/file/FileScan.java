@@ -82,6 +82,11 @@ final class FileScan {
     return index;
   }
 
+  /** Returns the end of the records that a summary counts. */
+  long getCountedEndPosition() {
+    return lastSummary.endPosition();
+  }
+
   int getLostRecordCount() {
     return lostEntryCount + lostMarkerCount;
   }
@@ -123,7 +128,7 @@ final class FileScan {
   }
 
   /** Bypasses the page cache, which hides damage. */
-  private static ByteBuffer readDevice(Directory directory, LogFile file) throws IOException {
+  static ByteBuffer readDevice(Directory directory, LogFile file) throws IOException {
     try (DiskFile handle = directory.openUncachedFile(file.getName())) {
       // After a crash of an earlier format version, the last group may not have reached the medium
       // yet.

@@ -96,6 +96,9 @@ final class LogLoader {
       LOG.warn("No progress file is intact, so the log may lack its end; the disk counts as old");
       highestLostEpoch = Long.MAX_VALUE;
     }
+    if (hasSyncedProgress && progressContents.size() < ProgressFile.FILE_COUNT) {
+      checkTails(settings.blockBytes());
+    }
     // Nothing is changed before this point, so the disk of another node is refused intact.
     SpaceMonitor.createReserveFile(settings).releaseIfExhausted(directory);
     // Without the start record of an epoch whose records it lost, this disk counts as an old one.
@@ -208,6 +211,19 @@ final class LogLoader {
     // Without its marker, a discarded entry would pass for a kept one, so no bound can help.
     if (scan.getLostMarkerBound().offset() >= storedState.trimOffset()) {
       highestLostEpoch = Math.max(highestLostEpoch, scan.getLostMarkerBound().epoch());
+    }
+  }
+
+  private void checkTails(int blockBytes) throws IOException {
+    for (FileScan scan : scans) {
+      LogFile file = scan.getIndex().getSummary().file();
+      if (storedState.files().unfinishedFiles().contains(file)
+          && TailCheck.isTailDamaged(directory, file, scan.getCountedEndPosition(), blockBytes)) {
+        LOG.warn(
+            "file={} ends with a damaged group that a lost progress file may have counted; the disk counts as old",
+            file.getName());
+        highestLostEpoch = Long.MAX_VALUE;
+      }
     }
   }
 
