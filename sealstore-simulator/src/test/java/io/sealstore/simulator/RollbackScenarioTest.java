@@ -76,7 +76,6 @@ class RollbackScenarioTest {
 
   /** The declared node compares its disk with that end when it returns. */
   @Test
-  @ExpectedToFail("core-returning-node-hides-loss-after-trim")
   void keepsEndOfEpochWithDeclarationAfterTrim() {
     var client = new ScenarioClient(cluster);
     client.commitRecord(0, 10);

@@ -4,7 +4,6 @@ import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.IncompatibleDiskException;
 import io.sealstore.log.storage.file.Position;
 import io.sealstore.protocol.log.Layout;
-import io.sealstore.protocol.log.Segment;
 
 /**
  * Ends a node whose disk proves that a recovery has dropped released offsets, which takes more than
@@ -23,8 +22,11 @@ final class HistoryCheck {
     // Without the segments that are empty or trimmed, this is an upper bound of the epoch's end.
     long endOffset =
         layout.sealedSegments().stream()
-            .filter(segment -> segment.epoch() > releasedEnd.epoch())
-            .mapToLong(Segment::startOffset)
+            .filter(segment -> segment.epoch() >= releasedEnd.epoch() && !segment.isGap())
+            .mapToLong(segment ->
+                segment.epoch() == releasedEnd.epoch()
+                    ? segment.endOffset()
+                    : segment.startOffset())
             .findFirst()
             .orElse(layout.startOffset());
     if (releasedEnd.epoch() < layout.epoch() && endOffset < releasedEnd.offset()) {

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param trimOffset lower offsets are trimmed, and {@code sealedSegments} says nothing about them
  * @param layoutServers the acceptors that decide the next layout
  * @param sealedSegments in order, covering every offset from {@code trimOffset} to {@code
- *     startOffset}
+ *     startOffset}. An empty one, which is never trimmed, is the end of an epoch that was sealed
+ *     without a replica that was declared lost.
  * @param logId the same in every epoch of a log; see {@link LogIds}
  */
 public record Layout(

@@ -19,6 +19,15 @@ public record Segment(
     return epoch == Layout.NONE.epoch();
   }
 
+  /** Returns a segment without offsets that states only where {@code epoch} has ended. */
+  public static Segment ofEpochEnd(long epoch, long endOffset) {
+    return new Segment(epoch, endOffset, endOffset, 1, new long[0]);
+  }
+
+  public boolean isEmpty() {
+    return startOffset == endOffset;
+  }
+
   public boolean isNoOp(long offset) {
     return isGap() || Arrays.binarySearch(noOpOffsets, offset) >= 0;
   }

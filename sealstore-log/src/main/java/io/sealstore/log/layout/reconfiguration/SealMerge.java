@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +40,7 @@ final class SealMerge {
   private final long[] markerOffsets;
   private final long[] noOpOffsets;
   private @Nullable Problem refusal;
+  private boolean keepsEpochEnd;
 
   /**
    * {@code repliesByStripe} holds the replies of the members of each stripe of {@code layout}.
@@ -88,12 +88,24 @@ final class SealMerge {
     return Optional.ofNullable(refusal);
   }
 
+  /** Makes all later layouts state the end of this epoch, for a declared replica that returns. */
+  void keepEpochEnd() {
+    keepsEpochEnd = true;
+  }
+
   Layout createNextLayout(Membership membership) {
     var sealedSegment =
         new Segment(layout.epoch(), layout.startOffset(), endOffset, stripeCount, noOpOffsets);
+    List<Segment> allSegments = new ArrayList<>(layout.sealedSegments());
+    if (!sealedSegment.isEmpty()) {
+      allSegments.add(sealedSegment);
+    }
+    if (keepsEpochEnd) {
+      allSegments.add(Segment.ofEpochEnd(layout.epoch(), endOffset));
+    }
     List<Segment> segments =
-        Stream.concat(layout.sealedSegments().stream(), Stream.of(sealedSegment))
-            .filter(segment -> segment.endOffset() > Math.max(segment.startOffset(), trimOffset))
+        allSegments.stream()
+            .filter(segment -> segment.isEmpty() || segment.endOffset() > trimOffset)
             .map(this::dropTrimmedNoOps)
             .toList();
     return new Layout(

@@ -2,6 +2,7 @@ package io.sealstore.log.layout.reconfiguration;
 
 import static io.sealstore.log.Invariants.checkInvariant;
 
+import io.sealstore.log.layout.cluster.Membership;
 import io.sealstore.log.layout.cluster.RecoveryQuorum;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Layout;
@@ -90,13 +91,22 @@ final class SealRound {
 
   SealMerge mergeReplies(long witnessedOffset) {
     checkInvariant(hasRecoveryQuorums(), "replies=%s are no recovery quorum", replies.keySet());
-    return new SealMerge(
-        layout,
-        layout.stripes().stream()
-            .map(stripe ->
-                stripe.getNodeIds().stream().map(replies::get).filter(Objects::nonNull).toList())
-            .toList(),
-        witnessedOffset);
+    var merge =
+        new SealMerge(
+            layout,
+            layout.stripes().stream()
+                .map(stripe ->
+                    stripe.getNodeIds().stream()
+                        .map(replies::get)
+                        .filter(Objects::nonNull)
+                        .toList())
+                .toList(),
+            witnessedOffset);
+    if (Membership.of(layout).getReplicas().stream()
+        .anyMatch(replica -> quorum.isDeclaredLost(layout, replica.nodeId()))) {
+      merge.keepEpochEnd();
+    }
+    return merge;
   }
 
   private @Nullable Member findReplier(String nodeId) {
