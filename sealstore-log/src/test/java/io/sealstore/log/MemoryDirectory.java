@@ -24,6 +24,7 @@ public final class MemoryDirectory implements Directory {
     /** Every read that includes this position fails, as on a bad sector. */
     public long unreadablePosition = -1;
 
+    public boolean isUnreadable;
     public long writtenBytes;
 
     @Override
@@ -33,7 +34,9 @@ public final class MemoryDirectory implements Directory {
 
     @Override
     public void read(ByteBuffer target, long position) throws IOException {
-      if (position <= unreadablePosition && unreadablePosition < position + target.remaining()) {
+      if (isUnreadable
+          || (position <= unreadablePosition
+              && unreadablePosition < position + target.remaining())) {
         throw new IOException("Input/output error");
       }
       int size = (int) Math.min(target.remaining(), contents.length - position);

@@ -63,8 +63,8 @@ class VerificationScenarioTest {
   @Test
   void restoresStateFilesOfRunningNodes() {
     for (int index = 0; index < 2; index++) {
-      cluster.getNode("layout-" + index).getDirectory().flipBit("layout"::equals);
-      cluster.getNode("storage-" + index).getDirectory().flipBit("storage.state"::equals);
+      cluster.getNode("layout-" + index).getDirectory().removeFile("layout"::equals);
+      cluster.getNode("storage-" + index).getDirectory().removeFile("storage.state"::equals);
       cluster.runFor(Duration.ofSeconds(61));
     }
     cluster.getNodes().forEach(SimulatedNode::losePower);

@@ -18,6 +18,9 @@ public final class StateFile<T extends Record> {
 
   static final String TEMPORARY_SUFFIX = ".tmp";
 
+  /** A full disk needs its last space for the files of a start, and gets no second copy. */
+  private static final int MIN_FREE_BYTES_FOR_COPY = 16 * Directory.BLOCK_BYTES;
+
   private static final Logger LOG = LoggerFactory.getLogger(StateFile.class);
 
   /** The rest of the device is readable. */
@@ -31,6 +34,7 @@ public final class StateFile<T extends Record> {
 
   private final String name;
   private final Envelope<T> envelope;
+  private final boolean hasSecondCopy;
 
   /** {@code version} must change whenever the components of {@code type} do. */
   public StateFile(String name, Class<T> type, int version, DiskOwner owner) {
@@ -39,8 +43,21 @@ public final class StateFile<T extends Record> {
 
   /** Reads every version that {@code envelope} decodes. */
   public StateFile(String name, Envelope<T> envelope) {
+    this(name, envelope, /* hasSecondCopy= */ false);
+  }
+
+  private StateFile(String name, Envelope<T> envelope, boolean hasSecondCopy) {
     this.name = name;
     this.envelope = envelope;
+    this.hasSecondCopy = hasSecondCopy;
+  }
+
+  /**
+   * Returns a file that repeats its envelope from the next block on, so that it survives a damaged
+   * or unreadable block. One rename replaces both copies, so they never differ.
+   */
+  public StateFile<T> withSecondCopy() {
+    return new StateFile<>(name, envelope, /* hasSecondCopy= */ true);
   }
 
   /**
@@ -91,11 +108,48 @@ public final class StateFile<T extends Record> {
   }
 
   private byte[] readBytes(Directory directory) throws IOException {
+    byte[] contents;
     try (DiskFile file = directory.openFile(name)) {
-      ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(file.getSize()));
-      file.read(contents, 0);
-      return contents.array();
+      contents = readRange(file, 0, file.getSize());
+    } catch (IOException e) {
+      return readIntactCopy(directory).orElseThrow(() -> e);
     }
+    return envelope.decode(name, contents).isPresent()
+        ? contents
+        : readIntactCopy(directory).orElse(contents);
+  }
+
+  /** Bypasses the page cache, which reads adjacent blocks together. */
+  private Optional<byte[]> readIntactCopy(Directory directory) {
+    for (int index = 0; hasSecondCopy && index < 2; index++) {
+      try (DiskFile file = directory.openUncachedFile(name)) {
+        long copyBytes =
+            Math.ceilDiv(file.getSize(), Directory.BLOCK_BYTES) / 2 * Directory.BLOCK_BYTES;
+        byte[] copy = readRange(file, index * copyBytes, copyBytes);
+        if (envelope.decode(name, copy).isPresent()) {
+          LOG.warn("file={} is damaged or partly unreadable, and its copy={} is used", name, index);
+          return Optional.of(copy);
+        }
+      } catch (IOException _) {
+        // The other copy may be readable.
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static byte[] readRange(DiskFile file, long position, long sizeBytes) throws IOException {
+    ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(sizeBytes));
+    file.read(contents, position);
+    return contents.array();
+  }
+
+  private byte[] encodeContents(Directory directory, T value) throws IOException {
+    byte[] copy = envelope.encode(value);
+    if (!hasSecondCopy || directory.getFreeBytes() < 2L * copy.length + MIN_FREE_BYTES_FOR_COPY) {
+      return copy;
+    }
+    int position = Math.ceilDiv(copy.length, Directory.BLOCK_BYTES) * Directory.BLOCK_BYTES;
+    return ByteBuffer.allocate(position + copy.length).put(copy).put(position, copy).array();
   }
 
   /** Returns the space that {@link #write} needs beside the previous file. Does not block. */
@@ -108,7 +162,7 @@ public final class StateFile<T extends Record> {
     String temporaryName = name + TEMPORARY_SUFFIX;
     directory.deleteFile(temporaryName);
     try (DiskFile file = directory.openFile(temporaryName)) {
-      file.write(ByteBuffer.wrap(envelope.encode(value)), 0);
+      file.write(ByteBuffer.wrap(encodeContents(directory, value)), 0);
       file.sync();
     }
     directory.renameFile(temporaryName, name);

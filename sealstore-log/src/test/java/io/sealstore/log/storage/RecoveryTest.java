@@ -7,6 +7,7 @@ import static io.sealstore.log.storage.StorageFixture.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.IncompatibleDiskException;
 import io.sealstore.log.storage.StorageFixture.Node;
 import io.sealstore.protocol.log.Member;
@@ -27,7 +28,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Opening a data directory after a crash or with damaged files. */
 class RecoveryTest {
@@ -213,9 +213,17 @@ class RecoveryTest {
   }
 
   @Test
+  void losesNothingToOneDamagedCopyOfState() {
+    node.disk.openFile("storage.state").flipBit(30);
+
+    assertThat(node.restart().sealEpoch(1).hasStartRecord(node.getSelf())).isTrue();
+  }
+
+  @Test
   void keepsEntriesButNoStartRecordAfterDamagedStateFile() {
     node.writeEntries(1, 1, 21);
     node.disk.openFile("storage.state").flipBit(30);
+    node.disk.openFile("storage.state").flipBit(Directory.BLOCK_BYTES + 30);
 
     Sealed sealed = node.restart().sealEpoch(1);
     assertThat(sealed.entryRuns()).containsExactly(1, 1, 20);
@@ -247,12 +255,12 @@ class RecoveryTest {
   void losesNothingToTransientReadErrorOfStateFile() {
     node.writeEntries(1, 1, 21);
     var stateFile = node.disk.openFile("storage.state");
-    stateFile.unreadablePosition = 0;
+    stateFile.isUnreadable = true;
     fixture.expectsFailure = true;
     assertThat(node.restart().failure).hasMessageContaining("file=storage.state is unreadable");
     fixture.expectsFailure = false;
 
-    stateFile.unreadablePosition = -1;
+    stateFile.isUnreadable = false;
 
     Sealed sealed = node.restart().sealEpoch(1);
     assertThat(sealed.entryRuns()).containsExactly(1, 1, 20);
@@ -269,14 +277,15 @@ class RecoveryTest {
     assertThat(node.restart().sealEpoch(1).hasStartRecord(node.getSelf())).isTrue();
   }
 
-  @Test
-  @ExpectedToFail("unreadable-state-file-stops-node")
-  void keepsEntriesAfterLastingReadErrorOfStateFile() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, Directory.BLOCK_BYTES})
+  void keepsEntriesAfterLastingReadErrorOfStateFile(int position) {
     node.writeEntries(1, 1, 21);
-    node.disk.openFile("storage.state").unreadablePosition = 0;
+    node.disk.openFile("storage.state").unreadablePosition = position;
 
     Sealed sealed = node.restart().sealEpoch(1);
     assertThat(sealed.entryRuns()).containsExactly(1, 1, 20);
+    assertThat(sealed.hasStartRecord(node.getSelf())).isTrue();
   }
 
   @Test

@@ -24,7 +24,7 @@ public record AcceptorState(
     Ballot acceptedBallot,
     Layout acceptedLayout) {
   private static final int FORMAT_VERSION = 2;
-  static final AcceptorState EMPTY =
+  public static final AcceptorState EMPTY =
       new AcceptorState(new long[0], Layout.NONE, Ballot.NONE, Ballot.NONE, Layout.NONE);
 
   private static final int MAX_UNNAMED_START_RECORDS = 64;
@@ -72,9 +72,10 @@ public record AcceptorState(
 
   public static StateFile<AcceptorState> createFile(DiskOwner owner) {
     return new StateFile<>(
-        "layout",
-        new Envelope<>(AcceptorState.class, FORMAT_VERSION, owner)
-            .withEarlierVersion(1, Version1.class, Version1::upgradeState));
+            "layout",
+            new Envelope<>(AcceptorState.class, FORMAT_VERSION, owner)
+                .withEarlierVersion(1, Version1.class, Version1::upgradeState))
+        .withSecondCopy();
   }
 
   AcceptorState withStartRecord(Member self) {
@@ -100,7 +101,7 @@ public record AcceptorState(
         .anyMatch(incarnation -> layout.layoutServers().isNamed(new Member(nodeId, incarnation)));
   }
 
-  AcceptorState withLayout(Layout decided) {
+  public AcceptorState withLayout(Layout decided) {
     return new AcceptorState(startRecords, decided, Ballot.NONE, Ballot.NONE, Layout.NONE);
   }
 

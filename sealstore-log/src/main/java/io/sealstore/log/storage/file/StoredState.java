@@ -26,13 +26,14 @@ public record StoredState(StorageState state, boolean hasSyncedProgress, long lo
 
   static StateFile<StoredState> createFile(DiskOwner owner) {
     return new StateFile<>(
-        "storage.state",
-        new Envelope<>(StoredState.class, LogFile.FORMAT_VERSION, owner)
-            .withEarlierVersion(
-                1,
-                StorageState.Version1.class,
-                old -> new StoredState(old.upgradeState(), false, LogIds.NONE))
-            .withEarlierVersion(
-                2, StorageState.class, old -> new StoredState(old, false, LogIds.NONE)));
+            "storage.state",
+            new Envelope<>(StoredState.class, LogFile.FORMAT_VERSION, owner)
+                .withEarlierVersion(
+                    1,
+                    StorageState.Version1.class,
+                    old -> new StoredState(old.upgradeState(), false, LogIds.NONE))
+                .withEarlierVersion(
+                    2, StorageState.class, old -> new StoredState(old, false, LogIds.NONE)))
+        .withSecondCopy();
   }
 }
