@@ -73,6 +73,26 @@ class LogConflictScenarioTest {
 
   @Test
   @ExpectedToFail(value = "empty-node-joins-former-log", withExceptions = AssertionError.class)
+  void keepsEmptyLayoutNodeThatFirstHearsSpareWithFormerDisk() {
+    try (SimulatedCluster cluster = startAfterFormerLog(/* spareCount= */ 2)) {
+      SimulatedNode layoutNode = cluster.getNode("layout-4");
+      var emptyDirectory = new SimulatedDirectory(cluster.getSimulation());
+      layoutNode.replaceDirectory(emptyDirectory);
+      List<String> serverIds = cluster.getLayout().layoutServers().getNodeIds();
+      Runnable repair = cluster.getNetwork().blockLinks(serverIds, List.of("layout-3", "layout-4"));
+
+      mountFormerDisk(cluster.getNode("layout-3"));
+      layoutNode.start();
+      cluster.runFor(ANSWER_DURATION);
+      repair.run();
+      cluster.runFor(Duration.ofSeconds(5));
+
+      // The simulated operator replaces the directory of a node that has exited.
+      assertThat(layoutNode.getDirectory()).isSameAs(emptyDirectory);
+    }
+  }
+
+  @Test
   void keepsEmptyNodeThatFirstHearsSpareWithFormerDisk() {
     try (SimulatedCluster cluster = startAfterFormerLog(/* spareCount= */ 1)) {
       SimulatedNode storageNode = cluster.getNode("storage-3");

@@ -10,6 +10,7 @@ import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.LogIds;
+import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.AdminMessage.StatusRequest;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.Ping;
@@ -24,13 +25,14 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Binds an incarnation to one log, and keeps the messages of every other log from its roles (rule
- * 15). The log is that of its data directory, or else that of the first layout node that answers.
+ * 15). The log is that of its data directory, or else that of the layout nodes.
  */
 public final class LogGuard {
   private final NodeContext context;
@@ -44,6 +46,9 @@ public final class LogGuard {
 
   /** When each layout node has last answered from another log, on its open connection. */
   private final Map<String, Long> conflictNanosByNodeId = new TreeMap<>();
+
+  /** The last answer of each layout node, until this node has joined a log. */
+  private final Map<String, Long> logIdsByLayoutNodeId = new TreeMap<>();
 
   /** Delivers the last layout that has arrived before the disk was read. */
   private Runnable delayedLayoutDelivery = () -> {};
@@ -94,7 +99,7 @@ public final class LogGuard {
       if (message instanceof NewLayout) {
         delayedLayoutDelivery = () -> environment.deliverMessage(sender, senderLogId, message);
       }
-    } else if (findLayoutNodeId(sender) != null) {
+    } else if (recordLogAnswer(sender, senderLogId, message)) {
       environment.setLogId(senderLogId);
       if (ownedDisk != null) {
         ownedDisk.storeLogId();
@@ -106,6 +111,26 @@ public final class LogGuard {
       // It makes the bootstrap refuse.
       environment.deliverMessage(sender, message);
     }
+  }
+
+  /**
+   * Returns whether this node may now join the log {@code senderLogId}. An empty storage directory
+   * is bound for good, so it needs more than the f layout nodes that can have a former disk. A
+   * layout node cannot wait for those, because it may be needed to repair a group of which one is
+   * left.
+   */
+  private boolean recordLogAnswer(Peer sender, long senderLogId, Message message) {
+    String senderId = findLayoutNodeId(sender);
+    if (senderId == null) {
+      return false;
+    }
+    logIdsByLayoutNodeId.put(senderId, senderLogId);
+    Member self = environment.getSelf();
+    return ownedDisk == null
+        || cluster.getLayoutNodeIds().contains(self.nodeId())
+        || (message instanceof NewLayout(Layout layout) && layout.findStripeIndex(self) >= 0)
+        || Collections.frequency(logIdsByLayoutNodeId.values(), senderLogId)
+            > context.getTopology().tolerance();
   }
 
   /** A bootstrap must know that the node runs, but none of its epochs and offsets. */
