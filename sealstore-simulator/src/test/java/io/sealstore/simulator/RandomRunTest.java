@@ -25,6 +25,7 @@ class RandomRunTest {
           "client_reused_reads_total",
           "client_unknown_outcomes_total",
           "disk_failed_reads",
+          "disk_failed_flushes",
           "disk_lost_directory_changes",
           "disk_torn_files",
           "filter_refreshes_total",

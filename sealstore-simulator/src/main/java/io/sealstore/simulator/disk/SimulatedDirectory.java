@@ -353,6 +353,7 @@ public final class SimulatedDirectory implements Directory {
         failsNextSync = false;
         if (hasDeviceCache) {
           file.failFlush(simulation.getRandom());
+          simulation.countPath("disk_failed_flushes", 1);
         } else {
           file.persistPartially(simulation.getRandom());
         }
