@@ -30,18 +30,16 @@ class UpgradeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("log-identity")
   void ignoresTrimOffsetOfFormerSpare() throws IOException {
     runFormerLog(/* epochCount= */ 1);
     cluster.trimLog(2 * RECORD_COUNT);
     upgradeWithFormerDisk("storage-3");
 
-    replaceReplicaBySpare();
+    assertThat(cluster.getNodes()).allMatch(node -> node.getHealth().trimOffset() < RECORD_COUNT);
     checkRecords(cluster);
   }
 
   @Test
-  @ExpectedToFail("log-identity")
   void ignoresHigherLayoutOfFormerSpare() throws IOException {
     runFormerLog(/* epochCount= */ 5);
     upgradeWithFormerDisk("layout-3");
@@ -51,7 +49,6 @@ class UpgradeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("log-identity")
   void refusesFormerEntriesOnMember() throws IOException {
     runFormerLog(/* epochCount= */ 1);
     upgradeWithFormerDisk("storage-0");
@@ -60,7 +57,6 @@ class UpgradeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("log-old-disk-trims-recreated-cluster")
   void refusesFormerEntriesWithoutOwnerFilesAndState() {
     runFormerLog(/* epochCount= */ 1);
     SimulatedDirectory formerDirectory = cluster.getNode("storage-0").getDirectory().createCopy();

@@ -29,6 +29,7 @@ final class OwnedDisk implements Disk {
   private final List<Runnable> delayedSubmissions = new ArrayList<>();
   private long storedLogId = LogIds.NONE;
   private boolean isLoaded;
+  private boolean isAdmitted;
   private boolean isWriting;
   private boolean wasFull;
 
@@ -55,7 +56,7 @@ final class OwnedDisk implements Disk {
 
   @Override
   public <T> void submit(Queue queue, Task<T> task, Consumer<T> onCompletion) {
-    if (isLoaded && storedLogId == environment.getLogId()) {
+    if (isAdmitted && storedLogId == environment.getLogId()) {
       disk.submit(queue, task, onCompletion);
     } else {
       delayedSubmissions.add(() -> disk.submit(queue, task, onCompletion));
@@ -65,7 +66,7 @@ final class OwnedDisk implements Disk {
 
   /** Makes the log id of the environment durable, and then submits the delayed tasks. */
   void storeLogId() {
-    if (!isLoaded || isWriting) {
+    if (!isAdmitted || isWriting) {
       return;
     }
     long logId = environment.getLogId();
@@ -89,6 +90,16 @@ final class OwnedDisk implements Disk {
             Queue.BACKGROUND, directory -> file.tryWrite(directory, reading.logId()), _ -> {});
       }
     }
+    UnownedContents contents = reading.unownedContents();
+    if (contents == null) {
+      admitDirectory();
+    } else {
+      new DirectoryAdmission(context, disk, contents, this::admitDirectory).startChecks();
+    }
+  }
+
+  private void admitDirectory() {
+    isAdmitted = true;
     storeLogId();
   }
 

@@ -11,6 +11,7 @@ import io.sealstore.protocol.log.LogIds;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says to which cluster, node and log a data directory belongs. It has two copies, so that damage
@@ -22,8 +23,13 @@ public final class OwnerFile {
   /** The envelope adds the cluster id and the node id. */
   public record Contents(long logId) {}
 
-  /** {@code copyCount} is the number of intact copies that state {@code logId}. */
-  record Reading(long logId, int copyCount) {}
+  /**
+   * What a directory says about its log.
+   *
+   * @param copyCount the number of intact copies that state {@code logId}
+   * @param unownedContents null unless the directory needs a {@link DirectoryAdmission}
+   */
+  record Reading(long logId, int copyCount, @Nullable UnownedContents unownedContents) {}
 
   private final DiskOwner owner;
   private final List<StateFile<Contents>> copies;
@@ -56,7 +62,15 @@ public final class OwnerFile {
         copyCount++;
       }
     }
-    return new Reading(copyCount > 0 ? logId : readRoleStates(directory), copyCount);
+    if (copyCount > 0) {
+      return new Reading(logId, copyCount, null);
+    }
+    logId = readRoleStates(directory);
+    if (logId != LogIds.NONE && logId != LogIds.LEGACY) {
+      return new Reading(logId, 0, null);
+    }
+    var contents = UnownedContents.read(directory, owner);
+    return new Reading(logId, 0, contents.holdsLog() ? contents : null);
   }
 
   /**

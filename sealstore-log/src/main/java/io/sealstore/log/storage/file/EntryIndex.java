@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.agrona.collections.LongArrayList;
@@ -180,6 +181,23 @@ public final class EntryIndex {
     List<PageKey> keys = new ArrayList<>(pages.keySet());
     Collections.rotate(keys, random.nextInt());
     return new Scan(keys);
+  }
+
+  /** Returns the last {@code maxCount} selected entries of the highest epoch that has any. */
+  List<EntryLocation> collectLastEntries(int maxCount, Predicate<EntryLocation> isSelected) {
+    List<EntryLocation> locations = new ArrayList<>();
+    for (Page page : pages.descendingMap().values()) {
+      if (!locations.isEmpty() && page.key.epoch() < locations.getFirst().epoch()) {
+        break;
+      }
+      for (int slot = PAGE_SLOTS - 1; slot >= 0 && locations.size() < maxCount; slot--) {
+        EntryLocation location = page.findEntry(slot);
+        if (location != null && isSelected.test(location)) {
+          locations.addFirst(location);
+        }
+      }
+    }
+    return locations;
   }
 
   void markPending(long epoch, long offset) {

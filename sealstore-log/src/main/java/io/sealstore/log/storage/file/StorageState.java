@@ -131,6 +131,17 @@ public record StorageState(
         files);
   }
 
+  StorageState withoutTrim() {
+    return new StorageState(
+        sealedEpoch,
+        sealRecords,
+        releasedEnd,
+        EMPTY.trimOffset,
+        EMPTY.anchorOffset,
+        EMPTY.anchor,
+        files);
+  }
+
   StorageState withFiles(FileList newFiles) {
     return new StorageState(
         sealedEpoch, sealRecords, releasedEnd, trimOffset, anchorOffset, anchor, newFiles);

@@ -1,0 +1,74 @@
+package io.sealstore.server.identity;
+
+import io.sealstore.log.disk.IncompatibleDiskException;
+import io.sealstore.protocol.log.TagRange;
+import io.sealstore.protocol.message.LogMessage.ReadEntries;
+import io.sealstore.protocol.message.LogMessage.StoredEntries;
+import io.sealstore.protocol.runtime.Environment;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Compares entries of a data directory with those of the replicas of one layout. A position has one
+ * candidate entry in a log (rule 1), and an entry with a record has random ids.
+ */
+final class EntryComparison {
+  /** A batch without records is smaller, and can be equal in two logs. */
+  private static final int MIN_UNIQUE_ENTRY_BYTES = 64;
+
+  private final Environment environment;
+  private final long epoch;
+
+  /** One request for each entry and replica, because a reply can omit all but the first entry. */
+  private final Map<Long, Read> pendingReadsByRequestId = new TreeMap<>();
+
+  private boolean hasEqualEntry;
+
+  private record Read(String nodeId, long offset, byte[] expectedEntry) {}
+
+  EntryComparison(
+      Environment environment,
+      List<String> replicaIds,
+      long epoch,
+      Map<Long, byte[]> entriesByOffset) {
+    this.environment = environment;
+    this.epoch = epoch;
+    for (String nodeId : replicaIds) {
+      entriesByOffset.forEach((offset, entry) ->
+          pendingReadsByRequestId.put(
+              environment.createRequestId(), new Read(nodeId, offset, entry)));
+    }
+  }
+
+  void sendReads() {
+    pendingReadsByRequestId.forEach((requestId, read) ->
+        environment
+            .getPeer(read.nodeId())
+            .send(new ReadEntries(requestId, epoch, new long[] {read.offset()}, TagRange.ALL)));
+  }
+
+  /** Throws {@link IncompatibleDiskException} if the entry differs. */
+  void handleReply(StoredEntries reply) {
+    Read read = pendingReadsByRequestId.remove(reply.requestId());
+    if (read == null || reply.entries().getFirst().length == 0) {
+      return;
+    }
+    if (!Arrays.equals(reply.entries().getFirst(), read.expectedEntry())) {
+      throw new IncompatibleDiskException(
+          "the data directory holds another entry at epoch=%s offset=%s than node=%s: the cluster was created anew; start the node with an empty data directory"
+              .formatted(epoch, read.offset(), read.nodeId()));
+    }
+    hasEqualEntry |= read.expectedEntry().length >= MIN_UNIQUE_ENTRY_BYTES;
+  }
+
+  /** Returns whether the directory belongs to the log of the replicas. */
+  boolean hasEqualEntry() {
+    return hasEqualEntry;
+  }
+
+  boolean isComplete() {
+    return pendingReadsByRequestId.isEmpty();
+  }
+}

@@ -1,0 +1,166 @@
+/*
+ * Rule 15, with f = 1: a cluster has been created anew, and a paused reader, one layout node's disk
+ * and one storage node's disk of the former log return. A storage node can also start empty, and a
+ * directory can lack its log id, as one of version 0.2.0 does. The storage node is a spare, and the
+ * replicas that adopt its trim offset are one variable.
+ */
+#include "promises.pml"
+#include "choice.pml"
+
+#define TOLERANCE 1
+#define LAYOUT_NODE_COUNT 3
+#define NO_LOG 0
+#define FORMER 1
+#define CURRENT 2
+
+hidden byte single_history;       /* no node of the current log uses a layout of the former one */
+hidden byte only_former_disk_exits;
+
+#ifdef WITH_EQUAL_IDS /* both logs were bootstrapped without an id, and no process has outlived that version */
+#define ID_OF(log) CURRENT
+#else
+#define ID_OF(log) (log)
+#endif
+
+#ifdef MUTANT_RULE_15_MESSAGE_WITHOUT_ID
+#define IS_DELIVERED(senderId, receiverId) true
+#else
+#define IS_DELIVERED(senderId, receiverId) ((senderId) == (receiverId))
+#endif
+
+/* Each of these names the log that has produced the value, which no node can see. */
+byte layoutLog[LAYOUT_NODE_COUNT] = CURRENT;
+byte replicaTrimLog = CURRENT;
+byte spareTrimLog, spareEntryLog;
+bool hasFormerDirectory;
+
+byte layoutNodeId[LAYOUT_NODE_COUNT] = CURRENT;
+bool isLayoutAdmitted[LAYOUT_NODE_COUNT] = true;
+byte formerLayoutDiskCount;
+
+byte storedId;   /* the spare's owner file */
+byte processId;
+byte answers[LAYOUT_NODE_COUNT];
+
+#define COUNT_ANSWERS(id) ((answers[0] == (id)) + (answers[1] == (id)) + (answers[2] == (id)))
+#define COUNT_START_RECORDS(log) ((layoutLog[0] == (log)) + (layoutLog[1] == (log)) + (layoutLog[2] == (log)))
+#define IS_SPARE_OPEN (storedId != NO_LOG)
+
+inline restart_spare() {
+  processId = storedId;
+  answers[0] = NO_LOG; answers[1] = NO_LOG; answers[2] = NO_LOG
+}
+
+inline mount_directory(log, id) {
+  hasFormerDirectory = (log == FORMER);
+  spareTrimLog = log;
+  spareEntryLog = log;
+  storedId = id;
+  restart_spare()
+}
+
+inline mount_former_layout_disk(node) {
+  formerLayoutDiskCount < TOLERANCE ->
+  formerLayoutDiskCount++;
+  layoutLog[node] = FORMER;
+  layoutNodeId[node] = ID_OF(FORMER);
+  isLayoutAdmitted[node] = (ID_OF(FORMER) != CURRENT)
+}
+
+inline confirm_stored_layout(node) {
+#ifndef MUTANT_RULE_15_LAYOUT_NOT_CONFIRMED
+  LAYOUT_NODE_COUNT - COUNT_START_RECORDS(layoutLog[node]) <= TOLERANCE ->
+#endif
+  isLayoutAdmitted[node] = true
+}
+
+/* The former log has reached the higher epoch. */
+inline send_layout(sender, receiver) {
+  isLayoutAdmitted[sender] && layoutLog[receiver] == CURRENT && IS_DELIVERED(layoutNodeId[sender], layoutNodeId[receiver]) ->
+  CHECK(single_history, layoutLog[sender] == CURRENT)
+}
+
+inline answer_spare(node) {
+  answers[node] = layoutNodeId[node]
+}
+
+inline join_log(index) {
+#ifdef MUTANT_RULE_15_FIRST_ANSWER_BINDS
+  processId == NO_LOG && COUNT_ANSWERS(FORMER + index) > 0 ->
+#else
+  processId == NO_LOG && COUNT_ANSWERS(FORMER + index) > TOLERANCE ->
+#endif
+  processId = FORMER + index
+}
+
+/* The operator empties the directory. */
+inline exit_spare() {
+  CHECK(only_former_disk_exits, hasFormerDirectory);
+  mount_directory(NO_LOG, NO_LOG)
+}
+
+inline leave_log() {
+#ifdef MUTANT_RULE_15_ONE_CONFLICT_STOPS
+  processId != NO_LOG && COUNT_ANSWERS(FORMER + CURRENT - processId) > 0 ->
+#else
+  processId != NO_LOG && COUNT_ANSWERS(FORMER + CURRENT - processId) > TOLERANCE ->
+#endif
+  exit_spare()
+}
+
+/* The spare's entries are at positions of the current log if `overlaps`, and otherwise never read. */
+inline admit_directory(overlaps) {
+  !IS_SPARE_OPEN && processId != NO_LOG && (processId == CURRENT || spareTrimLog == NO_LOG) ->
+  spareEntryLog = spareEntryLog * overlaps;
+  if
+#ifndef MUTANT_RULE_15_ENTRIES_NOT_COMPARED
+  :: spareEntryLog == FORMER -> exit_spare()
+#endif
+  :: spareEntryLog == NO_LOG ->
+#ifndef MUTANT_RULE_15_UNPROVEN_TRIM_KEPT
+    spareTrimLog = NO_LOG;
+#endif
+    storedId = processId
+  :: else -> storedId = processId
+  fi
+}
+
+inline trim_replicas(senderId, trimLog) {
+  trimLog != NO_LOG && IS_DELIVERED(senderId, CURRENT) ->
+  replicaTrimLog = trimLog;
+  CHECK(promise1_durability, replicaTrimLog == CURRENT)
+}
+
+inline spread_spare_trim() {
+  trim_replicas(storedId, spareTrimLog)
+}
+
+inline serve_spare_entry() {
+  IS_SPARE_OPEN && spareEntryLog != NO_LOG && IS_DELIVERED(processId, CURRENT) ->
+  CHECK(promise4_write_once, spareEntryLog == CURRENT)
+}
+
+active proctype cluster() {
+  do
+  STEP(restart_spare())
+  STEP(mount_directory(NO_LOG, NO_LOG))
+  STEP(mount_directory(CURRENT, CURRENT))
+  STEP(mount_directory(CURRENT, NO_LOG))
+  STEP(mount_directory(FORMER, NO_LOG))
+#ifndef WITH_EQUAL_IDS
+  STEP(trim_replicas(FORMER, FORMER)) /* the paused reader resumes */
+#endif
+#if !defined(WITH_EQUAL_IDS) || defined(WITH_UPGRADED_FORMER_DISK)
+  STEP(mount_directory(FORMER, ID_OF(FORMER)))
+#endif
+  ANY(LAYOUT_NODE_COUNT, mount_former_layout_disk)
+  ANY(LAYOUT_NODE_COUNT, confirm_stored_layout)
+  ANY_PAIR(LAYOUT_NODE_COUNT, LAYOUT_NODE_COUNT, send_layout)
+  ANY(LAYOUT_NODE_COUNT, answer_spare)
+  ANY(2, join_log)
+  STEP(leave_log())
+  ANY(2, admit_directory)
+  STEP(spread_spare_trim())
+  STEP(serve_spare_entry())
+  od
+}
