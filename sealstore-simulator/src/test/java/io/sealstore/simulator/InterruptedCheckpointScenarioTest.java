@@ -60,9 +60,12 @@ class InterruptedCheckpointScenarioTest {
     var random = new Random(seed);
     try (var cluster = startCluster(random, random.nextDouble(2.6, 3.0), /* hasBudget= */ false)) {
       var client = new ScenarioClient(cluster);
-      putUntilRefused(cluster, client, RECORD_COUNT);
 
-      injectFaults(cluster, random);
+      // The checkpoint can end before the random point of the first fault.
+      while (interruptionCount == 0 && maxFaultBytes > 2) {
+        putUntilRefused(cluster, client, RECORD_COUNT);
+        injectFaults(cluster, random);
+      }
 
       retryWhileFull(cluster, () -> putRecord(client, 0));
       checkRecordsAfterRestore(cluster, client, RECORD_COUNT);
