@@ -1,5 +1,5 @@
 /*
- * The actions of layout Paxos (docs/protocol.md, rules 3 and 4) for f = 1, without a driver. Instance e is run by
+ * The actions of layout Paxos (docs/protocol.md, rules 3 and 4), without a driver. Instance e is run by
  * the layout servers of epoch e and decides the layout of epoch e + 1. The conventions are those of log_actions.pml.
  */
 #include "promises.pml"
@@ -9,7 +9,7 @@
 #define INSTANCE_COUNT 1
 #endif
 #ifndef SERVER_COUNT
-#define SERVER_COUNT 3         /* nodes beyond the first three start as spares */
+#define SERVER_COUNT 3         /* nodes beyond the first 2f + 1 start as spares */
 #endif
 #ifndef ATTEMPT_COUNT
 #define ATTEMPT_COUNT 2      /* one attempt is one ballot of one controller, in any instance */
@@ -56,7 +56,7 @@ Layout proposals[ATTEMPT_COUNT];           /* by origin */
 Layout layouts[INSTANCE_COUNT + 1];        /* decided */
 byte current_epoch;
 byte lost_servers[INSTANCE_COUNT + 1];     /* the set that an operator has declared lost in each epoch */
-bool has_unrepaired_disk_fault;
+byte unrepaired_fault_count;
 byte named_voters;                         /* history: the nodes whose first incarnation has voted */
 
 hidden byte each_node, is_repaired;
@@ -91,7 +91,7 @@ hidden byte each_node, is_repaired;
     LOST_DISKS(lost_servers[INSTANCE_OF(attempt)], attempts[attempt].replied)))
 
 inline bootstrap_cluster() {
-    for (each_node : 0 .. 2) {
+    for (each_node : 0 .. GROUP_SIZE - 1) {
         ADD(layouts[0].servers, each_node);
         layouts[0].named_incarnation[each_node] = 0;
         DISK(each_node).layout_epoch = 0
@@ -251,7 +251,7 @@ inline send_NewLayout(attempt) {
     enter_phase(attempt, FINISHED)
 }
 
-/* Faults. The tolerance is one unrepaired disk fault. */
+/* Faults. The tolerance is f unrepaired disk faults. */
 
 inline restart_server(node) {
     layout_servers[node].incarnation++;
@@ -262,12 +262,12 @@ inline restart_server(node) {
 #ifdef WITH_EXCESS_DISK_FAULTS
 #define TOLERATES_DISK_FAULT true
 #else
-#define TOLERATES_DISK_FAULT (!has_unrepaired_disk_fault)
+#define TOLERATES_DISK_FAULT (unrepaired_fault_count < TOLERANCE)
 #endif
 
 inline restart_with_empty_disk(node) {
     TOLERATES_DISK_FAULT && DISK(node).layout_epoch != NONE ->
-    has_unrepaired_disk_fault = true;
+    COUNT_FAULT(unrepaired_fault_count);
     store_layout(node, NONE);
     DISK(node).start_records = 0;
     restart_server(node)
@@ -276,22 +276,22 @@ inline restart_with_empty_disk(node) {
 /* The disk returns to its state at a clean stop of the named incarnation that had not voted. Nothing reveals that. */
 inline restart_with_volume_snapshot(node) {
     TOLERATES_DISK_FAULT && layout_servers[node].incarnation > 0 && !CONTAINS(named_voters, node) ->
-    has_unrepaired_disk_fault = true;
+    COUNT_FAULT(unrepaired_fault_count);
     store_layout(node, 0);
     restart_server(node)
 }
 
 /* The server may go on running, as if it were only partitioned. */
 inline declare_lost(node) {
-    TOLERATES_DISK_FAULT && lost_servers[current_epoch] == 0 ->
-    has_unrepaired_disk_fault = true;
+    TOLERATES_DISK_FAULT && MAY_DECLARE_LOST(lost_servers[current_epoch], node) ->
+    COUNT_FAULT(unrepaired_fault_count);
     ADD(lost_servers[current_epoch], node)
 }
 
 /* The worst old disk keeps its start records, so that nothing reveals its age. */
 inline restart_with_old_layout(node, epoch) {
     TOLERATES_DISK_FAULT && DISK(node).layout_epoch != NONE && epoch <= DISK(node).layout_epoch ->
-    has_unrepaired_disk_fault = true;
+    COUNT_FAULT(unrepaired_fault_count);
     store_layout(node, epoch);
     restart_server(node)
 }
@@ -312,10 +312,10 @@ inline restart_with_old_vote(node, attempt) {
 #endif
 
 inline complete_repair() {
-    has_unrepaired_disk_fault && lost_servers[current_epoch] == 0 ->
+    unrepaired_fault_count > 0 && lost_servers[current_epoch] == 0 ->
     is_repaired = true;
     for (each_node : 0 .. SERVER_COUNT - 1) {
         is_repaired = is_repaired && (!CONTAINS(layouts[current_epoch].servers, each_node) || HAS_REJOINED(each_node))
     }
-    has_unrepaired_disk_fault = !is_repaired
+    unrepaired_fault_count = (is_repaired -> 0 : unrepaired_fault_count)
 }

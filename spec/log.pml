@@ -119,10 +119,10 @@ proctype run_controller(byte self) {
     ANY(SERVER_COUNT, handle_Sealed, self)
     STEP(finish_sealing(self))
     ANY_PAIR(SERVER_COUNT, OFFSET_COUNT, handle_Copied, self)
-#if SERVER_COUNT <= 3 * STRIPE_COUNT
+#if SERVER_COUNT <= GROUP_SIZE * STRIPE_COUNT
     STEP(propose_layout(self, ALL_NODES))
 #endif
-#if SERVER_COUNT > 3 * STRIPE_COUNT || defined(WITH_DEGRADED_GROUPS)
+#if SERVER_COUNT > GROUP_SIZE * STRIPE_COUNT || defined(WITH_DEGRADED_GROUPS)
     ANY(SERVER_COUNT, propose_without_node, self)
 #endif
     od

@@ -1,7 +1,8 @@
 /* Crashes, restarts and disk faults (rule 3). */
 
-/* The epoch of each stripe's unrepaired disk fault. The tolerance is one such fault in a stripe. */
+/* The epoch of each stripe's last unrepaired disk fault. The tolerance is f such faults in a stripe. */
 byte disk_fault_epoch[STRIPE_COUNT] = NONE;
+byte unrepaired_fault_count[STRIPE_COUNT];
 hidden byte each_position;
 
 inline restart_gateway() {
@@ -54,11 +55,12 @@ inline restart_node(node) {
 #ifdef WITH_EXCESS_DISK_FAULTS
 #define TOLERATES_DISK_FAULT(node) IS_RUNNING(node)
 #else
-#define TOLERATES_DISK_FAULT(node) (IS_RUNNING(node) && disk_fault_epoch[STRIPE_OF(node)] == NONE)
+#define TOLERATES_DISK_FAULT(node) (IS_RUNNING(node) && unrepaired_fault_count[STRIPE_OF(node)] < TOLERANCE)
 #endif
 
 inline record_disk_fault(node) {
     disk_fault_epoch[STRIPE_OF(node)] = current_epoch;
+    COUNT_FAULT(unrepaired_fault_count[STRIPE_OF(node)]);
     check_durability()
 }
 
@@ -90,8 +92,8 @@ inline restart_with_empty_disk(node) {
 
 /* The node may go on running, as if it were only partitioned, but its copies no longer count as durable. */
 inline declare_lost(node) {
-    TOLERATES_DISK_FAULT(node) && lost_nodes == 0 ->
-    lost_nodes = SET_OF(node);
+    TOLERATES_DISK_FAULT(node) && MAY_DECLARE_LOST(lost_nodes, node) && (lost_nodes == 0 || lost_epoch == current_epoch) ->
+    ADD(lost_nodes, node);
     lost_epoch = current_epoch;
     record_disk_fault(node)
 }
@@ -194,5 +196,6 @@ inline complete_repair(stripe) {
         :: else
         fi
     }
+    unrepaired_fault_count[stripe] = (is_repaired -> 0 : unrepaired_fault_count[stripe]);
     disk_fault_epoch[stripe] = (is_repaired -> NONE : disk_fault_epoch[stripe])
 }

@@ -125,14 +125,15 @@ inline finish_sealing(controller) {
     controllers[controller].without_start_record = 0
 }
 
-/* A pending offset has one holder, so with f = 1 a copy to any other node of its stripe completes it. */
+/* An offset is pending until f + 1 nodes of its stripe hold it. */
 inline handle_Copied(controller, node, offset) {
     CONTAINS(controllers[controller].pending_copies, offset) &&
     !CONTAINS(controllers[controller].holders[offset], node) &&
     IS_RUNNING(node) && STRIPE_OF(node) == STRIPE_OF(offset) ->
     handle_CopyEntry(node, SEALING_EPOCH(controller), offset);
     add_to_quorum(controllers[controller].holders[offset], node);
-    controllers[controller].pending_copies = WITHOUT(controllers[controller].pending_copies, offset)
+    controllers[controller].pending_copies = (HAS_MORE_THAN_F(controllers[controller].holders[offset]) ->
+        WITHOUT(controllers[controller].pending_copies, offset) : controllers[controller].pending_copies)
 }
 
 inline reset_controller(controller) {

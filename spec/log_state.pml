@@ -1,6 +1,6 @@
 /*
- * Bounds, state and promises of the log model, for f = 1. Epochs, offsets, nodes and batches count from 0.
- * Node n serves stripe n % STRIPE_COUNT; nodes beyond three for each stripe start as spares.
+ * Bounds, state and promises of the log model. Epochs, offsets, nodes and batches count from 0.
+ * Node n serves stripe n % STRIPE_COUNT; nodes beyond 2f + 1 for each stripe start as spares.
  */
 #ifndef EPOCH_COUNT
 #define EPOCH_COUNT 2        /* the last epoch is never sealed */
@@ -150,7 +150,7 @@ inline record_decision(epoch, offset, outcome) {
 inline bootstrap_cluster() {
     for (each_node : 0 .. SERVER_COUNT - 1) {
         if
-        :: each_node < 3 * STRIPE_COUNT ->
+        :: each_node < GROUP_SIZE * STRIPE_COUNT ->
             ADD(layouts[0].members, each_node);
             layouts[0].named_incarnation[each_node] = 0;
             ADD(nodes[each_node].disk.start_records[0], 0)

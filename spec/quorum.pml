@@ -1,4 +1,8 @@
-/* Sets of small integers as bit masks, and the quorums of rule 4 for f = 1. */
+/* Sets of small integers as bit masks, and the quorums of rule 4. */
+#ifndef TOLERANCE
+#define TOLERANCE 1          /* f, which is 1 or 2 */
+#endif
+#define GROUP_SIZE (2 * TOLERANCE + 1)
 #define NONE 255
 
 #define SET_OF(element) (1 << (element))
@@ -7,7 +11,15 @@
 #define ADD_IF(condition, set, element) set = (set) | ((condition) -> SET_OF(element) : 0)
 #define WITHOUT(set, element) ((set) & ~SET_OF(element))
 #define IS_SUBSET(subset, set) (((subset) & ~(set)) == 0)
-#define HAS_MORE_THAN_F(set) (((set) & ((set) - 1)) != 0)
+#define WITHOUT_LOWEST(set) ((set) & ((set) - 1))
+#if TOLERANCE == 1
+#define HAS_MORE_THAN_F(set) (WITHOUT_LOWEST(set) != 0)
+#else
+#define HAS_MORE_THAN_F(set) (WITHOUT_LOWEST(WITHOUT_LOWEST(set)) != 0)
+#endif
+
+/* The count stops at f, so that faults beyond the tolerance add no states. */
+#define COUNT_FAULT(count) count = (count < TOLERANCE -> count + 1 : count)
 
 /*
  * `replied` are the nodes that replied or are declared lost, and `current` those that replied as the named
@@ -26,6 +38,8 @@
 #else
 #define IS_CURRENT(node, epoch) IS_NAMED(node, epoch)
 #endif
+
+#define MAY_DECLARE_LOST(lost, node) (!CONTAINS(lost, node) && !HAS_MORE_THAN_F((lost) | SET_OF(node)))
 
 /* A member that is declared lost and has not replied counts as an empty disk. */
 #ifdef MUTANT_RULE_4_LOST_MEMBER_IS_NO_FAULT
