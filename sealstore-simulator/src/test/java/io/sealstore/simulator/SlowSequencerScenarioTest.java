@@ -64,6 +64,18 @@ class SlowSequencerScenarioTest {
   }
 
   @Test
+  @ExpectedToFail("journal/bug-load-sensitive-tests.md")
+  void leavesSlowMachineAfterOverloadHasEnded() {
+    varyDelays(node -> node.equals(cluster.getSequencer()) ? 60 : 0, /* seconds= */ 120);
+    varyDelays(_ -> 0, /* seconds= */ 20);
+    SimulatedNode sequencer = cluster.getSequencer();
+
+    varyDelays(node -> node.equals(sequencer) ? 20 : 0, /* seconds= */ 30);
+
+    assertThat(cluster.getSequencer().getId()).isNotEqualTo(sequencer.getId());
+  }
+
+  @Test
   void staysWhileAllMachinesAreNoisy() {
     varyDelays(_ -> cluster.getSimulation().drawLogUniform(2, 30), /* seconds= */ 120);
 
