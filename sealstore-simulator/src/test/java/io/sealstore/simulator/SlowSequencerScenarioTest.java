@@ -64,7 +64,6 @@ class SlowSequencerScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-load-sensitive-tests.md")
   void leavesSlowMachineAfterOverloadHasEnded() {
     varyDelays(node -> node.equals(cluster.getSequencer()) ? 60 : 0, /* seconds= */ 120);
     varyDelays(_ -> 0, /* seconds= */ 20);

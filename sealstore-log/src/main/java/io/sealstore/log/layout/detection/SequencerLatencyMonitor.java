@@ -30,12 +30,19 @@ public final class SequencerLatencyMonitor {
 
   private static final long HISTORY_NANOS = MINUTES.toNanos(10);
 
+  /** An overload has ended once the sequencer was as fast as an idle node for this many echoes. */
+  private static final int RECOVERY_SAMPLE_COUNT = 50;
+
   private static final class Measurement {
     LatencyWeight latency = new LatencyWeight();
     long pendingEchoId;
     long sendNanos;
     long loadedLatencyNanos;
     long loadedExpiryNanos = Long.MIN_VALUE;
+
+    long estimateFromIdleNanos() {
+      return 2 * latency.getLatencyNanos() + LOAD_DELAY_NANOS;
+    }
   }
 
   private final Environment environment;
@@ -44,6 +51,7 @@ public final class SequencerLatencyMonitor {
   private final LayoutSettings settings;
   private final Map<String, Measurement> measurementsByNodeId = new HashMap<>();
   private String sequencerId = "";
+  private long fastSampleCount;
 
   public SequencerLatencyMonitor(
       NodeContext context, ClusterView cluster, NodeMonitor monitor, LayoutSettings settings) {
@@ -65,7 +73,7 @@ public final class SequencerLatencyMonitor {
   public long estimateLatencyNanos(String nodeId) {
     Measurement measurement = getMeasurement(nodeId);
     return Math.max(
-        2 * measurement.latency.getLatencyNanos() + LOAD_DELAY_NANOS,
+        measurement.estimateFromIdleNanos(),
         environment.getNanoTime() < measurement.loadedExpiryNanos
             ? measurement.loadedLatencyNanos
             : 0);
@@ -92,6 +100,7 @@ public final class SequencerLatencyMonitor {
       previous.loadedLatencyNanos = previous.latency.getLatencyNanos();
       previous.loadedExpiryNanos = environment.getNanoTime() + HISTORY_NANOS;
       getMeasurement(sequencerId).latency = new LatencyWeight();
+      fastSampleCount = 0;
     }
   }
 
@@ -132,7 +141,22 @@ public final class SequencerLatencyMonitor {
                 .map(this::estimateLatencyNanos)
                 .orElse(latencyNanos);
         measurement.latency.addSample(latencyNanos, referenceNanos, /* isLoadShifting= */ false);
+        if (nodeId.equals(sequencerId)) {
+          detectEndOfOverload(measurement.latency.getLatencyNanos());
+        }
       }
+    }
+  }
+
+  private void detectEndOfOverload(long sequencerLatencyNanos) {
+    boolean isFast =
+        findFastestStandby()
+            .filter(
+                nodeId -> sequencerLatencyNanos <= getMeasurement(nodeId).estimateFromIdleNanos())
+            .isPresent();
+    fastSampleCount = isFast ? fastSampleCount + 1 : 0;
+    if (fastSampleCount == RECOVERY_SAMPLE_COUNT) {
+      measurementsByNodeId.values().forEach(measurement -> measurement.loadedLatencyNanos = 0);
     }
   }
 }

@@ -1,0 +1,13 @@
+# load-sensitive-tests
+
+Found by an independent tester (a model), once, at a load average of 200: `SlowMachineTest` and `SeparateHostsTest` timed out.
+
+**How it showed.** At load averages of 190 to 210 on 32 CPUs, `SlowMachineTest` failed in one of two runs. The delayed sequencer stayed for 120 s. `SeparateHostsTest` passed both times.
+
+**Cause.** The first guess was that the test's 40 ms vanish among the delays of such a machine. The logs point to a bug instead. While the processes started, the sequencer had
+moved twice within three seconds, so both standbys had been the sequencer at a very slow moment. `SequencerLatencyMonitor` judges a standby by its latency when it last had the load, so that an
+overload does not pass the sequencer around, and it kept that figure for ten minutes. Any passing overload thus disabled the hand-over from a slow machine for that long.
+
+**Fix.** The figures are dropped once the sequencer has been as fast as an idle node for 50 echoes in a row, because the overload has then ended. Each new overload can again try every candidate once.
+
+**Test.** `SlowSequencerScenarioTest.leavesSlowMachineAfterOverloadHasEnded`. The limits of both system tests are unchanged. The timeout of `SeparateHostsTest` was not reproduced.
