@@ -58,7 +58,6 @@ class GeneratedPartitionTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-cut-links-exceed-bound.md")
   void commitsDespiteRandomSet206() {
     assertNoViolationWithAnySeed(
         "gateway-1>layout-1 gateway-1>reader-1 gateway-1>sequencer-0 gateway-2>reader-1"
@@ -69,7 +68,6 @@ class GeneratedPartitionTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-cut-links-exceed-bound.md")
   void commitsDespiteRandomSet3470() {
     assertNoViolationWithAnySeed(
         "gateway-0>reader-0 layout-0>storage-0 layout-2>gateway-1 reader-1>gateway-2"
@@ -78,7 +76,6 @@ class GeneratedPartitionTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-cut-links-exceed-bound.md")
   void commitsDespiteRandomSet3905() {
     assertNoViolationWithAnySeed(
         "gateway-1>sequencer-1 gateway-2>storage-1 layout-1>reader-1 layout-1>sequencer-0"

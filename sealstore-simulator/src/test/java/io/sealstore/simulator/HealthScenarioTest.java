@@ -179,7 +179,6 @@ class HealthScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("operator-healthy-with-cut-link")
   void reportsCutLinkThatOneMoreFailureTurnsIntoOutage() {
     waitUntilHealthy();
     List<String> gatewayIds = cluster.getSpec().topology().getNodeIds(Role.GATEWAY);

@@ -17,6 +17,7 @@ import java.util.function.Predicate;
  * @param nodes every configured node, in the order of the configuration
  * @param epochChanges the most recent ones that this layout server knows, oldest first
  * @param awaitedNodeIds the members that are down in groups without a recovery quorum
+ * @param cutLinks the links between running nodes that have answered no test for seconds
  * @param problems why the cluster is not available or not fully replicated, most severe first
  */
 public record ClusterStatus(
@@ -28,6 +29,7 @@ public record ClusterStatus(
     List<NodeStatus> nodes,
     List<EpochChange> epochChanges,
     List<String> awaitedNodeIds,
+    List<CutLink> cutLinks,
     List<Problem> problems) {
   /** Orders the reports of several layout servers, with the most recent and complete one last. */
   public static final Comparator<ClusterStatus> BY_RECENCY =
@@ -88,6 +90,21 @@ public record ClusterStatus(
     }
   }
 
+  /** Two nodes between which messages get no answer. */
+  public record CutLink(String firstNodeId, String secondNodeId) {
+    /** Returns the same link for either order of the arguments. */
+    public static CutLink of(String nodeId, String otherId) {
+      return nodeId.compareTo(otherId) < 0
+          ? new CutLink(nodeId, otherId)
+          : new CutLink(otherId, nodeId);
+    }
+
+    @Override
+    public String toString() {
+      return firstNodeId + "<->" + secondNodeId;
+    }
+  }
+
   /** The start of {@code epoch}, {@code ageMillis} ago. */
   public record EpochChange(long epoch, long ageMillis, String reason) {}
 
@@ -103,6 +120,14 @@ public record ClusterStatus(
                       .formatted(tolerance, layout.tolerance()),
                   "Set tolerance = %s, and stop and start each node that runs with another value. For another tolerance, restore a backup into a new cluster."
                       .formatted(layout.tolerance())));
+    }
+
+    public static Problem ofCutLinks(List<CutLink> links) {
+      return new Problem(
+          "Messages get no answer on links="
+              + links.stream().map(CutLink::toString).distinct().sorted().toList()
+              + ".",
+          "If both nodes of a link run, repair the network between them.");
     }
 
     /** Returns the only problem that is known without a status. */

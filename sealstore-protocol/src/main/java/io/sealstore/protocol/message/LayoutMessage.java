@@ -206,9 +206,15 @@ public sealed interface LayoutMessage extends Message {
   @WireId(153)
   record EchoReply(long requestId) implements LayoutMessage {}
 
-  /** Tells all layout servers which nodes have not answered the echoes of {@code nodeId}. */
+  /**
+   * Tells all layout servers the last result of each link that {@code nodeId} has recently tested.
+   *
+   * @param unreachableIds the nodes that did not answer in time
+   * @param silentIds those of them that sent no late answer to an earlier test either
+   */
   @WireId(154)
-  record LinkReport(String nodeId, List<String> unreachableIds) implements LayoutMessage {}
+  record LinkReport(String nodeId, List<String> unreachableIds, List<String> silentIds)
+      implements LayoutMessage {}
 
   /**
    * Answers some heartbeats of storage nodes.

@@ -8,6 +8,7 @@ import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.ClusterStatus;
+import io.sealstore.protocol.log.ClusterStatus.CutLink;
 import io.sealstore.protocol.log.ClusterStatus.NodeStatus;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Health;
@@ -23,7 +24,22 @@ final class Redundancy {
 
   /** Returns why the cluster is not yet what {@code config} describes, if it is not. */
   static Optional<String> findDeficit(ClusterConfig config, ClusterStatus status) {
-    return findUnavailableNode(config, status).or(() -> findClusterDeficit(config, status));
+    return findUnavailableNode(config, status)
+        .or(() -> findClusterDeficit(config, status))
+        .or(() -> findCutLinks(config, status));
+  }
+
+  /** Beside a cut link, commits can depend on the node that an operation would take away. */
+  private static Optional<String> findCutLinks(ClusterConfig config, ClusterStatus status) {
+    Set<String> nodeIds = config.nodes().stream().map(NodeConfig::id).collect(toSet());
+    List<CutLink> links =
+        status.cutLinks().stream()
+            .filter(link ->
+                nodeIds.contains(link.firstNodeId()) && nodeIds.contains(link.secondNodeId()))
+            .toList();
+    return links.isEmpty()
+        ? Optional.empty()
+        : Optional.of(formatProblem(Problem.ofCutLinks(links)));
   }
 
   private static Optional<String> findUnavailableNode(ClusterConfig config, ClusterStatus status) {

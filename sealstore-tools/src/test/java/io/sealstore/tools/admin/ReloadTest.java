@@ -75,7 +75,8 @@ class ReloadTest {
             List.of());
     Reload.checkChange(
         CONFIG,
-        new ClusterStatus(layout, true, false, 1, 1, nodes, List.of(), List.of(), List.of()));
+        new ClusterStatus(
+            layout, true, false, 1, 1, nodes, List.of(), List.of(), List.of(), List.of()));
   }
 
   private static NodeStatus createKeptStatus(long repairedEpoch) {

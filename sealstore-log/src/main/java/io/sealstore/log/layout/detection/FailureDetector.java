@@ -82,18 +82,11 @@ public final class FailureDetector {
    */
   public void publishSuspicions(String reconfigurationReason, List<Problem> refusals) {
     Layout layout = cluster.getLayout();
-    Set<String> nodeIds = new LinkedHashSet<>();
-    for (Topology.Node node : cluster.getTopology().nodes()) {
-      if (node.hasRole(Role.LAYOUT) || node.hasRole(Role.SEQUENCER) || node.hasRole(Role.STORAGE)) {
-        nodeIds.add(node.id());
-      }
-    }
-    Membership.of(layout).getMembers().forEach(member -> nodeIds.add(member.nodeId()));
     var suspicions =
         new Suspicions(
             selfId,
             layout.epoch(),
-            nodeIds.stream().filter(monitor::isSuspected).toList(),
+            listObservedNodeIds().stream().filter(monitor::isSuspected).toList(),
             progress.shouldEndEpoch(),
             latencies.isSequencerSlow(),
             reconfigurationReason,
@@ -143,7 +136,7 @@ public final class FailureDetector {
             report == null ? Stream.empty() : report.nodeIds().stream(),
             links.getUnreachableIds(observerId).stream())
         .distinct()
-        .filter(id -> !hasFailed(id))
+        .filter(id -> !hasFailed(id) && listObservedNodeIds().contains(id))
         .count();
   }
 
@@ -160,6 +153,18 @@ public final class FailureDetector {
   /** A spare, or a server whose turn never comes, learns of a refusal only this way. */
   public Optional<Problem> findPeerRefusal() {
     return streamPeerReports().flatMap(report -> report.refusals().stream()).findFirst();
+  }
+
+  /** Returns the nodes that the current layout names, or the next one may. */
+  private Set<String> listObservedNodeIds() {
+    Set<String> nodeIds = new LinkedHashSet<>();
+    for (Topology.Node node : cluster.getTopology().nodes()) {
+      if (node.hasRole(Role.LAYOUT) || node.hasRole(Role.SEQUENCER) || node.hasRole(Role.STORAGE)) {
+        nodeIds.add(node.id());
+      }
+    }
+    Membership.of(cluster.getLayout()).getMembers().forEach(member -> nodeIds.add(member.nodeId()));
+    return nodeIds;
   }
 
   private int countReports(Predicate<Report> condition) {

@@ -3,18 +3,11 @@ package io.sealstore.log.layout.detection;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.layout.cluster.ClusterView;
 import io.sealstore.log.layout.cluster.LayoutSettings;
-import io.sealstore.protocol.message.LayoutMessage.Echo;
-import io.sealstore.protocol.message.LayoutMessage.EchoReply;
 import io.sealstore.protocol.message.LayoutMessage.Heartbeat;
-import io.sealstore.protocol.message.LayoutMessage.LinkReport;
-import io.sealstore.protocol.message.LayoutMessage.LinkTest;
 import io.sealstore.protocol.message.LayoutMessage.NewLayout;
 import io.sealstore.protocol.message.LayoutMessage.Probe;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 
 /**
  * Reports a node's incarnation, epoch and health to the layout servers, and on request which of its
@@ -24,20 +17,13 @@ public final class HeartbeatSender {
   private final NodeContext context;
   private final Environment environment;
   private final ClusterView cluster;
-  private final long intervalNanos;
-  private final Map<Long, String> unansweredNodeIds = new LinkedHashMap<>();
-  private boolean isTesting;
 
   public HeartbeatSender(NodeContext context, LayoutSettings settings) {
     this.context = context;
     environment = context.environment();
     cluster = new ClusterView(context);
-    intervalNanos = settings.heartbeatIntervalNanos();
-    environment.addMessageHandler(LinkTest.class, (_, test) -> startLinkTest(test));
-    environment.addMessageHandler(
-        Echo.class, (sender, echo) -> sender.send(new EchoReply(echo.requestId())));
-    environment.addMessageHandler(
-        EchoReply.class, (_, reply) -> unansweredNodeIds.remove(reply.requestId()));
+    long intervalNanos = settings.heartbeatIntervalNanos();
+    new LinkTester(environment, cluster, intervalNanos);
     environment.addMessageHandler(Probe.class, this::handleProbe);
     environment.schedule(0, this::sendHeartbeats);
     var lagObserver = new LagObserver(context);
@@ -70,39 +56,6 @@ public final class HeartbeatSender {
       sender.send(new NewLayout(cluster.getLayout()));
     }
     sender.send(createHeartbeat(probe.requestId()));
-  }
-
-  private void startLinkTest(LinkTest test) {
-    if (isTesting) {
-      return;
-    }
-    isTesting = true;
-    for (String nodeId : test.nodeIds()) {
-      if (cluster.findNode(nodeId) != null) {
-        unansweredNodeIds.put(environment.createRequestId(), nodeId);
-      }
-    }
-    sendEchoes();
-    // After a pause of this process, the second timer leaves time to read the replies.
-    environment.schedule(
-        intervalNanos,
-        () -> {
-          sendEchoes();
-          environment.schedule(intervalNanos, this::finishLinkTest);
-        });
-  }
-
-  private void sendEchoes() {
-    unansweredNodeIds.forEach(
-        (requestId, nodeId) -> environment.getPeer(nodeId).send(new Echo(requestId)));
-  }
-
-  private void finishLinkTest() {
-    var report =
-        new LinkReport(environment.getSelf().nodeId(), List.copyOf(unansweredNodeIds.values()));
-    cluster.getLayoutNodeIds().forEach(nodeId -> environment.getPeer(nodeId).send(report));
-    unansweredNodeIds.clear();
-    isTesting = false;
   }
 
   private Heartbeat createHeartbeat(long probeId) {

@@ -12,6 +12,7 @@ import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.ClusterStatus;
+import io.sealstore.protocol.log.ClusterStatus.CutLink;
 import io.sealstore.protocol.log.ClusterStatus.NodeStatus;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Group;
@@ -21,7 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -112,6 +112,7 @@ public final class StatusReporter {
         nodes,
         epochLog.getChanges(),
         quorums.listAwaitedNodeIds(),
+        links.listCutLinks(),
         problems);
   }
 
@@ -258,13 +259,14 @@ public final class StatusReporter {
     }
   }
 
+  /** A single failed test may be due to load, so it is named only as the cause of a stall. */
   private void addCutLinks(boolean isAvailable, List<Problem> problems) {
-    Set<String> cutLinks = links.listCutLinks(/* includesSilentNodes= */ !isAvailable);
+    List<CutLink> cutLinks = new ArrayList<>(links.listCutLinks());
+    if (!isAvailable || !progress.listUnavailableGatewayIds().isEmpty()) {
+      cutLinks.addAll(links.listSuspectedLinks(/* includesSilentNodes= */ !isAvailable));
+    }
     if (!cutLinks.isEmpty()) {
-      problems.add(
-          new Problem(
-              "Messages get no answer on links=" + cutLinks + ".",
-              "If both nodes of a link run, repair the network between them."));
+      problems.add(Problem.ofCutLinks(cutLinks));
     }
   }
 
