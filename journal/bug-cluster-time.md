@@ -31,19 +31,20 @@ The first version let every commit wait 1 s before its refusal. The client's dea
 After one timeout, the gateway now refuses at once and reports itself as stalled, so that its clients use another.
 
 An independent tester (a model) then found core-stand-in-clocks-outvote-layout-server: at tolerance 0, a reader and a gateway on one host outvoted the only layout server.
-Nodes that stand in now come from distinct failure domains. Two wrong clocks in two other domains still outvote it; otherwise its own clock would be a single point of failure.
+Nodes that stand in now come from distinct failure domains. That left two wrong clocks in two other domains. Following the layout server alone would make its clock
+a single point of failure, so the bounds must now hold if it is right, and also if most sources are. Such a round is undecided, and the last decided one tells which side has jumped.
+The first version corrected only the bounds, and `ExpiryOracle` found a log time from the two wrong clocks.
 
 ## Cost
 
 A commit with a time to live or an idempotency key waits for one round trip to the layout servers, shared with other commits.
 A gateway that starts without a majority of them refuses such commits. With one layout server down and another's clock wrong, and no confirmed
-earlier round, expiry can be late by that error. If both clocks of a machine stop, commits without a time to live have an old log time for up to 100 ms after it resumes.
+earlier round, expiry can be late by that error. So it can at tolerance 0, in a process that starts while the layout server's clock is wrong; its log time is then the earlier of the two. If both clocks of a machine stop, commits without a time to live have an old log time for up to 100 ms after it resumes.
 
 ## Tests
 
 `ClusterTimeScenarioTest` and `TimeSearchTest`. Random runs now suspend processes and move the wrong clock between hosts, and `ExpiryOracle` no longer
 allows 60 s of early expiry. The expiry model has the mutants `GATEWAY_USES_EARLIER_ROUND` and `READER_KEEPS_STALE_READING`.
-`ClusterTimeScenarioTest.followsOnlyLayoutServerAgainstWrongClocksOfTwoOtherHosts` is expected to fail.
 
 status-omits-gateway-without-time, from the project's own records, is open: a gateway without the cluster's time is ready, and `status` is healthy, until it has refused a commit.
 `status` then names it if another gateway works, but advises checking its links to other roles than the layout servers.

@@ -31,7 +31,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rule 13: no old, minority or missing clock reading decides an expiry time or a log time. */
 class ClusterTimeScenarioTest {
@@ -153,14 +152,40 @@ class ClusterTimeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "core-stand-in-clocks-outvote-layout-server",
-      withExceptions = AssertionError.class)
   void followsOnlyLayoutServerAgainstWrongClocksOfTwoOtherHosts() {
     assertLayoutServerDecidesExpiryAtToleranceZero(/* gatewayDomain= */ "host-3");
   }
 
+  /** A restarted node has no earlier round that shows which of the clocks have jumped. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, -1})
+  void expiresOnTimeAfterRestartOfTwoHostsWithWrongClocks(int sign) {
+    startClusterAtToleranceZero(/* gatewayDomain= */ "host-3");
+    if (sign > 0) {
+      commitHold();
+    }
+    for (String nodeId : List.of("reader", "gateway")) {
+      setClockError(nodeId, CLOCK_ERROR.multipliedBy(sign));
+      restartNode(nodeId);
+    }
+    if (sign < 0) {
+      commitHold();
+      List.of("reader", "gateway").forEach(nodeId -> setClockError(nodeId, Duration.ZERO));
+    }
+
+    assertExpiresOnTime();
+  }
+
   private void assertLayoutServerDecidesExpiryAtToleranceZero(String gatewayDomain) {
+    startClusterAtToleranceZero(gatewayDomain);
+    commitHold();
+    setClockError("reader", CLOCK_ERROR);
+    setClockError("gateway", CLOCK_ERROR);
+
+    assertExpiresOnTime();
+  }
+
+  private void startClusterAtToleranceZero(String gatewayDomain) {
     ClusterSpec spec = ClusterSpec.of(0, 1, 1, 0);
     List<Topology.Node> nodes =
         List.of(
@@ -172,12 +197,6 @@ class ClusterTimeScenarioTest {
         SimulatedCluster.startCluster(
             1, spec.withTopology(new Topology(spec.topology().clusterId(), 0, 1, 1, nodes)));
     client = cluster.connectClient().getApi();
-    commitHold();
-
-    setClockError("reader", CLOCK_ERROR);
-    setClockError("gateway", CLOCK_ERROR);
-
-    assertExpiresOnTime();
   }
 
   /** With one gateway, the client cannot avoid the fault. */

@@ -199,10 +199,16 @@ public final class ClusterAdmin implements AutoCloseable {
   /** Returns a time that the clocks of a majority of the layout servers have passed (rule 13). */
   public long fetchTimeMillis() throws IOException {
     var sources = ClockSources.of(fetchLayout(), config.toTopology());
-    return fetchPassedMillis(sources.sourceIds())
-        .or(() -> fetchPassedMillis(sources.memberIds()))
-        .orElseThrow(() ->
-            new IOException("no majority of layout servers=" + sources.memberIds() + " answers"));
+    Optional<Long> sourceMillis = fetchPassedMillis(sources.sourceIds());
+    if (sourceMillis.isPresent() && !sources.hasStandInMajority()) {
+      return sourceMillis.get();
+    }
+    long memberMillis =
+        fetchPassedMillis(sources.memberIds())
+            .orElseThrow(() ->
+                new IOException(
+                    "no majority of layout servers=" + sources.memberIds() + " answers"));
+    return Math.min(memberMillis, sourceMillis.orElse(memberMillis));
   }
 
   private Optional<Long> fetchPassedMillis(List<String> nodeIds) {

@@ -32,23 +32,33 @@ final class ClockRound {
     lastReplyNanos = nowNanos;
   }
 
-  boolean hasAllSources() {
-    return readingsByNodeId.keySet().containsAll(sources.sourceIds());
+  /** Returns whether all sources have answered, and every majority of them includes a member. */
+  boolean isConclusive() {
+    return readingsByNodeId.keySet().containsAll(sources.sourceIds())
+        && !sources.hasStandInMajority();
   }
 
   boolean hasMajority(List<String> nodeIds) {
     return listReadings(nodeIds).size() >= computeMajoritySize(nodeIds.size());
   }
 
-  /** Returns the bounds that hold if most sources are right, or null without their majority. */
+  /**
+   * Returns the bounds that hold if most sources are right, and also if most members are, or null
+   * if too few have answered.
+   */
   @Nullable TimeBounds findSourceBounds() {
-    List<String> sourceIds = sources.sourceIds();
-    return hasMajority(sourceIds)
+    TimeBounds bounds = findMajorityBounds(sources.sourceIds());
+    if (bounds == null || !sources.hasStandInMajority()) {
+      return bounds;
+    }
+    TimeBounds memberBounds = findMajorityBounds(sources.memberIds());
+    return memberBounds == null ? null : bounds.uniteWith(memberBounds);
+  }
+
+  private @Nullable TimeBounds findMajorityBounds(List<String> nodeIds) {
+    return hasMajority(nodeIds)
         ? TimeBounds.ofReadings(
-            listReadings(sourceIds),
-            computeMajoritySize(sourceIds.size()),
-            startNanos,
-            lastReplyNanos)
+            listReadings(nodeIds), computeMajoritySize(nodeIds.size()), startNanos, lastReplyNanos)
         : null;
   }
 

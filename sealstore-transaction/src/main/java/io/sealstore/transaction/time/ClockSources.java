@@ -48,6 +48,11 @@ public record ClockSources(List<String> memberIds, List<String> sourceIds, List<
     return new ClockSources(memberIds, List.copyOf(sourceIds), nodeIds);
   }
 
+  /** Returns whether the nodes that stand in are a majority of the sources by themselves. */
+  public boolean hasStandInMajority() {
+    return sourceIds.size() - memberIds.size() >= computeMajoritySize(sourceIds.size());
+  }
+
   public static int computeMajoritySize(int clockCount) {
     return clockCount / 2 + 1;
   }

@@ -1,5 +1,6 @@
 package io.sealstore.transaction.time;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.sealstore.log.NodeContext;
@@ -190,7 +191,7 @@ public final class ClusterClock {
     round.addReading(reply.nodeId(), reply.wallClockMillis(), checkNanos);
     TimeBounds sourceBounds = round.findSourceBounds();
     if (sourceBounds != null
-        && (sourceBounds.computeSpreadMillis() <= MAX_SPREAD_MILLIS || round.hasAllSources())) {
+        && (sourceBounds.computeSpreadMillis() <= MAX_SPREAD_MILLIS || round.isConclusive())) {
       rounds.removeIf(earlier -> earlier.number <= round.number);
       isDegraded = false;
       decidedBounds = sourceBounds;
@@ -217,10 +218,19 @@ public final class ClusterClock {
   private void evaluateUndecidedRound(ClockRound round) {
     TimeBounds median = round.computeMedianBounds();
     TimeBounds sourceBounds = round.findSourceBounds();
-    updateLogTime(round, sourceBounds == null ? median : sourceBounds, median);
-    if (decidedBounds != null
-        && median.computeDistanceMillis(decidedBounds) <= MAX_DIVERGENCE_MILLIS) {
-      updateBounds(round, median.widenBy(decidedBounds));
+    boolean isConfirmed =
+        decidedBounds != null
+            && median.computeDistanceMillis(decidedBounds) <= MAX_DIVERGENCE_MILLIS;
+    if (!round.sources.hasStandInMajority()) {
+      updateLogTime(round, sourceBounds == null ? median : sourceBounds, median);
+    } else if (isConfirmed) {
+      // Only an earlier round shows that the member's clock is wrong, and not those of the others.
+      updateLogTime(round, median, median);
+    } else if (sourceBounds != null) {
+      updateLogTime(round, sourceBounds, sourceBounds);
+    }
+    if (isConfirmed) {
+      updateBounds(round, median.widenBy(requireNonNull(decidedBounds)));
     } else if (sourceBounds != null) {
       updateBounds(round, sourceBounds);
     } else if (round.hasMajority(round.sources.memberIds())) {

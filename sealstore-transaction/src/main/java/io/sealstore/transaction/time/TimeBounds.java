@@ -46,6 +46,13 @@ record TimeBounds(long passedMillis, long endNanos, long unpassedMillis, long st
         earlier.computeEarliestMillis(startNanos) - unpassedMillis);
   }
 
+  /** Returns bounds that hold if these do, or {@code other} of the same round. */
+  TimeBounds uniteWith(TimeBounds other) {
+    return new TimeBounds(
+        Math.min(passedMillis, other.passedMillis), endNanos,
+        Math.max(unpassedMillis, other.unpassedMillis), startNanos);
+  }
+
   /** Returns bounds that hold if these do, or the continuation of {@code earlier}. */
   TimeBounds widenBy(TimeBounds earlier) {
     return new TimeBounds(
