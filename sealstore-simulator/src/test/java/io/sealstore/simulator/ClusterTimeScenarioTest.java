@@ -147,6 +147,18 @@ class ClusterTimeScenarioTest {
   }
 
   @Test
+  void ignoresTwoWrongClocksOfFiveAfterGroupHasShrunkToThree() {
+    cluster = SimulatedCluster.startCluster(1, ClusterSpec.of(2, 1, 1, 0));
+    client = cluster.connectClient().getApi();
+    List.of("layout-0", "layout-1").forEach(nodeId -> setClockError(nodeId, CLOCK_ERROR));
+    commitHold();
+    List.of("layout-3", "layout-4").forEach(nodeId -> cluster.getNode(nodeId).pause());
+
+    assertExpiresOnTime();
+    assertThat(cluster.getLayout().layoutServers().members()).hasSize(3);
+  }
+
+  @Test
   void givesOneVoteToTheProcessesOfOneHostAtToleranceZero() {
     assertLayoutServerDecidesExpiryAtToleranceZero(/* gatewayDomain= */ "host-2");
   }

@@ -198,21 +198,23 @@ public final class ClusterAdmin implements AutoCloseable {
 
   /** Returns a time that the clocks of a majority of the layout servers have passed (rule 13). */
   public long fetchTimeMillis() throws IOException {
-    var sources = ClockSources.of(fetchLayout(), config.toTopology());
-    Optional<Long> sourceMillis = fetchPassedMillis(sources.sourceIds());
+    Layout layout = fetchLayout();
+    var sources = ClockSources.of(layout, config.toTopology());
+    Optional<Long> sourceMillis =
+        fetchPassedMillis(
+            sources.sourceIds(), ClockSources.computeMajoritySize(sources.sourceIds().size()));
     if (sourceMillis.isPresent() && !sources.hasStandInMajority()) {
       return sourceMillis.get();
     }
     long memberMillis =
-        fetchPassedMillis(sources.memberIds())
+        fetchPassedMillis(sources.memberIds(), layout.getQuorumSize())
             .orElseThrow(() ->
                 new IOException(
                     "no majority of layout servers=" + sources.memberIds() + " answers"));
     return Math.min(memberMillis, sourceMillis.orElse(memberMillis));
   }
 
-  private Optional<Long> fetchPassedMillis(List<String> nodeIds) {
-    int majoritySize = ClockSources.computeMajoritySize(nodeIds.size());
+  private Optional<Long> fetchPassedMillis(List<String> nodeIds, int majoritySize) {
     return client
         .collectReplies(
             nodeIds,

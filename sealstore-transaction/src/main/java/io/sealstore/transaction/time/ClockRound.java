@@ -38,6 +38,10 @@ final class ClockRound {
         && !sources.hasStandInMajority();
   }
 
+  boolean hasAllMembers() {
+    return readingsByNodeId.keySet().containsAll(sources.memberIds());
+  }
+
   boolean hasMajority(List<String> nodeIds) {
     return listReadings(nodeIds).size() >= computeMajoritySize(nodeIds.size());
   }

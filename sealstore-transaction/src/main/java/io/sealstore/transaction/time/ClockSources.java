@@ -17,7 +17,8 @@ import java.util.stream.Stream;
  * The nodes whose wall clocks define the cluster's time (rule 13).
  *
  * @param memberIds the layout servers of the current layout, without the spares
- * @param sourceIds the members, with nodes of other failure domains added up to three
+ * @param sourceIds the members, with nodes of other failure domains added up to 2f+1, and at least
+ *     to three
  * @param nodeIds the sources and all other nodes
  */
 public record ClockSources(List<String> memberIds, List<String> sourceIds, List<String> nodeIds) {
@@ -36,12 +37,14 @@ public record ClockSources(List<String> memberIds, List<String> sourceIds, List<
             .toList();
     Map<String, String> domainsByNodeId =
         topology.nodes().stream().collect(toMap(Topology.Node::id, Topology.Node::failureDomain));
+    // In a group that has shrunk, f wrong clocks could be the majority.
+    int sourceCount = Math.max(MIN_SOURCE_COUNT, 2 * layout.tolerance() + 1);
     List<String> sourceIds = new ArrayList<>();
     Set<String> domains = new HashSet<>();
     for (String nodeId : nodeIds) {
       // The nodes of one failure domain may share a clock.
       boolean hasOwnClock = domains.add(domainsByNodeId.getOrDefault(nodeId, nodeId));
-      if (memberIds.contains(nodeId) || (hasOwnClock && sourceIds.size() < MIN_SOURCE_COUNT)) {
+      if (memberIds.contains(nodeId) || (hasOwnClock && sourceIds.size() < sourceCount)) {
         sourceIds.add(nodeId);
       }
     }

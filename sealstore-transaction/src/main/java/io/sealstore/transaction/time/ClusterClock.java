@@ -233,7 +233,7 @@ public final class ClusterClock {
       updateBounds(round, median.widenBy(requireNonNull(decidedBounds)));
     } else if (sourceBounds != null) {
       updateBounds(round, sourceBounds);
-    } else if (round.hasMajority(round.sources.memberIds())) {
+    } else if (round.hasAllMembers()) {
       updateBounds(round, round.computeWidestBounds());
     }
   }
