@@ -95,6 +95,19 @@ public final class RandomRun {
       repair.run();
       checkHealing(cluster, workload);
     }
+    if (!exceedsTolerance && cluster.getLayout().tolerance() > 0) {
+      mountFormerDisk(cluster, simulation.drawElement(cluster.getNodes(Role.STORAGE)));
+    }
+  }
+
+  /** Among the other faults, the cluster is too rarely fully replicated for this one. */
+  private static void mountFormerDisk(SimulatedCluster cluster, SimulatedNode node) {
+    node.copyFormerDirectory()
+        .ifPresent(directory -> {
+          node.replaceDirectory(directory);
+          node.start();
+          new ConvergenceCheck(cluster).waitUntilConverged();
+        });
   }
 
   private static void checkHealing(SimulatedCluster cluster, Workload workload) {

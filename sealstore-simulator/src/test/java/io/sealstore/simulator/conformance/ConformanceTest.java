@@ -1,5 +1,6 @@
 package io.sealstore.simulator.conformance;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.protocol.log.Member;
@@ -105,10 +106,14 @@ class ConformanceTest {
   @Test
   void acceptsResubmissionsAndEviction() {
     String steps =
-        checkTrace(
-            "replay", Scenario.recordTrace(4, 1, 0, scenario -> scenario.submitBatches(100)));
+        LongStream.rangeClosed(4, 7)
+            .mapToObj(seed ->
+                checkTrace(
+                    "replay-trace-" + seed,
+                    Scenario.recordTrace(seed, 1, 0, scenario -> scenario.submitBatches(100))))
+            .collect(joining());
 
-    // The trace has neither a restore nor a full reader.
+    // One trace can lack a rare verdict. Each has neither a restore nor a full reader.
     for (Verdict verdict :
         EnumSet.complementOf(EnumSet.of(Verdict.RESTORING, Verdict.MEMORY_FULL))) {
       assertThat(steps).contains("resultVerdict == " + verdict);
