@@ -1,6 +1,6 @@
 # cut-links-exceed-bound, partition-check-fails
 
-**Open. Found in** the project's own records ([end-to-end failover](end-to-end-failover.md)).
+**Found in** the project's own records ([end-to-end failover](end-to-end-failover.md)).
 
 **Symptom.** Three of the 5,000 random sets of `scripts/partition-check` stop commits for over 2 s although a working placement exists,
 so the script exits with 1. The records blamed three seeds, but the sets themselves are the trigger. Each was simulated with the seeds 0 to 59:
@@ -13,9 +13,17 @@ so the script exits with 1. The records blamed three seeds, but the sets themsel
 
 They exceeded 2 s with 18, 18 and 43 of the 60 seeds.
 
-**Cause.** Every failing run needed at least three epoch changes. For 3905 the records name a move to a sequencer whose links `LinkMonitor` had not
-tested yet, and an untested link counts as working. The other two are not traced.
+**Cause.** The traces showed that decisions used incomplete knowledge of the links, in three ways:
 
-**Fix.** None was tried. The proposal is to await a finished link test before a move; the whole sweep, of several CPU hours, must check it.
+- Each layout server asked for the links of the nodes that it heard. A node's report replaced its previous one, so a test that omitted a cut link made it work again (206, 3905).
+- A node ignored requests during a test, so some links stayed untested when the sequencer moved (206).
+- A sequencer that two layout servers did not hear was replaced without a stall, and so without tests. The controller dropped a replica that only it could not reach.
+  Only members were tested afterwards, so the same controller left it out again (3470).
 
-**Tests.** `GeneratedPartitionTest.commitsDespiteRandomSet206`, `3470` and `3905`, expected to fail. Each runs its set with up to 40 seeds.
+**Fix.** A node keeps the last result of each link (`LinkTester`), and tests of different links overlap. All links, including those of spares, are tested
+[once a second](bug-operator-healthy-with-cut-link.md), and at once when the sequencer's heartbeat is overdue. The earlier proposal, to await a finished test
+before a move, addressed only the second cause.
+
+With the seeds 0 to 39, the longest gaps are now 0.8, 0.1 and 1.2 s.
+
+**Tests.** `GeneratedPartitionTest.commitsDespiteRandomSet206`, `3470` and `3905`. Each runs its set with 40 seeds.

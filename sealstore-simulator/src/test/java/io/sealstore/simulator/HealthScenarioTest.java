@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.ClusterStatus;
+import io.sealstore.protocol.log.ClusterStatus.CutLink;
 import io.sealstore.protocol.log.ClusterStatus.NodeStatus;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
+import io.sealstore.protocol.message.LayoutMessage.EchoReply;
 import io.sealstore.protocol.message.LogMessage.Release;
 import io.sealstore.protocol.message.ReaderMessage.ClockReply;
 import io.sealstore.simulator.runtime.MessageRule;
@@ -176,6 +178,51 @@ class HealthScenarioTest {
 
   private static String getRole(String nodeId) {
     return nodeId.substring(0, nodeId.indexOf('-'));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "gateway-1, storage-1",
+    "layout-1, layout-2",
+    "reader-0, sequencer-1",
+    "storage-0, storage-2",
+    "reader-1, layout-2"
+  })
+  void namesOnlyTheUnusedLinkThatIsCut(String senderId, String receiverId) {
+    waitUntilHealthy();
+    Runnable heal = cluster.getNetwork().blockLinks(List.of(senderId), List.of(receiverId));
+    cluster.runFor(Duration.ofSeconds(5));
+
+    for (int count = 0; count < 20; count++) {
+      assertThat(fetchStatus().cutLinks()).containsExactly(CutLink.of(senderId, receiverId));
+      cluster.runFor(Duration.ofMillis(250));
+    }
+    heal.run();
+    waitUntilHealthy();
+  }
+
+  @Test
+  void reportsNoCutLinkForLateAnswers() {
+    waitUntilHealthy();
+    cluster.holdMessages(EchoReply.class).setDelay(Duration.ofMillis(1500).toNanos());
+
+    assertNoCutLinkIsReported();
+  }
+
+  @Test
+  void reportsNoCutLinkOfNodeThatWasPaused() {
+    waitUntilHealthy();
+    cluster.getNode("reader-1").pause();
+    assertNoCutLinkIsReported();
+    cluster.getNode("reader-1").resume();
+    assertNoCutLinkIsReported();
+  }
+
+  private void assertNoCutLinkIsReported() {
+    for (int count = 0; count < 100; count++) {
+      cluster.runFor(Duration.ofMillis(100));
+      assertThat(fetchStatus().cutLinks()).isEmpty();
+    }
   }
 
   @Test

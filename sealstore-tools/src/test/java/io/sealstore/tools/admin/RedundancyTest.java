@@ -1,0 +1,69 @@
+package io.sealstore.tools.admin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.client.config.Address;
+import io.sealstore.client.config.ClusterConfig;
+import io.sealstore.client.config.NodeConfig;
+import io.sealstore.log.NodeHealth;
+import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.ClusterStatus;
+import io.sealstore.protocol.log.ClusterStatus.CutLink;
+import io.sealstore.protocol.log.ClusterStatus.NodeStatus;
+import io.sealstore.protocol.log.ClusterStatus.Problem;
+import io.sealstore.protocol.log.Group;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.log.Member;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** What a restart and a drain wait for. The nodes a, b and c are the members, and d is a spare. */
+class RedundancyTest {
+  private static final long EPOCH = 2;
+
+  @Test
+  void waitsForCutLinkUnlessOneOfItsNodesIsDrained() {
+    ClusterStatus status = createStatus(List.of(), List.of(CutLink.of("b", "a")));
+
+    assertThat(Redundancy.findDeficit(createConfig("a", "b", "c", "d"), status).orElseThrow())
+        .contains("a<->b");
+    assertThat(Redundancy.findDeficit(createConfig("b", "c", "d"), status)).isEmpty();
+  }
+
+  private static ClusterConfig createConfig(String... nodeIds) {
+    return new ClusterConfig(
+        "test",
+        1,
+        1,
+        1,
+        null,
+        Stream.of(nodeIds)
+            .map(id ->
+                new NodeConfig(
+                    id, new Address(id, 7400), List.of(Role.values()), "data", null, null, null))
+            .toList());
+  }
+
+  private static ClusterStatus createStatus(List<String> laggingIds, List<CutLink> cutLinks) {
+    List<NodeStatus> nodes =
+        Stream.of("a", "b", "c", "d")
+            .map(id -> createNodeStatus(id, laggingIds.contains(id)))
+            .toList();
+    var group = new Group(nodes.stream().limit(3).map(NodeStatus::member).toList());
+    var layout =
+        new Layout(EPOCH, 1, 1, 1, group.members().getFirst(), group, List.of(group), List.of());
+    List<Problem> problems =
+        laggingIds.stream().map(id -> new Problem(id + " lags.", "Wait.")).toList();
+    return new ClusterStatus(
+        layout, true, laggingIds.isEmpty(), 1, 1, nodes, List.of(), List.of(), cutLinks, problems);
+  }
+
+  private static NodeStatus createNodeStatus(String nodeId, boolean isLagging) {
+    var health = new NodeHealth();
+    health.isReaderServing = true;
+    health.storedEpoch = EPOCH;
+    health.repairedEpoch = isLagging ? 0 : EPOCH;
+    return new NodeStatus(new Member(nodeId, 1), true, true, 0, EPOCH, health.createSnapshot());
+  }
+}
