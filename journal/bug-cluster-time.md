@@ -46,8 +46,8 @@ earlier round, expiry can be late by that error. So it can at tolerance 0, in a 
 `ClusterTimeScenarioTest` and `TimeSearchTest`. Random runs now suspend processes and move the wrong clock between hosts, and `ExpiryOracle` no longer
 allows 60 s of early expiry. The expiry model has the mutants `GATEWAY_USES_EARLIER_ROUND` and `READER_KEEPS_STALE_READING`.
 
-status-omits-gateway-without-time, from the project's own records, is open: a gateway without the cluster's time is ready, and `status` is healthy, until it has refused a commit.
-`status` then names it if another gateway works, but advises checking its links to other roles than the layout servers.
-`HealthScenarioTest.reportsIdleGatewayThatLacksClusterTime` is expected to fail.
+status-omits-gateway-without-time is from the project's own records: a gateway without the cluster's time was ready, and `status` was healthy, until it had refused a commit.
+After 2 s of failed rounds its heartbeats now say so, `status` names it and `/ready` fails. It does not count as stalled, because that could end the epoch, which gives no gateway the time.
+The test is `HealthScenarioTest.reportsIdleGatewayThatLacksClusterTime`.
 
 backup-layout-spare-stops-backups, by an independent tester (a model) of backups, had the same cause: `backup` needed a majority of all layout nodes, spares included.

@@ -80,6 +80,9 @@ public final class NodeHealth {
   /** Reader or storage: whether the node's polls for releases get no answer. */
   public boolean isSequencerSilent;
 
+  /** Gateway: whether its rounds of clock readings bound no time. */
+  public boolean lacksClusterTime;
+
   /** The hash of the node's cluster file without the addresses. */
   public int topologyHash;
 
@@ -124,6 +127,7 @@ public final class NodeHealth {
         gateway,
         isStopping,
         isSequencerSilent,
+        lacksClusterTime,
         topologyHash,
         addressHash);
   }

@@ -21,7 +21,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The status must not depend on what a node believes of itself. */
 class HealthScenarioTest {
@@ -241,13 +240,10 @@ class HealthScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "status-omits-gateway-without-time",
-      withExceptions = AssertionError.class)
   void reportsIdleGatewayThatLacksClusterTime() {
     waitUntilHealthy();
     SimulatedNode gateway = cluster.getNode("gateway-0");
-    var _ =
+    MessageRule rule =
         cluster
             .getNetwork()
             .holdMessages(sent ->
@@ -260,6 +256,10 @@ class HealthScenarioTest {
     assertThat(fetchStatus().listAllProblems())
         .extracting(Problem::cause)
         .anyMatch(cause -> cause.contains(gateway.getId()));
+    assertThat(gateway.getMetric("clock_ready")).isZero();
+    rule.releaseMessages();
+    waitUntilHealthy();
+    assertThat(gateway.getMetric("clock_ready")).isOne();
   }
 
   private void commitRecords(int count) {

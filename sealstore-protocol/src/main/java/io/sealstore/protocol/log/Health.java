@@ -29,6 +29,7 @@ import io.sealstore.protocol.Role;
  * @param gateway gateway: whether its requests complete, and how fast
  * @param isStopping whether the process is about to exit
  * @param isSequencerSilent reader or storage: whether its polls for releases get no answer
+ * @param lacksClusterTime gateway: whether its rounds of clock readings bound no time
  * @param topologyHash of the node's cluster file without the addresses
  * @param addressHash of the addresses in that file
  */
@@ -55,6 +56,7 @@ public record Health(
     GatewayState gateway,
     boolean isStopping,
     boolean isSequencerSilent,
+    boolean lacksClusterTime,
     int topologyHash,
     int addressHash) {
   /** The health of a node that has sent no heartbeat. */
@@ -80,6 +82,7 @@ public record Health(
           false,
           BucketRange.NONE,
           GatewayState.INITIAL,
+          false,
           false,
           false,
           0,
@@ -119,6 +122,7 @@ public record Health(
         gateway,
         isStopping,
         isSequencerSilent,
+        lacksClusterTime,
         topologyHash,
         addressHash);
   }

@@ -230,6 +230,10 @@ final class CommitBatcher {
     }
   }
 
+  boolean lacksClusterTime() {
+    return clock.isUnbounded();
+  }
+
   /** Returns whether commits with a time to live are refused for lack of the cluster's time. */
   boolean isRefusingTimeToLive() {
     return timeToLiveQueue.isRefusing();

@@ -127,6 +127,7 @@ final class GatewayHealth {
     stallNanos =
         Math.max(
             prober.getStallNanos(), diskPressure.isFull() ? 0 : batcher.appends.getStallNanos());
+    context.health().lacksClusterTime = batcher.lacksClusterTime();
     if (batcher.isRefusingTimeToLive()) {
       stallNanos = Math.max(stallNanos, Timing.STALL_TIMEOUT_NANOS);
     }

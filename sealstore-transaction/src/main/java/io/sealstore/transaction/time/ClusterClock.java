@@ -46,6 +46,7 @@ public final class ClusterClock {
   private long lastStartNanos = Long.MIN_VALUE;
   private long evaluatedRoundNumber;
   private long boundedRoundNumber;
+  private long unboundedTickCount;
   private boolean isDegraded;
   private @Nullable TimeBounds bounds;
   private @Nullable TimeBounds decidedBounds;
@@ -92,6 +93,13 @@ public final class ClusterClock {
   /** Returns the number of the last round that has bounded the time, or 0. */
   public long getBoundedRoundNumber() {
     return boundedRoundNumber;
+  }
+
+  /**
+   * Returns whether the periodic rounds have been failing for longer than a lost reply explains.
+   */
+  public boolean isUnbounded() {
+    return unboundedTickCount * ROUND_INTERVAL_NANOS > Timing.LOSS_TIMEOUT_NANOS;
   }
 
   /** Returns whether a caller may start a round, instead of waiting for a periodic one. */
@@ -167,6 +175,7 @@ public final class ClusterClock {
   }
 
   private void handleTick() {
+    unboundedTickCount += sources.memberIds().isEmpty() ? 0 : 1;
     checkContinuity();
     rounds.removeIf(round -> checkNanos - round.startNanos > Timing.LOSS_TIMEOUT_NANOS);
     for (ClockRound round : rounds.reversed()) {
@@ -258,6 +267,7 @@ public final class ClusterClock {
   private void updateBounds(ClockRound round, TimeBounds newBounds) {
     if (round.number >= boundedRoundNumber) {
       bounds = newBounds;
+      unboundedTickCount = 0;
       boundedRoundNumber = round.number;
       onBounds.run();
     }

@@ -83,6 +83,7 @@ public final class StatusReporter {
       isFullyReplicated = redundancyProblems.isEmpty();
       addImpairedNodes(problems);
       problems.addAll(redundancyProblems);
+      addGatewaysWithoutTime(problems);
       addUnavailableGateways(problems);
       addCutLinks(isAvailable, problems);
       addMissingStripes(layout, problems);
@@ -246,6 +247,18 @@ public final class StatusReporter {
               "The nodes=" + laggingIds + " run, but do not follow the log.",
               "Repair the network between them and the sequencer, node=%s. If it works, restart them."
                   .formatted(cluster.getLayout().sequencer().nodeId())));
+    }
+  }
+
+  private void addGatewaysWithoutTime(List<Problem> problems) {
+    List<String> gatewayIds = selectLiveNodeIds(Role.GATEWAY, Health::lacksClusterTime);
+    if (!gatewayIds.isEmpty()) {
+      problems.add(
+          new Problem(
+              "Gateway nodes="
+                  + gatewayIds
+                  + " lack the cluster's time, so they refuse commits with a time to live or an idempotency key.",
+              "Start the layout servers that are down, and check these gateways' links to the others."));
     }
   }
 
