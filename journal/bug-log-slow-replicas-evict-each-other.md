@@ -9,8 +9,10 @@
 **Fix.** Outside an outage the controller waits for every planned member that is up, for up to 0.9 s. A named replica cannot write its
 start record earlier, because that record is the seal.
 
-**Cost.** A planned change stops commits until the slowest member has sealed. Two replicas that each need more than 0.9 s still alternate.
+Two replicas that each needed more than 0.9 s still alternated. Waiting 10 s for everybody would let a disk that has just begun to hang stop commits for that long.
+So only an incarnation that a group has already lost while it was up gets 10 s more. Each slow replica is left out at most once.
 
-**Test.** `MembershipScenarioTest.repairsStripeWithoutRemovingSlowReplicaOfAnother`.
-Its `stopsChangingEpochsIfTwoReplicasSealAfterTimeout` is expected to fail. It tries several delays, because the first one tried, 1.2 s, converged in epoch 3;
-with 0.95 s the cluster was in epoch 11 after a minute.
+**Cost.** A planned change stops commits until the slowest member has sealed.
+
+**Tests.** `MembershipScenarioTest.repairsStripeWithoutRemovingSlowReplicaOfAnother` and `stopsChangingEpochsIfTwoReplicasSealAfterTimeout`.
+The second tries several delays, because the first one tried, 1.2 s, converged in epoch 3 without the fix; with 0.95 s the cluster was in epoch 11 after a minute.

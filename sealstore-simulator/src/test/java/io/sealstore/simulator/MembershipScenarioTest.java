@@ -75,9 +75,6 @@ class MembershipScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "log-slow-replicas-evict-each-other",
-      withExceptions = AssertionError.class)
   void stopsChangingEpochsIfTwoReplicasSealAfterTimeout() {
     // Some delays converge by chance.
     for (long sealDelayMillis : List.of(950L, 1000L, 1200L, 2000L, 3000L)) {

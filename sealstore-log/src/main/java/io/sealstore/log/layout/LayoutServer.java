@@ -53,7 +53,7 @@ public final class LayoutServer {
     var detector =
         new FailureDetector(environment, cluster, monitor, progress, links, latencies, settings);
 
-    var history = new MemberHistory(context, settings);
+    var history = new MemberHistory(context, monitor, settings);
     var selector = new CandidateSelector(cluster, monitor, detector, links, latencies, history);
     var planner = new Planner(cluster, monitor, detector, selector);
     new DiskPressureReporter(environment, cluster, monitor, planner);

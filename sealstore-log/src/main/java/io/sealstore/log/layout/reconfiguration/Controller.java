@@ -181,6 +181,7 @@ public final class Controller {
             cluster,
             monitor,
             planner,
+            history,
             settings,
             plan,
             new Ballot(highestRound, environment.getSelf().incarnation()));

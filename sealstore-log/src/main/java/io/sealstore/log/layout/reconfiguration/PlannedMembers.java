@@ -75,11 +75,11 @@ final class PlannedMembers {
     };
   }
 
-  boolean isAwaitingLiveMember() {
+  Stream<Member> streamAwaitedMembers() {
     return Stream.concat(
             getServersWithoutPromise(),
             planned.getReplicas().stream().filter(member -> !sealRound.hasReplied(member)))
-        .anyMatch(monitor::isUp);
+        .filter(monitor::isUp);
   }
 
   /** Returns whether a replica of the sealed epoch can answer the seal, and has yet to. */

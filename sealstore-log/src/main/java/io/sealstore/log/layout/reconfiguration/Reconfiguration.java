@@ -7,6 +7,7 @@ import io.sealstore.log.layout.cluster.LayoutSettings;
 import io.sealstore.log.layout.cluster.Membership;
 import io.sealstore.log.layout.detection.NodeMonitor;
 import io.sealstore.log.layout.paxos.Proposer;
+import io.sealstore.log.layout.placement.MemberHistory;
 import io.sealstore.log.layout.placement.Planner;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Ballot;
@@ -22,6 +23,7 @@ import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import io.sealstore.protocol.message.LogMessage.StoredEntries;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -52,6 +54,7 @@ final class Reconfiguration {
   private final ClusterView cluster;
   private final NodeMonitor monitor;
   private final Planner planner;
+  private final MemberHistory history;
   private final LayoutSettings settings;
   private final Layout layout;
   private final Planner.Plan plan;
@@ -73,6 +76,7 @@ final class Reconfiguration {
       ClusterView cluster,
       NodeMonitor monitor,
       Planner planner,
+      MemberHistory history,
       LayoutSettings settings,
       Planner.Plan plan,
       Ballot ballot) {
@@ -80,6 +84,7 @@ final class Reconfiguration {
     this.cluster = cluster;
     this.monitor = monitor;
     this.planner = planner;
+    this.history = history;
     this.settings = settings;
     this.plan = plan;
     layout = cluster.getLayout();
@@ -105,7 +110,7 @@ final class Reconfiguration {
     return plan;
   }
 
-  /** Returns when the phase began or, while copying, when the last copy finished. */
+  /** Returns when the phase began or, while copying, when the last copy or wait finished. */
   long getProgressNanos() {
     return progressNanos;
   }
@@ -251,8 +256,11 @@ final class Reconfiguration {
   }
 
   private void finishCopying() {
-    if (Objects.requireNonNull(copier).getRemainingCount() > 0
-        || (environment.getNanoTime() < graceEndNanos && plannedMembers.isAwaitingLiveMember())) {
+    if (Objects.requireNonNull(copier).getRemainingCount() > 0) {
+      return;
+    }
+    if (plannedMembers.streamAwaitedMembers().anyMatch(this::shouldWaitFor)) {
+      progressNanos = environment.getNanoTime();
       return;
     }
     Optional<Membership> membership =
@@ -264,6 +272,17 @@ final class Reconfiguration {
               .withMinStartOffset(planner.getMinStartOffset());
       enterPhase(Phase.ACCEPTING);
     }
+  }
+
+  /**
+   * A member that was too late before would be so again. Outside an outage, it is therefore awaited
+   * for as long as a disk can take without counting as hung.
+   */
+  private boolean shouldWaitFor(Member member) {
+    boolean isKnownToBeSlow =
+        plan.urgency() != Planner.Urgency.OUTAGE && history.wasOmitted(member);
+    return environment.getNanoTime()
+        < graceEndNanos + (isKnownToBeSlow ? Timing.SETTLING_TIME_NANOS : 0);
   }
 
   private List<String> getSealTargets() {
