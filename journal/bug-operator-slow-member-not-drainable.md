@@ -1,10 +1,12 @@
 # operator-slow-member-not-drainable
 
-**Open.** Found by an independent tester (a model), the operator's tools. A replica whose fsyncs take 2 to 4 s stays a member although a spare runs, and `drain` times out
-waiting for that replica to catch up. Commits continue. Version 0.2.0 has it too.
+**Found by** an independent tester (a model) of the operator's tools.
 
-**Cause.** A disk counts as hung only after one task of 10 s. `drain` first waits for full replication, which includes the node that it is to remove.
+**How it showed.** A replica whose fsyncs took 2 to 4 s stayed a member although a spare ran, and `drain` timed out waiting for it to catch up. Commits continued. Version 0.2.0 has it too.
 
-**Not attempted yet.** A replica that stays behind for long should count as unsuitable, like a full one, and `drain` should ignore the deficits of its own nodes.
+**Cause.** A disk counted as hung only after one task of 10 s. `drain` first waited for full replication, which included the node that it was to remove.
 
-**Test.** `MembershipScenarioTest.replacesMemberWhoseDiskNeverCatchesUp`, expected to fail.
+**Fix.** A storage node reports its disk as slow after about five tasks of over 1 s. A spare that is not slow then replaces it, as it does a full one; without one it stays.
+Lag would have been the wrong signal, because a replica under repair has it too. `drain` no longer waits for incomplete replicas if it removes all of them and f+1 others are complete.
+
+**Tests.** `MembershipScenarioTest.replacesMemberWhoseDiskNeverCatchesUp` and `RedundancyTest`.

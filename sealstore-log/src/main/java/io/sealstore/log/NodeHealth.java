@@ -83,6 +83,9 @@ public final class NodeHealth {
   /** Gateway: whether its rounds of clock readings bound no time. */
   public boolean lacksClusterTime;
 
+  /** Storage: whether its writes keep taking longer than a replica may lag. */
+  public BooleanSupplier isStorageDiskSlow = () -> false;
+
   /** The hash of the node's cluster file without the addresses. */
   public int topologyHash;
 
@@ -128,6 +131,7 @@ public final class NodeHealth {
         isStopping,
         isSequencerSilent,
         lacksClusterTime,
+        isStorageDiskSlow.getAsBoolean(),
         topologyHash,
         addressHash);
   }

@@ -52,7 +52,6 @@ class MembershipScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("operator-slow-member-not-drainable")
   void replacesMemberWhoseDiskNeverCatchesUp() {
     cluster = SimulatedCluster.startCluster(1, ClusterSpec.of(1, 1, 1, 1));
     var client = new ScenarioClient(cluster);
@@ -64,6 +63,27 @@ class MembershipScenarioTest {
     }
 
     assertThat(cluster.getLayout().hasNode("storage-2")).isFalse();
+  }
+
+  @Test
+  void stopsReplacingMembersIfAllDisksAreSlow() {
+    cluster = SimulatedCluster.startCluster(1, ClusterSpec.of(1, 1, 1, 1));
+    var client = new SteadyClient(cluster, Duration.ofMillis(500));
+    cluster.getNodes(Role.STORAGE).forEach(node -> node.setDiskLatency(MILLISECONDS.toNanos(2000)));
+    cluster.runFor(Duration.ofSeconds(90));
+    List<SimulatedNode> replicas = cluster.getReplicas(0);
+
+    for (int count = 0; count < 12; count++) {
+      cluster.runFor(Duration.ofSeconds(5));
+      assertThat(cluster.getReplicas(0)).hasSameElementsAs(replicas);
+    }
+    cluster
+        .getNodes(Role.STORAGE)
+        .forEach(node -> node.setDiskLatency(cluster.getSpec().diskLatencyNanos()));
+    cluster.pollUntil(
+        "no disk is slow", () -> cluster.fetchStatus().orElseThrow().problems().isEmpty());
+    client.resetMeasurements();
+    assertThat(client.getMaxGap()).isLessThan(PartitionCheck.MAX_GAP);
   }
 
   @Test

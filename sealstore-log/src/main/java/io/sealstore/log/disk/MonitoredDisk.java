@@ -7,11 +7,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Notices a disk that hangs, which heartbeats do not show because the event loop sends them. */
+/**
+ * Notices a disk that hangs or is slow, which heartbeats do not show because the event loop sends
+ * them.
+ */
 public final class MonitoredDisk implements Disk {
   /** Acknowledgements, seals and votes wait for these, whose tasks are all short. */
   private static final List<Queue> MONITORED_QUEUES =
       List.of(Queue.LOG, Queue.LAYOUT, Queue.STORAGE_STATE);
+
+  /** Tasks without an fsync are fast on any disk, so a slow task outweighs this many. */
+  private static final int SLOW_TASK_SCORE = 4;
+
+  private static final int SLOW_DISK_SCORE = 5 * SLOW_TASK_SCORE;
 
   private static final class Backlog {
     int taskCount;
@@ -23,6 +31,7 @@ public final class MonitoredDisk implements Disk {
   private final Environment environment;
   private final Disk disk;
   private final Map<Queue, Backlog> backlogs = new EnumMap<>(Queue.class);
+  private int slownessScore;
 
   public MonitoredDisk(Environment environment, Disk disk) {
     this.environment = environment;
@@ -36,6 +45,11 @@ public final class MonitoredDisk implements Disk {
     return backlogs.values().stream()
         .anyMatch(backlog ->
             backlog.taskCount > 0 && nowNanos - backlog.startNanos >= Timing.SETTLING_TIME_NANOS);
+  }
+
+  /** Returns whether many recent tasks have taken longer than a replica may lag. */
+  public boolean isSlow() {
+    return slownessScore >= SLOW_DISK_SCORE;
   }
 
   @Override
@@ -52,6 +66,12 @@ public final class MonitoredDisk implements Disk {
         queue,
         task,
         result -> {
+          boolean wasSlow = environment.getNanoTime() - backlog.startNanos > Timing.MAX_LAG_NANOS;
+          slownessScore =
+              Math.clamp(
+                  slownessScore + (wasSlow ? SLOW_TASK_SCORE : -1L),
+                  0,
+                  SLOW_DISK_SCORE + SLOW_TASK_SCORE);
           backlog.taskCount--;
           backlog.startNanos = environment.getNanoTime();
           onCompletion.accept(result);

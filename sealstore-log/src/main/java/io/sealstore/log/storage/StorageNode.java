@@ -43,6 +43,7 @@ public final class StorageNode {
           new LogRepairer(context, settings, log, releases, scrubber, writes::getReceivedBytes);
           context.health().isStorageReady = true;
           context.health().isStorageDiskStalled = disk::isStalled;
+          context.health().isStorageDiskSlow = disk::isSlow;
         });
   }
 }

@@ -30,6 +30,7 @@ import io.sealstore.protocol.Role;
  * @param isStopping whether the process is about to exit
  * @param isSequencerSilent reader or storage: whether its polls for releases get no answer
  * @param lacksClusterTime gateway: whether its rounds of clock readings bound no time
+ * @param isDiskSlow storage: whether its writes keep taking longer than a replica may lag
  * @param topologyHash of the node's cluster file without the addresses
  * @param addressHash of the addresses in that file
  */
@@ -57,6 +58,7 @@ public record Health(
     boolean isStopping,
     boolean isSequencerSilent,
     boolean lacksClusterTime,
+    boolean isDiskSlow,
     int topologyHash,
     int addressHash) {
   /** The health of a node that has sent no heartbeat. */
@@ -82,6 +84,7 @@ public record Health(
           false,
           BucketRange.NONE,
           GatewayState.INITIAL,
+          false,
           false,
           false,
           false,
@@ -123,6 +126,7 @@ public record Health(
         isStopping,
         isSequencerSilent,
         lacksClusterTime,
+        isDiskSlow,
         topologyHash,
         addressHash);
   }

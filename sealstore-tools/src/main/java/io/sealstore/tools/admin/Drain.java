@@ -30,7 +30,7 @@ public final class Drain {
   public void drainNodes(List<String> nodeIds) throws IOException, InterruptedException {
     ClusterConfig remaining = removeNodes(nodeIds);
     // A spare that is down would leave a group smaller.
-    admin.waitForStatus(timeout, status -> Redundancy.findDeficit(remaining, status));
+    admin.waitForStatus(timeout, status -> Redundancy.findDrainDeficit(remaining, status));
     List<String> drainedIds = new ArrayList<>();
     for (String nodeId : nodeIds) {
       progress.accept("Draining " + nodeId);
@@ -38,7 +38,8 @@ public final class Drain {
       admin.waitForStatus(
           timeout,
           status ->
-              requestDrain(drainedIds, status).or(() -> Redundancy.findDeficit(remaining, status)));
+              requestDrain(drainedIds, status)
+                  .or(() -> Redundancy.findDrainDeficit(remaining, status)));
     }
     admin.waitForStatus(
         timeout,

@@ -12,6 +12,7 @@ import io.sealstore.protocol.log.ClusterStatus.CutLink;
 import io.sealstore.protocol.log.ClusterStatus.NodeStatus;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Health;
+import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +28,27 @@ final class Redundancy {
     return findUnavailableNode(config, status)
         .or(() -> findClusterDeficit(config, status))
         .or(() -> findCutLinks(config, status));
+  }
+
+  /**
+   * Returns why nodes that {@code remaining} lacks may not be drained now. Their replicas need not
+   * be complete, because they may never be.
+   */
+  static Optional<String> findDrainDeficit(ClusterConfig remaining, ClusterStatus status) {
+    Layout layout = status.layout();
+    Set<Member> completeMembers = getCompleteMembers(status);
+    List<String> remainingIds = remaining.toTopology().getNodeIds(Role.STORAGE);
+    List<String> incompleteIds =
+        layout.stripes().stream()
+            .flatMap(stripe ->
+                stripe.selectNodeIds(member -> !completeMembers.contains(member)).stream())
+            .toList();
+    return status.isAvailable()
+            && !incompleteIds.isEmpty()
+            && incompleteIds.stream().noneMatch(remainingIds::contains)
+            && hasCompleteReplicas(status, layout.getQuorumSize())
+        ? findUnavailableNode(remaining, status).or(() -> findCutLinks(remaining, status))
+        : findDeficit(remaining, status);
   }
 
   /** Beside a cut link, commits can depend on the node that an operation would take away. */
@@ -142,14 +164,17 @@ final class Redundancy {
 
   /** Returns whether each stripe has {@code count} running members that lack nothing. */
   static boolean hasCompleteReplicas(ClusterStatus status, int count) {
-    Set<Member> completeMembers =
-        status.nodes().stream()
-            .filter(node -> node.isUp() && node.health().repairedEpoch() >= status.layout().epoch())
-            .map(NodeStatus::member)
-            .collect(toSet());
+    Set<Member> completeMembers = getCompleteMembers(status);
     return status.layout().stripes().stream()
         .allMatch(
             stripe -> stripe.members().stream().filter(completeMembers::contains).count() >= count);
+  }
+
+  private static Set<Member> getCompleteMembers(ClusterStatus status) {
+    return status.nodes().stream()
+        .filter(node -> node.isUp() && node.health().repairedEpoch() >= status.layout().epoch())
+        .map(NodeStatus::member)
+        .collect(toSet());
   }
 
   static Optional<NodeStatus> findNode(ClusterStatus status, String nodeId) {

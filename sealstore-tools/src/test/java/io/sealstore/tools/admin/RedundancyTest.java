@@ -31,6 +31,18 @@ class RedundancyTest {
     assertThat(Redundancy.findDeficit(createConfig("b", "c", "d"), status)).isEmpty();
   }
 
+  @Test
+  void drainsIncompleteReplicaOnlyIfAllOthersAreComplete() {
+    ClusterConfig remaining = createConfig("b", "c", "d");
+
+    assertThat(Redundancy.findDrainDeficit(remaining, createStatus(List.of("a"), List.of())))
+        .isEmpty();
+    assertThat(Redundancy.findDrainDeficit(remaining, createStatus(List.of("b"), List.of())))
+        .isPresent();
+    assertThat(Redundancy.findDrainDeficit(remaining, createStatus(List.of("a", "b"), List.of())))
+        .isPresent();
+  }
+
   private static ClusterConfig createConfig(String... nodeIds) {
     return new ClusterConfig(
         "test",

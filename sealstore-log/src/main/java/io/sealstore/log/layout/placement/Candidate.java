@@ -6,7 +6,7 @@ import io.sealstore.protocol.log.Member;
  * An incarnation that the next layout may name in one role.
  *
  * @param isPreferred false if it may be named only when the role cannot be filled otherwise
- * @param isUnsuitable whether a spare should replace it, because it is full or drained
+ * @param isUnsuitable whether a spare should replace it, because it is full, slow or drained
  * @param lastStripeIndex the stripe whose entries it probably holds, or {@link #NO_STRIPE}
  */
 record Candidate(

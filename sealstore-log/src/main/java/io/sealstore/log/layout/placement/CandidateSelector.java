@@ -108,7 +108,8 @@ public final class CandidateSelector {
               member,
               node.failureDomain(),
               isPreferred,
-              isLeavingGroup || (role == Role.STORAGE && health.isDiskFull()),
+              isLeavingGroup
+                  || (role == Role.STORAGE && (health.isDiskFull() || health.isDiskSlow())),
               role == Role.STORAGE ? history.getLastStripeIndex(node.id()) : Candidate.NO_STRIPE));
     }
     // A member that this server has no configuration for stays until f+1 servers lack it too.

@@ -310,6 +310,9 @@ public final class Planner {
     if (health.isDiskStalled()) {
       return member.nodeId() + " has a disk that hangs";
     }
+    if (health.isDiskSlow()) {
+      return member.nodeId() + " has a slow disk";
+    }
     if (health.isDiskFull() || health.isLayoutDiskFull()) {
       return member.nodeId() + " has a full disk";
     }

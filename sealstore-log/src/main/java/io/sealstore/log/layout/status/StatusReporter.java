@@ -233,6 +233,13 @@ public final class StatusReporter {
               "The disks of nodes=" + stalledIds + " hang, so they count as failed members.",
               "Repair the disks, and the nodes continue without a restart. Otherwise stop and replace them."));
     }
+    List<String> slowIds = selectLiveNodeIds(Role.STORAGE, Health::isDiskSlow);
+    if (!slowIds.isEmpty()) {
+      problems.add(
+          new Problem(
+              "The disks of nodes=" + slowIds + " keep taking over 1 s for a write.",
+              "Repair the disks, or start a spare storage node, which replaces such a member."));
+    }
     List<String> unreachableIds = nodeIds.stream().filter(id -> !monitor.isReachable(id)).toList();
     if (!unreachableIds.isEmpty()) {
       problems.add(
