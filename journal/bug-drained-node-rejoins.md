@@ -1,14 +1,17 @@
 # drained-node-rejoins
 
-**Open. Found in** the project's own records.
+**Found in** the project's own records.
 
 **Symptom.** After `drain` has returned, the node restarts, or all layout servers do. At the next failure the node becomes a member again, even if a spare is free.
 An operator who then discards its disk removes a copy.
 
-**Cause.** `CandidateSelector.drainedMembers` is in each layout server's memory, and names an incarnation.
+**Cause.** A drain was only in each layout server's memory, and named an incarnation. The node was then even preferred, because it had held the stripe.
 
-**Fix.** None was tried. The drained node ids must be part of the decided layout, which changes its stored format. A restart is also the only way to undo a drain today,
-so the fix needs another one.
+**Fix.** The node and the layout servers tell each other of the drain in their heartbeats and replies (`DrainedNodes`), so restarted layout servers learn it again.
+The node's own restart remains the documented way to undo a drain, but it is then the last choice among the spares. Storing drains in the layout would
+have changed its format, needed an epoch change to drain a spare, and needed a new command to undo one.
 
-**Tests.** In `SuccessiveFaultsScenarioTest`, `prefersSpareToDrainedNodeThatHasRestarted` and `prefersSpareToDrainedNodeAfterLayoutServersHaveRestarted` are expected to fail.
-`prefersSpareToDrainedNode` is their control.
+**Limit.** If the node and all layout servers stop together, it is an ordinary spare again. `reload` still refuses to omit it while it is a member.
+
+**Tests.** In `SuccessiveFaultsScenarioTest`, `prefersSpareToDrainedNodeThatHasRestarted`, `prefersSpareToDrainedNodeAfterLayoutServersHaveRestarted`
+and `usesDrainedNodeWithoutOtherSpareOnlyAfterItsRestart`.

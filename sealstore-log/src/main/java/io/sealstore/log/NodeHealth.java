@@ -86,6 +86,9 @@ public final class NodeHealth {
   /** Storage: whether its writes keep taking longer than a replica may lag. */
   public BooleanSupplier isStorageDiskSlow = () -> false;
 
+  /** The last incarnation of the node that an operator has drained, or 0. */
+  public long drainedIncarnation;
+
   /** The hash of the node's cluster file without the addresses. */
   public int topologyHash;
 
@@ -132,6 +135,7 @@ public final class NodeHealth {
         isSequencerSilent,
         lacksClusterTime,
         isStorageDiskSlow.getAsBoolean(),
+        drainedIncarnation,
         topologyHash,
         addressHash);
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.protocol.Role;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,7 +62,6 @@ class SuccessiveFaultsScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-drained-node-rejoins.md")
   void prefersSpareToDrainedNodeThatHasRestarted() {
     restartNode(drainStorageNode());
 
@@ -69,7 +69,6 @@ class SuccessiveFaultsScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-drained-node-rejoins.md")
   void prefersSpareToDrainedNodeAfterLayoutServersHaveRestarted() {
     drainStorageNode();
     for (SimulatedNode server : cluster.getNodes(Role.LAYOUT)) {
@@ -78,6 +77,21 @@ class SuccessiveFaultsScenarioTest {
     }
 
     assertSpareReplacesNextFailure();
+  }
+
+  @Test
+  void usesDrainedNodeWithoutOtherSpareOnlyAfterItsRestart() {
+    SimulatedNode drained = drainStorageNode();
+    cluster.waitUntil(cluster::isFullyReplicated, RECOVERY_TIMEOUT);
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.getNodes(Role.LAYOUT).forEach(SuccessiveFaultsScenarioTest::restartNode);
+    List.of("storage-3", "storage-4").forEach(nodeId -> cluster.getNode(nodeId).kill());
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(cluster.getReplicas(0)).hasSize(2).doesNotContain(drained);
+
+    restartNode(drained);
+
+    cluster.waitUntil(cluster::isFullyReplicated, RECOVERY_TIMEOUT);
   }
 
   private void assertCommitsAfterDeathInShrunkenGroup(String role) {

@@ -15,6 +15,7 @@ import io.sealstore.log.layout.paxos.Acceptor;
 import io.sealstore.log.layout.paxos.AcceptorStore;
 import io.sealstore.log.layout.paxos.RestartQuery;
 import io.sealstore.log.layout.placement.CandidateSelector;
+import io.sealstore.log.layout.placement.DrainedNodes;
 import io.sealstore.log.layout.placement.MemberHistory;
 import io.sealstore.log.layout.placement.Planner;
 import io.sealstore.log.layout.reconfiguration.Controller;
@@ -54,7 +55,15 @@ public final class LayoutServer {
         new FailureDetector(environment, cluster, monitor, progress, links, latencies, settings);
 
     var history = new MemberHistory(context, monitor, settings);
-    var selector = new CandidateSelector(cluster, monitor, detector, links, latencies, history);
+    var selector =
+        new CandidateSelector(
+            cluster,
+            monitor,
+            detector,
+            links,
+            latencies,
+            history,
+            new DrainedNodes(context, cluster));
     var planner = new Planner(cluster, monitor, detector, selector);
     new DiskPressureReporter(environment, cluster, monitor, planner);
     new DiskBudgetReporter(environment, cluster, monitor);

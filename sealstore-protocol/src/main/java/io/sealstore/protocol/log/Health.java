@@ -31,6 +31,7 @@ import io.sealstore.protocol.Role;
  * @param isSequencerSilent reader or storage: whether its polls for releases get no answer
  * @param lacksClusterTime gateway: whether its rounds of clock readings bound no time
  * @param isDiskSlow storage: whether its writes keep taking longer than a replica may lag
+ * @param drainedIncarnation the last incarnation of the node that an operator has drained, or 0
  * @param topologyHash of the node's cluster file without the addresses
  * @param addressHash of the addresses in that file
  */
@@ -59,6 +60,7 @@ public record Health(
     boolean isSequencerSilent,
     boolean lacksClusterTime,
     boolean isDiskSlow,
+    long drainedIncarnation,
     int topologyHash,
     int addressHash) {
   /** The health of a node that has sent no heartbeat. */
@@ -88,6 +90,7 @@ public record Health(
           false,
           false,
           false,
+          0,
           0,
           0);
 
@@ -127,6 +130,7 @@ public record Health(
         isSequencerSilent,
         lacksClusterTime,
         isDiskSlow,
+        drainedIncarnation,
         topologyHash,
         addressHash);
   }

@@ -173,6 +173,10 @@ public sealed interface LayoutMessage extends Message {
   @WireId(145)
   record LagNotice(long watermark) implements LayoutMessage {}
 
+  /** Answers the heartbeats of a node that does not report the drain of its {@code incarnation}. */
+  @WireId(156)
+  record DrainNotice(long incarnation) implements LayoutMessage {}
+
   /** The recent epoch changes that one layout server knows, sent to the others. */
   @WireId(144)
   record EpochHistory(List<EpochChange> changes) implements LayoutMessage {}

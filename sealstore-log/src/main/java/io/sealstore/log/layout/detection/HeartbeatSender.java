@@ -3,6 +3,7 @@ package io.sealstore.log.layout.detection;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.layout.cluster.ClusterView;
 import io.sealstore.log.layout.cluster.LayoutSettings;
+import io.sealstore.protocol.message.LayoutMessage.DrainNotice;
 import io.sealstore.protocol.message.LayoutMessage.Heartbeat;
 import io.sealstore.protocol.message.LayoutMessage.NewLayout;
 import io.sealstore.protocol.message.LayoutMessage.Probe;
@@ -25,6 +26,7 @@ public final class HeartbeatSender {
     long intervalNanos = settings.heartbeatIntervalNanos();
     new LinkTester(environment, cluster, intervalNanos);
     environment.addMessageHandler(Probe.class, this::handleProbe);
+    environment.addMessageHandler(DrainNotice.class, (_, notice) -> handleDrainNotice(notice));
     environment.schedule(0, this::sendHeartbeats);
     var lagObserver = new LagObserver(context);
     environment.scheduleRepeatedly(
@@ -56,6 +58,12 @@ public final class HeartbeatSender {
       sender.send(new NewLayout(cluster.getLayout()));
     }
     sender.send(createHeartbeat(probe.requestId()));
+  }
+
+  private void handleDrainNotice(DrainNotice notice) {
+    if (context.health().drainedIncarnation != environment.getSelf().incarnation()) {
+      context.health().drainedIncarnation = notice.incarnation();
+    }
   }
 
   private Heartbeat createHeartbeat(long probeId) {

@@ -7,6 +7,7 @@ import io.sealstore.protocol.log.Member;
  *
  * @param isPreferred false if it may be named only when the role cannot be filled otherwise
  * @param isUnsuitable whether a spare should replace it, because it is full, slow or drained
+ * @param wasDrained whether its node has been drained, in this incarnation or an earlier one
  * @param lastStripeIndex the stripe whose entries it probably holds, or {@link #NO_STRIPE}
  */
 record Candidate(
@@ -14,6 +15,12 @@ record Candidate(
     String failureDomain,
     boolean isPreferred,
     boolean isUnsuitable,
+    boolean wasDrained,
     int lastStripeIndex) {
   static final int NO_STRIPE = -1;
+
+  /** Returns whether any other spare is better. */
+  boolean isLastChoice() {
+    return isUnsuitable || wasDrained;
+  }
 }

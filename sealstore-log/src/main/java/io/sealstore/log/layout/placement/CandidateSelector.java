@@ -14,7 +14,6 @@ import io.sealstore.protocol.log.Member;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +22,7 @@ import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Lists the incarnations that the next layout may name in each role, and tracks drained nodes. */
+/** Lists the incarnations that the next layout may name in each role. */
 public final class CandidateSelector {
   private final ClusterView cluster;
   private final NodeMonitor monitor;
@@ -31,7 +30,7 @@ public final class CandidateSelector {
   private final LinkMonitor links;
   private final SequencerLatencyMonitor latencies;
   private final MemberHistory history;
-  private final Map<String, Member> drainedMembers = new HashMap<>();
+  private final DrainedNodes drainedNodes;
 
   /** The epoch whose sequencer an operator has asked to hand over, or -1. */
   private long handOverEpoch = -1;
@@ -42,18 +41,20 @@ public final class CandidateSelector {
       FailureDetector detector,
       LinkMonitor links,
       SequencerLatencyMonitor latencies,
-      MemberHistory history) {
+      MemberHistory history,
+      DrainedNodes drainedNodes) {
     this.cluster = cluster;
     this.monitor = monitor;
     this.detector = detector;
     this.links = links;
     this.latencies = latencies;
     this.history = history;
+    this.drainedNodes = drainedNodes;
   }
 
-  /** Avoids {@code member} in all roles until its node restarts. */
+  /** Avoids {@code member} in all roles until its node restarts, and then prefers other spares. */
   public void drainMember(Member member) {
-    drainedMembers.put(member.nodeId(), member);
+    drainedNodes.addMember(member);
   }
 
   public void requestHandOver() {
@@ -110,6 +111,7 @@ public final class CandidateSelector {
               isPreferred,
               isLeavingGroup
                   || (role == Role.STORAGE && (health.isDiskFull() || health.isDiskSlow())),
+              drainedNodes.wasDrained(node.id()),
               role == Role.STORAGE ? history.getLastStripeIndex(node.id()) : Candidate.NO_STRIPE));
     }
     // A member that this server has no configuration for stays until f+1 servers lack it too.
@@ -119,7 +121,7 @@ public final class CandidateSelector {
           && !detector.isLost(named)) {
         candidates.addFirst(
             new Candidate(
-                named, named.nodeId(), shouldKeepMember(role), false, Candidate.NO_STRIPE));
+                named, named.nodeId(), shouldKeepMember(role), false, false, Candidate.NO_STRIPE));
       }
     }
     if (role == Role.SEQUENCER && !isOutage && detector.isSequencerSlow()) {
@@ -132,7 +134,7 @@ public final class CandidateSelector {
   }
 
   public boolean isDrained(Member member) {
-    return member.equals(drainedMembers.get(member.nodeId()));
+    return drainedNodes.isDrained(member);
   }
 
   /**

@@ -66,7 +66,12 @@ final class Placement {
     for (int index = 0; index < groups.size(); index++) {
       int stripeIndex = index;
       fillGroup(
-          index, fullSize, spare -> spare.isPreferred() && spare.lastStripeIndex() == stripeIndex);
+          index,
+          fullSize,
+          spare ->
+              spare.isPreferred()
+                  && !spare.isLastChoice()
+                  && spare.lastStripeIndex() == stripeIndex);
     }
     for (int index = 0; index < groups.size(); index++) {
       fillGroup(index, minimumSize, Candidate::isPreferred);
@@ -155,7 +160,8 @@ final class Placement {
     allowedSpares.forEach(spare -> spareCounts.merge(spare.failureDomain(), 1, Integer::sum));
     return allowedSpares.stream()
         .min(
-            Comparator.comparing((Candidate spare) -> spare.lastStripeIndex() != index)
+            Comparator.comparing(Candidate::isLastChoice)
+                .thenComparing(spare -> spare.lastStripeIndex() != index)
                 .thenComparingInt(spare -> -spareCounts.getOrDefault(spare.failureDomain(), 0)));
   }
 }

@@ -67,7 +67,7 @@ class PlacementTest {
   @Test
   void returnsNodeToItsLastStripe() {
     List<Candidate> candidates = createCandidates("a1", "b2", "c1", "d2");
-    candidates.add(new Candidate(Fixtures.createMember("e3"), "3", true, false, 1));
+    candidates.add(new Candidate(Fixtures.createMember("e3"), "3", true, false, false, 1));
     List<Group> groups =
         List.of(Fixtures.createGroup("a1", "b2"), Fixtures.createGroup("c1", "d2"));
 
@@ -124,6 +124,7 @@ class PlacementTest {
               nodeId.substring(1),
               true,
               false,
+              false,
               Candidate.NO_STRIPE));
     }
     return candidates;
@@ -131,6 +132,11 @@ class PlacementTest {
 
   private static Candidate createAvoidedCandidate(String nodeId) {
     return new Candidate(
-        Fixtures.createMember(nodeId), nodeId.substring(1), false, false, Candidate.NO_STRIPE);
+        Fixtures.createMember(nodeId),
+        nodeId.substring(1),
+        false,
+        false,
+        false,
+        Candidate.NO_STRIPE);
   }
 }
