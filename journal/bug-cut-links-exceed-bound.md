@@ -24,6 +24,9 @@ They exceeded 2 s with 18, 18 and 43 of the 60 seeds.
 [once a second](bug-operator-healthy-with-cut-link.md), and at once when the sequencer's heartbeat is overdue. The earlier proposal, to await a finished test
 before a move, addressed only the second cause.
 
-With the seeds 0 to 39, the longest gaps are now 0.8, 0.1 and 1.2 s.
+With the seeds 0 to 39, the longest gaps are now 0.8, 0.1 and 1.2 s. The whole sweep then failed for another set, 498, with 2.5 s and two further causes:
 
-**Tests.** `GeneratedPartitionTest.commitsDespiteRandomSet206`, `3470` and `3905`. Each runs its set with 40 seeds.
+- A reader that no layout server heard reported no cut link, so the stalled sequencer seemed usable. Such a reader now counts only if its shard has no other.
+- Clients left a stalled gateway for an idle one that could read but not commit. The layout servers now give a gateway with such links the weight 0 in the others' summaries.
+
+**Tests.** `GeneratedPartitionTest.commitsDespiteRandomSet206`, `498`, `3470` and `3905`. Each runs its set with 40 seeds.

@@ -83,6 +83,18 @@ class GeneratedPartitionTest {
             + " storage-1>sequencer-0");
   }
 
+  @Test
+  void commitsDespiteRandomSet498() {
+    assertNoViolationWithAnySeed(
+        "gateway-0>layout-1 gateway-0>storage-1 gateway-1>layout-0 gateway-2>storage-0"
+            + " gateway-2>storage-1 layout-0>gateway-1 layout-0>sequencer-1 layout-1>gateway-0"
+            + " layout-2>gateway-0 reader-0>layout-0 reader-0>layout-1 reader-0>layout-2"
+            + " reader-0>sequencer-0 reader-0>storage-1 reader-1>sequencer-0 sequencer-0>layout-2"
+            + " sequencer-0>reader-0 sequencer-0>reader-1 sequencer-0>storage-1 sequencer-1>layout-0"
+            + " sequencer-1>storage-0 storage-0>reader-1 storage-0>sequencer-1 storage-1>gateway-2"
+            + " storage-1>reader-0 storage-1>sequencer-0 storage-2>reader-0");
+  }
+
   /** A set that exceeds the limit does so with only some seeds. */
   private static void assertNoViolationWithAnySeed(String cuts) {
     for (int seed = 0; seed < 40; seed++) {

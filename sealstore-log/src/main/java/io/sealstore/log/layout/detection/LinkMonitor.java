@@ -197,8 +197,7 @@ public final class LinkMonitor {
 
   /** Predicts how many gateways would complete requests with the sequencer {@code sequencerId}. */
   public long countConnectedGateways(String sequencerId) {
-    List<Group> stripes = cluster.getLayout().stripes();
-    if (!stripes.stream().allMatch(stripe -> reachQuorum(sequencerId, sequencerId, stripe))) {
+    if (!reachesAllStripes(sequencerId)) {
       return 0;
     }
     Collection<List<String>> readerIdsByShard =
@@ -206,14 +205,39 @@ public final class LinkMonitor {
             .collect(groupingBy(Topology.Node::shard, mapping(Topology.Node::id, toList())))
             .values()
             .stream()
-            .map(ids -> ids.stream().filter(id -> canFollowLog(id, sequencerId)).toList())
+            .map(ids ->
+                preferLiveNodes(ids).stream().filter(id -> canFollowLog(id, sequencerId)).toList())
             .toList();
     return monitor.listLiveNodeIds(Role.GATEWAY).stream()
         .filter(gatewayId ->
             isConnected(gatewayId, sequencerId)
-                && stripes.stream().anyMatch(stripe -> reachQuorum(gatewayId, sequencerId, stripe))
+                && canAppend(gatewayId, sequencerId)
                 && readerIdsByShard.stream().allMatch(ids -> countConnected(gatewayId, ids) > 0))
         .count();
+  }
+
+  /** Returns whether cut links stop only the gateway's commits, which its probes do not show. */
+  boolean areCommitsCut(String gatewayId) {
+    String sequencerId = cluster.getLayout().sequencer().nodeId();
+    return isConnected(gatewayId, sequencerId)
+        && !canAppend(gatewayId, sequencerId)
+        && reachesAllStripes(sequencerId);
+  }
+
+  /** A node that this server does not hear reports no cut links, but it may work. */
+  private List<String> preferLiveNodes(List<String> nodeIds) {
+    List<String> liveIds = nodeIds.stream().filter(monitor::isUp).toList();
+    return liveIds.isEmpty() ? nodeIds : liveIds;
+  }
+
+  private boolean reachesAllStripes(String sequencerId) {
+    return cluster.getLayout().stripes().stream()
+        .allMatch(stripe -> reachQuorum(sequencerId, sequencerId, stripe));
+  }
+
+  private boolean canAppend(String gatewayId, String sequencerId) {
+    return cluster.getLayout().stripes().stream()
+        .anyMatch(stripe -> reachQuorum(gatewayId, sequencerId, stripe));
   }
 
   private boolean areUp(String nodeId, String otherId) {

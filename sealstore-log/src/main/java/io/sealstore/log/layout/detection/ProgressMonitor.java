@@ -228,7 +228,7 @@ public final class ProgressMonitor {
       int weight = getState(nodeId).weight();
       if (!monitor.isUp(nodeId)) {
         silentIds.add(nodeId);
-      } else if (isGatewayStalled(nodeId) && workingCount > 0) {
+      } else if (workingCount > 0 && (isGatewayStalled(nodeId) || links.areCommitsCut(nodeId))) {
         weights.add(new GatewayWeight(nodeId, GatewayWeight.UNAVAILABLE));
       } else if (weight < GatewayWeight.FULL) {
         weights.add(new GatewayWeight(nodeId, weight));
