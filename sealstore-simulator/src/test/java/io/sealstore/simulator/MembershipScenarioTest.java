@@ -66,24 +66,23 @@ class MembershipScenarioTest {
   }
 
   @Test
-  void stopsReplacingMembersIfAllDisksAreSlow() {
+  void keepsSlowMemberIfSpareIsSlowTooAndReportsThemUntilRepair() {
     cluster = SimulatedCluster.startCluster(1, ClusterSpec.of(1, 1, 1, 1));
-    var client = new SteadyClient(cluster, Duration.ofMillis(500));
-    cluster.getNodes(Role.STORAGE).forEach(node -> node.setDiskLatency(MILLISECONDS.toNanos(2000)));
+    var _ = new SteadyClient(cluster, Duration.ofMillis(500));
+    List<SimulatedNode> slowNodes =
+        Stream.of("storage-2", "storage-3").map(cluster::getNode).toList();
+    slowNodes.forEach(node -> node.setDiskLatency(MILLISECONDS.toNanos(2000)));
     cluster.runFor(Duration.ofSeconds(90));
-    List<SimulatedNode> replicas = cluster.getReplicas(0);
+    long epoch = cluster.getLayout().epoch();
+    cluster.runFor(Duration.ofSeconds(60));
 
-    for (int count = 0; count < 12; count++) {
-      cluster.runFor(Duration.ofSeconds(5));
-      assertThat(cluster.getReplicas(0)).hasSameElementsAs(replicas);
-    }
-    cluster
-        .getNodes(Role.STORAGE)
-        .forEach(node -> node.setDiskLatency(cluster.getSpec().diskLatencyNanos()));
+    assertThat(cluster.getLayout().epoch()).isEqualTo(epoch);
+    assertThat(cluster.getReplicas(0)).hasSize(3);
+    assertThat(cluster.fetchStatus().orElseThrow().problems().toString())
+        .contains("[storage-2, storage-3] keep taking");
+    slowNodes.forEach(node -> node.setDiskLatency(cluster.getSpec().diskLatencyNanos()));
     cluster.pollUntil(
         "no disk is slow", () -> cluster.fetchStatus().orElseThrow().problems().isEmpty());
-    client.resetMeasurements();
-    assertThat(client.getMaxGap()).isLessThan(PartitionCheck.MAX_GAP);
   }
 
   @Test

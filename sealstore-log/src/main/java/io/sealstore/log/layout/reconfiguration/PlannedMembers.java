@@ -58,6 +58,13 @@ final class PlannedMembers {
     }
   }
 
+  /** Returns whether only the seals of joining replicas are missing, and their links work. */
+  boolean isAwaitingOnlyDisks() {
+    return getServersWithoutPromise().findAny().isEmpty()
+        && getUnresponsiveMembers()
+            .allMatch(member -> probedMembers.contains(member) && monitor.isUp(member));
+  }
+
   Stream<Member> getUnresponsiveMembers() {
     Stream<Member> unsealedReplicas =
         getJoiningReplicas().filter(member -> !sealRound.hasReplied(member));
@@ -125,9 +132,7 @@ final class PlannedMembers {
   }
 
   private Stream<Member> getUnprobedMembers() {
-    return Stream.concat(
-            Stream.of(planned.sequencer()),
-            planned.getReplicas().stream().filter(namedReplicas::contains))
+    return Stream.concat(Stream.of(planned.sequencer()), planned.getReplicas().stream())
         .filter(member -> !probedMembers.contains(member));
   }
 }

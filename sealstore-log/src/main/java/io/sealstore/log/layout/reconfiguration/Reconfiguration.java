@@ -62,6 +62,7 @@ final class Reconfiguration {
   private final SealRound sealRound;
   private final PlannedMembers plannedMembers;
   private final ControllerMetrics metrics;
+  private final long startNanos;
   private Phase phase = Phase.PREPARING;
   private long progressNanos;
   private long sentNanos;
@@ -87,6 +88,7 @@ final class Reconfiguration {
     this.history = history;
     this.settings = settings;
     this.plan = plan;
+    startNanos = environment.getNanoTime();
     layout = cluster.getLayout();
     metrics = ControllerMetrics.registerCounters(environment.getMetrics());
     proposer = new Proposer(layout, cluster.getRecoveryQuorum(), ballot, monitor::sendMessage);
@@ -110,7 +112,7 @@ final class Reconfiguration {
     return plan;
   }
 
-  /** Returns when the phase began or, while copying, when the last copy or wait finished. */
+  /** Returns when the phase began or when its last copy, or wait for a slow disk, finished. */
   long getProgressNanos() {
     return progressNanos;
   }
@@ -196,6 +198,9 @@ final class Reconfiguration {
   private void finishProbing() {
     if (getUnresponsiveMembers().findAny().isEmpty()) {
       startSealing();
+    } else if (plannedMembers.isAwaitingOnlyDisks() && !planner.isChangeUrgent()) {
+      // No commit waits, so a slow disk may take until it counts as hung.
+      progressNanos = Math.min(environment.getNanoTime(), startNanos + Timing.SETTLING_TIME_NANOS);
     }
   }
 
