@@ -11,6 +11,7 @@ import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.message.AdminMessage.AdvanceRequest;
 import io.sealstore.protocol.message.AdminMessage.DeclareLostRequest;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
+import io.sealstore.simulator.disk.SimulatedDirectory;
 import io.sealstore.simulator.workload.Workload;
 import java.time.Duration;
 import java.util.List;
@@ -152,6 +153,36 @@ class MembershipScenarioTest {
     cluster.waitUntil(() -> cluster.getReplicas(0).containsAll(spares), RECOVERY_TIMEOUT);
     workload.waitUntilCommitsResume();
     workload.finishWorkload();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void swapsMembersOfTwoStripesToSeparateFailureDomains(long seed) {
+    cluster = SimulatedCluster.startCluster(seed, ClusterSpec.of(1, 2, 1, 0));
+    var workload = Workload.startWorkload(cluster);
+    cluster.runFor(Duration.ofSeconds(1));
+    List<String> nodeIds = cluster.getLayout().stripes().getFirst().getNodeIds().subList(0, 2);
+    Topology topology = cluster.getSpec().topology();
+    List<Topology.Node> nodes =
+        topology.nodes().stream()
+            .map(node ->
+                nodeIds.contains(node.id())
+                    ? new Topology.Node(node.id(), node.roles(), "host", 0)
+                    : node)
+            .toList();
+
+    cluster.reloadTopology(new Topology(topology.clusterId(), 1, 2, 1, nodes));
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(cluster.getLayout().epoch()).isEqualTo(2);
+    assertThat(cluster.fetchStatus().orElseThrow().isFullyReplicated()).isTrue();
+    for (String nodeId : nodeIds) {
+      cluster.getNode(nodeId).replaceDirectory(new SimulatedDirectory(cluster.getSimulation()));
+      cluster.getNode(nodeId).start();
+    }
+    workload.waitUntilCommitsResume();
+    workload.finishWorkload();
+    new ConvergenceCheck(cluster).waitUntilConverged();
   }
 
   @Test

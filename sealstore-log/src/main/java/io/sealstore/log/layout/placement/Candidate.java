@@ -8,6 +8,7 @@ import io.sealstore.protocol.log.Member;
  * @param isPreferred false if it may be named only when the role cannot be filled otherwise
  * @param isUnsuitable whether a spare should replace it, because it is full, slow or drained
  * @param wasDrained whether its node has been drained, in this incarnation or an earlier one
+ * @param isRepaired whether it is a replica that holds its whole stripe, outside an outage
  * @param lastStripeIndex the stripe whose entries it probably holds, or {@link #NO_STRIPE}
  */
 record Candidate(
@@ -16,6 +17,7 @@ record Candidate(
     boolean isPreferred,
     boolean isUnsuitable,
     boolean wasDrained,
+    boolean isRepaired,
     int lastStripeIndex) {
   static final int NO_STRIPE = -1;
 

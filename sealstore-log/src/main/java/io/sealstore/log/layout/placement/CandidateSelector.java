@@ -112,6 +112,9 @@ public final class CandidateSelector {
               isLeavingGroup
                   || (role == Role.STORAGE && (health.isDiskFull() || health.isDiskSlow())),
               drainedNodes.wasDrained(node.id()),
+              !isOutage
+                  && monitor.isUp(member)
+                  && health.repairedEpoch() >= cluster.getLayout().epoch(),
               role == Role.STORAGE ? history.getLastStripeIndex(node.id()) : Candidate.NO_STRIPE));
     }
     // A member that this server has no configuration for stays until f+1 servers lack it too.
@@ -121,7 +124,13 @@ public final class CandidateSelector {
           && !detector.isLost(named)) {
         candidates.addFirst(
             new Candidate(
-                named, named.nodeId(), shouldKeepMember(role), false, false, Candidate.NO_STRIPE));
+                named,
+                named.nodeId(),
+                shouldKeepMember(role),
+                false,
+                false,
+                false,
+                Candidate.NO_STRIPE));
       }
     }
     if (role == Role.SEQUENCER && !isOutage && detector.isSequencerSlow()) {

@@ -12,8 +12,8 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
- * Assigns candidates to groups. A node stays in its group, and a new member never shares a failure
- * domain with another member.
+ * Assigns candidates to groups. A new member never shares a failure domain with another member, and
+ * a node changes its group only to end such sharing.
  */
 final class Placement {
   private final int minimumSize;
@@ -38,6 +38,7 @@ final class Placement {
       return Optional.empty();
     }
     placement.replaceUnsuitableMembers();
+    placement.swapMemberOfSharedDomain();
     placement.addGroups(groupCount);
     return Optional.of(
         placement.groups.stream()
@@ -120,6 +121,48 @@ final class Placement {
         spares.remove(successor.member().nodeId());
       }
     }
+  }
+
+  /** Both groups lack a copy until their repair, so there is one swap at a time. */
+  private void swapMemberOfSharedDomain() {
+    if (!groups.stream()
+        .allMatch(group -> group.stream().filter(Candidate::isRepaired).count() == fullSize)) {
+      return;
+    }
+    for (List<Candidate> group : groups) {
+      for (Candidate member : group) {
+        if (!canReplaceMember(group, member, member) && trySwapMember(group, member)) {
+          return;
+        }
+      }
+    }
+  }
+
+  private boolean trySwapMember(List<Candidate> group, Candidate member) {
+    for (List<Candidate> otherGroup : groups) {
+      for (Candidate other : otherGroup) {
+        if (canReplaceMember(group, member, other)
+            && canReplaceMember(otherGroup, other, member)
+            && !member.isUnsuitable()
+            && !other.isUnsuitable()) {
+          group.set(group.indexOf(member), other);
+          otherGroup.set(otherGroup.indexOf(other), member);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether no member of {@code group} but {@code member} has the domain of {@code
+   * successor}.
+   */
+  private static boolean canReplaceMember(
+      List<Candidate> group, Candidate member, Candidate successor) {
+    return group.stream()
+        .allMatch(other ->
+            other.equals(member) || !other.failureDomain().equals(successor.failureDomain()));
   }
 
   private List<String> listDomains(int index) {

@@ -282,7 +282,9 @@ public final class Planner {
         "the layout servers",
         changes);
     describeAdditions(current.getReplicas(), next.getReplicas(), "a stripe", changes);
-    return changes.isEmpty() ? "the configured roles have changed" : String.join(", ", changes);
+    return changes.isEmpty()
+        ? "the configured roles or failure domains have changed"
+        : String.join(", ", changes);
   }
 
   private static void describeAdditions(

@@ -8,7 +8,6 @@ import io.sealstore.protocol.log.Member;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The second character of a node's id is its failure domain. */
 class PlacementTest {
@@ -24,13 +23,12 @@ class PlacementTest {
   }
 
   @Test
-  @ExpectedToFail("operator-upgrade-default-domain")
   void startsToSeparateMembersOfOneDomainWithoutSpare() {
     List<Group> groups =
         List.of(Fixtures.createGroup("a1", "b1", "c2"), Fixtures.createGroup("d2", "e3", "f3"));
 
     assertThat(placeGroups(groups, 2, 1, createCandidates("a1", "b1", "c2", "d2", "e3", "f3")))
-        .isNotEqualTo(List.of("a1 b1 c2", "d2 e3 f3"));
+        .containsExactly("e3 b1 c2", "d2 a1 f3");
   }
 
   @Test
@@ -67,7 +65,7 @@ class PlacementTest {
   @Test
   void returnsNodeToItsLastStripe() {
     List<Candidate> candidates = createCandidates("a1", "b2", "c1", "d2");
-    candidates.add(new Candidate(Fixtures.createMember("e3"), "3", true, false, false, 1));
+    candidates.add(new Candidate(Fixtures.createMember("e3"), "3", true, false, false, true, 1));
     List<Group> groups =
         List.of(Fixtures.createGroup("a1", "b2"), Fixtures.createGroup("c1", "d2"));
 
@@ -125,6 +123,7 @@ class PlacementTest {
               true,
               false,
               false,
+              true,
               Candidate.NO_STRIPE));
     }
     return candidates;
@@ -137,6 +136,7 @@ class PlacementTest {
         false,
         false,
         false,
+        true,
         Candidate.NO_STRIPE);
   }
 }
