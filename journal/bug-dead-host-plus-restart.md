@@ -14,6 +14,10 @@ B and C have the same disks and receive the same messages in both. A protocol th
 an acknowledged commit. The same holds for a layout that two layout servers accepted. A mark on B's disk does not help, because the copy has it too
 ([clean-stop-volume-snapshot](bug-clean-stop-volume-snapshot.md)). Other nodes that saw the entry can be down or cut off as well, so they can prove a loss, but not its absence.
 
+If A, B and C are hosts with all roles, even a sequencer on C is no witness: A and B can have replaced it while C was cut off.
+The argument does not cover every case with separate nodes. A running sequencer knows all released offsets of a stripe, and replicas that are unsealed show that no layout was decided.
+Such witnesses would be further voters in another recovery protocol, for failures beyond the tolerance. That was not attempted.
+
 So a restarted member counts as failed until it is repaired, and these are two failures. With `tolerance = 2` they are within the model.
 `declare-lost` is the operator's statement that the remaining disks are current.
 

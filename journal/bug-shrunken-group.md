@@ -1,14 +1,18 @@
 # shrunken-group
 
-**Open. Found in** the project's own records ([reconfiguration](reconfiguration.md#shrinking-groups)).
+**Fixed for stripes, and open for the layout servers. Found in** the project's own records ([reconfiguration](reconfiguration.md#shrinking-groups)).
 
-**Symptom.** Without a spare, a member that is silent for 1 s is dropped. If another member dies before it has rejoined, commits stop, although F+1 nodes run.
-In the simulator, a paused member needed 1.1 s from its resumption to full replication.
+**Symptom.** Without a spare, a member that is silent for 1 s is dropped. If another member died before it had rejoined, commits stopped, although F+1 nodes ran.
 
-**Cause.** The dropped node counts towards no quorum, and the epoch change that would add it needs a quorum of the shrunken group.
+**Cause.** The epoch change that would add the dropped node needed F+1 members of the shrunken group.
 
-**Fix.** None was tried. A faster rejoin only narrows the interval. Keeping the silent member closes it for a pause, but then the restart of any other member leads to
-[dead-host-plus-restart](bug-dead-host-plus-restart.md).
+**Fix for stripes.** A seal must only meet the F+1 replicas of every write and barrier. Of n members, n-F that have not restarted do that: one of two.
+The controller uses this quorum only if the running nodes can complete the stripe, because a seal is irreversible.
 
-**Tests.** `SuccessiveFaultsScenarioTest.commitsIfReplicaDiesWhenDroppedOneResumes` and `commitsIfLayoutServerDiesWhenDroppedOneResumes`, expected to fail.
-`commitsIfMemberDiesAfterDroppedMemberHasRejoined` is their control.
+**Why the layout servers have no such fix.** Their quorums must meet each other. Of two members B and C, either alone would have to decide, and in a partition both would.
+Keeping the silent member A instead makes A and B a quorum. Then C and a restarted B are none ([dead-host-plus-restart](bug-dead-host-plus-restart.md)), so for as long as A is dead,
+every restart and power loss would need `declare-lost`. That interval is much longer than the second in which A rejoins. Both cases are two failures at F = 1,
+and a spare layout node avoids both. `status` prints the `declare-lost` that ends the wait.
+
+**Tests.** In `SuccessiveFaultsScenarioTest`, `commitsIfReplicaDiesWhenDroppedOneResumes` and `losesNothingIfOneReplicaSealsShrunkenStripe`; the searches `log-shrunken-*`, and the mutants
+`log-mutant-4-shrunken-majority` (the old rule) and `log-mutant-4-any-member`. `commitsIfLayoutServerDiesWhenDroppedOneResumes` is expected to fail.

@@ -79,7 +79,7 @@ inline handle_Sealed(controller, node) {
 }
 
 #define IS_STRIPE_SEALED(controller, stripe) \
-    (IS_RECOVERY_QUORUM(GROUP(SEALING_EPOCH(controller), stripe), \
+    (IS_SEAL_QUORUM(GROUP(SEALING_EPOCH(controller), stripe), \
         controllers[controller].replied | LOST_IN(SEALING_EPOCH(controller)), \
         controllers[controller].replied_as_current) && \
     !IS_REFUSED(GROUP(SEALING_EPOCH(controller), stripe), controllers[controller].without_start_record | \

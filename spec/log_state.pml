@@ -147,10 +147,14 @@ inline record_decision(epoch, offset, outcome) {
     decided_count = MAX(decided_count, offset + 1)
 }
 
+#ifndef FIRST_MEMBER_COUNT
+#define FIRST_MEMBER_COUNT (GROUP_SIZE * STRIPE_COUNT)
+#endif
+
 inline bootstrap_cluster() {
     for (each_node : 0 .. SERVER_COUNT - 1) {
         if
-        :: each_node < GROUP_SIZE * STRIPE_COUNT ->
+        :: each_node < FIRST_MEMBER_COUNT ->
             ADD(layouts[0].members, each_node);
             layouts[0].named_incarnation[each_node] = 0;
             ADD(nodes[each_node].disk.start_records[0], 0)

@@ -32,6 +32,17 @@
     (HAS_MORE_THAN_F((current) & (group)) || IS_SUBSET(group, replied))
 #endif
 
+/* A seal must only meet the f+1 replicas of every write and barrier, so it may miss f named incarnations. */
+#if defined(MUTANT_RULE_4_SEAL_WITH_ANY_MEMBER)
+#define MEETS_WRITE_QUORUMS(group, current) (((group) & (current)) != 0)
+#elif defined(MUTANT_RULE_4_SEAL_NEEDS_MAJORITY)
+#define MEETS_WRITE_QUORUMS(group, current) false
+#else
+#define MEETS_WRITE_QUORUMS(group, current) (!HAS_MORE_THAN_F((group) & ~(current)))
+#endif
+#define IS_SEAL_QUORUM(group, replied, current) \
+    (MEETS_WRITE_QUORUMS(group, current) || IS_RECOVERY_QUORUM(group, replied, current))
+
 /* The mutant trusts a restarted member whose disk looks intact, and is checked where every stop is clean. */
 #ifdef MUTANT_RULE_4_TRUST_CLEAN_STOP
 #define IS_CURRENT(node, epoch) (IS_NAMED(node, epoch) || !LACKS_START_RECORD(node, epoch))

@@ -4,6 +4,7 @@ import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.protocol.Role;
+import io.sealstore.simulator.workload.Workload;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -36,7 +37,6 @@ class SuccessiveFaultsScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-shrunken-group.md")
   void commitsIfReplicaDiesWhenDroppedOneResumes() {
     assertCommitsAfterDeathInShrunkenGroup("storage");
   }
@@ -52,6 +52,24 @@ class SuccessiveFaultsScenarioTest {
     cluster.getSequencer().kill();
 
     assertCommitsResume();
+  }
+
+  /** The member that is left out keeps running in the old epoch, together with its sequencer. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void losesNothingIfOneReplicaSealsShrunkenStripe(long seed) {
+    cluster = SimulatedCluster.startCluster(seed, ClusterSpec.of(1, 1, 1, 0));
+    var workload = Workload.startWorkload(cluster);
+    SimulatedNode dropped = pauseUntilDropped("storage-0");
+    List<SimulatedNode> pausedNodes = List.of(cluster.getNode("storage-1"), cluster.getSequencer());
+    pausedNodes.forEach(SimulatedNode::pause);
+    dropped.resume();
+
+    cluster.waitUntil(() -> cluster.getReplicas(0).contains(dropped), RECOVERY_TIMEOUT);
+    workload.waitUntilCommitsResume();
+    pausedNodes.forEach(SimulatedNode::resume);
+    workload.finishWorkload();
+    new ConvergenceCheck(cluster).waitUntilConverged();
   }
 
   @Test

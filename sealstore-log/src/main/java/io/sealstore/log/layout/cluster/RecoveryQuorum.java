@@ -49,10 +49,24 @@ public final class RecoveryQuorum {
                 nodeId -> findReplier.apply(nodeId) != null || isDeclaredLost(layout, nodeId));
   }
 
+  /**
+   * A seal must only meet the f+1 replicas of every write and barrier. So a stripe that has shrunk
+   * needs fewer named incarnations: all but f. Two quorums of layout servers must meet each other.
+   */
+  public boolean isReachedForSeal(
+      Layout layout, Group stripe, Function<String, @Nullable Member> findReplier) {
+    return countNamedRepliers(stripe, findReplier) >= stripe.members().size() - layout.tolerance()
+        || isReached(layout, stripe, findReplier);
+  }
+
   static boolean hasNamedQuorum(
       Layout layout, Group group, Function<String, @Nullable Member> findReplier) {
-    return group.selectNodeIds(member -> member.equals(findReplier.apply(member.nodeId()))).size()
-        > layout.tolerance();
+    return countNamedRepliers(group, findReplier) > layout.tolerance();
+  }
+
+  private static int countNamedRepliers(
+      Group group, Function<String, @Nullable Member> findReplier) {
+    return group.selectNodeIds(member -> member.equals(findReplier.apply(member.nodeId()))).size();
   }
 
   /**

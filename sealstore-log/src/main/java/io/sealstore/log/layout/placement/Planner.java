@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.sealstore.log.layout.cluster.ClusterView;
 import io.sealstore.log.layout.cluster.Membership;
+import io.sealstore.log.layout.cluster.RecoveryQuorum;
 import io.sealstore.log.layout.detection.FailureDetector;
 import io.sealstore.log.layout.detection.NodeMonitor;
 import io.sealstore.protocol.Role;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether the epoch should end, and which members the next layout should name. */
 public final class Planner {
@@ -117,11 +119,14 @@ public final class Planner {
             nodeId -> selector.findReadyMember(nodeId, Role.LAYOUT));
   }
 
+  /** Fewer than f+1 members may seal a shrunken stripe only if other nodes can complete it. */
   public boolean hasStripeQuorum(Group stripe) {
-    return cluster
-        .getRecoveryQuorum()
-        .isReached(
-            cluster.getLayout(), stripe, nodeId -> selector.findReadyMember(nodeId, Role.STORAGE));
+    RecoveryQuorum quorum = cluster.getRecoveryQuorum();
+    Function<String, @Nullable Member> findMember =
+        nodeId -> selector.findReadyMember(nodeId, Role.STORAGE);
+    return quorum.isReached(cluster.getLayout(), stripe, findMember)
+        || (quorum.isReachedForSeal(cluster.getLayout(), stripe, findMember)
+            && canFillGroups(Role.STORAGE));
   }
 
   public List<String> getUnreadyStorageNodeIds() {

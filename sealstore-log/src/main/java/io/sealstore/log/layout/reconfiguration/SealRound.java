@@ -62,7 +62,7 @@ final class SealRound {
 
   boolean hasRecoveryQuorums() {
     return layout.stripes().stream()
-        .allMatch(stripe -> quorum.isReached(layout, stripe, this::findReplier));
+        .allMatch(stripe -> quorum.isReachedForSeal(layout, stripe, this::findReplier));
   }
 
   /** Returns why the replies must not become the next layout. */
