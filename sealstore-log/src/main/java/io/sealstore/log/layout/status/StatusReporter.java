@@ -82,10 +82,10 @@ public final class StatusReporter {
       List<Problem> redundancyProblems = redundancy.listProblems(isRefused);
       isFullyReplicated = redundancyProblems.isEmpty();
       addImpairedNodes(problems);
+      addCutLinks(isAvailable, problems);
       problems.addAll(redundancyProblems);
       addGatewaysWithoutTime(problems);
       addUnavailableGateways(problems);
-      addCutLinks(isAvailable, problems);
       addMissingStripes(layout, problems);
       addFullReaders(problems);
     } else {
