@@ -8,6 +8,7 @@ import io.sealstore.client.SealstoreClient;
 import io.sealstore.tools.chaos.ProxyNetwork;
 import io.sealstore.tools.local.LocalTopology;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
@@ -60,6 +61,30 @@ class PartialPartitionTest {
       } finally {
         clients.forEach(SealstoreClient::close);
       }
+    }
+  }
+
+  @Test
+  void restartsNoNodeWhileUnusedLinkIsCut() throws Exception {
+    try (var cluster = new ProcessCluster(directory, LocalTopology.createDefault(1));
+        var network = cluster.startNodesWithProxies()) {
+      ProcessHandle bridgingReader = cluster.findProcess("reader-2").orElseThrow();
+      ProxyNetwork.Rule rule =
+          cutLinks(
+              network,
+              (nodeId, otherId) -> nodeId.equals("gateway-1") && otherId.equals("reader-1"));
+      cluster.waitUntilStatus(
+          status -> status.get("problems").toString().contains("[gateway-1<->reader-1]"));
+      // By now every layout server has tested the link often enough.
+      Thread.sleep(Duration.ofSeconds(5));
+
+      cluster
+          .runSubcommand("restart", "reader-2", "--timeout", 2)
+          .assertFailure("gateway-1<->reader-1");
+
+      assertThat(bridgingReader.isAlive()).isTrue();
+      network.removeRule(rule);
+      cluster.waitUntilStatus(status -> status.get("healthy").asBoolean());
     }
   }
 

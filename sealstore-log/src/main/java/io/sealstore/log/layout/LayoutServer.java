@@ -107,6 +107,11 @@ public final class LayoutServer {
             epochLog,
             () -> controller.findRefusal().or(detector::findPeerRefusal));
     ClusterGauges.registerGauges(environment.getMetrics(), reporter::createStatus);
+    addAdminHandlers(environment, admin, reporter);
+  }
+
+  private static void addAdminHandlers(
+      Environment environment, AdminHandler admin, StatusReporter reporter) {
     environment.addMessageHandler(
         BootstrapRequest.class, (sender, request) -> sender.send(admin.handleBootstrap(request)));
     environment.addMessageHandler(
