@@ -73,7 +73,29 @@ class SpaceLimitScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("the free space does not show a quota, and a failed write ends each incarnation")
+  void refusesPutsAtDiskQuotaUntilItIsRaised() {
+    try (var cluster = SimulatedCluster.startCluster(1, SPEC)) {
+      cluster.getReplicas(0).forEach(node -> node.getDirectory().setQuota(900 << 10));
+      var client = new ScenarioClient(cluster);
+      int recordCount = 0;
+      for (int refusalCount = 0; refusalCount < 20; refusalCount++) {
+        while (tryPut(client, recordCount)) {
+          recordCount++;
+          cluster.runFor(COMMIT_INTERVAL);
+        }
+        cluster.runFor(Duration.ofSeconds(1));
+      }
+
+      assertReadable(cluster, client);
+      cluster.getReplicas(0).forEach(node -> node.getDirectory().removeSpaceLimit());
+      for (int index = recordCount; index < RECORD_COUNT; index++) {
+        putWithRetries(cluster, client, index);
+      }
+      assertThat(cluster.getLayout().epoch()).isOne();
+    }
+  }
+
+  @Test
   void servesReadsAndResumesCommitsAtDiskQuota() {
     try (var cluster = SimulatedCluster.startCluster(1, withCheckpointInterval(SPEC, 1 << 30))) {
       cluster.getReplicas(0).forEach(node -> node.getDirectory().setQuota(900 << 10));

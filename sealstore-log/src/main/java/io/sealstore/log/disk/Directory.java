@@ -39,6 +39,15 @@ public interface Directory {
   /** Returns how many more bytes the file system can hold: few, if it is short of inodes. */
   long getFreeBytes() throws IOException;
 
+  /**
+   * Returns how much of {@code sizeBytes} a new file can allocate now, which a quota limits
+   * although {@link #getFreeBytes} may not show it. The space is free again afterwards. The default
+   * is for directories that cannot have a quota.
+   */
+  default long probeSpace(long sizeBytes) throws IOException {
+    return sizeBytes;
+  }
+
   /** Returns a number that is equal for directories on the same file system of the same host. */
   long getFileSystemId() throws IOException;
 }

@@ -98,6 +98,14 @@ public final class FileDirectory implements Directory {
     return Math.min(path.toFile().getUsableSpace(), Inodes.getMaxFreeBytes(path));
   }
 
+  @Override
+  public long probeSpace(long sizeBytes) throws IOException {
+    // An allocation in a tmpfs would clear that much memory.
+    return isInMemory()
+        ? sizeBytes
+        : TrialAllocation.probeSpace(path.resolve("storage.probe"), sizeBytes);
+  }
+
   /** Machines that are cloned from a running one share its boot id, but not its host name. */
   @Override
   public long getFileSystemId() throws IOException {

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout.PathElement;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
@@ -22,8 +21,6 @@ final class PageCache {
   private static final int O_RDONLY = 0;
   private static final int POSIX_FADV_DONTNEED = 4;
   private static final int ENOENT = 2;
-  private static final long ERRNO_OFFSET =
-      Linker.Option.captureStateLayout().byteOffset(PathElement.groupElement("errno"));
 
   private static final MethodHandle OPEN =
       findFunction(
@@ -35,8 +32,6 @@ final class PageCache {
       findFunction(
           "posix_fadvise",
           FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
-  private static final MethodHandle CLOSE =
-      findFunction("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
 
   private PageCache() {}
 
@@ -59,10 +54,10 @@ final class PageCache {
       MemorySegment state = arena.allocate(Linker.Option.captureStateLayout());
       int descriptor = (int) OPEN.invokeExact(state, arena.allocateFrom(file.toString()), O_RDONLY);
       if (descriptor < 0) {
-        return state.get(JAVA_INT, ERRNO_OFFSET);
+        return state.get(JAVA_INT, NativeFunctions.ERRNO_OFFSET);
       }
       int errorNumber = (int) ADVISE.invokeExact(descriptor, 0L, 0L, POSIX_FADV_DONTNEED);
-      var _ = (int) CLOSE.invokeExact(descriptor);
+      var _ = (int) NativeFunctions.CLOSE.invokeExact(descriptor);
       return errorNumber;
     } catch (Throwable e) {
       throw new IllegalStateException("posix_fadvise failed for file=" + file, e);

@@ -59,6 +59,12 @@ class FileDiskTest {
   }
 
   @Test
+  void probesSpaceWithoutQuotaAndLeavesNoFile() throws IOException {
+    assertThat(TrialAllocation.probeSpace(path.resolve("probe"), 1_000_003)).isEqualTo(1_000_003);
+    assertThat(path).isEmptyDirectory();
+  }
+
+  @Test
   void readsWhatWasWrittenUpToEndOfFile() throws Exception {
     byte[] bytes = new byte[3_000_001];
     new Random(1).nextBytes(bytes);

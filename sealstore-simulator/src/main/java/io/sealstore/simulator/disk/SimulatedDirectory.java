@@ -105,6 +105,11 @@ public final class SimulatedDirectory implements Directory {
   }
 
   @Override
+  public long probeSpace(long sizeBytes) {
+    return Math.clamp(quotaBytes - getUsedBytes(), 0, sizeBytes);
+  }
+
+  @Override
   public long getFileSystemId() {
     return fileSystemId;
   }

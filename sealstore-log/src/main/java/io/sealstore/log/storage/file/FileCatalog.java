@@ -47,6 +47,11 @@ final class FileCatalog {
     return storedBytes;
   }
 
+  /** Returns the size of the finished files that exist, trimmed or not. */
+  long getFileBytes() {
+    return storedBytes + trimmedBytes;
+  }
+
   /** Returns the size of the unreused trimmed files that the last measurement counted as used. */
   long getTrimmedBytes() {
     return trimmedBytes + unmeasuredDeletedBytes;

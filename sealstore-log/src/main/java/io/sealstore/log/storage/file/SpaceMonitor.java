@@ -42,7 +42,9 @@ final class SpaceMonitor {
   private final FileSettings settings;
   private final FileCatalog catalog;
   private final CheckpointReserve reserve;
+  private final QuotaProbe quota = new QuotaProbe();
   private long fileSystemId;
+  private long currentFileUsedBytes;
 
   /** This node's share of the free space. */
   private long freeBytes;
@@ -94,9 +96,14 @@ final class SpaceMonitor {
   private void pollRepeatedly(Runnable onFirstResult) {
     bytesUsedDuringPoll = 0;
     boolean hadReserveFile = hasReserveFile;
+    // The replicas on this file system may share a quota, and their logs grow alike.
+    long usedBytes = reserve.getShareCount() * getFileBytes();
+    long reserveBytes = reserve.getShareCount() * getQuotaReserveBytes();
     disk.submit(
         Disk.Queue.BACKGROUND,
-        directory -> pollDisk(directory, hadReserveFile),
+        directory ->
+            quota.limitFreeBytes(
+                directory, pollDisk(directory, hadReserveFile), usedBytes, reserveBytes),
         measuredBytes -> {
           handleMeasurement(measuredBytes);
           onFirstResult.run();
@@ -138,11 +145,13 @@ final class SpaceMonitor {
   }
 
   void recordFileSwitch() {
+    currentFileUsedBytes = 0;
     currentFileUnusedBytes = nextFileBytes;
     nextFileBytes = 0;
   }
 
   void recordFileGrowth(long sizeBytes) {
+    currentFileUsedBytes += sizeBytes;
     currentFileUnusedBytes = Math.max(0, currentFileUnusedBytes - sizeBytes);
   }
 
@@ -228,6 +237,15 @@ final class SpaceMonitor {
     double checkpointBytes = DELETE_RESERVE_FACTOR * reserve.getCheckpointBytes();
     return 2 * settings.minFreeBytes()
         + (long) Math.max(checkpointBytes, MIN_RESERVE_SHARE * getTotalBytes());
+  }
+
+  /** Unlike {@link #getRequiredBytes}, it does not grow with free space that a quota may deny. */
+  private long getQuotaReserveBytes() {
+    return 4 * settings.minFreeBytes() + 2 * reserve.getCheckpointBytes();
+  }
+
+  private long getFileBytes() {
+    return catalog.getFileBytes() + currentFileUsedBytes + currentFileUnusedBytes + nextFileBytes;
   }
 
   /** Omits the records in the file that is being written. */
