@@ -9,20 +9,25 @@ import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.OutcomeUnknownException;
+import io.sealstore.client.ReadMode;
 import io.sealstore.client.TransactionOptions;
+import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client outlives its log. In the new one, every former position is soon below the head. */
 class FormerLogClientScenarioTest {
   private static final TransactionOptions OPTIONS =
       TransactionOptions.DEFAULT.withTimeout(Duration.ofSeconds(50));
+  private static final TransactionOptions STALE_OPTIONS = OPTIONS.withReadMode(ReadMode.STALE);
   private static final Key SEAT = Key.of("seats", "a1");
   private static final int FORMER_RECORD_COUNT = 10;
 
@@ -113,6 +118,68 @@ class FormerLogClientScenarioTest {
     assertThat(waitForFailure(transaction.commit(), NotAppliedException.class).getReason())
         .isEqualTo(Reason.SNAPSHOT_TOO_OLD);
     assertThat(hasSeat()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("log-identity")
+  void readsOwnCommitAfterFailoverToResumedGatewayOfFormerLog() {
+    List<SimulatedNode> pausedNodes = createLogBesidePausedNodes("gateway-0");
+    AsyncSealstoreClient newClient = cluster.connectClient().getApi();
+    FormerLogs.putRecord(cluster, newClient, SEAT);
+    SimulatedNode gateway = cluster.getNode("gateway-1");
+    gateway.kill();
+    pausedNodes.forEach(SimulatedNode::resume);
+
+    var read = newClient.runReadOnly(STALE_OPTIONS, transaction -> transaction.get(SEAT));
+    cluster.runFor(Duration.ofSeconds(1));
+    gateway.start();
+
+    assertThat(cluster.waitForResult(read).value()).isPresent();
+  }
+
+  @Test
+  @ExpectedToFail("log-identity: a stale read has no barrier, and a new client knows no log")
+  void readsNoFormerRecordAtResumedGatewayWithNewClient() {
+    createLogBesidePausedNodes("gateway-1").forEach(SimulatedNode::resume);
+
+    var read =
+        cluster
+            .connectClient()
+            .getApi()
+            .runReadOnly(
+                STALE_OPTIONS, transaction -> transaction.get(Key.of("records", "record-0")));
+
+    assertThat(cluster.waitForResult(read).value()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("log-identity: a position is one number, which names no log")
+  void refusesStoredFeedPositionOfFormerLog() {
+    var storedPosition = cluster.waitForResult(client.fetchLatestPosition(OPTIONS));
+    createLogAnew(3 * FORMER_RECORD_COUNT);
+
+    var page = cluster.connectClient().getApi().readChanges(OPTIONS, storedPosition, Set.of());
+
+    assertThat(catchThrowable(() -> cluster.waitForResult(page)))
+        .hasMessageContaining("POSITION_TRIMMED");
+  }
+
+  /** The paused gateway and reader hear no layout node, so they cannot learn of the new log. */
+  private List<SimulatedNode> createLogBesidePausedNodes(String gatewayId) {
+    List<String> pausedIds = List.of(gatewayId, "reader-0");
+    List<SimulatedNode> pausedNodes = pausedIds.stream().map(cluster::getNode).toList();
+    cluster.getNode("reader-1").kill();
+    cluster.runFor(Duration.ofSeconds(2));
+    process.getProcess().pause();
+    cluster.abandonLog(pausedNodes);
+    cluster.startNodes();
+    cluster.pollUntil(
+        "the new reader serves", () -> cluster.getNode("reader-1").getHealth().isReaderServing());
+    var _ =
+        cluster
+            .getNetwork()
+            .blockLinks(cluster.getSpec().topology().getNodeIds(Role.LAYOUT), pausedIds);
+    return pausedNodes;
   }
 
   private void createLogAnew(int recordCount) {
