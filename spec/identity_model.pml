@@ -38,6 +38,8 @@ byte layoutNodeId[LAYOUT_NODE_COUNT] = CURRENT;
 bool isLayoutAdmitted[LAYOUT_NODE_COUNT] = true;
 byte formerLayoutDiskCount;
 
+byte clientLog = FORMER;
+
 byte storedId;   /* the spare's owner file */
 byte processId;
 byte answers[LAYOUT_NODE_COUNT];
@@ -140,6 +142,15 @@ inline serve_spare_entry() {
   CHECK(promise4_write_once, spareEntryLog == CURRENT)
 }
 
+/* A gateway that has just resumed is not stalled, but only the current log's replicas confirm a barrier. */
+inline invite_client(index) {
+#ifndef MUTANT_RULE_15_INVITATION_WITHOUT_BARRIER
+  FORMER + index == CURRENT ->
+#endif
+  CHECK(promise3_consistent_prefix, clientLog == FORMER || FORMER + index == CURRENT);
+  clientLog = FORMER + index
+}
+
 active proctype cluster() {
   do
   STEP(restart_spare())
@@ -149,6 +160,7 @@ active proctype cluster() {
   STEP(mount_directory(FORMER, NO_LOG))
 #ifndef WITH_EQUAL_IDS
   STEP(trim_replicas(FORMER, FORMER)) /* the paused reader resumes */
+  ANY(2, invite_client)
 #endif
 #if !defined(WITH_EQUAL_IDS) || defined(WITH_UPGRADED_FORMER_DISK)
   STEP(mount_directory(FORMER, ID_OF(FORMER)))

@@ -58,11 +58,11 @@ public final class NodeRoles {
         .setReadinessGauge(
             "process", "The process is not stopping", () -> !context.health().isStopping);
     var node = context.getTopology().getNode(environment.getSelf().nodeId());
-    Disk roleDisk = new LogGuard(context, disk).getDisk();
+    var guard = new LogGuard(context, disk);
     for (Role role : Role.values()) {
       if (node.hasRole(role)) {
         var _ =
-            createRole(role, context.withStaging(settings.gateway().staging()), roleDisk, settings);
+            createRole(role, context.withStaging(settings.gateway().staging()), guard, settings);
       }
     }
     ClusterClock.startSource(environment);
@@ -75,14 +75,20 @@ public final class NodeRoles {
   }
 
   private static Object createRole(
-      Role role, NodeContext context, Disk disk, NodeSettings settings) {
+      Role role, NodeContext context, LogGuard guard, NodeSettings settings) {
     return switch (role) {
-      case LAYOUT -> new LayoutServer(context, disk, settings.layout());
+      case LAYOUT -> new LayoutServer(context, guard.getDisk(), settings.layout());
       case SEQUENCER -> createSequencer(context, settings);
-      case STORAGE -> createStorage(context, disk, settings);
+      case STORAGE -> createStorage(context, guard.getDisk(), settings);
       case READER -> new Reader(context, settings.reader());
-      case GATEWAY -> new Gateway(context, settings.gateway());
+      case GATEWAY -> createGateway(context, guard, settings);
     };
+  }
+
+  private static Gateway createGateway(NodeContext context, LogGuard guard, NodeSettings settings) {
+    var gateway = new Gateway(context, settings.gateway());
+    guard.setGatewayBarrier(gateway.getBarrier());
+    return gateway;
   }
 
   private static StorageNode createStorage(NodeContext context, Disk disk, NodeSettings settings) {

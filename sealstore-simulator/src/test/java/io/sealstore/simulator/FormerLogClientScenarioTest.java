@@ -121,7 +121,6 @@ class FormerLogClientScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("log-identity")
   void readsOwnCommitAfterFailoverToResumedGatewayOfFormerLog() {
     List<SimulatedNode> pausedNodes = createLogBesidePausedNodes("gateway-0");
     AsyncSealstoreClient newClient = cluster.connectClient().getApi();

@@ -2,6 +2,7 @@ package io.sealstore.server.identity;
 
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.NodeHealth;
+import io.sealstore.log.client.ReadBarrier;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.log.disk.IncompatibleDiskException;
@@ -38,7 +39,6 @@ public final class LogGuard {
   private final NodeContext context;
   private final Environment environment;
   private final ClusterView cluster;
-  private final boolean isGateway;
   private final Disk roleDisk;
 
   /** Null if no role of this node uses the disk. */
@@ -53,12 +53,13 @@ public final class LogGuard {
   /** Delivers the last layout that has arrived before the disk was read. */
   private Runnable delayedLayoutDelivery = () -> {};
 
+  private @Nullable ReadBarrier gatewayBarrier;
+
   public LogGuard(NodeContext context, Disk disk) {
     this.context = context;
     this.environment = context.environment();
     this.cluster = new ClusterView(context);
     Topology.Node node = context.getTopology().getNode(environment.getSelf().nodeId());
-    this.isGateway = node.hasRole(Role.GATEWAY);
     if (node.hasRole(Role.STORAGE) || node.hasRole(Role.LAYOUT)) {
       ownedDisk = new OwnedDisk(context, disk, () -> delayedLayoutDelivery.run());
       roleDisk = ownedDisk;
@@ -77,6 +78,11 @@ public final class LogGuard {
   /** Returns the disk that the roles must use. */
   public Disk getDisk() {
     return roleDisk;
+  }
+
+  /** Makes this node answer the clients of another log, as a gateway must. */
+  public void setGatewayBarrier(ReadBarrier barrier) {
+    gatewayBarrier = barrier;
   }
 
   private void handleMismatch(Peer sender, long senderLogId, Message message) {
@@ -141,19 +147,35 @@ public final class LogGuard {
         heartbeat.node(), Layout.NONE.epoch(), heartbeat.probeId(), health.createSnapshot());
   }
 
-  /** The client changes to the log of a gateway that works, and leaves one that does not. */
+  /**
+   * The client changes to the log of a gateway that works, and leaves one that does not. Only a
+   * barrier proves that, because a gateway that has just resumed is not stalled yet.
+   */
   private void refuseRequest(Peer sender, ClientMessage request) {
-    if (isGateway && !(request instanceof Refusal || request instanceof Pong)) {
-      if (environment.getLogId() != LogIds.NONE && !context.health().gateway.isStalled()) {
-        sender.send(new LogReport());
-      }
-      environment.deliverMessage(sender, new Ping(0));
-      sender.send(
-          new Refusal(
-              request.requestId(),
-              Refusal.Reason.UNAVAILABLE,
-              "the gateway has not joined the log that this client has used"));
+    if (gatewayBarrier == null || request instanceof Refusal || request instanceof Pong) {
+      return;
     }
+    long requestId = request.requestId();
+    if (environment.getLogId() == LogIds.NONE || context.health().gateway.isStalled()) {
+      sendRefusal(sender, requestId);
+      return;
+    }
+    var _ =
+        gatewayBarrier.requestBarrier(
+            _ -> {
+              sender.send(new LogReport());
+              sendRefusal(sender, requestId);
+            },
+            () -> sendRefusal(sender, requestId));
+  }
+
+  private void sendRefusal(Peer client, long requestId) {
+    environment.deliverMessage(client, new Ping(0));
+    client.send(
+        new Refusal(
+            requestId,
+            Refusal.Reason.UNAVAILABLE,
+            "the gateway has not joined the log that this client has used"));
   }
 
   /** Ends the incarnation if another log has f+1 layout nodes, and its own cannot have a quorum. */

@@ -82,6 +82,10 @@ public final class Gateway {
     environment.addFlushHandler(FlushStage.AVAILABILITY, this::updateAvailability);
   }
 
+  public ReadBarrier getBarrier() {
+    return barrier;
+  }
+
   private void updateAvailability() {
     if (health.isStopping) {
       admission.setUnavailableDetail("the gateway is stopping");
