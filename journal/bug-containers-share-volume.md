@@ -9,7 +9,12 @@ A first test overwrote records on a disk of the recommended size, and passed. Th
 
 **Cause.** Each replica counts all free space as its own, so together they reserve one checkpoint where they need three.
 
-**State.** Open. Dropping the host name from the identity would merge machines that were cloned from a running one. Allocating the reserve with
-`fallocate` needs no identity, but changes the accounting of all space. Both are reasoned, and neither is built.
+**State.** Open. It breaks the promise that deletes continue on full disks; the manual asks for a volume each, or the host's name. These options are reasoned, and none is built:
+
+| Option | Objection |
+|---|---|
+| Drop the host name from the identity | Machines that were cloned from a running one would divide their own disks among themselves, and be full at the recommended size. |
+| The [trial allocation](bug-core-disk-quota-stops-cluster.md) of quotas | It holds nothing, so each replica still counts the same space. |
+| Hold the reserve with `fallocate` | It needs no identity. But a full replica must then shrink that file before each group, on the commit path, and the file system has no free space left for layout servers and restarts. |
 
 **Tests.** `SpaceLimitScenarioTest.deletesRecordsThatFillVolumeSharedByContainers`, expected to fail. `deletesRecordsThatFillVolumeSharedByProcesses` is its control.

@@ -8,13 +8,20 @@ incarnation. Commits and reads timed out until the quota was raised. Nothing was
 **Cause.** `statvfs` shows no Btrfs, user or group quota, so the pace of the checkpoints, the trim and the reserve all plan for the whole file system.
 The failed write ends the incarnation, and a start must write too.
 
-**State.** Open. These options are reasoned, and none is built:
+**Fix.** Before its log grows into untried space, a replica allocates a nameless file with `fallocate` and frees it (`QuotaProbe`). The size is that of the log plus
+four checkpoints and 256 MiB, and at most a quarter of the free space, so trials are rare and a failed one comes early. What it got then limits the free space, and all rules for full disks apply.
 
-| Option | Objection |
+| Rejected option | Objection |
 |---|---|
 | After the error, release the reserve file and count as full | It has 2 MiB. A recovery's markers and copies need 16 MiB, and a checkpoint its own size, so nothing could be trimmed. |
-| Probe the limit by writing | The probe takes the last space from a concurrent seal or vote, which then fails. |
 | Ask for the quota | User and group quotas need `quotactl`, and Btrfs has an interface of its own. |
-| Allocate the checkpoint's reserve with `fallocate` | The most promising, and it also fixes [containers-share-volume](bug-containers-share-volume.md). It changes the accounting of all space. |
+| Hold the checkpoint's reserve as allocated space | It was the favorite, but ordinary writes still reach the quota unannounced, so it needs the trial as well. |
 
-**Test.** `SpaceLimitScenarioTest.servesReadsAndResumesCommitsAtDiskQuota`, expected to fail. A commit's outcome stays unknown.
+On Btrfs with 400 MiB per node, commits timed out after 680 overwrites of 500 KB. With the fix all 2,000 committed in one epoch, inserts ended in `DISK_FULL`, and a raised quota was noticed.
+User and group quotas were not run, because the test's kernel did not mount ext4 with them.
+
+**Cost.** A failing trial can fail a concurrent write, which ends that incarnation. So a known quota is tried again only while the log is idle.
+
+**Limits.** A quota that is lowered, or that another program uses up, after the last trial still stops the node.
+
+**Tests.** `SpaceLimitScenarioTest.servesReadsAndResumesCommitsAtDiskQuota` and `refusesPutsAtDiskQuotaUntilItIsRaised`. `servesReadsAfterQuotaIsUsedUpByAnotherProgram` is expected to fail.

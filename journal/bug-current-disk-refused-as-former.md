@@ -12,8 +12,9 @@ Reading that code showed a second case. A restarted node has no layout, and took
 had become spares, returned with former disks and answered first, it exited too.
 
 **Wrong guess.** That an empty node had joined the former log through a layout node with a former disk. The trace showed no such node.
-That bug, empty-node-joins-former-log, exists and stays open; the node that it stops holds no data. Adopting an id only from f+1 layout nodes was
-not tried: an interrupted bootstrap needs an exception, and a node that reaches only f of them could no longer join.
+That bug, empty-node-joins-former-log, exists too; the node that it stops holds no data. An empty storage node now needs the answers of f+1 layout nodes.
+For a node with the layout role it stays open: a new one must join a shrunken group's last server, and cannot tell that from a spare with a former disk.
+It could only erase its own directory afterwards, which is a greater risk than the exit.
 
 **Fix.** An answer counts only while its connection is open. Until a node has a layout, every layout node counts as one of its servers.
 

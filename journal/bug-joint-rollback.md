@@ -19,7 +19,10 @@ A surviving sequencer turned out to be enough already, if the old replicas reach
 of one that lost power at that moment. That one must serve, and no message tells the two apart. Only state outside the cluster could, and a client's
 position arrives after the recovery has decided.
 
-The returning node's check is a lower bound too. It misses a loss after the later segments have been trimmed, one within the last 0.2 s before the node stopped, and
+The same holds with a declaration. A and B acknowledge a commit that C has not received, A is rolled back, and B is declared lost. A and C are then
+exactly as if the commit had never been sent and B had been destroyed, which `declare-lost` must recover.
+
+The returning node's check is a lower bound too. It misses a loss within the last 0.2 s before the node stopped, and
 one in which the layout servers were also old and gave an epoch number to a second history.
 
 **Cost.** To return to volume snapshots on purpose, all nodes must stop first.

@@ -43,9 +43,12 @@ are a checksummed cache.
 
 ## What remains
 
-On one disk, damage to both the last group and the progress file that counts it, with a crash before the next write or 0.2 s, equals a
-power loss during that group's writes. It loses a commit only on more than F disks at once. A third copy would move that boundary
-by one more damaged block, for a third fsync per group.
+The first account said that damage to both the last group and the progress file that counts it equals a power loss. That was wrong: the group is synced before
+its summary is written, so no power loss tears both. An incomplete or unreadable group beside a lost progress file now removes the start records (`TailCheck`).
+
+A group that is erased without a trace, whole or from a block boundary between two records, still passes, if a crash precedes the next write and 0.2 s. That disk has the bytes of
+one that never got the group, and whose progress file tore in an idle log. A power loss can do that to every replica, so it must not refuse. It loses a commit only on more than
+F disks at once. A third copy would move that boundary by one more damaged block, for a third fsync per group. `countsAsOldDiskIfLastGroupIsZeroedAndItsOnlySummaryDamaged` is expected to fail.
 
 ## Cost
 

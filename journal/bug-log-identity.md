@@ -32,15 +32,31 @@ which also finds swapped directories of earlier versions.
 - *A copy of the id in `storage.state`* instead of `owner.copy`. It protects against the same damage. It came later as a third copy, because a disk
   without both `owner` files still trimmed the new log (`FormerLogScenarioTest.refusesFormerDiskWithoutOwnerFiles`). The trim offset is now lost together with the last copy.
 
-**Limits.**
+**Directories without an id.** All logs of 0.2.0 and earlier get the id -1. On real processes, a spare's disk of a former 0.2.0 cluster that started with the
+upgrade left 0 of 400 commits readable. A disk that had lost every copy of its id likewise brought its entries into any log. `DirectoryAdmission` now keeps such a directory from the
+roles until start records or entries, which are random, prove its log. The same run then keeps 403 of 403. Rejected by reading:
 
-- Two logs that were both bootstrapped before this change have the same id, -1. Drawing one at the upgrade would refuse the disks of stopped spares.
-- A node with an empty disk believes the first layout node that answers. If that one has a former disk and has not exited yet, the new
-  node exits too and must be emptied again. It held no data.
-- A storage directory that loses both `owner` files and its state file joins the first log that it hears of, with its former entries.
+- *Drawing an id in the first epoch after the upgrade.* The former disk has done its harm by then, and a spare that starts a second late is refused.
+- *Emptying every directory that the layout does not name.* A former member can hold one of the F+1 copies of an entry.
+- *Confirming a stored layout by f+1 servers.* A shrunken group with a lost host could then never be upgraded.
+
+The first start reads the index files and the unfinished log files twice, and has no layout until all but F layout servers run.
+
+**Resumed gateways.** A gateway invited clients to its log whenever it was not stalled, which one that has just resumed never is. The test for the known stale reads
+showed more: a client of the current log went back, and missed its own commit. The invitation now follows a read barrier.
+
+**Limits.** The first three have tests that are expected to fail.
+
+- Two logs that were both bootstrapped before 0.3.0 and have both run with it since have `owner` files with the same id. Checking at every start would end that, but
+  would let every restart of an upgraded cluster wait for evidence. It was not built.
+- A new client's `STALE` read at a resumed gateway and reader sees the former log, until they hear the layout nodes. They are in the state of a partitioned pair, which must
+  answer such a read without a barrier.
+- [A stored feed position](bug-core-open-feed-continues-in-new-log.md) names no log.
+- A former layout whose group had shrunk to f+1 servers is confirmed by one of them alone.
+- [An empty layout node](bug-current-disk-refused-as-former.md) believes the first layout node that answers.
 
 **Cost.** One comparison per message, 13 bytes per connection, and two small files. A node with a disk joins only after it has read
 that disk, so a disk that hangs at the start also delays the node's other roles.
 
-**Tests.** `FormerLogScenarioTest`. A tenth of the simulator's random runs start after a former log, whose disks and paused processes return.
+**Tests.** `FormerLogScenarioTest`, `FormerLogClientScenarioTest`, `UpgradeScenarioTest` and `identity_model.pml`. A tenth of the simulator's random runs start after a former log, whose disks and paused processes return.
 `ReleasedFormatTest` opens directories without an id.

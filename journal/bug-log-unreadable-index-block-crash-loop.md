@@ -13,7 +13,9 @@ loss. One tester [erased whole logs](bug-core-transient-read-error-erases-log.md
 that file, or of a random 40% of all reads, still left the cluster refusing for good: the start in between had deleted an empty log file and reset the progress files, so the renamed
 state no longer fitted. That is worse than a node that does not start, so these two files end the incarnation again. The message now names the file and the remedy.
 
-**Open** (unreadable-state-file-stops-node). A lasting read error of one of these two files stops its node until the file is deleted. A second copy of each would end that without a guess.
+**Second copy** (unreadable-state-file-stops-node). Both files now repeat their envelope from the next block on, and either copy suffices. A second file would have added
+an fsync to every seal and vote, and could differ from the first after a crash. Earlier builds ignore the bytes after an envelope, so the versions stay. The first attempt always wrote
+the copy, and a start on a full disk failed; it is now omitted there. If every block of the file is unreadable, the node still waits for the device or the operator.
 
 **Tests.** `RecoveryTest.losesNothingToUnreadableHeaderOrIndexFile`, whose disk now also fails a partial write to an unreadable block, `startsWithUnreadableBudgetFile` and
-`losesNothingToTransientReadErrorOfStateFile`. `keepsEntriesAfterLastingReadErrorOfStateFile` is expected to fail.
+`losesNothingToTransientReadErrorOfStateFile`. `keepsEntriesAfterLastingReadErrorOfStateFile` covers the copy.

@@ -73,6 +73,20 @@ class SpaceLimitScenarioTest {
   }
 
   @Test
+  @ExpectedToFail("core-disk-quota-stops-cluster: a trial allocation holds no space")
+  void servesReadsAfterQuotaIsUsedUpByAnotherProgram() {
+    try (var cluster = SimulatedCluster.startCluster(1, SPEC)) {
+      var client = new ScenarioClient(cluster);
+      client.commitRecord(0, 10);
+
+      cluster.getReplicas(0).forEach(node -> node.getDirectory().setQuota(0));
+      cluster.runFor(Duration.ofNanos(StateFile.REWRITE_INTERVAL_NANOS).plusSeconds(5));
+
+      assertReadable(cluster, client);
+    }
+  }
+
+  @Test
   void refusesPutsAtDiskQuotaUntilItIsRaised() {
     try (var cluster = SimulatedCluster.startCluster(1, SPEC)) {
       cluster.getReplicas(0).forEach(node -> node.getDirectory().setQuota(900 << 10));
