@@ -415,6 +415,33 @@ class ClientTest(unittest.TestCase):
         self.assertEqual((result.is_duplicate, result.stored_result), (True, b"receipt"))
         self.assertEqual(self.client.get_counter(self.counter), 80)
 
+    @unittest.expectedFailure
+    def test_commits_new_request_with_expired_key_although_lookup_fails(self):
+        key, read_clock = IdempotencyKey(self.partition, lifetime=timedelta(hours=1)), time.monotonic
+        client, _ = self.sell_seat_with_unknown_outcome(drop_reply, key)
+        self.client.delete_idempotency_key(key.name)
+        self.delete_record(self.seat)
+        self.server.faults = iter([lambda _: create_refusal(403, "permission_denied")])
+        with mock.patch("time.monotonic", side_effect=lambda: read_clock() + 7200):
+            self.assertTrue(client.run_transaction(self.sell_seat, idempotency_key=key).value)
+
+    @unittest.expectedFailure
+    def test_sends_deletions_that_another_log_refuses(self):
+        client = self.connect_with_faults([])
+        client.delete_range("python-test", self.partition)
+        client.delete_idempotency_keys(self.partition)
+        client.delete_idempotency_key(self.partition)
+        key = IdempotencyKey(self.partition)
+        position = self.client.run_transaction(self.sell_seat, idempotency_key=key).position
+        statuses = []
+        for path, body in self.server.requests:
+            if path in WRITE_PATHS:
+                former_bound = {"throughPosition": str(position), "logId": str(int(body["logId"]) ^ 2)}
+                statuses.append(forward_request(path, json.dumps(body | former_bound).encode())[0])
+        self.assertEqual(statuses, [400] * 3)
+        self.assertEqual(len(self.client.scan("python-test", self.partition)), 1)
+        self.assertTrue(self.client.run_transaction(self.sell_seat, idempotency_key=key).is_duplicate)
+
     def test_commits_again_after_deletion_of_key_with_unknown_outcome(self):
         key = IdempotencyKey(self.partition)
         client, _ = self.sell_seat_with_unknown_outcome(drop_reply, key)

@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealstore.Key;
 import io.sealstore.client.SealstoreClient;
 import io.sealstore.client.VersionedRecord;
+import io.sealstore.log.disk.DiskOwner;
+import io.sealstore.log.disk.Envelope;
 import io.sealstore.tools.admin.Polling;
+import io.sealstore.tools.backup.BackupDirectory;
 import io.sealstore.tools.backup.BackupManifest;
 import io.sealstore.tools.backup.BackupSeries;
 import java.io.IOException;
@@ -25,6 +28,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The range, the retention and the lease of a continuous backup under faults. */
@@ -77,6 +81,36 @@ class BackupSeriesTest {
         target.runSubcommand("get", "seat", "a").assertSuccess();
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail("operator-old-backup-restores-empty-store")
+  void startsRangeOfVersion2ManifestAtEndOfRestore() throws Exception {
+    putSeat(source, "a", 1);
+    source.runSubcommand("backup", "--to", directory.resolve("first")).assertSuccess();
+    Path second = directory.resolve("second");
+    JsonNode report;
+    try (var restored = ProcessCluster.startCluster(directory.resolve("restored"), 0)) {
+      restored.runSubcommand("restore", "--from", directory.resolve("first")).assertSuccess();
+      report = restored.runSubcommand("backup", "--to", second, "--json").parseJson();
+    }
+    BackupManifest manifest = new BackupDirectory(second).readManifest();
+    Files.write(
+        second.resolve("manifest"),
+        new Envelope<>(BackupManifest.Version2.class, 2, new DiskOwner("", "backup"))
+            .encode(
+                new BackupManifest.Version2(
+                    manifest.backupId(),
+                    manifest.clusterId(),
+                    manifest.shardCount(),
+                    manifest.checkpoints(),
+                    manifest.checkpointBytes(),
+                    manifest.segments(),
+                    /* firstTimeMillis= */ 1,
+                    manifest.lastTimeMillis())));
+
+    assertThat(CommandResult.runCommand("verify-backup", "--from", second, "--json").parseJson())
+        .isEqualTo(report);
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.sealstore.client.ChangeFeed;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.OutcomeUnknownException;
+import io.sealstore.client.Precondition;
 import io.sealstore.client.ReadMode;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.SealstoreClient;
@@ -32,6 +33,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Restores of a backup with many counters, whose log went on after it. */
@@ -156,6 +158,25 @@ class RestoreTest {
       assertReached(client, seatPosition, includedPosition, putSeat(client));
       assertOmitted(client, oldEndPosition);
       assertOmitted(client, omittedPosition);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("operator-conditional-commit-ignores-omitted-position")
+  void refusesOmittedMinimumPositionInCallsWithoutReads() throws Exception {
+    var options = TransactionOptions.DEFAULT.withMinimumPosition(oldEndPosition);
+    try (var target = ProcessCluster.startCluster(directory.resolve("restored-for-conditions"), 0);
+        var client = target.connectClient()) {
+      target.runSubcommand("restore", "--from", backup).assertSuccess();
+      List<Precondition> conditions = List.of(Precondition.ofPresence(SEAT));
+
+      assertThatThrownBy(
+              () -> client.commitConditionally(options, conditions, writes -> writes.delete(SEAT)))
+          .hasMessageContainingAll("INVALID_REQUEST", "minimumPosition");
+      assertThatThrownBy(() -> client.getAsyncClient().fetchLatestPosition(options).join())
+          .hasMessageContainingAll("INVALID_REQUEST", "minimumPosition");
+      client.commitConditionally(
+          options.withMinimumPosition(seatPosition), conditions, writes -> writes.delete(SEAT));
     }
   }
 

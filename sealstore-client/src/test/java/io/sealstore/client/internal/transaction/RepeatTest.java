@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Calls that repeat an idempotency key. */
 class RepeatTest {
@@ -139,6 +140,23 @@ class RepeatTest {
     } else {
       assertThat(getFailure(repeat, OutcomeUnknownException.class).isForgotten()).isTrue();
     }
+  }
+
+  @Test
+  @ExpectedToFail("repeat-false-duplicate-after-key-lifetime")
+  void reportsNoEarlierCommitToCallThatFollowsAfterLifetime() {
+    var options =
+        SHORT_OPTIONS.withIdempotencyKey(
+            IdempotencyKey.of("order").withLifetime(Duration.ofMillis(500)));
+    loseCommit(options);
+    cluster.advanceTime(1000);
+
+    var result = cluster.client.runTransaction(options, RepeatTest::sellFreeSeat);
+    cluster.acceptCommit();
+    cluster.refuseRequest(ReadRequest.class, Refusal.Reason.INVALID_REQUEST);
+
+    assertThat(getFailure(result, NotAppliedException.class))
+        .hasMessageContaining("INVALID_REQUEST");
   }
 
   @Test
