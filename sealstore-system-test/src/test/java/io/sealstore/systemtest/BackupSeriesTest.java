@@ -28,7 +28,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** The range, the retention and the lease of a continuous backup under faults. */
@@ -84,7 +83,6 @@ class BackupSeriesTest {
   }
 
   @Test
-  @ExpectedToFail("operator-old-backup-restores-empty-store")
   void startsRangeOfVersion2ManifestAtEndOfRestore() throws Exception {
     putSeat(source, "a", 1);
     source.runSubcommand("backup", "--to", directory.resolve("first")).assertSuccess();

@@ -114,6 +114,20 @@ public record BackupManifest(
     return checkpointBytes + segments.stream().mapToLong(LogSegment::sizeBytes).sum();
   }
 
+  BackupManifest withSummary(LogSummary newSummary) {
+    return new BackupManifest(
+        backupId,
+        clusterId,
+        logId,
+        shardCount,
+        checkpoints,
+        checkpointBytes,
+        segments,
+        newSummary,
+        lastTimeMillis,
+        initialBytes);
+  }
+
   BackupRange getRange() {
     boolean hasTimes = firstTimeMillis() != UNKNOWN_TIME;
     return new BackupRange(

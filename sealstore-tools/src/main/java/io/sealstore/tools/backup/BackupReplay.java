@@ -120,15 +120,19 @@ public final class BackupReplay {
   }
 
   /**
-   * A restore begins in an empty cluster, and takes effect with its last record. A backup that ends
-   * before that record must not pass for one of the restored data.
+   * A restore begins in an empty cluster, and takes effect with its last record. A backup that
+   * begins after its gap, or ends before that record, must not pass for one of the restored data.
    */
   private void passStateBeforeRestore(
       long position, Replayer replayer, BucketRange buckets, PassHandler handler)
       throws IOException, InterruptedException {
-    if (position == manifest.getLastPosition()
-        || replayer.getCounterValue(RestoreFence.COUNTER_KEY)
-            > RestoreTakeover.MAX_EXCLUSIVE_FENCE) {
+    long fenceValue = replayer.getCounterValue(RestoreFence.COUNTER_KEY);
+    boolean beginsAfterGap =
+        -fenceValue >= StartOffsets.MIN_RESTORED_POSITION
+            && -fenceValue <= manifest.getFirstPosition();
+    if (beginsAfterGap
+        || position == manifest.getLastPosition()
+        || fenceValue > RestoreTakeover.MAX_EXCLUSIVE_FENCE) {
       throw new IOException("position=" + position + " is within an incomplete restore");
     }
     try (var emptyStore = new RecordStore(STORE_SETTINGS)) {

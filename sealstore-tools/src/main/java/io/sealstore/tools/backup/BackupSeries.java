@@ -53,7 +53,7 @@ public final class BackupSeries {
     for (BackupDirectory directory : listReadableDirectories()) {
       generations.add(new Generation(directory, directory.readManifest()));
     }
-    return generations;
+    return correctFirstRange(generations);
   }
 
   /**
@@ -68,6 +68,15 @@ public final class BackupSeries {
         || (needsNewest && !generations.getLast().directory().equals(directories.getLast()))) {
       var _ = directories.getLast().readManifest();
     }
+    return needsNewest ? generations : correctFirstRange(generations);
+  }
+
+  private static List<Generation> correctFirstRange(List<Generation> generations) {
+    Generation first = generations.getFirst();
+    generations.set(
+        0,
+        new Generation(
+            first.directory(), LegacyRanges.correctRange(first.directory(), first.manifest())));
     return generations;
   }
 

@@ -84,7 +84,10 @@ final class BackupWriter implements Closeable {
   static BackupWriter startWriter(
       ClientConfig config, BackupDirectory directory, Progress progress, LogEnd currentEnd)
       throws IOException, InterruptedException {
-    BackupManifest previous = directory.hasManifest() ? directory.readManifest() : null;
+    BackupManifest previous =
+        directory.hasManifest()
+            ? LegacyRanges.correctRange(directory, directory.readManifest())
+            : null;
     if (previous != null) {
       currentEnd.checkLog(directory, previous);
       if (!previous.clusterId().equals(config.cluster().clusterId())) {

@@ -69,6 +69,21 @@ public record LogSummary(
         endsRestore ? 0 : newBaseBound);
   }
 
+  /** Adopts the end of a restore that {@code computed} has found in the same log. */
+  LogSummary withStartOf(LogSummary computed) {
+    boolean keepsTime =
+        computed.firstOffset == firstOffset
+            || firstTimeMillis == UNKNOWN_TIME
+            || computed.firstTimeMillis == UNKNOWN_TIME;
+    return new LogSummary(
+        computed.firstOffset,
+        keepsTime ? firstTimeMillis : computed.firstTimeMillis,
+        isFirstTimeFinal,
+        highestTimeMillis,
+        lastCommitTimeMillis,
+        computed.restoreBaseBound);
+  }
+
   /** Adopts the first time that a manifest with the summary {@code earlier} has reported. */
   LogSummary withFirstTimeOf(LogSummary earlier) {
     return firstOffset == earlier.firstOffset ? withFinalTime(earlier.firstTimeMillis) : this;
