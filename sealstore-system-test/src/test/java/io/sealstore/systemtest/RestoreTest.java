@@ -33,7 +33,6 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 
 /** Restores of a backup with many counters, whose log went on after it. */
@@ -162,7 +161,6 @@ class RestoreTest {
   }
 
   @Test
-  @ExpectedToFail("operator-conditional-commit-ignores-omitted-position")
   void refusesOmittedMinimumPositionInCallsWithoutReads() throws Exception {
     var options = TransactionOptions.DEFAULT.withMinimumPosition(oldEndPosition);
     try (var target = ProcessCluster.startCluster(directory.resolve("restored-for-conditions"), 0);

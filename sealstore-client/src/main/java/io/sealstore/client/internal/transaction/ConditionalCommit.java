@@ -87,7 +87,7 @@ final class ConditionalCommit implements Commit.Listener {
   }
 
   CompletableFuture<TransactionResult<@Nullable Void>> startCommit() {
-    Repeat.startCall(session, options, idempotencyKey, this::sendFirstCommit, result);
+    Repeat.startCall(session, options, idempotencyKey, this::checkMinimumPosition, result);
     return fixedId == null
         ? result
         : new FixedIdConfirmation(session, options, deadlineNanos, fixedId, writes)
@@ -222,6 +222,30 @@ final class ConditionalCommit implements Commit.Listener {
     }
   }
 
+  /** Only a reader knows whether a restore has omitted the caller's minimum position. */
+  private void checkMinimumPosition() {
+    if (options.minimumPosition().value() == 0) {
+      sendFirstCommit();
+    } else {
+      readBeforeCommit(
+          new LatestPositionRead(session, options, deadlineNanos, /* minimumPosition= */ 0),
+          position -> sendFirstCommit());
+    }
+  }
+
+  private <T> void readBeforeCommit(SingleRequest<T> read, Consumer<T> onValue) {
+    var unused =
+        read.startRequest()
+            .handle((value, failure) -> {
+              if (failure == null) {
+                onValue.accept(value);
+              } else {
+                handleFailure((RuntimeException) failure);
+              }
+              return null;
+            });
+  }
+
   /** Every copy of a fixed id passes only a fence that precedes the id. */
   private void sendFirstCommit() {
     if (fixedId == null || idempotencyKey == null) {
@@ -229,21 +253,15 @@ final class ConditionalCommit implements Commit.Listener {
       return;
     }
     long originPosition = fixedId.cancellation().originPosition();
-    var unused =
-        new RecordLookup(session, options, deadlineNanos, conditions.get(0).key())
-            .startRequest()
-            .handle((record, failure) -> {
-              if (failure != null) {
-                handleFailure((RuntimeException) failure);
-                return null;
-              }
-              record
-                  .filter(fence ->
-                      IdempotencyRecord.isFence(fence.value()) && fence.version() <= originPosition)
-                  .ifPresent(fence -> setKeyVersion(fence.version()));
-              sendCommit();
-              return null;
-            });
+    readBeforeCommit(
+        new RecordLookup(session, options, deadlineNanos, conditions.get(0).key()),
+        record -> {
+          record
+              .filter(fence ->
+                  IdempotencyRecord.isFence(fence.value()) && fence.version() <= originPosition)
+              .ifPresent(fence -> setKeyVersion(fence.version()));
+          sendCommit();
+        });
   }
 
   /** The caller is likely to read again and to write, so the waiters keep their turns. */

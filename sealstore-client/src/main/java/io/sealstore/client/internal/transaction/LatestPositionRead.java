@@ -11,6 +11,7 @@ import java.util.List;
 /** Asks for a snapshot that includes every commit acknowledged so far (rule 7). */
 final class LatestPositionRead extends SingleRequest<Position> {
   private final long minimumPosition;
+  private final long callerPosition;
 
   LatestPositionRead(Session session, TransactionOptions options) {
     this(session, options, session.computeDeadlineNanos(options), 0);
@@ -21,11 +22,13 @@ final class LatestPositionRead extends SingleRequest<Position> {
     super(session, options);
     setDeadlineNanos(deadlineNanos);
     this.minimumPosition = minimumPosition;
+    this.callerPosition = options.minimumPosition().value();
   }
 
   @Override
   protected ClientMessage createMessage(long requestId) {
-    var selector = new SnapshotSelector(SnapshotSelector.Mode.FRESH, minimumPosition, 0);
+    var selector =
+        new SnapshotSelector(SnapshotSelector.Mode.FRESH, minimumPosition, 0, callerPosition);
     return new ReadRequest(requestId, priority, selector, List.of());
   }
 

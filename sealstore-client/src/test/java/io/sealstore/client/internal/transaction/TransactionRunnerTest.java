@@ -218,7 +218,7 @@ class TransactionRunnerTest {
 
     var current = cluster.client.runTransaction(options, tx -> tx.getAll(List.of()));
     assertThat(cluster.answerRead(LATER_SNAPSHOT).selector())
-        .isEqualTo(new SnapshotSelector(Mode.FRESH, POSITION, 0));
+        .isEqualTo(new SnapshotSelector(Mode.FRESH, POSITION, 0, /* callerPosition= */ POSITION));
     assertThat(getValue(current).position().value()).isEqualTo(LATER_SNAPSHOT);
   }
 
