@@ -211,8 +211,9 @@ class Client:
         return decode_result(reply, value)
 
     def _fetch_deletion_bound(self, deadline: Deadline) -> Json:
-        """Returns the field that keeps a delayed deletion from deleting what is written after this call."""
-        return {"throughPosition": self._gateways.send_request("position", {}, deadline)["position"]}
+        """Returns the fields that keep a delayed deletion from deleting what is written after this call."""
+        reply = self._gateways.send_request("position", {}, deadline)
+        return {"throughPosition": reply["position"], "logId": reply["logId"]}
 
     def _delete_idempotency_keys(self, request: Json) -> int:
         deadline = Deadline(self._timeout_seconds)

@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 
 from ._errors import NotAppliedError, OutcomeUnknownError, UnsentRequestError
@@ -76,15 +77,22 @@ class Committer:
         start_time = time.monotonic()
         commits = {}
         for transaction_id, commit in self._unknown_commits_by_id.copy().items():
-            if commit.is_of_request(key):
-                commits[transaction_id] = commit
-            elif commit.has_lifetime_passed(commit.report_time, start_time):
+            if commit.has_lifetime_passed(commit.report_time, start_time):
+                # This call is a new request, so the outcome of that commit is not its answer.
                 self._unknown_commits_by_id.pop(transaction_id, None)
+                if commit.is_of_request(key):
+                    with suppress(OutcomeUnknownError):
+                        self.resolve_outcome(transaction_id, deadline)
+            elif commit.is_of_request(key):
+                commits[transaction_id] = commit
+                # A concurrent call must not discard what this one is resolving.
+                commit.report_time = deadline.end_time
         try:
-            reply = self._find_earlier_reply(commits, start_time, deadline, find_duplicate)
+            reply = self._find_earlier_reply(commits, deadline, find_duplicate)
         except OutcomeUnknownError:
             for commit in commits.values():
                 commit.report_time = time.monotonic()
+            self._unknown_commits_by_id.update(commits)
             raise
         for transaction_id in commits:
             self._unknown_commits_by_id.pop(transaction_id, None)
@@ -93,7 +101,6 @@ class Committer:
     def _find_earlier_reply(
         self,
         commits: dict[str, UnknownCommit],
-        start_time: float,
         deadline: Deadline,
         find_duplicate: Callable[[], Json | None],
     ) -> Json | None:
@@ -112,11 +119,9 @@ class Committer:
             return None
         try:
             reply = find_duplicate()
-            # A key that is absent within its lifetime was never written, or was deleted on purpose. A call that
-            # follows the last report by more than a lifetime is a new request.
+            # A key that is absent within its lifetime was never written, or was deleted on purpose.
             if reply is not None or not any(
                 commit.has_lifetime_passed(commit.start_time, time.monotonic())
-                and not commit.has_lifetime_passed(commit.report_time, start_time)
                 for commit in map(commits.__getitem__, open_ids)
             ):
                 return reply

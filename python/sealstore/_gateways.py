@@ -45,14 +45,14 @@ class Deadline:
         if not timeout_seconds > 0:
             raise ValueError(f"timeout_seconds={timeout_seconds} is not positive")
         self._timeout_seconds = timeout_seconds
-        self._end_time = time.monotonic() + timeout_seconds
+        self.end_time = time.monotonic() + timeout_seconds
         self._backoff_seconds = MIN_BACKOFF_SECONDS
         self._last_failure: Exception | None = None
         self.silence_timeouts_by_index: dict[int, float] = {}
 
     def get_remaining_seconds(self) -> float:
         """Raises NotAppliedError once no time remains."""
-        remaining_seconds = self._end_time - time.monotonic()
+        remaining_seconds = self.end_time - time.monotonic()
         if remaining_seconds <= 0:
             message = f"timeout_seconds={self._timeout_seconds} passed; last_failure={self._last_failure!r}"
             raise NotAppliedError("timeout", message) from self._last_failure
@@ -60,7 +60,7 @@ class Deadline:
 
     def limit_socket_timeout(self, connection_socket: socket.socket, timeout_seconds: float) -> None:
         """Sets the timeout of the socket's next operation. Raises TimeoutError once no time remains."""
-        remaining_seconds = self._end_time - time.monotonic()
+        remaining_seconds = self.end_time - time.monotonic()
         if remaining_seconds <= 0:
             raise TimeoutError(f"timeout_seconds={self._timeout_seconds} passed")
         connection_socket.settimeout(min(timeout_seconds, remaining_seconds))

@@ -415,7 +415,26 @@ class ClientTest(unittest.TestCase):
         self.assertEqual((result.is_duplicate, result.stored_result), (True, b"receipt"))
         self.assertEqual(self.client.get_counter(self.counter), 80)
 
-    @unittest.expectedFailure
+    def test_remembers_unknown_commit_during_repeat_beside_other_call(self):
+        def run_other_call_after_lifetime(_):
+            self.client.delete_idempotency_key(key.name)
+            clock.side_effect = lambda: read_clock() + 7200
+            client.run_transaction(self.sell_seat, idempotency_key=IdempotencyKey(self.partition + "/other"))
+            return refusal
+
+        def add_payment():
+            return client.run_transaction(
+                lambda tx: tx.add_to_counter(self.counter, 80), idempotency_key=key, timeout_seconds=86400
+            )
+
+        key, read_clock = IdempotencyKey(self.partition, lifetime=timedelta(hours=1)), time.monotonic
+        refusal = create_refusal(403, "permission_denied")
+        client = self.connect_with_faults([drop_reply, lambda _: refusal, run_other_call_after_lifetime])
+        with mock.patch("time.monotonic", side_effect=read_clock) as clock:
+            for _ in range(2):
+                self.assertRaises(OutcomeUnknownError, add_payment)
+            self.assertTrue(add_payment().is_duplicate)
+
     def test_commits_new_request_with_expired_key_although_lookup_fails(self):
         key, read_clock = IdempotencyKey(self.partition, lifetime=timedelta(hours=1)), time.monotonic
         client, _ = self.sell_seat_with_unknown_outcome(drop_reply, key)
@@ -425,7 +444,6 @@ class ClientTest(unittest.TestCase):
         with mock.patch("time.monotonic", side_effect=lambda: read_clock() + 7200):
             self.assertTrue(client.run_transaction(self.sell_seat, idempotency_key=key).value)
 
-    @unittest.expectedFailure
     def test_sends_deletions_that_another_log_refuses(self):
         client = self.connect_with_faults([])
         client.delete_range("python-test", self.partition)

@@ -158,4 +158,16 @@ public interface AsyncSealstoreClient {
 
   /** See {@link SealstoreClient#fetchLatestPosition}. */
   CompletableFuture<Position> fetchLatestPosition(TransactionOptions options);
+
+  /**
+   * Returns the {@linkplain ChangePage#logId log} of the last reply. Call it on the client's
+   * thread.
+   */
+  long getLogId();
+
+  /**
+   * Returns a new client whose transactions and deletions fail with {@code INVALID_REQUEST} if they
+   * read another log than {@code logId}.
+   */
+  AsyncSealstoreClient createClientForLog(long logId);
 }

@@ -37,6 +37,7 @@ interface Bodies {
       @Nullable Integer limit,
       @Nullable Boolean reverse,
       @Nullable Long throughPosition,
+      @Nullable Long logId,
       @Nullable String idempotencyKey,
       @Nullable Options options) {}
 
@@ -108,13 +109,14 @@ interface Bodies {
       @Nullable String key,
       @Nullable String prefix,
       @Nullable Long throughPosition,
+      @Nullable Long logId,
       @Nullable Options options) {}
 
   record DeleteIdempotencyKeysResponse(long deletedCount) {}
 
   record PositionRequest(@Nullable Options options) {}
 
-  record PositionResponse(long position) {}
+  record PositionResponse(long position, long logId) {}
 
   record TransactionIdRequest(@Nullable Options options) {}
 

@@ -114,7 +114,7 @@ final class CommitHandler {
             .runDeletion(
                 query.getLimit(),
                 request.partitionKey().length,
-                () -> client.get().runTransaction(options, function))
+                () -> selectClient(request.logId()).runTransaction(options, function))
             .thenApply(result -> {
               RangeDeletion deletion =
                   result.isDuplicate()
@@ -136,7 +136,7 @@ final class CommitHandler {
     String prefix = request.prefix();
     if (request.key() != null && prefix == null) {
       return createResponse(
-          client.get().deleteIdempotencyKey(options, request.key(), through),
+          selectClient(request.logId()).deleteIdempotencyKey(options, request.key(), through),
           existed -> new DeleteIdempotencyKeysResponse(existed ? 1 : 0));
     }
     if (request.key() == null && prefix != null) {
@@ -144,7 +144,7 @@ final class CommitHandler {
           deletions.runDeletion(
               IDEMPOTENCY_KEYS_PER_PAGE,
               /* partitionKeyBytes= */ 3,
-              () -> client.get().deleteIdempotencyKeys(options, prefix, through)),
+              () -> selectClient(request.logId()).deleteIdempotencyKeys(options, prefix, through)),
           DeleteIdempotencyKeysResponse::new);
     }
     throw new IllegalArgumentException("exactly one of key and prefix is required");
@@ -196,6 +196,11 @@ final class CommitHandler {
     return request.idempotencyKey() == null
         ? options
         : options.withIdempotencyKey(StoredDeletions.createKey(request.idempotencyKey(), query));
+  }
+
+  /** The positions of a cluster that was created anew lie below a former log's bound again. */
+  private AsyncSealstoreClient selectClient(@Nullable Long logId) {
+    return logId == null ? client.get() : client.get().createClientForLog(logId);
   }
 
   private static Position createBound(@Nullable Long throughPosition) {

@@ -89,18 +89,22 @@ final class ReadHandler {
   }
 
   CompletionStage<PositionResponse> fetchPosition(PositionRequest request) {
-    return client
-        .get()
+    AsyncSealstoreClient current = client.get();
+    return current
         .fetchLatestPosition(Options.toTransactionOptions(request.options()))
-        .thenApply(position -> new PositionResponse(position.value()));
+        .thenApply(position -> new PositionResponse(position.value(), current.getLogId()));
+  }
+
+  private static void rejectDeletionField(String name, @Nullable Object value) {
+    if (value != null) {
+      throw new IllegalArgumentException(name + " is valid only for a deletion");
+    }
   }
 
   private static ScanQuery createQuery(ScanRequest request) {
-    if (request.throughPosition() != null || request.idempotencyKey() != null) {
-      throw new IllegalArgumentException(
-          (request.throughPosition() != null ? "throughPosition" : "idempotencyKey")
-              + " is valid only for a deletion");
-    }
+    rejectDeletionField("throughPosition", request.throughPosition());
+    rejectDeletionField("logId", request.logId());
+    rejectDeletionField("idempotencyKey", request.idempotencyKey());
     return ScanRequests.createQuery(request, MAX_RECORD_COUNT, DEFAULT_SCAN_LIMIT);
   }
 

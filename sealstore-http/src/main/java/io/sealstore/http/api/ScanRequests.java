@@ -54,6 +54,7 @@ final class ScanRequests {
                 previous.limit(),
                 previous.reverse(),
                 previous.throughPosition(),
+                previous.logId(),
                 /* idempotencyKey= */ null,
                 previous.options()))
         .orElse(null);

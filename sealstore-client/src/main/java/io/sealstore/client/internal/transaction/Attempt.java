@@ -210,6 +210,16 @@ final class Attempt {
     if (rejectRead(read)) {
       return false;
     }
+    Session session = transaction.getSession();
+    if (LogIds.areConflicting(session.getRequiredLogId(), session.environment.getLogId())) {
+      String detail =
+          "logId="
+              + session.getRequiredLogId()
+              + " is not that of the cluster, which was created anew";
+      failRead(
+          read, new NotAppliedException(NotAppliedException.Reason.INVALID_REQUEST, null, detail));
+      return false;
+    }
     if (!hasServedSnapshot()) {
       selectSnapshot(replySnapshot);
     } else if (replySnapshot != snapshot) {

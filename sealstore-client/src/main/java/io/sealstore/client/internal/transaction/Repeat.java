@@ -42,6 +42,10 @@ final class Repeat<T extends @Nullable Object> {
     this.result = result;
     this.startNanos = session.environment.getNanoTime();
     this.commits = new ArrayList<>(session.unresolvedCommits.listCommits(key));
+    // A concurrent call must not discard what this one is resolving.
+    commits.stream()
+        .filter(commit -> commit.isRepeatedBy(startNanos))
+        .forEach(commit -> commit.recordReport(startNanos + options.timeout().toNanos()));
   }
 
   /**
@@ -105,10 +109,12 @@ final class Repeat<T extends @Nullable Object> {
     return new OutcomeLookup(session, options, commit.transactionId)
         .startLookup()
         .handle((position, failure) -> {
-          if (failure instanceof OutcomeUnknownException unknown && !unknown.isForgotten()) {
+          if (!commit.isRepeatedBy(startNanos) || (failure == null && position.isEmpty())) {
+            commits.remove(commit);
+            session.unresolvedCommits.removeCommit(commit);
+          } else if (failure instanceof OutcomeUnknownException unknown && !unknown.isForgotten()) {
             throw unknown;
-          }
-          if (failure == null && position.isPresent()) {
+          } else if (failure == null) {
             knownDuplicate =
                 new TransactionResult<T>(
                     TransactionResult.Kind.DUPLICATE,
@@ -116,9 +122,6 @@ final class Repeat<T extends @Nullable Object> {
                     position.get(),
                     List.of(),
                     commit.storedResult);
-          } else if (failure == null) {
-            commits.remove(commit);
-            session.unresolvedCommits.removeCommit(commit);
           }
           return null;
         });
@@ -152,8 +155,7 @@ final class Repeat<T extends @Nullable Object> {
 
   private void handleAbsentKey() {
     long nowNanos = session.environment.getNanoTime();
-    if (commits.stream()
-        .anyMatch(commit -> commit.mayHaveExpiredDuringRepeats(startNanos, nowNanos))) {
+    if (commits.stream().anyMatch(commit -> commit.mayHaveExpired(nowNanos))) {
       answerWithoutKey("its idempotency key may have expired");
     } else {
       commits.forEach(session.unresolvedCommits::removeCommit);
@@ -175,7 +177,12 @@ final class Repeat<T extends @Nullable Object> {
   }
 
   private void reportUnknownOutcome(@Nullable Throwable failure) {
-    commits.forEach(commit -> commit.recordReport(session.environment.getNanoTime()));
+    for (UnknownCommit commit : commits) {
+      commit.recordReport(session.environment.getNanoTime());
+      // A concurrent repeat that got an answer has removed it.
+      session.unresolvedCommits.removeCommit(commit);
+      session.unresolvedCommits.addCommit(commit);
+    }
     result.completeExceptionally(failure);
   }
 }

@@ -48,6 +48,9 @@ abstract class Session extends Requester {
   /** The log of {@link #knownPosition} and {@link #lastCommit}. */
   private long logId = LogIds.NONE;
 
+  /** The only log that attempts may read, or {@link LogIds#NONE} for any. */
+  private long requiredLogId = LogIds.NONE;
+
   Session(RequestChannel channel, SharedState shared) {
     super(channel.getConnection(), channel.getThrottle());
     this.environment = shared.environment();
@@ -98,6 +101,14 @@ abstract class Session extends Requester {
       freeSlots = Arrays.copyOf(freeSlots, 2 * freeSlotCount + 2);
     }
     freeSlots[freeSlotCount++] = slot;
+  }
+
+  long getRequiredLogId() {
+    return requiredLogId;
+  }
+
+  void setRequiredLogId(long logId) {
+    requiredLogId = logId;
   }
 
   long getReservedCauseHash() {

@@ -25,14 +25,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Maps each call of the client API to an operation of its {@link Session}. */
 final class SessionClient extends Session implements AsyncSealstoreClient {
+  private final Supplier<SessionClient> clientFactory;
   private final int deletionPageSize;
 
   SessionClient(RequestChannel channel, SharedState shared, int deletionPageSize) {
     super(channel, shared);
+    this.clientFactory = () -> new SessionClient(channel, shared, deletionPageSize);
     this.deletionPageSize = deletionPageSize;
   }
 
@@ -144,6 +147,18 @@ final class SessionClient extends Session implements AsyncSealstoreClient {
   @Override
   public CompletableFuture<Position> fetchLatestPosition(TransactionOptions options) {
     return new LatestPositionRead(this, options).startRequest();
+  }
+
+  @Override
+  public long getLogId() {
+    return environment.getLogId();
+  }
+
+  @Override
+  public AsyncSealstoreClient createClientForLog(long logId) {
+    SessionClient client = clientFactory.get();
+    client.setRequiredLogId(logId);
+    return client;
   }
 
   private CompletableFuture<Long> deleteRanges(

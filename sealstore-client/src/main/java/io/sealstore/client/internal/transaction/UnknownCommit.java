@@ -12,7 +12,7 @@ final class UnknownCommit {
   final byte @Nullable [] storedResult;
   private final long startNanos;
 
-  /** When a caller was last told that the outcome is unknown. */
+  /** When a caller was last told that the outcome is unknown, or a running repeat's deadline. */
   private long reportNanos;
 
   /** The call began at {@code startNanos}, so the key expires no earlier than a lifetime later. */
@@ -40,9 +40,12 @@ final class UnknownCommit {
   }
 
   /** A call that follows the last report by more than a lifetime is a new request. */
-  boolean mayHaveExpiredDuringRepeats(long repeatStartNanos, long nowNanos) {
-    long lifetimeNanos = key.lifetime().toNanos();
-    return nowNanos - startNanos >= lifetimeNanos && repeatStartNanos - reportNanos < lifetimeNanos;
+  boolean isRepeatedBy(long callStartNanos) {
+    return callStartNanos - reportNanos < key.lifetime().toNanos();
+  }
+
+  boolean mayHaveExpired(long nowNanos) {
+    return nowNanos - startNanos >= key.lifetime().toNanos();
   }
 
   long getSizeBytes() {

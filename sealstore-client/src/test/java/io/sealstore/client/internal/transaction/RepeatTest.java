@@ -40,7 +40,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Calls that repeat an idempotency key. */
 class RepeatTest {
@@ -143,7 +142,6 @@ class RepeatTest {
   }
 
   @Test
-  @ExpectedToFail("repeat-false-duplicate-after-key-lifetime")
   void reportsNoEarlierCommitToCallThatFollowsAfterLifetime() {
     var options =
         SHORT_OPTIONS.withIdempotencyKey(
@@ -193,7 +191,9 @@ class RepeatTest {
 
     var result = cluster.client.runTransaction(options, RepeatTest::sellFreeSeat);
     cluster.acceptCommit();
-    cluster.answerRead(LATER_SNAPSHOT, ABSENT);
+    if (idleMillis < lifetimeMillis) {
+      cluster.answerRead(LATER_SNAPSHOT, ABSENT);
+    }
     cluster.answerRead(LATER_SNAPSHOT, ABSENT, ABSENT);
     cluster.acceptCommit();
 
