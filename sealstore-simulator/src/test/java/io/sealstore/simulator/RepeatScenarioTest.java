@@ -22,11 +22,13 @@ import io.sealstore.simulator.runtime.MessageRule;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A repeat of an idempotency key commits nothing, in a client that lacks the first call's id. */
 class RepeatScenarioTest {
@@ -129,6 +131,24 @@ class RepeatScenarioTest {
             .toList();
 
     assertThat(repeats).allMatch(repeat -> awaitKind(repeat) == Kind.READ_ONLY);
+  }
+
+  @Test
+  @ExpectedToFail("fence-concurrent-refusals-time-out")
+  void sendsAtMostTwoFencesForEachConcurrentRepeat() {
+    int repeatCount = 50;
+    var commitCount = new AtomicInteger();
+    cluster
+        .getNetwork()
+        .observeSends(
+            sent -> commitCount.addAndGet(sent.message() instanceof CommitRequest ? 1 : 0));
+    var repeats =
+        Stream.generate(() -> first.runTransaction(OPTIONS, _ -> completedFuture(false)))
+            .limit(repeatCount)
+            .toList();
+
+    assertThat(repeats).allMatch(repeat -> awaitKind(repeat) == Kind.READ_ONLY);
+    assertThat(commitCount).hasValueLessThanOrEqualTo(2 * repeatCount);
   }
 
   @Test

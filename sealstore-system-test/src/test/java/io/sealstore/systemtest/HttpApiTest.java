@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -227,6 +228,16 @@ class HttpApiTest {
         gateway.postJson("/v1/scan", Map.of("table", table, "partitionKey", "p")).parseJson(200);
     assertThat(first.get("deletedCount").asInt()).isOne();
     assertThat(page.findValuesAsString("sortKey")).containsExactly("c");
+  }
+
+  @Test
+  @ExpectedToFail("http-keyed-empty-deletion-not-final")
+  void deletesNothingInRepeatOfEmptyDeletion() throws Exception {
+    var request = Map.of("table", table, "partitionKey", "p", "idempotencyKey", table);
+    JsonNode first = gateway.postJson("/v1/delete-range", request).parseJson(200);
+    commitPut(createKey("a"), "waiting");
+
+    assertThat(gateway.postJson("/v1/delete-range", request).parseJson(200)).isEqualTo(first);
   }
 
   /** The commit uses another client, so no thread of the gateway has seen its position. */
