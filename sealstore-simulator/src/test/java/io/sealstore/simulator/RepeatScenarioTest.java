@@ -28,7 +28,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A repeat of an idempotency key commits nothing, in a client that lacks the first call's id. */
 class RepeatScenarioTest {
@@ -134,7 +133,6 @@ class RepeatScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("fence-concurrent-refusals-time-out")
   void sendsAtMostTwoFencesForEachConcurrentRepeat() {
     int repeatCount = 50;
     var commitCount = new AtomicInteger();

@@ -22,7 +22,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -231,7 +230,6 @@ class HttpApiTest {
   }
 
   @Test
-  @ExpectedToFail("http-keyed-empty-deletion-not-final")
   void deletesNothingInRepeatOfEmptyDeletion() throws Exception {
     var request = Map.of("table", table, "partitionKey", "p", "idempotencyKey", table);
     JsonNode first = gateway.postJson("/v1/delete-range", request).parseJson(200);

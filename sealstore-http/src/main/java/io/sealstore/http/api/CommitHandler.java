@@ -105,7 +105,7 @@ final class CommitHandler {
             tx.deleteRange(query, through)
                 .thenApply(deletion -> {
                   if (options.idempotencyKey() != null) {
-                    tx.setStoredResult(StoredDeletions.encodeResult(deletion));
+                    StoredDeletions.storeResult(tx, deletion);
                   }
                   return deletion;
                 });

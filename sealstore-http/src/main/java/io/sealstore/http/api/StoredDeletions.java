@@ -1,9 +1,11 @@
 package io.sealstore.http.api;
 
+import io.sealstore.Key;
 import io.sealstore.client.IdempotencyKey;
 import io.sealstore.client.RangeDeletion;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionResult;
+import io.sealstore.client.WriteOperations;
 import io.sealstore.http.json.Json;
 import io.sealstore.http.json.Required;
 import io.sealstore.http.server.ErrorCode;
@@ -15,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What the idempotency key of a range deletion holds, so that a repeat gets the same response. */
 final class StoredDeletions {
+  /** Only a transaction with a write uses up its key. The change feed omits system tables. */
+  private static final Key ABSENT_KEY = Key.ofSystemTable("absent", new byte[0], new byte[0]);
+
   record Bounds(@Required byte[] from, @Required byte[] to) {}
 
   record StoredDeletion(@Required Integer deletedCount, @Nullable Bounds rest) {}
@@ -33,7 +38,14 @@ final class StoredDeletions {
                     query.isReverse())));
   }
 
-  static byte[] encodeResult(RangeDeletion deletion) {
+  static void storeResult(WriteOperations writes, RangeDeletion deletion) {
+    if (deletion.deletedCount() == 0) {
+      writes.delete(ABSENT_KEY);
+    }
+    writes.setStoredResult(encodeResult(deletion));
+  }
+
+  private static byte[] encodeResult(RangeDeletion deletion) {
     return Json.encodeValue(
         new StoredDeletion(
             deletion.deletedCount(),

@@ -44,6 +44,9 @@ final class IdempotencyFence<T extends @Nullable Object> implements Commit.Liste
   private final Contender contender;
   private List<Condition> conditions = List.of();
 
+  /** Whether the expected version was current after a barrier of this call. */
+  private boolean isVersionFresh;
+
   /**
    * Runs {@code onCommit} when the fence is committed. Otherwise it completes {@code result}, as a
    * repeat if the key has been used meanwhile, or with the reason for which the fence has failed.
@@ -120,7 +123,11 @@ final class IdempotencyFence<T extends @Nullable Object> implements Commit.Liste
   }
 
   private void handleMismatch(Mismatch mismatch) {
-    if (IdempotencyRecords.isUnused(mismatch)) {
+    if (isVersionFresh && IdempotencyRecord.isFence(mismatch.record().value())) {
+      // A concurrent call has written this fence since, and it aborts the same commits.
+      onCommit.run();
+    } else if (IdempotencyRecords.isUnused(mismatch)) {
+      isVersionFresh = true;
       commitFence(mismatch.record().version());
     } else {
       IdempotencyRecords.lookUpDuplicate(
