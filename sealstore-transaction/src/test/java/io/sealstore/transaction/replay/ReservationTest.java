@@ -142,6 +142,64 @@ class ReservationTest {
   }
 
   @Test
+  @ExpectedToFail(value = "long attempts", withExceptions = AssertionError.class)
+  void delaysNoWriterOfOtherKeyForWaiterOfLongAttempt() {
+    reserveWithLongTimeout(1, new Claim(readKeys(SEAT), List.of(), 15_000_000, true, false));
+    reserveWithLongTimeout(2, new Claim(readKeys(NEXT_SEAT), List.of(SEAT), 1000, true, false));
+
+    reserveKeys(3, readKeys(NEXT_SEAT), NEXT_SEAT);
+
+    assertThat(decisions).containsOnlyKeys(1L, 3L);
+    assertThat(writeKeys(3, NEXT_SEAT)).isNull();
+    assertThat(writeKeys(0, SEAT)).isNotNull();
+    assertThat(writeKeys(1, Key.of("report", "1"))).isNull();
+    assertThat(decisions.get(2L).status()).isEqualTo(Status.GRANTED);
+    assertThat(writeKeys(0, NEXT_SEAT)).isNotNull();
+  }
+
+  /** The long attempt waits 4 s, so the writer behind it passes half of its timeout. */
+  @Test
+  @ExpectedToFail(value = "long attempts", withExceptions = AssertionError.class)
+  void keepsLongAttemptWhoseFollowerHasTimeAfterLongQueue() {
+    var longClaim = new Claim(readKeys(SEAT), List.of(SEAT), 2_500_000, true, false);
+    for (long holderId = 1; holderId <= 20; holderId++) {
+      for (long id = holderId; id <= 20; id++) {
+        reserveKeys(id, readKeys(SEAT), SEAT);
+      }
+      reserveWithLongTimeout(21, longClaim);
+      reserveKeys(22, readKeys(SEAT), SEAT);
+      network.runFor(MILLISECONDS.toNanos(200));
+      assertThat(writeKeys(holderId, SEAT)).isNull();
+    }
+    for (int pollCount = 0; pollCount < 5; pollCount++) {
+      reserveKeys(22, readKeys(SEAT), SEAT);
+      network.runFor(MILLISECONDS.toNanos(500));
+    }
+
+    assertThat(decisions).doesNotContainKey(22L);
+    assertThat(writeKeys(21, SEAT)).isNull();
+    assertThat(decisions.get(22L).status()).isEqualTo(Status.GRANTED);
+  }
+
+  @Test
+  @ExpectedToFail(value = "long attempts", withExceptions = AssertionError.class)
+  void refusesAtOnceIfQueueAndLongAttemptExceedLimitTogether() {
+    for (long id = 1; id <= 500; id++) {
+      reserveKeys(id, readKeys(SEAT), SEAT);
+    }
+    for (long id = 1; id <= 20; id++) {
+      network.runFor(MILLISECONDS.toNanos(10));
+      writeKeys(id, SEAT);
+    }
+    reserveWithLongTimeout(501, new Claim(readKeys(SEAT), List.of(SEAT), 4_500_000, true, false));
+
+    reserveKeys(502, readKeys(SEAT), SEAT);
+
+    assertThat(decisions).containsKey(502L).doesNotContainKey(501L);
+    assertThat(decisions.get(502L).status()).isEqualTo(Status.REFUSED);
+  }
+
+  @Test
   void protectsCounter() {
     Key stock = Key.of("stock", "event").toCounterKey();
     reserveKeys(1, readKeys(stock), SEAT);
@@ -339,6 +397,12 @@ class ReservationTest {
     environment.deliverMessage(
         gateway,
         new RelayedReserve(new ReserveRequest(0, Priority.NORMAL, id, claim, 10_000, 10_000)));
+  }
+
+  private void reserveWithLongTimeout(long id, Claim claim) {
+    environment.deliverMessage(
+        gateway,
+        new RelayedReserve(new ReserveRequest(0, Priority.NORMAL, id, claim, 60_000, 60_000)));
   }
 
   private Outcome writeKeys(long reservationId, Key... keys) {
