@@ -23,6 +23,32 @@ The sequencer indexes up to 20,000 reads of one claim in one step.
 
 **Tests.** Those two, and in `StarvationScenarioTest` the ones on long attempts, thousands of keys and hundreds of ranges.
 
+### Other keys, and long queues
+
+**How it showed.** An independent tester (a model) of the clients found reservation-long-attempt-blocks-other-keys. A short job waited behind a report of 15 s, and the buyers of a key
+that only the job read queued behind the job until they failed. By the code, an attempt of 2.5 s also starved in any queue of over 2.5 s: the waiter behind it
+ended it after half of its timeout, however soon it would have finished.
+
+**Fix.** A claim that arrives behind a long attempt is suspended: it keeps its rank, but is in no index, so nobody follows it. After half of its timeout a waiter ends only
+attempts that are overdue or would outlast its deadline. The estimate includes long attempts, so a writer without time for both them and the queue is refused at once.
+Ending the report for the buyers, as the tester proposed, would have let it starve for a key that it never touches.
+
+**Cost.** A resumed claim precedes later holders, so its write can abort one. A claim that was already waiting when a long attempt came before it, by priority or by resuming, is not suspended.
+
+**Tests.** In `ReservationTest`: `delaysNoWriterOfOtherKeyForWaiterOfLongAttempt`, `keepsLongAttemptWhoseFollowerHasTimeAfterLongQueue` and `refusesAtOnceIfQueueAndLongAttemptExceedLimitTogether`.
+
+### Why 40 ms cannot return
+
+In `long-attempts` every transaction increments one key, and the slow one computes its write for 2.5 s after its read. If it commits, serializability in log order allows no
+write of the key between that read and its record. A write that is acknowledged within those 2.5 s precedes the record in real time, so it cannot be ordered after it either.
+Writers arrive 20 times a second, so one waits for nearly 2.5 s or fails. Either the attempt starves, against B11 and C29, or the limit of 40 ms, which no document promises, is missed. C30 says that writers wait.
+
+The strictest limit is therefore the attempt plus the former 40 ms. `delaysWritersForOneLongAttemptAndCommitsIt` now has 2,540 ms instead of 2,700.
+The former limit holds where the attempt gives way: in `StarvationScenarioTest.delaysNoBuyerForLongAttemptOfLowerPriority` and `delaysNoBuyerForAttemptThatExceedsTheirTimeout`.
+
+By the same argument an attempt that outlasts the writers' timeout cannot commit unless they fail. `commitsLongAttemptForWhichBuyersCannotWait` is expected to fail.
+The bound is half of the timeout, because a writer may have lost a quarter before it queues, and needs an eighth of slack and its own turn.
+
 ## Readers of a shared key
 
 **How it showed.** Commit 87e3a9ef raised the limit of `letsReadersOfSharedKeyHoldItTogether` from 1,500 to 3,500 ms. Readers of 200 ms queued only after 12 losses or 2.5 s.
@@ -46,3 +72,6 @@ e921f39f, although no hold waited for over 6.8 s of its 10 s. The likely cause i
 
 One change was tried: the estimate needs a margin of 2 until some reservation has really been in that queue for the limit. It passed that test and the contention scenarios.
 Four real runs had no refusal, but the machine's load was lower. It refuses more transactions late at the start of an overload, and is not included.
+
+**No estimate can fix it.** A queue that is too long must refuse at once (C30). In `refusesAtOnceIfTurnsStaySlow` an arrival finds 480 waiters after 20 turns of 25 ms, and must be refused.
+`refusesNobodyIfTurnsBecomeFaster` is the same execution up to that arrival, which must be admitted. Any margin only exchanges false early refusals for late ones.

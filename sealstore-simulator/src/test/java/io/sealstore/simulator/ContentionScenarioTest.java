@@ -86,7 +86,7 @@ class ContentionScenarioTest {
     assertThat(summaries.get("slow").successCount()).isGreaterThan(1);
     assertThat(summaries.get("slow").failureCounts()).isEmpty();
     assertThat(summaries.get("writers").failureCounts()).isEmpty();
-    assertThat(summaries.get("writers").maxMillis()).isLessThan(2500 + 200);
+    assertThat(summaries.get("writers").maxMillis()).isLessThan(2500 + 40);
   }
 
   @Test

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Transactions of unusual shapes beside buyers that take turns at hot keys without a pause. */
 class StarvationScenarioTest {
@@ -147,6 +148,26 @@ class StarvationScenarioTest {
     assertThatThrownBy(() -> cluster.waitForResult(result))
         .hasCauseInstanceOf(NotAppliedException.class);
     assertThat(cluster.getSequencer().getCounter("filter_reservations")).isPositive();
+    assertThat(Duration.ofNanos(maxBuyerNanos)).isLessThan(Duration.ofMillis(40));
+  }
+
+  @Test
+  @ExpectedToFail("either the attempt or the buyers must fail: journal/bug-reservation-limits.md")
+  void commitsLongAttemptForWhichBuyersCannotWait() {
+    repeatTransaction(DEFAULT, tx -> updateKey(tx, HOT_SEAT));
+
+    assertCommit(
+        runLongAttempts(DEFAULT.withTimeout(Duration.ofSeconds(30)), Duration.ofSeconds(11)));
+  }
+
+  @Test
+  void delaysNoBuyerForLongAttemptOfLowerPriority() {
+    repeatTransaction(DEFAULT, tx -> updateKey(tx, HOT_SEAT));
+
+    var result = runLongAttempts(DEFAULT.withPriority(Priority.LOW), Duration.ofMillis(2500));
+
+    assertThatThrownBy(() -> cluster.waitForResult(result))
+        .hasCauseInstanceOf(NotAppliedException.class);
     assertThat(Duration.ofNanos(maxBuyerNanos)).isLessThan(Duration.ofMillis(40));
   }
 

@@ -2,11 +2,13 @@ package io.sealstore.transaction.reservation;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.transaction.reservation.Reservation.Access;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The reservations whose attempts could make others time out. Each lasts only as long as those that
@@ -36,34 +38,64 @@ final class LongAttempts {
     }
   }
 
-  /**
-   * Returns those that must end so that the others delay {@code arrival} by at most {@code
-   * maxWaitNanos}. Only an expiry ends one of a higher priority.
-   */
-  List<Reservation> findExcess(Reservation arrival, long maxWaitNanos, long nowNanos) {
-    if (reads.isEmpty() && writes.isEmpty()) {
-      return List.of();
+  /** Returns one that is not suspended itself, and that {@code waiter} must follow. */
+  @Nullable Reservation findBlocker(Reservation waiter) {
+    for (Reservation predecessor : findPredecessors(waiter).reversed()) {
+      if (!predecessor.isSuspended) {
+        return predecessor;
+      }
     }
-    List<Reservation> blockers =
-        Stream.concat(findOwners(reads, arrival.writes), findOwners(writes, arrival.reads))
-            .filter(owner -> owner.rank < arrival.rank)
-            .filter(
-                owner -> owner.priorityLevel == arrival.priorityLevel || arrival.claim.isExpiry())
-            .distinct()
-            .sorted(Comparator.comparingLong(owner -> owner.rank))
-            .toList();
+    return null;
+  }
+
+  /** Returns for how long those before {@code waiter} are expected to run. */
+  long estimateWaitNanos(Reservation waiter, long nowNanos) {
+    long waitNanos = 0;
+    for (Reservation predecessor : findPredecessors(waiter)) {
+      waitNanos +=
+          predecessor.isSuspended ? 0 : Math.max(0, getRemainingNanos(predecessor, nowNanos));
+    }
+    return waitNanos;
+  }
+
+  /**
+   * Returns those that must end so that the others delay {@code waiter} by at most {@code
+   * maxWaitNanos}, and from its preemption time on those that are overdue. Only an expiry ends one
+   * of a higher priority.
+   */
+  List<Reservation> findExcess(Reservation waiter, long maxWaitNanos, long nowNanos) {
     List<Reservation> excess = new ArrayList<>();
     long waitNanos = 0;
-    for (Reservation blocker : blockers) {
-      long elapsedNanos = blocker.isHolder() ? nowNanos - blocker.grantNanos : 0;
-      long remainingNanos = Math.max(0, blocker.getAttemptNanos() - elapsedNanos);
-      if (waitNanos + remainingNanos > maxWaitNanos) {
-        excess.add(blocker);
+    for (Reservation predecessor : findPredecessors(waiter)) {
+      if (predecessor.priorityLevel != waiter.priorityLevel && !waiter.claim.isExpiry()) {
+        continue;
+      }
+      long remainingNanos = getRemainingNanos(predecessor, nowNanos);
+      boolean isOverdue = remainingNanos < -Timing.MAX_CLIENT_ROUND_TRIP_NANOS;
+      if (waitNanos + Math.max(0, remainingNanos) > maxWaitNanos
+          || (isOverdue && nowNanos - waiter.preemptionNanos >= 0)) {
+        excess.add(predecessor);
       } else {
-        waitNanos += remainingNanos;
+        waitNanos += Math.max(0, remainingNanos);
       }
     }
     return excess;
+  }
+
+  private static long getRemainingNanos(Reservation reservation, long nowNanos) {
+    return reservation.getAttemptNanos()
+        - (reservation.isHolder() ? nowNanos - reservation.grantNanos : 0);
+  }
+
+  private List<Reservation> findPredecessors(Reservation waiter) {
+    if (reads.isEmpty() && writes.isEmpty()) {
+      return List.of();
+    }
+    return Stream.concat(findOwners(reads, waiter.writes), findOwners(writes, waiter.reads))
+        .filter(owner -> owner.rank < waiter.rank)
+        .distinct()
+        .sorted(Comparator.comparingLong(owner -> owner.rank))
+        .toList();
   }
 
   private static Stream<Reservation> findOwners(AccessIndex index, List<Access> accesses) {

@@ -62,6 +62,12 @@ final class Reservation {
    */
   boolean isRefused;
 
+  /**
+   * Whether this waiter blocks nobody, because it is new or follows a long attempt. Otherwise the
+   * writers of its other keys would wait for that attempt too.
+   */
+  boolean isSuspended = true;
+
   final int priorityLevel;
   final Claim claim;
   final List<Access> reads = new ArrayList<>();
@@ -82,7 +88,7 @@ final class Reservation {
   /** The end of a holder's lease, or the last time at which a waiter has use for a grant. */
   long deadlineNanos;
 
-  /** When this waiter ends the long attempts before it, because one may have stalled. */
+  /** From then on this waiter ends the long attempts that are overdue, or outlast its deadline. */
   long preemptionNanos;
 
   long lastRequestNanos;

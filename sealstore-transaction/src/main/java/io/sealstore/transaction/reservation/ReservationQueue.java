@@ -22,6 +22,7 @@ import io.sealstore.transaction.format.RecordView;
 import io.sealstore.transaction.reservation.Reservation.Access;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -186,18 +187,21 @@ public final class ReservationQueue {
             timeoutNanos - slackNanos - 2 * estimator.recordAttempt(reservation),
             timeoutNanos / 2,
             timeoutNanos / 4 * 3);
+    long waitNanos = estimator.estimateWaitNanos(reservation);
+    boolean isQueueTooLong =
+        waitNanos > maxWaitNanos
+            || waitNanos + longAttempts.estimateWaitNanos(reservation, nowNanos)
+                > timeoutNanos / 4 * 3;
     boolean isEstimated =
         blocker != null && replaced == null && request.priority() != Priority.HIGH;
     if (accessCount + reservation.getAccessCount() > MAX_ACCESS_COUNT
-        || (isEstimated && estimator.estimateWaitNanos(reservation) > maxWaitNanos)) {
+        || (isEstimated && isQueueTooLong)) {
       overflowCounter.increment();
       sendDecision(reservation, Status.REFUSED);
       return;
     }
     reservationsById.put(reservation.id, reservation);
     accessCount += reservation.getAccessCount();
-    reads.addAccesses(reservation.reads);
-    writes.addAccesses(reservation.writes);
     estimator.addReservation(reservation);
     longAttempts.addReservation(reservation);
     sweepTimer.arm(Timing.TICK_NANOS);
@@ -279,8 +283,12 @@ public final class ReservationQueue {
       if (!waiter.isHolder()
           && nowNanos - waiter.preemptionNanos >= 0
           && reservationsById.containsKey(waiter.id)) {
-        // Even an overdue attempt, whose remaining time is 0, exceeds a negative limit.
-        dismissLongAttempts(waiter, /* maxWaitNanos= */ -1);
+        // Even an attempt whose remaining time is 0 exceeds a negative limit.
+        dismissLongAttempts(
+            waiter,
+            waiter.claim.isExpiry()
+                ? -1
+                : waiter.deadlineNanos - Timing.MAX_CLIENT_ROUND_TRIP_NANOS - nowNanos);
       }
     }
     if (!reservationsById.isEmpty()) {
@@ -297,15 +305,17 @@ public final class ReservationQueue {
     for (Collection<Reservation> removed = reservations; !removed.isEmpty(); ) {
       removed.forEach(this::unlinkReservation);
       List<Reservation> dismissed = new ArrayList<>();
-      for (Reservation reservation : removed) {
-        for (Reservation follower : reservation.followers) {
-          Reservation blocker = findBlocker(follower);
-          if (blocker == null && !mayHold(follower)) {
-            sendDecision(follower, Status.DISMISSED);
-            dismissed.add(follower);
-          } else {
-            grantOrFollow(follower, blocker);
-          }
+      // In the order of their ranks, so that each finds the earlier ones that were suspended.
+      List<Reservation> followers = new ArrayList<>();
+      removed.forEach(reservation -> followers.addAll(reservation.followers));
+      followers.sort(Comparator.comparingLong(follower -> follower.rank));
+      for (Reservation follower : followers) {
+        Reservation blocker = findBlocker(follower);
+        if (blocker == null && !mayHold(follower)) {
+          sendDecision(follower, Status.DISMISSED);
+          dismissed.add(follower);
+        } else {
+          grantOrFollow(follower, blocker);
         }
       }
       removed = dismissed;
@@ -315,8 +325,10 @@ public final class ReservationQueue {
   private void unlinkReservation(Reservation reservation) {
     reservationsById.remove(reservation.id, reservation);
     accessCount -= reservation.getAccessCount();
-    reads.removeAccesses(reservation.reads);
-    writes.removeAccesses(reservation.writes);
+    if (!reservation.isSuspended) {
+      reads.removeAccesses(reservation.reads);
+      writes.removeAccesses(reservation.writes);
+    }
     estimator.removeReservation(reservation);
     longAttempts.removeReservation(reservation);
     if (reservation.blocker == null) {
@@ -360,12 +372,21 @@ public final class ReservationQueue {
   }
 
   private @Nullable Reservation findBlocker(Reservation reservation) {
-    return reads.findLastOverlap(
-        reservation.writes, writes.findLastOverlap(reservation.reads, null));
+    Reservation longAttempt =
+        reservation.isSuspended ? longAttempts.findBlocker(reservation) : null;
+    return longAttempt != null
+        ? longAttempt
+        : reads.findLastOverlap(
+            reservation.writes, writes.findLastOverlap(reservation.reads, null));
   }
 
   private void grantOrFollow(Reservation reservation, @Nullable Reservation blocker) {
     reservation.blocker = blocker;
+    if (reservation.isSuspended && (blocker == null || !LongAttempts.isLong(blocker))) {
+      reservation.isSuspended = false;
+      reads.addAccesses(reservation.reads);
+      writes.addAccesses(reservation.writes);
+    }
     if (blocker != null) {
       blocker.followers.add(reservation);
       return;

@@ -142,7 +142,6 @@ class ReservationTest {
   }
 
   @Test
-  @ExpectedToFail(value = "long attempts", withExceptions = AssertionError.class)
   void delaysNoWriterOfOtherKeyForWaiterOfLongAttempt() {
     reserveWithLongTimeout(1, new Claim(readKeys(SEAT), List.of(), 15_000_000, true, false));
     reserveWithLongTimeout(2, new Claim(readKeys(NEXT_SEAT), List.of(SEAT), 1000, true, false));
@@ -159,7 +158,6 @@ class ReservationTest {
 
   /** The long attempt waits 4 s, so the writer behind it passes half of its timeout. */
   @Test
-  @ExpectedToFail(value = "long attempts", withExceptions = AssertionError.class)
   void keepsLongAttemptWhoseFollowerHasTimeAfterLongQueue() {
     var longClaim = new Claim(readKeys(SEAT), List.of(SEAT), 2_500_000, true, false);
     for (long holderId = 1; holderId <= 20; holderId++) {
@@ -182,7 +180,6 @@ class ReservationTest {
   }
 
   @Test
-  @ExpectedToFail(value = "long attempts", withExceptions = AssertionError.class)
   void refusesAtOnceIfQueueAndLongAttemptExceedLimitTogether() {
     for (long id = 1; id <= 500; id++) {
       reserveKeys(id, readKeys(SEAT), SEAT);
@@ -257,17 +254,27 @@ class ReservationTest {
 
   @Test
   void refusesAtOnceIfFirstTurnsPredictTwiceTheLimit() {
+    assertRefusalAfterTurns(/* turnMillis= */ 35);
+  }
+
+  private void assertRefusalAfterTurns(int turnMillis) {
     for (long id = 1; id <= 500; id++) {
       reserveKeys(id, readKeys(SEAT), SEAT);
     }
     for (long id = 1; id <= 20; id++) {
-      network.runFor(MILLISECONDS.toNanos(35));
+      network.runFor(MILLISECONDS.toNanos(turnMillis));
       writeKeys(id, SEAT);
     }
 
     reserveKeys(501, readKeys(SEAT), SEAT);
 
     assertThat(decisions.get(501L).status()).isEqualTo(Status.REFUSED);
+  }
+
+  /** Up to the last arrival this is the execution of {@link #refusesNobodyIfTurnsBecomeFaster}. */
+  @Test
+  void refusesAtOnceIfTurnsStaySlow() {
+    assertRefusalAfterTurns(/* turnMillis= */ 25);
   }
 
   @Test
