@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How many round trips a subscriber needs for a backlog, with the production sizes of parts. */
 class FeedCatchUpScenarioTest {
@@ -22,7 +21,6 @@ class FeedCatchUpScenarioTest {
   private static final int VALUE_BYTES = 400_000;
 
   @Test
-  @ExpectedToFail("journal/bug-feed-slow-on-split-commits.md")
   void readsSplitCommitsAtLeastHalfAsFastAsUnsplitOnes() {
     Duration unsplitDuration = measureCatchUp(/* valuesPerCommit= */ 1);
     Duration splitDuration = measureCatchUp(/* valuesPerCommit= */ 8);

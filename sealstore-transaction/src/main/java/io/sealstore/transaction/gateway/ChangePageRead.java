@@ -21,6 +21,7 @@ import io.sealstore.protocol.transaction.VerdictRange;
 import io.sealstore.transaction.format.BatchEntry;
 import io.sealstore.transaction.format.EntryKind;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -36,6 +37,9 @@ final class ChangePageRead {
   /** With the largest entry added, a page stays below the limits of a frame and of a list. */
   private static final long MAX_PAGE_BYTES = 2 << 20;
 
+  /** Together these are as large as the largest entry that is not split. */
+  private static final int CONCURRENT_PART_COUNT = 4;
+
   private final ChangeRequest request;
   private final VerdictRange range;
   private final long latestPosition;
@@ -43,8 +47,8 @@ final class ChangePageRead {
   private final Consumer<ClientMessage> onReply;
   private final List<EntryFetcher.Fetch> fetches = new ArrayList<>();
   private final Long2ObjectHashMap<byte[]> entriesByOffset = new Long2ObjectHashMap<>();
+  private final BitSet requestedPartIndexes = new BitSet();
   private int pendingFetchCount;
-  private int requestedPartCount;
   private long nextOffset;
   private int verdictIndex;
 
@@ -99,7 +103,9 @@ final class ChangePageRead {
         startFetch(fetcher, environment, query, () -> {});
       }
     }
-    fetchPart(fetcher, environment, 0);
+    for (int index = 0; index < CONCURRENT_PART_COUNT; index++) {
+      fetchPart(fetcher, environment, index);
+    }
   }
 
   /** Returns whether the fetches have ended, and {@link #collectChanges} has work to do. */
@@ -145,18 +151,23 @@ final class ChangePageRead {
     }
   }
 
-  /** The next part is requested when this one has arrived, or sooner if the round trip is long. */
+  /** Another part is requested when this one has arrived, or sooner if the round trip is long. */
   private void fetchPart(EntryFetcher fetcher, Environment environment, int partIndex) {
-    if (isFinished || partIndex < requestedPartCount || partIndex == range.parts().size()) {
+    if (isFinished || requestedPartIndexes.get(partIndex) || partIndex >= range.parts().size()) {
       return;
     }
-    requestedPartCount++;
+    requestedPartIndexes.set(partIndex);
     EntryAddress part = range.parts().get(partIndex);
     long[] offsets = {part.offset()};
     var query = new EntryFetcher.Query(part.epoch(), part.stripeIndex(), offsets, PAYLOAD_TAGS);
-    Runnable fetchNextPart = () -> fetchPart(fetcher, environment, partIndex + 1);
-    startFetch(fetcher, environment, query, fetchNextPart);
-    environment.schedule(PayloadUploader.MAX_PART_INTERVAL_NANOS, fetchNextPart);
+    startFetch(
+        fetcher,
+        environment,
+        query,
+        () -> fetchPart(fetcher, environment, partIndex + CONCURRENT_PART_COUNT));
+    environment.schedule(
+        PayloadUploader.MAX_PART_INTERVAL_NANOS,
+        () -> fetchPart(fetcher, environment, partIndex + 1));
   }
 
   private void startFetch(
