@@ -1,6 +1,6 @@
 # stall-causes-refusals
 
-**Open. Found in** the project's own records ([sequencer packets](sequencer-packets.md)).
+**Found in** the project's own records ([sequencer packets](sequencer-packets.md)).
 
 **Symptom.** A pause of the sequencer for 535 ms refused 477,000 transactions, although the backlog of a short stall should be queued.
 
@@ -18,6 +18,9 @@ client, and the commits collect in the gateway. At 26,256 requests in flight, 35
 the connection's share in `AdmissionControl.exceedsByteLimit`. The refusals went on for 200 ms after the backlog had drained.
 The second collapse of the real run did not appear; the simulator's CPUs have no limit.
 
-**Fix.** None was tried. The client could count unanswered commits in its window, so that new transactions wait there.
+**Fix.** The client's window is also full at 16,384 unanswered commits, so new transactions wait there. A lower limit would stop reads
+sooner in an outage of the log. It was not measured on real processes.
 
-**Tests.** `BusyClientScenarioTest.refusesNothingAfterShortStallOfSequencer`, expected to fail, and its control `refusesNothingWithoutStall`.
+**What remains.** The byte limits of a gateway (C32) still refuse the backlog of larger commits, of over three such connections, or of transactions without reads.
+
+**Tests.** `BusyClientScenarioTest.refusesNothingAfterShortStallOfSequencer` and its control `refusesNothingWithoutStall`.

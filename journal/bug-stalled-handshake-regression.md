@@ -8,8 +8,10 @@
 
 **Fix.** The handshake after leaving an unavailable gateway has the 600 ms of a ping again.
 
-**What remains.** A new client whose first gateway is paused still waits 3 s. It cannot tell that from a queue of handshakes, and leaving such a queue makes it longer;
-`waitsLongerForTlsHandshakeThanForPing` requires that wait, and the protocol's page states it.
+**New clients.** One whose first gateway is paused still waited 3 s. It cannot tell that from a queue of handshakes, and leaving such a queue makes it longer.
+Now it keeps that handshake, starts a second after 600 ms, and closes the one that is not answered first. In a mass connect each client can therefore queue at two gateways, and some handshakes are wasted.
+A connection that has just failed over starts no second one, because all clients of a gateway do so together.
 
 **Test.** `FailoverTest.returnsToUnhealthyGatewayWithinOneSecondIfNextHandshakeStalls`, restored with its former limit.
-`FailoverTest.reachesSecondGatewayWithinOneSecondIfFirstHandshakeStalls` is expected to fail. Both it and the required wait could hold only with two handshakes at once.
+`FailoverTest.reachesSecondGatewayWithinOneSecondIfFirstHandshakeStalls` and `abandonsSecondHandshakeWhenFirstGatewayAnswers`.
+The first version of the former let no gateway answer, and so contradicted `waitsLongerForTlsHandshakeThanForPing`. That test keeps its limits, and now also expects the ping of the second handshake.

@@ -13,7 +13,8 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One connection starts transactions at a fixed rate while a node stalls or restarts. */
 class BusyClientScenarioTest {
@@ -36,7 +37,6 @@ class BusyClientScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-stall-causes-refusals.md")
   void refusesNothingAfterShortStallOfSequencer() {
     startTransactions(/* countPerMilli= */ 80);
     cluster.runFor(Duration.ofMillis(200));
@@ -52,21 +52,13 @@ class BusyClientScenarioTest {
 
   /** The gateway answers after 50 ms, as one does whose code is not compiled yet. */
   @Test
-  @ExpectedToFail("journal/bug-cold-gateway-refusals.md")
   void returnsToRestartedGatewayGradually() {
     startTransactions(/* countPerMilli= */ 1);
     cluster.runFor(Duration.ofMillis(200));
     SimulatedNode gateway = cluster.getNode("gateway-0");
     gateway.kill();
     cluster.runFor(Duration.ofMillis(500));
-    List<String> gatewayIds = new ArrayList<>();
-    cluster
-        .getNetwork()
-        .observeSends(sent -> {
-          if (sent.message() instanceof CommitRequest) {
-            gatewayIds.add(sent.receiverId());
-          }
-        });
+    List<String> gatewayIds = recordCommitRecipients();
     cluster
         .getNetwork()
         .holdMessages(sent ->
@@ -82,6 +74,43 @@ class BusyClientScenarioTest {
 
     assertThat(Collections.frequency(gatewayIds, gateway.getId()))
         .isLessThan(gatewayIds.size() / 2);
+  }
+
+  @ParameterizedTest(name = "isKilled={0}")
+  @ValueSource(booleans = {false, true})
+  void leavesPreviousGatewayThatFailsDuringGradualReturn(boolean isKilled) {
+    startTransactions(/* countPerMilli= */ 4);
+    SimulatedNode gateway = cluster.getNode("gateway-0");
+    SimulatedNode previousGateway = cluster.getNode("gateway-1");
+    gateway.kill();
+    cluster.runFor(Duration.ofMillis(500));
+    List<String> gatewayIds = recordCommitRecipients();
+    gateway.start();
+    cluster.waitUntil(() -> gatewayIds.contains(gateway.getId()), RECOVERY_TIMEOUT);
+
+    if (isKilled) {
+      previousGateway.kill();
+    } else {
+      previousGateway.pause();
+    }
+    gatewayIds.clear();
+    cluster.runFor(Duration.ofMillis(2500));
+
+    assertThat(Collections.frequency(gatewayIds, previousGateway.getId()))
+        .isLessThan(gatewayIds.size() / 100);
+    assertThat(failures.size()).isZero();
+  }
+
+  private List<String> recordCommitRecipients() {
+    List<String> gatewayIds = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .observeSends(sent -> {
+          if (sent.message() instanceof CommitRequest) {
+            gatewayIds.add(sent.receiverId());
+          }
+        });
+    return gatewayIds;
   }
 
   private void startTransactions(int countPerMilli) {

@@ -45,6 +45,7 @@ public final class ScriptedCluster implements Scheduler, ClientHost {
   private final class GatewayPeer implements Peer {
     final String gatewayId;
     long lastRequestId;
+    boolean hasReplied;
 
     GatewayPeer(String gatewayId) {
       this.gatewayId = gatewayId;
@@ -131,7 +132,7 @@ public final class ScriptedCluster implements Scheduler, ClientHost {
 
   @Override
   public boolean isAuthenticating(Peer peer) {
-    return isHandshakePending;
+    return isHandshakePending && !((GatewayPeer) peer).hasReplied;
   }
 
   @Override
@@ -180,6 +181,7 @@ public final class ScriptedCluster implements Scheduler, ClientHost {
   }
 
   public void sendReply(ClientMessage reply) {
+    lastPeer.hasReplied = true;
     environment.deliverMessage(lastPeer, reply);
   }
 

@@ -68,6 +68,7 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
   private static final int PING_ROUND_TRIP_COUNT = 4;
 
   private static final long NO_PING = 0;
+  private static final String HANDSHAKE_FAILURE = "did not complete the TLS handshake";
 
   private record Candidate(String gatewayId, Peer peer) {}
 
@@ -100,6 +101,7 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
   private boolean wasLastReplyServed;
 
   private @Nullable Candidate candidate;
+  private @Nullable GradualReturn gradualReturn;
 
   /** Includes the one that is running. */
   private int failedMigrationCount;
@@ -173,6 +175,22 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
     return peer;
   }
 
+  /** Returns {@code currentPeer}, or the previous one for the excess of a {@link GradualReturn}. */
+  public Peer selectRecipient(Peer currentPeer) {
+    return gradualReturn != null && registry.isOpen(gradualReturn.previousPeer)
+        ? gradualReturn.selectRecipient(currentPeer)
+        : currentPeer;
+  }
+
+  /** Counts a reply of either gateway. One that refuses quickly must not attract requests. */
+  public void countReply(Peer sender, boolean isServed) {
+    if (gradualReturn != null && (isServed || isCurrent(sender))) {
+      gradualReturn.recordReply(sender);
+    } else {
+      gradualReturn = null;
+    }
+  }
+
   public boolean isCurrent(Peer other) {
     return other.equals(peer);
   }
@@ -234,6 +252,12 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
     nextResendNanos = isServed ? Long.MIN_VALUE : nextResendNanos;
     wasLastReplyServed = isServed;
     activity.recordActivity(tickNanos);
+    if (wasHandshakeSlow && candidate != null) {
+      // A queued handshake costs its gateway nothing if it is abandoned.
+      registry.closePeer(candidate.peer());
+      candidate = null;
+      getSelector().clearFailures();
+    }
     wasHandshakeSlow = false;
     pingId = NO_PING;
     if (isServed && failureCount > 0 && state == State.CONNECTED) {
@@ -259,7 +283,10 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
       wasHandshakeSlow = true;
       if (tickNanos - connectTickNanos > getHandshakeTimeoutNanos(doublingCount)) {
         timeoutCount++;
-        failOver("did not complete the TLS handshake");
+        failOver(HANDSHAKE_FAILURE);
+      } else if (failureCount == 0 && tickNanos - connectTickNanos > getSilenceTimeoutNanos(0)) {
+        // The gateway may be paused, or queue handshakes. The first of two to answer is used.
+        avoidGateway(environment.getNanoTime());
       }
     } else if (pingId != NO_PING) {
       Backoff timeout = wasHandshakeSlow ? HANDSHAKE_TIMEOUT : PING_TIMEOUT;
@@ -285,9 +312,14 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
         timeout.getDelayNanos(doublingCount), PING_ROUND_TRIP_COUNT * activity.getRoundTripNanos());
   }
 
+  private long getSilenceTimeoutNanos(int doublingCount) {
+    return PING_DELAY.getDelayNanos(doublingCount)
+        + getPingTimeoutNanos(PING_TIMEOUT, doublingCount);
+  }
+
   private long getHandshakeTimeoutNanos(int doublingCount) {
     return hasLeftUnavailableGateway
-        ? PING_DELAY.getDelayNanos(doublingCount) + getPingTimeoutNanos(PING_TIMEOUT, doublingCount)
+        ? getSilenceTimeoutNanos(doublingCount)
         : getPingTimeoutNanos(HANDSHAKE_TIMEOUT, doublingCount);
   }
 
@@ -339,6 +371,7 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
     hasMigrated = false;
     peer = null;
     candidate = null;
+    gradualReturn = null;
     lastFailure = cause;
     firstFailureNanos = failureCount == 0 ? environment.getNanoTime() : firstFailureNanos;
     pingId = NO_PING;
@@ -402,14 +435,41 @@ public final class GatewayConnection implements GatewayRegistry.PeerOwner {
   /** The generation stays, because the requests in flight are still answered on the old peer. */
   private void finishMigration(Candidate target, Pong pong, long nowNanos) {
     candidate = null;
-    if (peer != null && getSelector().acceptsConnection(target.gatewayId(), pong.weights())) {
-      getSelector().setWeights(pong.weights());
-      registry.counters.migrations().increment();
-      failedMigrationCount = Math.max(0, failedMigrationCount - 1);
-      hasMigrated = true;
-      closePeerLater(peer);
-      transitionToConnected(target.gatewayId(), target.peer(), nowNanos);
+    Peer previousPeer = peer;
+    if (previousPeer == null
+        || !getSelector().acceptsConnection(target.gatewayId(), pong.weights())) {
+      return;
     }
+    if (wasHandshakeSlow) {
+      failOver(HANDSHAKE_FAILURE);
+    } else {
+      registry.counters.migrations().increment();
+      hasMigrated = true;
+      gradualReturn = null;
+      if (getSelector().isHealthy(gatewayId)) {
+        startGradualReturn(previousPeer);
+      } else {
+        closePeerLater(previousPeer);
+      }
+    }
+    getSelector().setWeights(pong.weights());
+    failedMigrationCount = Math.max(0, failedMigrationCount - 1);
+    transitionToConnected(target.gatewayId(), target.peer(), nowNanos);
+  }
+
+  private void startGradualReturn(Peer previousPeer) {
+    var started = new GradualReturn(previousPeer);
+    gradualReturn = started;
+    environment.schedule(
+        HANDSHAKE_TIMEOUT.initialNanos(),
+        () -> {
+          gradualReturn = started.equals(gradualReturn) ? null : gradualReturn;
+          if (started.hasUsedPreviousPeer()) {
+            closePeerLater(previousPeer);
+          } else {
+            registry.closePeer(previousPeer);
+          }
+        });
   }
 
   /** The jitter spreads the handshakes of the clients that return to a recovered gateway. */

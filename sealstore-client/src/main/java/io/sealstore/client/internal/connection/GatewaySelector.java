@@ -52,6 +52,10 @@ final class GatewaySelector {
     return GatewayWeight.findWeight(weights, gatewayId);
   }
 
+  boolean isHealthy(String gatewayId) {
+    return getWeight(gatewayId) == GatewayWeight.FULL && !failedIds.contains(gatewayId);
+  }
+
   boolean isUnavailable(String gatewayId) {
     return getWeight(gatewayId) == GatewayWeight.UNAVAILABLE;
   }

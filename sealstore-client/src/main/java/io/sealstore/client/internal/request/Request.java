@@ -51,6 +51,7 @@ public abstract class Request {
   private int refusalCount;
   private @Nullable Refusal lastRefusal;
   private boolean isThrottleable;
+  private boolean isCommit;
   private boolean hasUnansweredCopy;
 
   protected Request(Requester requester, Priority priority, long deadlineNanos) {
@@ -189,7 +190,7 @@ public abstract class Request {
     requester.throttle.addWaitingRequest(this);
   }
 
-  final void transitionToInFlight(Peer peer, long tickNanos) {
+  final void transitionToInFlight(Peer peer, long tickNanos, boolean isCommit) {
     leaveUnsent(State.IN_FLIGHT);
     recipient = peer;
     connectionGeneration = requester.connection.getGeneration();
@@ -197,6 +198,10 @@ public abstract class Request {
     lastRefusal = null;
     if (isThrottleable) {
       requester.throttle.addUnanswered(1);
+    }
+    this.isCommit = isCommit;
+    if (isCommit) {
+      requester.throttle.addUnansweredCommits(1);
     }
   }
 
@@ -208,6 +213,9 @@ public abstract class Request {
       recipient = null;
       if (isThrottleable) {
         requester.throttle.addUnanswered(-1);
+      }
+      if (isCommit) {
+        requester.throttle.addUnansweredCommits(-1);
       }
     }
     state = State.UNSENT;

@@ -10,6 +10,7 @@ import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.ChangeReply;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
+import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadReply;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.ReserveReply;
@@ -242,8 +243,11 @@ public final class RequestDispatcher {
       resendAfterBackoff(request);
     } else {
       addRequest(request, recentNanos + Timing.POLL_INTERVAL_NANOS);
-      request.transitionToInFlight(peer, clock.getTickNanos());
-      peer.send(request.createMessage(request.getRequestId()));
+      ClientMessage message = request.createMessage(request.getRequestId());
+      Peer recipient = request.needsEveryStripe() ? peer : connection.selectRecipient(peer);
+      request.transitionToInFlight(
+          recipient, clock.getTickNanos(), message instanceof CommitRequest);
+      recipient.send(message);
     }
   }
 
@@ -301,6 +305,7 @@ public final class RequestDispatcher {
     request.transitionToUnsent(/* isAnswered= */ true);
     Requester requester = request.requester;
     Refusal refusal = reply instanceof Refusal refused ? refused : null;
+    requester.connection.countReply(sender, refusal == null);
     // After a migration, the previous gateway's replies say nothing about the current one.
     if (requester.connection.isCurrent(sender)) {
       requester.connection.recordReply(

@@ -21,6 +21,12 @@ public final class Throttle {
   /** Bounds the queue in the socket, which the gateway can neither see nor refuse. */
   private static final int MAX_UNANSWERED_COUNT = 1024;
 
+  /**
+   * Reads can complete while the log stalls. So many small commits stay below the bytes that a
+   * gateway admits from one connection.
+   */
+  private static final int MAX_UNANSWERED_COMMIT_COUNT = 16 * MAX_UNANSWERED_COUNT;
+
   private static final int MIN_WINDOW_COUNT = 256;
   private static final long TARGET_QUEUE_NANOS = MILLISECONDS.toNanos(20);
 
@@ -28,8 +34,14 @@ public final class Throttle {
   private OverloadNotice notice = new OverloadNotice();
   private int windowCount = MAX_UNANSWERED_COUNT;
   private long minDelayNanos = Timing.MAX_CLIENT_ROUND_TRIP_NANOS;
+
+  /** Replaces {@link #minDelayNanos} after a period without an overload, which adds a queue. */
+  private long periodMinDelayNanos = Timing.MAX_CLIENT_ROUND_TRIP_NANOS;
+
+  private long periodStartNanos;
   private long intervalStartNanos;
   private int unansweredCount;
+  private int unansweredCommitCount;
   private int servedCount;
 
   private long nextReportNanos = Long.MIN_VALUE;
@@ -42,6 +54,7 @@ public final class Throttle {
   boolean allowsRequest(long nowNanos, RandomGenerator random) {
     boolean isOverloaded = notice.isValid(nowNanos);
     if (nowNanos - intervalStartNanos >= 2 * Timing.LOAD_SAMPLE_INTERVAL_NANOS) {
+      expireMinDelay(nowNanos, isOverloaded);
       windowCount = isOverloaded ? computeWindowCount(nowNanos) : MAX_UNANSWERED_COUNT;
       intervalStartNanos = nowNanos;
       servedCount = 0;
@@ -53,6 +66,8 @@ public final class Throttle {
   /** Forgets what the connection's previous gateway said. */
   void changeGateway(OverloadNotice gatewayNotice) {
     notice = gatewayNotice;
+    minDelayNanos = Timing.MAX_CLIENT_ROUND_TRIP_NANOS;
+    periodMinDelayNanos = minDelayNanos;
     windowCount = MAX_UNANSWERED_COUNT;
     servedCount = 0;
   }
@@ -63,7 +78,7 @@ public final class Throttle {
 
   /** Returns whether further requests must wait in the client. */
   boolean isWindowFull() {
-    return unansweredCount >= windowCount;
+    return unansweredCount >= windowCount || unansweredCommitCount >= MAX_UNANSWERED_COMMIT_COUNT;
   }
 
   void addWaitingRequest(Request request) {
@@ -86,10 +101,16 @@ public final class Throttle {
     unansweredCount += count;
   }
 
+  /** Like {@link #addUnanswered}, for a commit. */
+  void addUnansweredCommits(int count) {
+    unansweredCommitCount += count;
+  }
+
   /** Records how long the gateway took to serve a request. */
   void recordServedRequest(long delayNanos) {
     servedCount++;
     minDelayNanos = Math.min(minDelayNanos, delayNanos);
+    periodMinDelayNanos = Math.min(periodMinDelayNanos, delayNanos);
   }
 
   void recordLocalRefusal() {
@@ -111,6 +132,16 @@ public final class Throttle {
       hasReportedQueue = !waitingRequests.isEmpty();
       wasWindowFull = false;
       unreportedRefusalCount = 0;
+    }
+  }
+
+  private void expireMinDelay(long nowNanos, boolean isOverloaded) {
+    if (isOverloaded) {
+      periodStartNanos = nowNanos;
+    } else if (nowNanos - periodStartNanos >= Timing.SETTLING_TIME_NANOS) {
+      minDelayNanos = periodMinDelayNanos;
+      periodMinDelayNanos = Timing.MAX_CLIENT_ROUND_TRIP_NANOS;
+      periodStartNanos = nowNanos;
     }
   }
 

@@ -34,7 +34,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Failure detection, resending and the pairing of replies. */
 class FailoverTest {
@@ -57,6 +56,7 @@ class FailoverTest {
     cluster.isHandshakePending = true;
     var result = startRead("a");
     cluster.receiveRequest(ReadRequest.class);
+    cluster.receiveRequest(Ping.class); // The handshake of g1 is queued too.
     cluster.receiveRequest(ReadRequest.class);
     assertThat(cluster.getLastGatewayId()).isEqualTo("g0");
     cluster.answerRead(SNAPSHOT, createValue("v"));
@@ -67,16 +67,33 @@ class FailoverTest {
   }
 
   @Test
-  @ExpectedToFail(value = "stalled-handshake-regression", withExceptions = AssertionError.class)
   void reachesSecondGatewayWithinOneSecondIfFirstHandshakeStalls() {
     cluster.isHandshakePending = true;
-    var unused = startRead("a");
+    var result = startRead("a");
+    cluster.receiveRequest(ReadRequest.class);
 
-    do {
-      cluster.receiveRequest(ReadRequest.class);
-    } while (cluster.getLastGatewayId().equals("g0"));
+    cluster.sendReply(new Pong(cluster.receiveRequest(Ping.class).requestId(), List.of()));
+    cluster.answerRead(SNAPSHOT, createValue("v"));
 
+    assertThat(result).isCompleted();
+    assertThat(cluster.getLastGatewayId()).isEqualTo("g1");
     assertThat(cluster.getNanoTime()).isLessThan(SECONDS.toNanos(1));
+    assertThat(cluster.openPeers).containsExactly(cluster.getLastPeer());
+  }
+
+  @Test
+  void abandonsSecondHandshakeWhenFirstGatewayAnswers() {
+    cluster.isHandshakePending = true;
+    var result = startRead("a");
+    ReadRequest request = cluster.receiveRequest(ReadRequest.class);
+    Peer firstGateway = cluster.getLastPeer();
+    cluster.receiveRequest(Ping.class);
+
+    cluster.environment.deliverMessage(
+        firstGateway, new ReadReply(request.requestId(), SNAPSHOT, List.of(createValue("v"))));
+
+    assertThat(result).isCompleted();
+    assertThat(cluster.openPeers).containsExactly(firstGateway);
   }
 
   @Test

@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ThrottleTest {
   private static final int OFFERED_PER_MILLI = 100;
@@ -123,13 +122,11 @@ class ThrottleTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-untraced-refusals.md")
   void sizesWindowByRoundTripThatHasGrown() {
     assertWindowFitsNewRoundTrip(/* changesGateway= */ false);
   }
 
   @Test
-  @ExpectedToFail("journal/bug-untraced-refusals.md")
   void sizesWindowByRoundTripOfNewGateway() {
     assertWindowFitsNewRoundTrip(/* changesGateway= */ true);
   }
