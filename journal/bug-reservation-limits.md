@@ -37,6 +37,9 @@ Ending the report for the buyers, as the tester proposed, would have let it star
 
 **Tests.** In `ReservationTest`: `delaysNoWriterOfOtherKeyForWaiterOfLongAttempt`, `keepsLongAttemptWhoseFollowerHasTimeAfterLongQueue` and `refusesAtOnceIfQueueAndLongAttemptExceedLimitTogether`.
 
+`ClientRequestFuzzTest` expected an empty queue 30 s after its last request, although it can claim attempts of 35 minutes. That held only if a later claim happened to end each.
+It now releases the claims of over 15 s first.
+
 ### Why 40 ms cannot return
 
 In `long-attempts` every transaction increments one key, and the slow one computes its write for 2.5 s after its read. If it commits, serializability in log order allows no

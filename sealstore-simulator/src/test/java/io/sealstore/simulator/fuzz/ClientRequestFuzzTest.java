@@ -13,6 +13,7 @@ import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.ReserveRequest;
 import io.sealstore.protocol.message.ClientMessage.UnreserveRequest;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.transaction.Condition;
@@ -29,6 +30,7 @@ import io.sealstore.simulator.SimulatedNode;
 import io.sealstore.simulator.runtime.Simulation;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -54,7 +56,15 @@ class ClientRequestFuzzTest {
     var cluster = SimulatedCluster.startCluster(seed, Samples.SPEC);
     try (cluster) {
       List<Member> members = listMembers(cluster);
+      List<Long> longReservationIds = recordLongReservations(cluster);
       Collection<Message> unanswered = sendRequests(cluster, new Mutator(seed));
+      for (long reservationId : List.copyOf(longReservationIds)) {
+        cluster
+            .getOperator()
+            .sendRequest(
+                "gateway-0",
+                id -> new UnreserveRequest(id, reservationId, /* hasDeclined= */ false));
+      }
       cluster.runFor(Duration.ofSeconds(30));
 
       assertThat(unanswered)
@@ -120,6 +130,20 @@ class ClientRequestFuzzTest {
           .allMatch(gateway -> gateway.getMetric("gateway_in_flight_requests") >= 10);
       assertThat(cluster.getLayout().epoch()).isEqualTo(1);
     }
+  }
+
+  /** Returns a view of the reservations whose leases can rightly outlast the test's 30 s. */
+  private static List<Long> recordLongReservations(SimulatedCluster cluster) {
+    List<Long> reservationIds = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .observeSends(sent -> {
+          if (sent.message() instanceof ReserveRequest request
+              && request.claim().attemptMicros() > 15_000_000) {
+            reservationIds.add(request.reservationId());
+          }
+        });
+    return reservationIds;
   }
 
   /** Returns a view of the requests that have no reply yet. */
