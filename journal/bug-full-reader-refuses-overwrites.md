@@ -8,5 +8,6 @@
 
 **State.** Open. Admitting puts while any reader has memory would let the full one grow until it stops, which costs the shard its tolerance. Admitting
 only those that do not grow needs the old sizes from a reader, and a conflict check on them. Both are reasoned, and neither is built.
+The refusal is what [the manual](../docs/operations.md#reader-memory) promises (C27), and the remedy is a feature, so this stays a stated limit.
 
 **Test.** `SpaceLimitScenarioTest.overwritesRecordWhileOneReaderOfItsShardIsFull`, expected to fail.

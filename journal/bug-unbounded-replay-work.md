@@ -15,4 +15,7 @@ many scans of busy partitions in flight when a sequencer or a connection fails. 
 | A budget of steps per batch in replay | Aborts cheap records for their neighbours, and changes verdicts |
 | Refresh every resubmission that has ranges | The most promising. But a conflict that the refresh finds is no final answer, so the gateway must append a cancellation; and the commit model assumes that a resubmission keeps its snapshot |
 
+Each option is speed work on the commit path, and the last one weakens rule 9, by which only the log answers a resubmission. B11 concerns aborts and retries on hot records,
+which the filter does bound. So this stays a limit.
+
 **Test.** `ConflictFilterTest.limitsResubmissionsWithExpensiveRangeChecks` is expected to fail.
