@@ -47,6 +47,7 @@ write of the key between that read and its record. A write that is acknowledged 
 Writers arrive 20 times a second, so one waits for nearly 2.5 s or fails. Either the attempt starves, against B11 and C29, or the limit of 40 ms, which no document promises, is missed. C30 says that writers wait.
 
 The strictest limit is therefore the attempt plus the former 40 ms. `delaysWritersForOneLongAttemptAndCommitsIt` now has 2,540 ms instead of 2,700.
+That first failed with 2,660 ms: the 50 waiting writers were dismissed together, and collided. Followers of a long attempt now count as starving, and take turns.
 The former limit holds where the attempt gives way: in `StarvationScenarioTest.delaysNoBuyerForLongAttemptOfLowerPriority` and `delaysNoBuyerForAttemptThatExceedsTheirTimeout`.
 
 By the same argument an attempt that outlasts the writers' timeout cannot commit unless they fail. `commitsLongAttemptForWhichBuyersCannotWait` is expected to fail.

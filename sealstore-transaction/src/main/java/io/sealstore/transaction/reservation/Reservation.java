@@ -68,6 +68,9 @@ final class Reservation {
    */
   boolean isSuspended = true;
 
+  /** Whether its claim says so, or it has waited for a long attempt. */
+  boolean isStarving;
+
   final int priorityLevel;
   final Claim claim;
   final List<Access> reads = new ArrayList<>();
@@ -100,6 +103,7 @@ final class Reservation {
     this.rank = computeRank(priorityLevel, 2 * arrivalIndex);
     this.arrivalIndex = arrivalIndex;
     this.claim = request.claim();
+    this.isStarving = claim.isStarving();
     this.gateway = gateway;
     for (long hash : Arrays.stream(claim.reads().keyHashes()).distinct().toArray()) {
       reads.add(new Access(this, reads.size(), hash, null, null));

@@ -122,7 +122,7 @@ public final class ReservationQueue {
     }
     if (own.isHolder() && !estimator.isSerial(own)) {
       // The write may have taken the seat that the others wait for.
-      removeWithWaiters(own, waiter -> !waiter.claim.isStarving());
+      removeWithWaiters(own, waiter -> !waiter.isStarving);
     } else {
       removeReservation(own);
     }
@@ -343,9 +343,7 @@ public final class ReservationQueue {
    * that, and a busy key would stay reserved without anybody starving.
    */
   private boolean mayHold(Reservation reservation) {
-    return reservation.claim.isStarving()
-        || reservation.reads.isEmpty()
-        || estimator.isSerial(reservation);
+    return reservation.isStarving || reservation.reads.isEmpty() || estimator.isSerial(reservation);
   }
 
   /**
@@ -382,7 +380,9 @@ public final class ReservationQueue {
 
   private void grantOrFollow(Reservation reservation, @Nullable Reservation blocker) {
     reservation.blocker = blocker;
-    if (reservation.isSuspended && (blocker == null || !LongAttempts.isLong(blocker))) {
+    if (blocker != null && LongAttempts.isLong(blocker)) {
+      reservation.isStarving = true; // If they were dismissed, its many followers would collide.
+    } else if (reservation.isSuspended) {
       reservation.isSuspended = false;
       reads.addAccesses(reservation.reads);
       writes.addAccesses(reservation.writes);
