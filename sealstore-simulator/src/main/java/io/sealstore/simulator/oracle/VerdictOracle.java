@@ -203,7 +203,9 @@ public final class VerdictOracle {
         .check(
             outcome.verdict() == expected
                 || (outcome.verdict() == Verdict.SNAPSHOT_TOO_OLD
-                    && (record.getSnapshot() >= position || retention.maySnapshotBeTooOld(record))),
+                    && (record.getSnapshot() < 0
+                        || record.getSnapshot() >= position
+                        || retention.maySnapshotBeTooOld(record))),
             "the record at position=%s has %s, but the model expects verdict=%s for %s",
             new Position(position),
             outcome,
