@@ -44,16 +44,7 @@ class LogConflictScenarioTest {
   @Test
   void keepsRestartedNodeThatFirstHearsTwoSparesWithFormerDisks() {
     try (SimulatedCluster cluster = startAfterFormerLog(/* spareCount= */ 2)) {
-      List<String> spareIds = List.of("layout-0", "layout-1");
-      for (String nodeId : spareIds) {
-        cluster.getNode(nodeId).kill();
-        cluster.pollUntil(
-            "the layout server is replaced",
-            () ->
-                !cluster.getLayout().layoutServers().hasNode(nodeId)
-                    && cluster.isFullyReplicated());
-      }
-      spareIds.forEach(nodeId -> mountFormerDisk(cluster.getNode(nodeId)));
+      mountFormerDisksOnReplacedServers(cluster);
       SimulatedNode storageNode = cluster.getNode("storage-0");
       storageNode.kill();
       Runnable repair =
@@ -110,6 +101,34 @@ class LogConflictScenarioTest {
 
       assertThat(storageNode.findMember()).isEqualTo(member);
     }
+  }
+
+  /** They were two of the former log's three servers, so that log seems to have a quorum. */
+  @Test
+  @ExpectedToFail(
+      value = "operator-former-layout-nodes-capture-tools",
+      withExceptions = AssertionError.class)
+  void refusesFormerDisksOfTwoSpares() {
+    try (SimulatedCluster cluster = startAfterFormerLog(/* spareCount= */ 2)) {
+      mountFormerDisksOnReplacedServers(cluster);
+
+      cluster.runFor(Duration.ofSeconds(5));
+
+      assertThat(cluster.getNodes()).noneMatch(SimulatedNode::hasFormerLog);
+      assertThat(cluster.isFullyReplicated()).isTrue();
+    }
+  }
+
+  private static void mountFormerDisksOnReplacedServers(SimulatedCluster cluster) {
+    List<String> spareIds = List.of("layout-0", "layout-1");
+    for (String nodeId : spareIds) {
+      cluster.getNode(nodeId).kill();
+      cluster.pollUntil(
+          "the layout server is replaced",
+          () ->
+              !cluster.getLayout().layoutServers().hasNode(nodeId) && cluster.isFullyReplicated());
+    }
+    spareIds.forEach(nodeId -> mountFormerDisk(cluster.getNode(nodeId)));
   }
 
   private static SimulatedCluster startAfterFormerLog(int spareCount) {
