@@ -240,10 +240,10 @@ public final class SimulatedCluster implements AutoCloseable {
 
   /** Asks all layout nodes, and returns the status that the command-line tool would show. */
   public Optional<ClusterStatus> fetchStatus() {
-    return spec.topology().getNodeIds(Role.LAYOUT).stream()
-        .flatMap(id -> operator.fetchReply(id, StatusRequest::new, StatusReply.class).stream())
-        .map(StatusReply::status)
-        .max(ClusterStatus.BY_RECENCY);
+    return ClusterStatus.selectNewest(
+        spec.topology().getNodeIds(Role.LAYOUT).stream()
+            .flatMap(id -> operator.fetchReply(id, StatusRequest::new, StatusReply.class).stream())
+            .map(StatusReply::status));
   }
 
   /** Returns whether every group has 2f+1 running named members that report being repaired. */

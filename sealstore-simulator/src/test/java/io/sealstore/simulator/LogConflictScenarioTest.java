@@ -105,9 +105,6 @@ class LogConflictScenarioTest {
 
   /** They were two of the former log's three servers, so that log seems to have a quorum. */
   @Test
-  @ExpectedToFail(
-      value = "operator-former-layout-nodes-capture-tools",
-      withExceptions = AssertionError.class)
   void refusesFormerDisksOfTwoSpares() {
     try (SimulatedCluster cluster = startAfterFormerLog(/* spareCount= */ 2)) {
       mountFormerDisksOnReplacedServers(cluster);

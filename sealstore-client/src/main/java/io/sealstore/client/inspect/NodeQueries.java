@@ -3,6 +3,7 @@ package io.sealstore.client.inspect;
 import io.sealstore.client.ClientConfig;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.log.ClusterStatus;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.TagRange;
 import io.sealstore.protocol.message.AdminMessage.ReplayReply;
@@ -94,10 +95,11 @@ final class NodeQueries implements AutoCloseable {
 
   /** Returns the newest layout that a layout server knows. */
   Layout fetchLayout() throws IOException {
-    return sendRequests(Role.LAYOUT, StatusRequest::new, StatusReply.class).values().stream()
-        .map(reply -> reply.status().layout())
+    return ClusterStatus.selectNewest(
+            sendRequests(Role.LAYOUT, StatusRequest::new, StatusReply.class).values().stream()
+                .map(StatusReply::status))
+        .map(ClusterStatus::layout)
         .filter(Layout::isBootstrapped)
-        .max(Comparator.comparingLong(Layout::epoch))
         .orElseThrow(() -> new IOException("no layout server that answered knows a layout"));
   }
 

@@ -90,7 +90,7 @@ public final class StatusRoutes {
             metrics,
             (statusReplies, metricsReplies) -> {
               Optional<ClusterStatus> status =
-                  statusReplies.stream().map(StatusReply::status).max(ClusterStatus.BY_RECENCY);
+                  ClusterStatus.selectNewest(statusReplies.stream().map(StatusReply::status));
               return new Overview(
                   cluster.clusterId(),
                   timeMillis,

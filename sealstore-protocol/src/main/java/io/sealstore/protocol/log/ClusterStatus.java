@@ -6,6 +6,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The state of the cluster as one layout server sees it.
@@ -32,11 +34,29 @@ public record ClusterStatus(
     List<CutLink> cutLinks,
     List<Problem> problems) {
   /** Orders the reports of several layout servers, with the most recent and complete one last. */
-  public static final Comparator<ClusterStatus> BY_RECENCY =
+  private static final Comparator<ClusterStatus> BY_RECENCY =
       Comparator.<ClusterStatus>comparingLong(status -> status.layout().epoch())
           .thenComparingLong(status -> status.nodes().stream().filter(NodeStatus::isUp).count())
           .thenComparing(ClusterStatus::isAvailable)
           .thenComparingLong(ClusterStatus::watermark);
+
+  /**
+   * Returns the most recent report of the current log: one that is available, or else that of most
+   * reports. A former log usually has the higher epoch.
+   */
+  public static Optional<ClusterStatus> selectNewest(Stream<ClusterStatus> reports) {
+    Comparator<List<ClusterStatus>> byCredibility =
+        Comparator.<List<ClusterStatus>, Boolean>comparing(
+                group -> group.get(0).layout().isBootstrapped())
+            .thenComparing(group -> group.stream().anyMatch(ClusterStatus::isAvailable))
+            .thenComparingInt(List::size);
+    return reports
+        .collect(Collectors.groupingBy(report -> report.layout().logId()))
+        .values()
+        .stream()
+        .max(byCredibility)
+        .flatMap(group -> group.stream().max(BY_RECENCY));
+  }
 
   /**
    * Returns {@link #problems}, followed by the nodes that do no work although the cluster can do

@@ -7,6 +7,7 @@ import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.DiskOwner;
 import io.sealstore.log.disk.IncompatibleDiskException;
 import io.sealstore.log.layout.cluster.ClusterView;
+import io.sealstore.log.layout.cluster.Membership;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.Layout;
@@ -178,7 +179,10 @@ public final class LogGuard {
             "the gateway has not joined the log that this client has used"));
   }
 
-  /** Ends the incarnation if another log has f+1 layout nodes, and its own cannot have a quorum. */
+  /**
+   * Ends the incarnation if another log has f+1 layout nodes, and its own cannot have a quorum. A
+   * layout node that no layout names also yields to most layout nodes.
+   */
   private void recordConflict(Peer sender, long senderLogId) {
     String senderId = findLayoutNodeId(sender);
     if (senderId == null) {
@@ -196,7 +200,12 @@ public final class LogGuard {
             .filter(id -> cluster.findNode(id) != null && !conflictNanosByNodeId.containsKey(id))
             .count();
     int tolerance = context.getTopology().tolerance();
-    if (conflictNanosByNodeId.size() <= tolerance || remainingServerCount > tolerance) {
+    boolean isOutvoted =
+        2 * conflictNanosByNodeId.size() > cluster.getLayoutNodeIds().size()
+            && cluster.getLayoutNodeIds().contains(environment.getSelf().nodeId())
+            && !Membership.of(layout).getMembers().contains(environment.getSelf());
+    if (conflictNanosByNodeId.size() <= tolerance
+        || (remainingServerCount > tolerance && !isOutvoted)) {
       return;
     }
     String detail =

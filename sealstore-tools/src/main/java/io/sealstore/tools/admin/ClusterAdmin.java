@@ -176,17 +176,16 @@ public final class ClusterAdmin implements AutoCloseable {
   /** Returns the newest layout, without waiting for silent layout nodes once f+1 have answered. */
   public Layout fetchLayout() throws IOException {
     Topology topology = config.toTopology();
-    return client
-        .collectReplies(
-            topology.getNodeIds(Role.LAYOUT),
-            StatusRequest::new,
-            StatusReply.class,
-            REQUEST_TIMEOUT,
-            replies -> replies.size() > topology.tolerance())
-        .join()
-        .stream()
-        .map(StatusReply::status)
-        .max(ClusterStatus.BY_RECENCY)
+    List<StatusReply> statusReplies =
+        client
+            .collectReplies(
+                topology.getNodeIds(Role.LAYOUT),
+                StatusRequest::new,
+                StatusReply.class,
+                REQUEST_TIMEOUT,
+                replies -> replies.size() > topology.tolerance())
+            .join();
+    return ClusterStatus.selectNewest(statusReplies.stream().map(StatusReply::status))
         .orElseThrow(() -> new IOException("no layout server answers"))
         .layout();
   }
@@ -238,9 +237,9 @@ public final class ClusterAdmin implements AutoCloseable {
   }
 
   Optional<ClusterStatus> fetchNewestStatus() {
-    return collectLayoutReplies(StatusRequest::new, StatusReply.class).stream()
-        .map(StatusReply::status)
-        .max(ClusterStatus.BY_RECENCY);
+    return ClusterStatus.selectNewest(
+        collectLayoutReplies(StatusRequest::new, StatusReply.class).stream()
+            .map(StatusReply::status));
   }
 
   ClusterConfig getConfig() {
