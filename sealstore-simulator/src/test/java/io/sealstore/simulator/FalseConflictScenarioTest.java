@@ -8,6 +8,8 @@ import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.VersionedRecord;
+import io.sealstore.protocol.message.ClientMessage.CompareReply;
 import io.sealstore.protocol.message.LogMessage.GrantRequest;
 import io.sealstore.simulator.runtime.MessageRule;
 import java.time.Duration;
@@ -16,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The sequencer's filter has recorded a write that never commits. */
 class FalseConflictScenarioTest {
@@ -33,14 +36,7 @@ class FalseConflictScenarioTest {
   void commitsAfterWriteOfRecordThatCounterTransactionAborts() {
     var first = new SingleAttempt(FIRST_SEAT, transaction -> transaction.put(SECOND_SEAT, VALUE));
     var second = new SingleAttempt(SECOND_SEAT, _ -> {});
-    cluster.waitForResult(
-        writer.commitConditionally(
-            TransactionOptions.DEFAULT,
-            Map.of(),
-            writes -> {
-              writes.put(FIRST_SEAT, VALUE);
-              writes.addToCounter(Key.of("sold", "event"), 1, 0);
-            }));
+    putValueWithCounter(FIRST_SEAT);
 
     assertConflict(first, FIRST_SEAT);
     cluster.waitForResult(second.startCommit());
@@ -77,6 +73,43 @@ class FalseConflictScenarioTest {
 
     assertConflict(attempt, FIRST_SEAT);
     assertThat(cluster.getLogOracle().getEndOffset()).isEqualTo(endOffset);
+  }
+
+  /** An aborted write follows each of the gateway's comparisons. */
+  @Test
+  @ExpectedToFail("replay-conditional-false-conflict")
+  void commitsConditionallyBesideManyAbortedWrites() {
+    MessageRule comparisons = cluster.holdMessages(CompareReply.class);
+
+    var result =
+        writer.commitConditionally(
+            TransactionOptions.DEFAULT.withMaxAttemptCount(1),
+            Map.of(SECOND_SEAT, VersionedRecord.ABSENT_VERSION),
+            writes -> writes.put(SECOND_SEAT, VALUE));
+    for (int index = 0; index < 10; index++) {
+      cluster.runFor(Duration.ofMillis(5));
+      Key key = Key.of("seat", "s" + index);
+      var attempt = new SingleAttempt(key, transaction -> transaction.put(SECOND_SEAT, VALUE));
+      putValueWithCounter(key);
+      assertConflict(attempt, key);
+      comparisons.releaseMessages();
+      comparisons = cluster.holdMessages(CompareReply.class);
+    }
+    comparisons.releaseMessages();
+
+    cluster.waitForResult(result);
+  }
+
+  /** The filter refuses no record for this write, so replay aborts those that conflict. */
+  private void putValueWithCounter(Key key) {
+    cluster.waitForResult(
+        writer.commitConditionally(
+            TransactionOptions.DEFAULT,
+            Map.of(),
+            writes -> {
+              writes.put(key, VALUE);
+              writes.addToCounter(Key.of("sold", "event"), 1, 0);
+            }));
   }
 
   private void putValue(Key key) {
