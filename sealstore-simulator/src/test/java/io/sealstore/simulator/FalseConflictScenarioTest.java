@@ -18,7 +18,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The sequencer's filter has recorded a write that never commits. */
 class FalseConflictScenarioTest {
@@ -77,7 +76,6 @@ class FalseConflictScenarioTest {
 
   /** An aborted write follows each of the gateway's comparisons. */
   @Test
-  @ExpectedToFail("replay-conditional-false-conflict")
   void commitsConditionallyBesideManyAbortedWrites() {
     MessageRule comparisons = cluster.holdMessages(CompareReply.class);
 

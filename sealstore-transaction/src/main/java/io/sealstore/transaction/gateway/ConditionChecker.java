@@ -30,6 +30,7 @@ final class ConditionChecker {
   private final ReadRouter router;
   private final ReadBarrier barrier;
   private final CommitBatcher batcher;
+  private final ConflictVerifier conflictVerifier;
   private final Counter failureCount;
   private final Counter staleMismatchCount;
   private final Counter retryCount;
@@ -39,6 +40,7 @@ final class ConditionChecker {
     this.router = router;
     this.barrier = barrier;
     this.batcher = batcher;
+    this.conflictVerifier = new ConflictVerifier(router);
     Metrics metrics = environment.getMetrics();
     this.failureCount =
         metrics.getCounter("gateway_condition_failures", "Commits whose conditions did not hold");
@@ -180,10 +182,11 @@ final class ConditionChecker {
               Condition.createReadSet(request.conditions()),
               writes.mutations(),
               writes.counterUpdates());
-      batcher.addCommit(
-          call,
-          createSubmission(record),
-          (_, outcome, isFromLog) -> handleOutcome(outcome, isFromLog));
+      appendSubmission(createSubmission(record));
+    }
+
+    private void appendSubmission(Submission submission) {
+      batcher.addCommit(call, submission, this::handleOutcome);
     }
 
     /** An earlier copy may have caused the mismatch by committing, so only the log may answer. */
@@ -207,12 +210,16 @@ final class ConditionChecker {
     }
 
     /** The filter refuses only a record that no hop has sent twice, so it may be sent again. */
-    private void handleOutcome(Outcome outcome, boolean isFromLog) {
-      if (outcome.verdict() != Verdict.CONFLICT
-          || outcome.isReserved()
-          || ++conflictCount > MAX_CONFLICT_COUNT) {
+    private void handleOutcome(Submission submission, Outcome outcome, boolean isFromLog) {
+      if (outcome.verdict() != Verdict.CONFLICT || outcome.isReserved()) {
         cancelBarrier();
         call.sendOutcome(outcome, isFromLog);
+        return;
+      }
+      if (!isFromLog && ++conflictCount > MAX_CONFLICT_COUNT) {
+        cancelBarrier();
+        // The client may have no attempt left.
+        conflictVerifier.verifyConflict(call, submission, this::appendSubmission);
         return;
       }
       retryCount.increment();
