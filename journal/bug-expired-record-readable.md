@@ -16,11 +16,19 @@ because only the record's shard knows the expiry time.
   refused forever. A scan now waits at the reader, and only for the rows that were overdue when it first ran (`OverdueReads`).
 - core-overdue-record-after-pause. A resumed reader judged its queued reads by the time before its pause. They now wait for the next round of clock readings, for at most 1 s.
 
-**What remains.** A transaction that read the record in time, and whose commit an outage delays, still races with the delete, and may come first. It is then
-ordered before the expiry, as documented. Table scans return overdue records, and so do all reads while the disks refuse deletes.
+**Delayed commits.** A purchase that read its hold in time, and whose commit an outage delayed, still raced with the delete. Readers now report their earliest expiry
+time. While it is overdue, the gateway asks every shard about the reads of a resubmission or of a record with an old snapshot, just before its batch, and waits until none
+is overdue (`OverdueGuard`). Replay then finds the conflict, so no verdict or stored format changes. The alternative was that clients send the earliest expiry time of their reads.
+The gateway's clock would then abort transactions, even where the readers cannot delete the record and keep returning it.
 
-**Cost.** While the log is down, even stale reads of such records wait.
+**Table scans.** All pages have the first one's snapshot, so a reader cannot wait for a delete in a later page. The gateway delays the first page until no shard has a record that was overdue at its arrival.
 
-**Tests.** `OverdueExpiryScenarioTest`: `answersReadsOfOverdueRecordOnlyAfterItsExpiry`, `answersScansWhileRecordsKeepBecomingOverdue` and
-`returnsNoOverdueRecordAfterPauseOfReaders`.
-Its `abortsDelayedCommitThatReadRecordWhichIsNowOverdue` and `returnsNoOverdueRecordInTableScan` are expected to fail.
+**What remains.** These commits are ordered before the expiry, as documented: one that reaches the log within about 2 s of the expiry time; the first copy from the holder of a
+reservation, for which expiry waits so that long attempts do not starve; and a first copy while the hold's shard alone has no reader. All reads return overdue records while the disks refuse deletes,
+and so do `STALE` table scans.
+
+**Cost.** While the log is down, even stale reads of such records wait. A backlog of expirations delays the start of a scan of any table. While a shard has no reader, resubmissions
+with reads wait, unless all readers had reported that nothing would be overdue yet. `ReaderProgress` and `ShardRefresh` have one more field.
+
+**Tests.** `OverdueExpiryScenarioTest`: `answersReadsOfOverdueRecordOnlyAfterItsExpiry`, `answersScansWhileRecordsKeepBecomingOverdue`,
+`returnsNoOverdueRecordAfterPauseOfReaders`, `abortsDelayedCommitThatReadRecordWhichIsNowOverdue`, `abortsCommitThatOutageDelaysUntilItsHoldIsOverdue` and `returnsNoOverdueRecordInTableScan`.

@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -25,8 +26,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Contention does not delay expiry, and nothing is decided on a record that is long overdue. */
 class OverdueExpiryScenarioTest {
@@ -173,7 +174,6 @@ class OverdueExpiryScenarioTest {
 
   /** The outage delays both commits, and the purchase reaches its gateway first. */
   @Test
-  @ExpectedToFail(value = "expired-record-readable", withExceptions = AssertionError.class)
   void abortsDelayedCommitThatReadRecordWhichIsNowOverdue() {
     commitWrites(writes -> writes.put(PRESALE, new byte[1], Duration.ofSeconds(1)));
     MessageRule sweeps = holdSweeps();
@@ -195,8 +195,77 @@ class OverdueExpiryScenarioTest {
     assertThat(cluster.waitForResult(purchase).value()).as("isPurchased").isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "SEQUENCER, false",
+    "SEQUENCER, true",
+    "READER, false",
+    "READER, true",
+    "GATEWAY, false",
+    "GATEWAY, true"
+  })
+  void abortsCommitThatOutageDelaysUntilItsHoldIsOverdue(Role failedRole, boolean isScanned) {
+    Key hold = Key.of("hold", "section", "1");
+    commitWrites(writes -> writes.put(hold, new byte[1], Duration.ofSeconds(1)));
+    var outage = new CompletableFuture<Void>();
+    SimulatedClient buyer = cluster.connectClient();
+    var purchase =
+        buyer
+            .getApi()
+            .runTransaction(
+                TransactionOptions.DEFAULT.withTimeout(Duration.ofSeconds(30)),
+                transaction -> {
+                  CompletableFuture<Boolean> hasHold =
+                      isScanned
+                          ? transaction
+                              .scan(ScanQuery.ofPartition("hold", "section"))
+                              .thenApply(page -> !page.records().isEmpty())
+                          : transaction.get(hold).thenApply(Optional::isPresent);
+                  return hasHold.thenCombine(
+                      outage,
+                      (isHeld, _) -> {
+                        transaction.put(TICKET, new byte[1]);
+                        return isHeld;
+                      });
+                });
+    cluster.runFor(Duration.ofMillis(200));
+
+    cluster.getNodes(failedRole).forEach(SimulatedNode::kill);
+    cluster.runFor(Duration.ofSeconds(failedRole == Role.READER ? 3 : 0));
+    buyer.getProcess().runEvent(() -> outage.complete(null));
+    cluster.runFor(Duration.ofSeconds(3));
+    MessageRule sweeps = holdSweeps();
+    cluster.getNodes(failedRole).forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(5));
+    sweeps.dropMessages();
+
+    assertThat(cluster.waitForResult(purchase).value()).as("isPurchased").isFalse();
+  }
+
   @Test
-  @ExpectedToFail(value = "expired-record-readable", withExceptions = AssertionError.class)
+  void commitsDelayedTransactionThatReadNoOverdueRecord() {
+    commitWrites(writes -> {
+      writes.put(PRESALE, new byte[1], Duration.ofSeconds(1));
+      writes.put(TICKET, new byte[1], Duration.ofMinutes(1));
+    });
+    holdSweeps();
+    cluster.runFor(Duration.ofSeconds(3));
+
+    var result =
+        cluster.waitForResult(
+            client.runTransaction(transaction ->
+                transaction
+                    .get(TICKET)
+                    .thenApply(value -> {
+                      transaction.put(TICKET, new byte[2]);
+                      return value;
+                    })));
+
+    assertThat(result.value()).isPresent();
+    assertThat(result.retries()).isEmpty();
+  }
+
+  @Test
   void returnsNoOverdueRecordInTableScan() {
     commitWrites(writes -> writes.put(PRESALE, new byte[1], Duration.ofSeconds(1)));
     MessageRule sweeps = holdSweeps();

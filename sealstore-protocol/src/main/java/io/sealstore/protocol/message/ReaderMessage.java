@@ -39,10 +39,16 @@ public sealed interface ReaderMessage extends Message {
 
   /**
    * The reader holds {@code buckets} and has applied the log through {@code snapshot}. While {@code
-   * isMemoryFull}, gateways refuse new puts into those buckets.
+   * isMemoryFull}, gateways refuse new puts into those buckets. None of its live records that it
+   * can delete expires before {@code earliestExpiryMillis}.
    */
   @WireId(44)
-  record ReaderProgress(long snapshot, boolean isServing, boolean isMemoryFull, BucketRange buckets)
+  record ReaderProgress(
+      long snapshot,
+      boolean isServing,
+      boolean isMemoryFull,
+      BucketRange buckets,
+      long earliestExpiryMillis)
       implements ReaderMessage {}
 
   /** One outcome per record of the batch, whose entry the reader has applied at {@code offset}. */
@@ -71,11 +77,17 @@ public sealed interface ReaderMessage extends Message {
 
   /**
    * Checks, once the reader has applied {@code targetSnapshot}, that no record of {@code buckets}
-   * among the reads has changed since their snapshot. The answer is a {@code ValidateReply}.
+   * among the reads has changed since their snapshot. The answer is a {@code ValidateReply}. With
+   * {@code refusesOverdue}, unchanged reads are refused as unavailable if one is of an overdue
+   * record.
    */
   @WireId(51)
   record ShardRefresh(
-      long sessionId, BucketRange buckets, long targetSnapshot, ValidateRequest request)
+      long sessionId,
+      BucketRange buckets,
+      long targetSnapshot,
+      boolean refusesOverdue,
+      ValidateRequest request)
       implements ReaderMessage {}
 
   /** Compares conditions on keys and ranges of the reader's shard. */

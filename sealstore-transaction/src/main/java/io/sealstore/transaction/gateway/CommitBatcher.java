@@ -62,10 +62,13 @@ final class CommitBatcher {
       OutcomeHandler handler,
       @Nullable Split split,
       long arrivalNanos,
+      boolean hasCheckedExpiry,
       CompletionTracker.Cohort cohort) {}
 
   /** Excludes the time that a commit waits for a reader, which its client can make long. */
   final CompletionTracker appends = new CompletionTracker();
+
+  final OverdueGuard overdueGuard;
 
   private final Environment environment;
   private final GatewaySettings settings;
@@ -112,6 +115,7 @@ final class CommitBatcher {
     this.appender = new LogAppender(context);
     this.uploader = new PayloadUploader(context, settings.partBytes(), diskPressure, appends);
     this.clock = new ClusterClock(context, () -> {});
+    this.overdueGuard = new OverdueGuard(environment, readers, router, clock);
     this.timeToLiveQueue =
         new TimeToLiveQueue(
             environment, clock, new Pacer(environment, settings.barrierIntervalNanos(), null));
@@ -217,11 +221,22 @@ final class CommitBatcher {
 
   private void addSubmission(
       ClientCall call, Submission submission, OutcomeHandler handler, @Nullable Split split) {
+    addSubmission(call, submission, handler, split, /* hasCheckedExpiry= */ false);
+  }
+
+  private void addSubmission(
+      ClientCall call,
+      Submission submission,
+      OutcomeHandler handler,
+      @Nullable Split split,
+      boolean hasCheckedExpiry) {
     long nowNanos = environment.getNanoTime();
     if (unansweredCount++ == 0) {
       lastProgressNanos = nowNanos;
     }
-    var commit = new Commit(call, submission, handler, split, nowNanos, appends.startRequest());
+    var commit =
+        new Commit(
+            call, submission, handler, split, nowNanos, hasCheckedExpiry, appends.startRequest());
     if (split == null) {
       queue.addLast(commit);
       queuedBytes += call.sizeBytes();
@@ -263,7 +278,7 @@ final class CommitBatcher {
           && batchBytes < settings.maxBatchBytes()) {
         Commit commit = queue.removeFirst();
         queuedBytes -= commit.call().sizeBytes();
-        if (!tryDropCommit(commit, nowNanos)) {
+        if (!tryDropCommit(commit, nowNanos) && !tryCheckExpiry(commit, nowNanos)) {
           commits.add(commit);
           batchBytes += (int) commit.call().sizeBytes();
         }
@@ -274,7 +289,7 @@ final class CommitBatcher {
     }
     while (!splitQueue.isEmpty() && diskPressure.acceptsDeletes()) {
       Commit commit = splitQueue.removeFirst();
-      if (tryDropCommit(commit, nowNanos)) {
+      if (tryDropCommit(commit, nowNanos) || tryCheckExpiry(commit, nowNanos)) {
         continue;
       }
       long valueBytes =
@@ -291,6 +306,27 @@ final class CommitBatcher {
     commit.cohort().finishRequest(/* isCompleted= */ false);
     droppedCount.increment();
     commit.call().dropCommit();
+    return true;
+  }
+
+  /** Returns true if {@code commit} waits for the readers, and then joins its queue again. */
+  private boolean tryCheckExpiry(Commit commit, long nowNanos) {
+    if ((commit.hasCheckedExpiry() && nowNanos - commit.arrivalNanos() < Timing.MAX_LAG_NANOS)
+        || !overdueGuard.needsCheck(commit.submission(), nowNanos)) {
+      return false;
+    }
+    unansweredCount--;
+    commit.cohort().finishRequest(/* isCompleted= */ false);
+    overdueGuard.checkReads(
+        commit.call(),
+        commit.submission(),
+        () ->
+            addSubmission(
+                commit.call(),
+                commit.submission(),
+                commit.handler(),
+                commit.split(),
+                /* hasCheckedExpiry= */ true));
     return true;
   }
 
@@ -469,6 +505,7 @@ final class CommitBatcher {
                 commit.handler(),
                 split,
                 commit.arrivalNanos(),
+                commit.hasCheckedExpiry(),
                 commit.cohort());
         if (split == null) {
           queue.addFirst(copy);

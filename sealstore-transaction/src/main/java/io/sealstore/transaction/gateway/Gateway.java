@@ -128,9 +128,7 @@ public final class Gateway {
     ClientCall call =
         admitRead(client, request.requestId(), request.priority(), request.selector(), sizeBytes);
     if (call != null) {
-      call.session()
-          .startRead(
-              call, () -> router.routeTableScan(call.session().id, request, call::sendReply));
+      call.session().startRead(call, () -> batcher.overdueGuard.routeTableScan(call, request));
     }
   }
 

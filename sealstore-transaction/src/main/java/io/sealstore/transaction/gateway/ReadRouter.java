@@ -197,13 +197,27 @@ final class ReadRouter {
       long targetSnapshot,
       ValidateRequest validation,
       Consumer<ClientMessage> onReply) {
+    routeRefresh(sessionId, targetSnapshot, /* refusesOverdue= */ false, validation, onReply);
+  }
+
+  /** See {@link ShardRefresh} for {@code refusesOverdue}. */
+  void routeRefresh(
+      long sessionId,
+      long targetSnapshot,
+      boolean refusesOverdue,
+      ValidateRequest validation,
+      Consumer<ClientMessage> onReply) {
     int shardCount = readers.getShard(BucketRange.BUCKET_COUNT - 1) + 1;
     var replies = new RefreshReplies(shardCount, targetSnapshot, onReply);
     for (int shard = 0; shard < shardCount; shard++) {
       long id = environment.createRequestId();
       var message =
           new ShardRefresh(
-              sessionId, readers.getBuckets(shard), targetSnapshot, copyValidation(id, validation));
+              sessionId,
+              readers.getBuckets(shard),
+              targetSnapshot,
+              refusesOverdue,
+              copyValidation(id, validation));
       calls.startCall(shard, id, message, replies::addReply);
     }
   }

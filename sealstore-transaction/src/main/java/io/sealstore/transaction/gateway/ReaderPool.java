@@ -156,6 +156,21 @@ final class ReaderPool {
     return true;
   }
 
+  /**
+   * Returns whether a shard with a responsive reader may have a live record that expires by {@code
+   * timeMillis}. Such a reader is polled next.
+   */
+  boolean checkExpiringRecords(long timeMillis) {
+    boolean hasRecord = false;
+    for (RemoteReader reader : chosenReaders) {
+      if (reader != null && reader.isResponsive() && reader.earliestExpiryMillis <= timeMillis) {
+        reader.needsPoll = true;
+        hasRecord = true;
+      }
+    }
+    return hasRecord;
+  }
+
   /** Notes that {@code sender}, if it is a reader, is running and has applied {@code snapshot}. */
   void recordProgress(Peer sender, long snapshot) {
     RemoteReader reader = readersByPeer.get(sender);
@@ -172,6 +187,9 @@ final class ReaderPool {
       reader.hasNewReport = true;
       reader.isServing = progress.isServing();
       reader.isMemoryFull = progress.isMemoryFull();
+      if (progress.isServing()) {
+        reader.earliestExpiryMillis = progress.earliestExpiryMillis();
+      }
       reader.snapshot = progress.snapshot(); // A reader that restores moves backwards.
       recordProgress(sender, progress.snapshot());
       updateFullReaders();

@@ -28,6 +28,10 @@ final class RemoteReader {
   final Peer peer;
   BucketRange buckets = BucketRange.NONE;
   long snapshot;
+
+  /** As of the last report while this reader served, and 0 before the first. */
+  long earliestExpiryMillis;
+
   boolean needsPoll = true;
   boolean isServing;
   boolean isMemoryFull;

@@ -90,6 +90,10 @@ final class ExpirySweeper {
   private boolean isRoundDue = true;
 
   private long overdueMillis;
+
+  /** A lower bound of the expiry times of the records that have left the store's expiry queue. */
+  private long earliestTakenMillis = Long.MAX_VALUE;
+
   private long timeWaitEndNanos = Long.MAX_VALUE;
 
   private long diskFullEndNanos = Long.MIN_VALUE;
@@ -147,6 +151,13 @@ final class ExpirySweeper {
     return nowNanos < timeWaitEndNanos;
   }
 
+  /** Returns a lower bound of the live records' expiry times, unless the disks refuse deletes. */
+  long findEarliestExpiryMillis(RecordStore store) {
+    return environment.getNanoTime() < diskFullEndNanos
+        ? Long.MAX_VALUE
+        : Math.min(earliestTakenMillis, store.findEarliestExpiryMillis());
+  }
+
   /** Advances the sweep of {@code state}, which must be readable and recent. */
   void continueSweep(ShardState state) {
     while (!rounds.isEmpty() && hasEnded(rounds.element(), state)) {
@@ -159,21 +170,21 @@ final class ExpirySweeper {
     }
     if (isRoundDue) {
       isRoundDue = false;
-      updateOverdueTime(state.getStore());
       if (rounds.size() == MAX_OPEN_ROUND_COUNT || startRound(state)) {
         backlogTimer.arm(BACKLOG_INTERVAL_NANOS);
       }
+      updateOverdueTime(state.getStore());
     }
     reservedSweeps.continueSweeps(state);
   }
 
   private void updateOverdueTime(RecordStore store) {
     long timeMillis = clock.getPassedMillis() - NANOSECONDS.toMillis(Timing.MAX_LAG_NANOS);
-    boolean hasRecord =
-        store.hasDueExpiry(timeMillis)
-            || rounds.stream().anyMatch(round -> round.firstExpiryMillis <= timeMillis)
-            || reservedSweeps.hasRecordExpiringBy(timeMillis);
-    overdueMillis = hasRecord && environment.getNanoTime() >= diskFullEndNanos ? timeMillis : 0;
+    earliestTakenMillis = reservedSweeps.findEarliestExpiryMillis();
+    for (Round round : rounds) {
+      earliestTakenMillis = Math.min(earliestTakenMillis, round.firstExpiryMillis);
+    }
+    overdueMillis = findEarliestExpiryMillis(store) <= timeMillis ? timeMillis : 0;
   }
 
   private static boolean hasExpired(long expiryMillis, long timeMillis) {

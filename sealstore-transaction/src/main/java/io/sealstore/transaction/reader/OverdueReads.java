@@ -7,9 +7,12 @@ import io.sealstore.protocol.message.ClientMessage.CompareQuery;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.ScanReply;
 import io.sealstore.protocol.message.ClientMessage.ScanRequest;
+import io.sealstore.protocol.message.ClientMessage.ValidateReply;
+import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.reader.RequestQueue.Waiter;
 import io.sealstore.transaction.store.RecordStore;
 import java.util.ArrayList;
@@ -55,7 +58,7 @@ final class OverdueReads {
     if (overdueMillis == 0) {
       return false;
     }
-    List<Key> keys = new ArrayList<>(listReadKeys(waiter.request.request(), reply));
+    List<Key> keys = new ArrayList<>(listReadKeys(waiter.request, reply));
     keys.removeIf(key -> !sweeper.checkOverdueRecord(store, key, overdueMillis));
     if (keys.isEmpty()) {
       return false;
@@ -108,12 +111,18 @@ final class OverdueReads {
     heldKeyCount = 0;
   }
 
-  private static List<Key> listReadKeys(ClientMessage request, ClientMessage reply) {
-    return switch (request) {
+  private static List<Key> listReadKeys(ReadQuery query, ClientMessage reply) {
+    Key expiringKey = query.refresh() == null ? null : query.refresh().getFirstExpiringKey();
+    return switch (query.request()) {
       case ReadRequest read -> read.keys();
       case CompareQuery compare -> compare.conditions().stream().map(Condition::key).toList();
       case ScanRequest scan when reply instanceof ScanReply page ->
           page.rows().stream().map(row -> scan.partition().withSortKey(row.sortKey())).toList();
+      case ValidateRequest _
+          when expiringKey != null
+              && reply instanceof ValidateReply validated
+              && validated.outcome().verdict() == Verdict.COMMITTED ->
+          List.of(expiringKey);
       default -> List.of();
     };
   }

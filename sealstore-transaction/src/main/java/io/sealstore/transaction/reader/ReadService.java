@@ -195,7 +195,7 @@ final class ReadService {
     ValidateRequest request = refresh.request();
     if (checkBucket(peer, request, refresh.buckets().from())
         && checkBucket(peer, request, refresh.buckets().to() - 1)) {
-      var check = new ReadSetCheck(request.snapshot(), request.reads());
+      var check = new ReadSetCheck(request.snapshot(), request.reads(), refresh.refusesOverdue());
       var query = new ReadQuery(refresh.sessionId(), request, request.snapshot(), check, null);
       enqueueWaiter(
           new Waiter<>(peer, query, refresh.targetSnapshot(), 0, getSizeBytes(request.reads())));

@@ -109,7 +109,8 @@ public final class Reader {
         state.getAppliedSnapshot(),
         isServing && !context.health().isStopping,
         memory.isMemoryFull(),
-        shard.buckets());
+        shard.buckets(),
+        sweeper.findEarliestExpiryMillis(state.getStore()));
   }
 
   private ShardState createEmptyState() {

@@ -102,10 +102,11 @@ final class ReservedSweeps {
     return true;
   }
 
-  boolean hasRecordExpiringBy(long timeMillis) {
+  long findEarliestExpiryMillis() {
     return partitionsByHash.values().stream()
         .flatMap(partition -> partition.records.values().stream())
-        .anyMatch(expiryMillis -> expiryMillis <= timeMillis);
+        .min(Long::compare)
+        .orElse(Long.MAX_VALUE);
   }
 
   void continueSweeps(ShardState state) {

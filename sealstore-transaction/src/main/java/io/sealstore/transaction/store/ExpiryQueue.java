@@ -79,6 +79,18 @@ final class ExpiryQueue {
     return records;
   }
 
+  /** Returns a lower bound of the queued expiry times. Drops a bounded number of stale elements. */
+  long findEarliestMillis() {
+    for (int count = 0; count < EXAMINED_COUNT_PER_STEP && elementCount > 0; count++) {
+      findRecords(0);
+      if (matches.size > 0) {
+        break;
+      }
+      removeElement(0);
+    }
+    return elementCount == 0 ? Long.MAX_VALUE : getMillis(0);
+  }
+
   boolean hasDueElement(long nowMillis) {
     return elementCount > 0 && getMillis(0) <= nowMillis;
   }

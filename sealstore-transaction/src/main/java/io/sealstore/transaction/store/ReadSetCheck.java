@@ -21,6 +21,9 @@ public final class ReadSetCheck {
 
   private final long snapshot;
   private final ReadSet reads;
+  private final boolean tracksExpiry;
+  private @Nullable Key firstExpiringKey;
+  private long firstExpiryMillis = Long.MAX_VALUE;
   private int keyIndex;
   private int rangeIndex;
 
@@ -30,8 +33,18 @@ public final class ReadSetCheck {
   private @Nullable Outcome outcome;
 
   public ReadSetCheck(long snapshot, ReadSet reads) {
+    this(snapshot, reads, /* tracksExpiry= */ false);
+  }
+
+  public ReadSetCheck(long snapshot, ReadSet reads, boolean tracksExpiry) {
     this.snapshot = snapshot;
     this.reads = reads;
+    this.tracksExpiry = tracksExpiry;
+  }
+
+  /** With {@code tracksExpiry}, returns the checked live record that expires first, if any. */
+  public @Nullable Key getFirstExpiringKey() {
+    return firstExpiringKey;
   }
 
   /**
@@ -49,6 +62,7 @@ public final class ReadSetCheck {
       if (keyIndex < reads.keyHashes().length) {
         long hash = reads.keyHashes()[keyIndex++];
         checkVersion(store.getIndex().findVersionAbove(hash, snapshot), hash);
+        trackKey(store.getIndex(), hash);
       } else if (rangeIndex < reads.ranges().size()) {
         checkRange(store, reads.ranges().get(rangeIndex), endStepCount);
         rangeIndex += resumeSortKey == null ? 1 : 0;
@@ -66,6 +80,7 @@ public final class ReadSetCheck {
     if (fromSortKey.length == 0) {
       long hash = KeyHashes.hashKey(read.partitionHash(), KeySlice.NO_BYTES, 0, 0);
       checkVersion(index.findVersionAbove(hash, snapshot), read.partitionHash());
+      trackKey(index, hash);
     }
     List<Key> partitions = index.listPartitions(read.partitionHash());
     if (partitions.size() > 1) {
@@ -95,8 +110,27 @@ public final class ReadSetCheck {
                 }
                 cost.addSteps(1);
                 checkVersion(Records.getVersion(record), read.partitionHash());
+                trackRecord(record);
                 return outcome == null;
               });
+    }
+  }
+
+  private void trackKey(RecordIndex index, long hash) {
+    Key key = tracksExpiry ? index.findKey(hash) : null;
+    long record = key == null ? NativeMemory.NULL : index.findRecord(new KeySlice().wrapKey(key));
+    if (record != NativeMemory.NULL) {
+      trackRecord(record);
+    }
+  }
+
+  private void trackRecord(long record) {
+    if (tracksExpiry
+        && Records.hasExpiry(record)
+        && !Records.isTombstone(record)
+        && Records.getExpiryMillis(record) < firstExpiryMillis) {
+      firstExpiryMillis = Records.getExpiryMillis(record);
+      firstExpiringKey = Key.wrapEncoded(Records.copyEncodedKey(record));
     }
   }
 

@@ -261,6 +261,12 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     return readCost;
   }
 
+  /** Returns a time before which {@link #takeExpiredRecords} has nothing to return. */
+  public long findEarliestExpiryMillis() {
+    flushWrites();
+    return expiries.findEarliestMillis();
+  }
+
   /** Returns whether {@link #takeExpiredRecords} has anything to examine. */
   public boolean hasDueExpiry(long nowMillis) {
     flushWrites();

@@ -386,7 +386,8 @@ class GatewayTest {
     var buckets = BucketRange.ofShard(reader.getSelf().nodeId().charAt(0) - '0', 2);
     reader.addMessageHandler(
         PollReader.class,
-        (sender, _) -> sender.send(new ReaderProgress(SNAPSHOT, true, false, buckets)));
+        (sender, _) ->
+            sender.send(new ReaderProgress(SNAPSHOT, true, false, buckets, Long.MAX_VALUE)));
     reader.addMessageHandler(
         ShardCompare.class,
         (sender, compare) ->

@@ -202,7 +202,9 @@ class ReaderCallsTest {
       var buckets = BucketRange.ofShard(shard, 2);
       environment.addMessageHandler(
           PollReader.class,
-          (sender, _) -> sender.send(new ReaderProgress(getSnapshot(), isServing, false, buckets)));
+          (sender, _) ->
+              sender.send(
+                  new ReaderProgress(getSnapshot(), isServing, false, buckets, Long.MAX_VALUE)));
       environment.addMessageHandler(
           ShardCompare.class,
           (sender, compare) ->

@@ -196,7 +196,9 @@ class ReaderTest extends ReaderFixture {
     cluster.isStorageReachable = true;
     cluster.advanceMillis(5000);
     assertThat(sendRequest(new PollReader(1, false), ReaderProgress.class))
-        .isEqualTo(new ReaderProgress(getSnapshotAt(1), true, false, BucketRange.ofShard(0, 2)));
+        .isEqualTo(
+            new ReaderProgress(
+                getSnapshotAt(1), true, false, BucketRange.ofShard(0, 2), Long.MAX_VALUE));
   }
 
   @Test

@@ -1,0 +1,160 @@
+package io.sealstore.transaction.gateway;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.ClientMessage.Refusal.Reason;
+import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
+import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Timing;
+import io.sealstore.protocol.transaction.Contention;
+import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
+import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.transaction.format.Submission;
+import io.sealstore.transaction.time.ClusterClock;
+import java.util.List;
+
+/**
+ * Orders delayed commits and new table scans after the deletes of overdue records (rule 13). It
+ * only delays them, so no verdict depends on a clock.
+ */
+final class OverdueGuard {
+  private static final long SAMPLE_INTERVAL_NANOS = Timing.MAX_LAG_NANOS / 2;
+
+  /** A later snapshot was not known at {@code timeNanos}. */
+  private record Sample(long snapshot, long timeNanos) {}
+
+  private final Environment environment;
+  private final ReaderPool readers;
+  private final ReadRouter router;
+  private final ClusterClock clock;
+  private Sample newerSample = new Sample(0, 0);
+  private Sample olderSample = newerSample;
+
+  OverdueGuard(Environment environment, ReaderPool readers, ReadRouter router, ClusterClock clock) {
+    this.environment = environment;
+    this.readers = readers;
+    this.router = router;
+    this.clock = clock;
+    environment.scheduleRepeatedly(
+        SAMPLE_INTERVAL_NANOS,
+        () -> {
+          olderSample = newerSample;
+          newerSample = new Sample(readers.getNewestSnapshot(), environment.getNanoTime());
+        });
+  }
+
+  /**
+   * Returns whether {@code submission} may be delayed, and may have read a record that is overdue.
+   */
+  boolean needsCheck(Submission submission, long nowNanos) {
+    TransactionRecord record = submission.transaction();
+    if (record.reads().isEmpty() || !mayBeDelayed(submission, nowNanos) || isExpiry(record)) {
+      return false;
+    }
+    long overdueMillis = getOverdueMillis();
+    return readers.checkExpiringRecords(overdueMillis)
+        || awaitsLostShard(submission, overdueMillis);
+  }
+
+  /**
+   * Runs {@code onChecked} once no record that {@code submission} has read is overdue, or one has
+   * changed, or the client has left.
+   */
+  void checkReads(ClientCall call, Submission submission, Runnable onChecked) {
+    checkReadsSince(submission.transaction().snapshot(), call, submission, onChecked);
+  }
+
+  /**
+   * Routes {@code scan}. A fresh snapshot follows the deletes of all records that are overdue now.
+   */
+  void routeTableScan(ClientCall call, TableScanRequest scan) {
+    if (scan.selector().mode() == Mode.FRESH) {
+      awaitDeletes(
+          call,
+          scan,
+          /* firstOverdueMillis= */ 0,
+          environment.getNanoTime() + Timing.READ_TIMEOUT_NANOS);
+    } else {
+      router.routeTableScan(call.session().id, scan, call::sendReply);
+    }
+  }
+
+  /** Later pages must use the first one's snapshot, so no reader could wait for a delete. */
+  private void awaitDeletes(
+      ClientCall call, TableScanRequest scan, long firstOverdueMillis, long deadlineNanos) {
+    long overdueMillis =
+        firstOverdueMillis == 0 && clock.hasLogTime() ? getOverdueMillis() : firstOverdueMillis;
+    // After a pause the time is unknown, and any record with an expiry time may be overdue.
+    if (!readers.checkExpiringRecords(overdueMillis == 0 ? Long.MAX_VALUE - 1 : overdueMillis)) {
+      router.routeTableScan(call.session().id, scan, call::sendReply);
+    } else if (environment.getNanoTime() >= deadlineNanos) {
+      call.sendReply(new Refusal(0, Reason.UNAVAILABLE, "expired records await their deletion"));
+    } else {
+      environment.schedule(
+          Timing.TICK_NANOS, () -> awaitDeletes(call, scan, overdueMillis, deadlineNanos));
+    }
+  }
+
+  private void checkReadsSince(
+      long snapshot, ClientCall call, Submission submission, Runnable onChecked) {
+    long nowNanos = environment.getNanoTime();
+    if (call.isAbandoned(nowNanos) || !needsCheck(submission, nowNanos)) {
+      onChecked.run();
+      return;
+    }
+    router.routeRefresh(
+        call.session().id,
+        Math.max(snapshot, readers.getNewestSnapshot()),
+        /* refusesOverdue= */ true,
+        new ValidateRequest(0, submission.priority(), snapshot, submission.transaction().reads()),
+        reply -> {
+          if (reply instanceof Refusal refusal) {
+            long nextSnapshot =
+                refusal.reason() == Reason.SNAPSHOT_TOO_OLD
+                    ? readers.getNewestSnapshot()
+                    : snapshot;
+            environment.schedule(
+                Timing.RETRY_INTERVAL_NANOS,
+                () -> checkReadsSince(nextSnapshot, call, submission, onChecked));
+          } else {
+            onChecked.run();
+          }
+        });
+  }
+
+  /** Expiry waits for the holder of a reservation, so that a long attempt does not starve. */
+  private boolean mayBeDelayed(Submission submission, long nowNanos) {
+    boolean hasRecentSnapshot =
+        olderSample.snapshot() != 0
+            && submission.transaction().snapshot() > olderSample.snapshot()
+            && nowNanos - olderSample.timeNanos() <= Timing.MAX_LAG_NANOS;
+    return submission.isResubmission()
+        || (!hasRecentSnapshot
+            && submission.contention().reservationId() == Contention.NO_RESERVATION);
+  }
+
+  /**
+   * First copies do not wait for a shard without a reader while the other shards can commit them.
+   */
+  private boolean awaitsLostShard(Submission submission, long overdueMillis) {
+    if (readers.hasReaderForEveryShard()) {
+      return false;
+    }
+    List<RemoteReader> allReaders = readers.listReaders();
+    return (submission.isResubmission()
+            || allReaders.stream().noneMatch(RemoteReader::isResponsive))
+        && allReaders.stream().anyMatch(reader -> reader.earliestExpiryMillis <= overdueMillis);
+  }
+
+  private long getOverdueMillis() {
+    return clock.getPassedMillis() - NANOSECONDS.toMillis(Timing.MAX_LAG_NANOS);
+  }
+
+  private static boolean isExpiry(TransactionRecord record) {
+    return !record.mutations().isEmpty()
+        && record.mutations().getFirst().kind() == Mutation.Kind.EXPIRE;
+  }
+}
