@@ -11,9 +11,13 @@
 A no-op at the reader was the first idea, and is wrong. A reader sees only its shard's fragments, so the others would commit and acknowledge what it skips.
 It also cannot tell a damaged copy from a damaged entry.
 
-**What remains.** The mutations of a split commit span several entries, and the bodies of checkpoint chunks are compressed, so only readers decode them.
-A reader still stops at such an entry, and at one that an earlier version stored. The remedy is a restore. `EntryValidatorTest.refusesPartWithInvalidMutation` is expected to fail.
+At first only readers decoded the mutations of a split commit and the compressed bodies of checkpoint chunks. A replica now decompresses a chunk, and decodes its records or loads its rows into
+empty tables. Of a part it decodes the whole mutations. One that spans parts can span stripes, so the gateway decodes all parts before it appends their record, and uploads them again if that fails.
+Without the record, no reader decodes them.
 
-**Cost.** Each replica decodes each batch once more. The time was not measured.
+**What remains.** A reader still stops at an invalid entry that an earlier version stored; the remedy is a restore. Damage that leaves each entry decodable by itself is a
+[memory error](bug-diverged-reader-answers.md) that no decoder can find.
 
-**Test.** `UndecodableEntryScenarioTest`.
+**Cost.** Each replica decodes each batch and chunk once more, and loads the Zstandard library. A gateway keeps the parts of an upload until its end, and copies them once. The time was not measured.
+
+**Tests.** `UndecodableEntryScenarioTest`, `EntryValidatorTest`, `SplitCommitScenarioTest.encodesPartsAgainAfterDamageToMutationThatSpansThem`.

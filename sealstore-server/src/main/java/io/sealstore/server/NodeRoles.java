@@ -95,7 +95,11 @@ public final class NodeRoles {
     var _ =
         new StagingArea(
             context.environment(), settings.storage().maxBacklogBytes(), new BatchMerger());
-    return new StorageNode(context, disk, settings.storage(), new EntryValidator()::isDecodable);
+    return new StorageNode(
+        context,
+        disk,
+        settings.storage(),
+        new EntryValidator(settings.reader().replayFormat())::isDecodable);
   }
 
   private static Sequencer createSequencer(NodeContext context, NodeSettings settings) {

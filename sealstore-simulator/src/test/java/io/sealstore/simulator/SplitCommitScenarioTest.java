@@ -16,7 +16,10 @@ import io.sealstore.client.TransactionResult;
 import io.sealstore.log.StagingSettings;
 import io.sealstore.log.storage.StorageSettings;
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
+import io.sealstore.protocol.message.LogMessage.Stage;
+import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.protocol.message.ReaderMessage.Verdicts;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.transaction.format.EntryKind;
@@ -84,6 +87,34 @@ class SplitCommitScenarioTest {
     assertVisibleOnce(commit);
     assertThat(listEntries()).allMatch(entry -> entry.length < 256 << 10);
     assertThat(countEntries(EntryKind.SPLIT_BATCH)).isOne();
+  }
+
+  @Test
+  void encodesPartsAgainAfterDamageToMutationThatSpansThem() {
+    values.clear();
+    values.put(Key.of(TABLE, "maximum"), new byte[Limits.MAX_VALUE_BYTES]);
+    List<byte[]> damagedParts = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .observeSends(sent -> {
+          byte[] entry =
+              switch (sent.message()) {
+                case Write write -> write.entry();
+                case Stage stage -> stage.entry();
+                default -> null;
+              };
+          if (entry != null
+              && damagedParts.isEmpty()
+              && EntryKind.of(entry) == EntryKind.PAYLOAD_PART) {
+            int keySizeOffset =
+                Entries.getHeader(entry).limit() + Entries.FRAGMENT_PREFIX_BYTES + 1;
+            entry[keySizeOffset] = 0;
+            damagedParts.add(entry);
+          }
+        });
+
+    assertVisibleOnce(startCommit());
+    assertThat(damagedParts).hasSize(1);
   }
 
   /** One part per round trip of 80 ms would outlast the timeouts of the client and of the feed. */

@@ -2,8 +2,12 @@ package io.sealstore.transaction.checkpoint;
 
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.MalformedDataException;
+import io.sealstore.protocol.log.FragmentCursor;
 import io.sealstore.transaction.format.BatchEntry;
 import io.sealstore.transaction.format.EntryKind;
+import io.sealstore.transaction.replay.ReplayFormat;
+import io.sealstore.transaction.replay.ReplaySnapshot;
+import java.nio.BufferUnderflowException;
 
 /**
  * Decodes an entry as the readers of all shards would. A replica stores no entry that fails,
@@ -11,12 +15,19 @@ import io.sealstore.transaction.format.EntryKind;
  */
 public final class EntryValidator {
   private final BatchEntry batch = new BatchEntry(BucketRange.ALL);
+  private final ReplayFormat format;
+
+  public EntryValidator(ReplayFormat format) {
+    this.format = format;
+    ChunkCompression.loadLibrary();
+  }
 
   public boolean isDecodable(byte[] entry) {
     try {
       switch (EntryKind.of(entry)) {
-        case BATCH, PAYLOAD_PART, SPLIT_BATCH, PART_DISCARD -> batch.decodeEntry(entry);
-        case CHECKPOINT_CHUNK -> CheckpointEntries.decodeChunkHeader(entry);
+        case BATCH, SPLIT_BATCH, PART_DISCARD -> batch.decodeEntry(entry);
+        case PAYLOAD_PART -> batch.checkPart(entry);
+        case CHECKPOINT_CHUNK -> checkChunk(entry);
         case CHECKPOINT_MANIFEST, SLICE_MANIFEST -> {
           CheckpointEntries.decodeManifestHeader(entry);
           CheckpointEntries.decodeChunkList(entry);
@@ -24,8 +35,21 @@ public final class EntryValidator {
         case CHECKPOINT_REQUEST -> {}
       }
       return true;
-    } catch (MalformedDataException _) {
+    } catch (MalformedDataException
+        | IndexOutOfBoundsException
+        | IllegalArgumentException
+        | BufferUnderflowException _) {
       return false;
+    }
+  }
+
+  private void checkChunk(byte[] entry) {
+    boolean hasOnlyTables = CheckpointEntries.decodeChunkHeader(entry).hasOnlyTables();
+    byte[] chunk = ChunkCompression.decompressChunk(entry);
+    if (hasOnlyTables && new FragmentCursor(chunk).advance()) {
+      ReplaySnapshot.checkPart(CheckpointEntries.getMetadata(chunk), format);
+    } else {
+      RecordChunks.checkRecords(chunk);
     }
   }
 }

@@ -1,10 +1,13 @@
 package io.sealstore.transaction.checkpoint;
 
 import io.sealstore.Key;
+import io.sealstore.Limits;
+import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.log.Entries;
 import io.sealstore.protocol.log.FragmentCursor;
 import io.sealstore.transaction.checkpoint.CheckpointEntries.ChunkHeader;
 import io.sealstore.transaction.format.Bytes;
+import io.sealstore.transaction.format.MutationSink;
 import io.sealstore.transaction.format.StoredValues;
 import io.sealstore.transaction.store.RecordStore;
 import io.sealstore.transaction.store.VerifyingCursor;
@@ -56,6 +59,34 @@ final class RecordChunks implements ChunkSource {
   }
 
   static void restoreRecords(byte[] chunk, RecordStore store) {
+    decodeRecords(
+        chunk,
+        (version,
+            bytes,
+            prefixOffset,
+            sortKeyOffset,
+            sortKeySize,
+            valueOffset,
+            valueSize,
+            expiryMillis) ->
+            store.restoreRecord(
+                bytes,
+                prefixOffset,
+                sortKeyOffset,
+                sortKeySize,
+                valueOffset,
+                valueSize,
+                version,
+                expiryMillis));
+    store.flushWrites();
+  }
+
+  /** Throws where {@link #restoreRecords} would. */
+  static void checkRecords(byte[] chunk) {
+    decodeRecords(chunk, (_, _, _, _, _, _, _, _) -> {});
+  }
+
+  private static void decodeRecords(byte[] chunk, MutationSink sink) {
     for (var fragment = new FragmentCursor(chunk); fragment.advance(); ) {
       int offset = fragment.getOffset();
       int prefixOffset = NO_PREFIX;
@@ -67,19 +98,29 @@ final class RecordChunks implements ChunkSource {
         int sortKeyOffset = offset + KEY_OFFSET + prefixSize;
         int valueOffset = sortKeyOffset + sortKeySize;
         long version = Bytes.getLong(chunk, offset);
-        store.restoreRecord(
+        int valueSize = StoredValues.getValueSize(sizeField);
+        offset = valueOffset + StoredValues.getBodySize(sizeField);
+        if (version <= 0
+            || prefixOffset == NO_PREFIX
+            || (prefixSize > 0 && Key.readPrefixSize(chunk, prefixOffset) != prefixSize)) {
+          throw new MalformedDataException(
+              "version=" + version + " or prefixSize=" + prefixSize + " is invalid");
+        }
+        Key.checkPrefixSize(Key.readPrefixSize(chunk, prefixOffset));
+        Limits.checkLimit("sortKeySize", sortKeySize, Limits.MAX_SORT_KEY_BYTES);
+        Limits.checkLimit("valueSize", valueSize, Limits.MAX_VALUE_BYTES);
+        Limits.checkLimit("recordEnd", offset, fragment.getOffset() + fragment.getSize());
+        sink.applyMutation(
+            version,
             chunk,
             prefixOffset,
             sortKeyOffset,
             sortKeySize,
             valueOffset,
-            StoredValues.getValueSize(sizeField),
-            version,
+            valueSize,
             StoredValues.readExpiryMillis(chunk, valueOffset, sizeField));
-        offset = valueOffset + StoredValues.getBodySize(sizeField);
       }
     }
-    store.flushWrites();
   }
 
   @Override

@@ -187,6 +187,12 @@ public final class BatchEntry {
     splitPayload = new SplitPayload(parts, buckets);
   }
 
+  /** Decodes {@code part}, and throws if a mutation that lies wholly within it is invalid. */
+  public void checkPart(byte[] part) {
+    decodeEntry(part);
+    SplitPayload.checkPart(part, getPartReference().index() == 0);
+  }
+
   private void checkSplitEntry() {
     if (section.getRecordCount() != (kind == EntryKind.SPLIT_BATCH ? 1 : 0)
         || (partReference != null && partReference.index() < 0)) {

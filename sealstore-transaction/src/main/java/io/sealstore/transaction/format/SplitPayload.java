@@ -31,6 +31,20 @@ final class SplitPayload {
     }
   }
 
+  /** Throws if a mutation that lies wholly within {@code part} is invalid. */
+  static void checkPart(byte[] part, boolean isFirstPart) {
+    var payload = new SplitPayload(List.of(), BucketRange.ALL);
+    boolean isFirstPiece = isFirstPart;
+    for (var cursor = new FragmentCursor(part); cursor.advance(); ) {
+      ByteBuffer piece = wrapPiece(part, cursor);
+      boolean isLastPiece = part[cursor.getOffset()] == IS_LAST_PIECE;
+      if (isFirstPiece && isLastPiece) {
+        payload.addMutation(piece);
+      }
+      isFirstPiece = isLastPiece;
+    }
+  }
+
   void emitMutations(long position, long expiryBaseMillis, MutationSink sink) {
     for (EncodedMutation mutation : mutations) {
       byte[] bytes = mutation.bytes();
@@ -55,7 +69,7 @@ final class SplitPayload {
     for (byte[] part : parts) {
       for (var cursor = new FragmentCursor(part); cursor.advance(); ) {
         if (buckets.contains(cursor.getTag())) {
-          pieces.add(ByteBuffer.wrap(part, cursor.getOffset() + 1, cursor.getSize() - 1));
+          pieces.add(wrapPiece(part, cursor));
           if (part[cursor.getOffset()] == IS_LAST_PIECE) {
             addMutation(pieces.size() == 1 ? pieces.getFirst() : joinPieces(pieces));
             pieces.clear();
@@ -66,6 +80,10 @@ final class SplitPayload {
     if (!pieces.isEmpty()) {
       throw new MalformedDataException("the last part ends within a mutation");
     }
+  }
+
+  private static ByteBuffer wrapPiece(byte[] part, FragmentCursor cursor) {
+    return ByteBuffer.wrap(part, cursor.getOffset() + 1, cursor.getSize() - 1);
   }
 
   private static ByteBuffer joinPieces(List<ByteBuffer> pieces) {

@@ -4,6 +4,8 @@ import io.sealstore.log.NodeContext;
 import io.sealstore.log.client.Append;
 import io.sealstore.log.client.DiskPressureTracker;
 import io.sealstore.log.client.LogAppender;
+import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.message.ReaderMessage.Verdicts;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.FlushStage;
@@ -17,8 +19,12 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Appends the mutations of large commits as parts, ahead of their records (rule 14). Few parts are
@@ -29,6 +35,7 @@ final class PayloadUploader {
   /** However long a round trip is, the parts of the largest commit pass before a client resends. */
   static final long MAX_PART_INTERVAL_NANOS = Timing.TICK_NANOS / 2;
 
+  private static final Logger LOG = LoggerFactory.getLogger(PayloadUploader.class);
   private static final int MIN_WINDOW_PART_COUNT = 4;
   private static final int MAX_WINDOW_PART_COUNT = 32;
   private static final long NO_LATENCY = Long.MAX_VALUE;
@@ -36,21 +43,27 @@ final class PayloadUploader {
 
   private static final class Upload {
     final long id;
+    final List<Mutation> mutations;
     final SplitPayloadWriter writer;
     final ClientCall call;
     final Runnable onAbandoned;
     final Consumer<PartReference> onReplayed;
+
+    /** The entry of each part, as it was last sent. */
+    final SortedMap<Integer, byte[]> entriesByIndex = new TreeMap<>();
+
     int encodedCount;
     int replayedCount;
 
     Upload(
         long id,
-        SplitPayloadWriter writer,
+        List<Mutation> mutations,
         ClientCall call,
         Runnable onAbandoned,
         Consumer<PartReference> onReplayed) {
       this.id = id;
-      this.writer = writer;
+      this.mutations = mutations;
+      this.writer = new SplitPayloadWriter(mutations);
       this.call = call;
       this.onAbandoned = onAbandoned;
       this.onReplayed = onReplayed;
@@ -122,9 +135,8 @@ final class PayloadUploader {
     if (uploads.isEmpty() && appendsByBatchId.isEmpty()) {
       minLatencyNanos = NO_LATENCY;
     }
-    var writer = new SplitPayloadWriter(mutations);
     uploads.add(
-        new Upload(environment.getRandom().nextLong(), writer, call, onAbandoned, onReplayed));
+        new Upload(environment.getRandom().nextLong(), mutations, call, onAbandoned, onReplayed));
     startAppends();
   }
 
@@ -167,8 +179,20 @@ final class PayloadUploader {
     append.part.cohort().finishRequest(/* isCompleted= */ true);
     Upload upload = append.part.upload();
     if (++upload.replayedCount == upload.encodedCount && !upload.writer.hasNextPart()) {
-      upload.onReplayed.accept(new PartReference(upload.id, upload.encodedCount));
+      finishUpload(upload);
     }
+  }
+
+  /** No replica can check a mutation that spans parts, and its record would stop the readers. */
+  private void finishUpload(Upload upload) {
+    try {
+      new BatchEntry(BucketRange.ALL).decodeParts(List.copyOf(upload.entriesByIndex.values()));
+    } catch (MalformedDataException e) {
+      LOG.error("The parts of uploadId={} are invalid; encoding them again", upload.id, e);
+      startUpload(upload.mutations, upload.call, upload.onAbandoned, upload.onReplayed);
+      return;
+    }
+    upload.onReplayed.accept(new PartReference(upload.id, upload.encodedCount));
   }
 
   /** One attempt to append a part. Replay ignores a second copy. */
@@ -198,11 +222,14 @@ final class PayloadUploader {
 
     @Override
     public byte[] createEntry() {
-      return BatchEntry.encodePart(
-          environment.getSelf().incarnation(),
-          batchId,
-          new PartReference(part.upload().id, part.index()),
-          part.fragments().duplicate());
+      byte[] entry =
+          BatchEntry.encodePart(
+              environment.getSelf().incarnation(),
+              batchId,
+              new PartReference(part.upload().id, part.index()),
+              part.fragments().duplicate());
+      part.upload().entriesByIndex.put(part.index(), entry);
+      return entry;
     }
 
     @Override

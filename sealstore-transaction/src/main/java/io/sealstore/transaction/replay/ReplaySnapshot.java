@@ -6,6 +6,7 @@ import io.sealstore.protocol.codec.RecordCodec;
 import io.sealstore.protocol.log.Entries;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +32,13 @@ public final class ReplaySnapshot {
 
   /** The state that is not in a table. It has one evicted position per table. */
   public record Summary(
-      ReplayFormat format, long batchOffset, long logBytes, long digest, long[] evictedPositions) {}
+      ReplayFormat format, long batchOffset, long logBytes, long digest, long[] evictedPositions) {
+    void checkFormat(ReplayFormat expected) {
+      if (!format.equals(expected)) {
+        throw new MalformedDataException("format=" + format + " differs from " + expected);
+      }
+    }
+  }
 
   private record PendingGeneration(int tableIndex, Generation generation) {}
 
@@ -92,6 +99,19 @@ public final class ReplaySnapshot {
       default -> throw new MalformedDataException("partType=" + type + " is unknown");
     }
     return null;
+  }
+
+  /** Loads {@code part} into empty tables, and so throws where any import would. */
+  public static void checkPart(ByteBuffer part, ReplayFormat format) {
+    List<Generations<?>> tables = new ArrayList<>(new ConflictTable(format, 1, 0).getTables());
+    tables.add(new ClientTable(format).getTable());
+    if (part.get(part.position()) == ROWS_PART) {
+      tables.get(part.get(part.position() + 1)).addGeneration(); // The rows may continue one.
+    }
+    Summary summary = importPart(part, tables, new CounterTable());
+    if (summary != null) {
+      summary.checkFormat(format);
+    }
   }
 
   private void exportRows(int targetBytes, ByteBuffer output) {

@@ -233,9 +233,7 @@ public final class Replayer {
   public void importPart(ByteBuffer part) {
     ReplaySnapshot.Summary summary = ReplaySnapshot.importPart(part, listTables(), counters);
     if (summary != null) {
-      if (!summary.format().equals(format)) {
-        throw new MalformedDataException("format=" + summary.format() + " differs from " + format);
-      }
+      summary.checkFormat(format);
       batchOffset = summary.batchOffset();
       logBytes = summary.logBytes();
       digest = summary.digest();
