@@ -30,7 +30,9 @@ final class TableChunks implements ChunkSource {
     return copiedBytes;
   }
 
-  /** The tables have no digest of their own. The audit compares the verdicts that they gave. */
+  /**
+   * The export of a damaged row throws, and the audit compares the verdicts that the tables gave.
+   */
   @Override
   public boolean matchesDigest() {
     return true;

@@ -194,6 +194,7 @@ final class ConflictTable {
       SortKeyGeneration generation = sortKeys.getGeneration(age);
       int node = generation.getNewestNode(read.getPartitionHash());
       for (; node != SortKeyGeneration.NO_NODE; node = generation.getPreviousNode(node)) {
+        generation.verifyNode(node);
         if (generation.getPosition(node) <= snapshot) {
           return NO_WRITE;
         }

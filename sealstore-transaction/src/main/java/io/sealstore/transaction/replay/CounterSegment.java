@@ -1,8 +1,8 @@
 package io.sealstore.transaction.replay;
 
-import com.dynatrace.hash4j.hashing.Hashing;
 import io.sealstore.Key;
 import io.sealstore.transaction.format.Bytes;
+import io.sealstore.transaction.store.Parity;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,6 +16,7 @@ import java.util.TreeMap;
  * </pre>
  *
  * A row that fails its checksum throws, so that neither a verdict nor a checkpoint depends on it.
+ * The sign bit of a hash or a slot is its {@link Parity}.
  */
 final class CounterSegment {
   private static final int HASH_OFFSET = 8;
@@ -55,13 +56,13 @@ final class CounterSegment {
   private long liveBytes;
 
   long getValue(Key key) {
-    int row = slots[findSlot(key)];
+    int row = Parity.decodeInt(slots[findSlot(key)]);
     return row == NO_ROW ? 0 : readValue(rows, row, key);
   }
 
   /** Returns the previous value. */
   long setValue(Key key, long value) {
-    int row = slots[findSlot(key)];
+    int row = Parity.decodeInt(slots[findSlot(key)]);
     long previous = row == NO_ROW ? 0 : readValue(rows, row, key);
     int rowBytes = KEY_OFFSET + key.getEncoded().length;
     if (row != NO_ROW && row >= sharedEndOffset) {
@@ -96,13 +97,13 @@ final class CounterSegment {
   /** Returns the slot of {@code key}, or else the empty slot that it would get. */
   private int findSlot(Key key) {
     byte[] encoded = key.getEncoded();
-    int hash = (int) key.getHash();
+    int hash = getRowHash(key);
     for (int slot = hash & (slots.length - 1); ; slot = (slot + 1) & (slots.length - 1)) {
-      int row = slots[slot];
+      int row = Parity.decodeInt(slots[slot]);
       if (row == NO_ROW) {
         return slot;
       }
-      if (Bytes.getInt(rows, row + HASH_OFFSET) == hash) {
+      if (Parity.decodeInt(Bytes.getInt(rows, row + HASH_OFFSET)) == hash) {
         if (Arrays.equals(
             rows, row + KEY_OFFSET, getRowEnd(rows, row), encoded, 0, encoded.length)) {
           return slot;
@@ -115,10 +116,10 @@ final class CounterSegment {
   private void appendRow(Key key, long value) {
     int slot = findSlot(key);
     usedSlotCount += slots[slot] == NO_ROW ? 1 : 0;
-    slots[slot] = endOffset;
+    slots[slot] = Parity.encodeInt(endOffset);
     byte[] encoded = key.getEncoded();
     writeValue(endOffset, key, value);
-    Bytes.putInt(rows, endOffset + HASH_OFFSET, (int) key.getHash());
+    Bytes.putInt(rows, endOffset + HASH_OFFSET, Parity.encodeInt(getRowHash(key)));
     Bytes.putUnsignedShort(rows, endOffset + KEY_SIZE_OFFSET, (char) encoded.length);
     System.arraycopy(encoded, 0, rows, endOffset + KEY_OFFSET, encoded.length);
     endOffset += KEY_OFFSET + encoded.length;
@@ -129,7 +130,8 @@ final class CounterSegment {
     byte[] oldRows = rows;
     int[] liveRows =
         Arrays.stream(slots)
-            .filter(row -> row != NO_ROW && Bytes.getLong(oldRows, row) != 0)
+            .map(Parity::decodeInt)
+            .filter(row -> row != NO_ROW && !isZero(oldRows, row))
             .toArray();
     rows = new byte[Math.toIntExact(FIRST_ROW + liveBytes + liveBytes / 4 + addedBytes)];
     slots = new int[2 * Integer.highestOneBit(2 + liveRows.length * 5 / 3)];
@@ -137,11 +139,11 @@ final class CounterSegment {
     endOffset = FIRST_ROW;
     sharedEndOffset = 0;
     for (int row : liveRows) {
-      int slot = Bytes.getInt(oldRows, row + HASH_OFFSET) & (slots.length - 1);
+      int slot = Parity.decodeInt(Bytes.getInt(oldRows, row + HASH_OFFSET)) & (slots.length - 1);
       while (slots[slot] != NO_ROW) {
         slot = (slot + 1) & (slots.length - 1);
       }
-      slots[slot] = endOffset;
+      slots[slot] = Parity.encodeInt(endOffset);
       int sizeBytes = getRowEnd(oldRows, row) - row;
       System.arraycopy(oldRows, row, rows, endOffset, sizeBytes);
       endOffset += sizeBytes;
@@ -162,12 +164,21 @@ final class CounterSegment {
     return value;
   }
 
+  /** A damaged value of 0 throws, because a rebuild would drop its row. */
+  private static boolean isZero(byte[] rows, int row) {
+    return Bytes.getLong(rows, row) == 0 && readValue(rows, row, copyKey(rows, row)) == 0;
+  }
+
+  private static int getRowHash(Key key) {
+    return (int) key.getHash() & Integer.MAX_VALUE;
+  }
+
   private static Key copyKey(byte[] rows, int row) {
     return Key.wrapEncoded(Arrays.copyOfRange(rows, row + KEY_OFFSET, getRowEnd(rows, row)));
   }
 
   private static char computeChecksum(Key key, long value) {
-    return (char) Hashing.xxh3_64().hashLongLongToLong(key.getHash(), value);
+    return Generation.foldWord(key.getHash() ^ value);
   }
 
   private static int getRowEnd(byte[] rows, int row) {

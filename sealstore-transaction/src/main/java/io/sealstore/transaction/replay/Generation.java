@@ -1,6 +1,8 @@
 package io.sealstore.transaction.replay;
 
 import java.nio.ByteBuffer;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /** The rows that a table received during one interval of the log. Only the newest one changes. */
 abstract class Generation {
@@ -33,11 +35,24 @@ abstract class Generation {
 
   /** Implements {@link #exportRows} for rows of {@code rowWidth} consecutive cells. */
   static int exportCells(
-      long[] cells, int rowWidth, int rowCount, int cursor, int maxBytes, ByteBuffer output) {
+      long[] cells,
+      int rowWidth,
+      int rowCount,
+      int cursor,
+      int maxBytes,
+      ByteBuffer output,
+      IntConsumer rowVerifier) {
     int endRow = Math.min(rowCount, cursor + Math.ceilDiv(maxBytes, rowWidth * Long.BYTES));
     int cellCount = (endRow - cursor) * rowWidth;
     output.asLongBuffer().put(cells, cursor * rowWidth, cellCount);
     output.position(output.position() + cellCount * Long.BYTES);
+    IntStream.range(cursor, endRow).forEach(rowVerifier);
     return endRow == rowCount ? -1 : endRow;
+  }
+
+  /** Returns a checksum that any one bit of {@code word} changes. It distributes over XOR. */
+  static char foldWord(long word) {
+    int half = Long.hashCode(word);
+    return (char) (half ^ half >>> Character.SIZE);
   }
 }

@@ -1,5 +1,7 @@
 package io.sealstore.transaction.replay;
 
+import io.sealstore.transaction.store.CorruptRecordException;
+import io.sealstore.transaction.store.Parity;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -20,9 +22,10 @@ final class HashGeneration extends Generation {
   private static final int ROW_NUMBER_MASK = MAX_ROW_COUNT - 1;
   private static final int FILTER_MASK_COUNT = 512;
 
-  /** Words with three bits set in their upper half. */
+  /** Words with three bits set in their upper half, below the sign bit. Some occur twice. */
   private static final int[] FILTER_MASKS =
       IntStream.range(0, MAX_ROW_COUNT)
+          .map(bits -> bits & Short.MAX_VALUE)
           .filter(bits -> Integer.bitCount(bits) == 3)
           .limit(FILTER_MASK_COUNT)
           .map(bits -> bits << Character.SIZE)
@@ -30,23 +33,32 @@ final class HashGeneration extends Generation {
 
   private final long[] cells;
 
-  /** Per chain, its filter in the upper half and the number of its newest row in the lower. */
+  /**
+   * Per chain, its parity and filter in the upper half and the number of its newest row in the
+   * lower.
+   */
   private final int[] heads;
 
-  /** Per row, the number of the previous row of its chain. Every chain ends at row 0. */
-  private final char[] links;
+  /**
+   * Per row, its checksum in the upper half and the number of the previous row of its chain in the
+   * lower. Every chain ends at row 0.
+   */
+  private final int[] links;
 
   private int rowCount;
 
   HashGeneration(int maxRowCount) {
-    this(new long[maxRowCount * ROW_WIDTH], maxRowCount);
+    this(
+        new long[maxRowCount * ROW_WIDTH],
+        new int[maxRowCount],
+        Integer.highestOneBit(maxRowCount));
   }
 
-  private HashGeneration(long[] cells, int indexedRowCount) {
+  private HashGeneration(long[] cells, int[] links, int chainCount) {
 
     this.cells = cells;
-    this.heads = new int[Integer.highestOneBit(indexedRowCount)];
-    this.links = new char[indexedRowCount];
+    this.heads = new int[chainCount];
+    this.links = links;
   }
 
   /**
@@ -54,11 +66,12 @@ final class HashGeneration extends Generation {
    * #NO_ROW}. Positions must not decrease from one row to the next.
    */
   int findRow(long key, long bound) {
-    int head = heads[getChain(key)];
+    int head = getHead(key);
     if ((~head & getFilterMask(key)) != 0) {
       return NO_ROW;
     }
-    for (int number = head & ROW_NUMBER_MASK; ; number = links[number]) {
+    for (int number = head & ROW_NUMBER_MASK; ; number = links[number] & ROW_NUMBER_MASK) {
+      verifyRow(number);
       int row = number * ROW_WIDTH;
       if (cells[row + 1] <= bound) {
         return NO_ROW;
@@ -91,15 +104,15 @@ final class HashGeneration extends Generation {
 
   /** Returns 1 if the filter of its chain admits {@code key} and otherwise 0, without a branch. */
   int testFilter(long key) {
-    int missingBits = (~heads[getChain(key)] & getFilterMask(key)) >>> 1;
+    int missingBits = (~getHead(key) & getFilterMask(key)) >>> 1;
     return (missingBits - 1) >>> (Integer.SIZE - 1);
   }
 
   /** Loads the two newest rows of the chain of {@code key}, without a branch. */
   long loadRows(long key) {
-    int number = heads[getChain(key)] & ROW_NUMBER_MASK;
+    int number = getHead(key) & ROW_NUMBER_MASK;
     int row = number * ROW_WIDTH;
-    return cells[row] + cells[links[number] * ROW_WIDTH];
+    return cells[row] + cells[(links[number] & ROW_NUMBER_MASK) * ROW_WIDTH];
   }
 
   @Override
@@ -115,8 +128,10 @@ final class HashGeneration extends Generation {
 
   @Override
   HashGeneration takeSnapshot() {
-    // An export needs no index.
-    var copy = new HashGeneration(Arrays.copyOf(cells, rowCount * ROW_WIDTH), 0);
+    // An export needs no chain heads.
+    var copy =
+        new HashGeneration(
+            Arrays.copyOf(cells, rowCount * ROW_WIDTH), Arrays.copyOf(links, rowCount), 0);
     copy.rowCount = rowCount;
     copy.highestPosition = highestPosition;
     return copy;
@@ -124,7 +139,7 @@ final class HashGeneration extends Generation {
 
   @Override
   int exportRows(int cursor, int maxBytes, ByteBuffer output) {
-    return exportCells(cells, ROW_WIDTH, rowCount, cursor, maxBytes, output);
+    return exportCells(cells, ROW_WIDTH, rowCount, cursor, maxBytes, output, this::verifyRow);
   }
 
   @Override
@@ -144,10 +159,26 @@ final class HashGeneration extends Generation {
     int number = rowCount++;
     cells[number * ROW_WIDTH] = key;
     cells[number * ROW_WIDTH + 1] = position;
-    int chain = getChain(key);
-    int head = heads[chain];
-    links[number] = (char) head;
-    heads[chain] = (head & ~ROW_NUMBER_MASK) | getFilterMask(key) | number;
+    int head = getHead(key);
+    links[number] = packLink(number, head & ROW_NUMBER_MASK);
+    heads[getChain(key)] =
+        Parity.encodeInt((head & ~ROW_NUMBER_MASK) | getFilterMask(key) | number);
+  }
+
+  private int packLink(int number, int previousNumber) {
+    int row = number * ROW_WIDTH;
+    return foldWord(cells[row] ^ cells[row + 1] ^ previousNumber) << Character.SIZE
+        | previousNumber;
+  }
+
+  private void verifyRow(int number) {
+    if (links[number] != packLink(number, links[number] & ROW_NUMBER_MASK)) {
+      throw new CorruptRecordException("row=" + number + " of the conflict table");
+    }
+  }
+
+  private int getHead(long key) {
+    return Parity.decodeInt(heads[getChain(key)]);
   }
 
   private int getChain(long key) {

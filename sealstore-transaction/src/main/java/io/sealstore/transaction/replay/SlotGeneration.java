@@ -1,5 +1,7 @@
 package io.sealstore.transaction.replay;
 
+import io.sealstore.transaction.store.CorruptRecordException;
+import io.sealstore.transaction.store.Parity;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.IntSupplier;
@@ -15,13 +17,15 @@ final class SlotGeneration extends Generation {
   /** The key, which is in column 0, and three values. */
   private static final int ROW_WIDTH = 4;
 
-  private static final int ROW_MASK = (1 << 22) - 1;
-  private static final int TAG_MASK = Integer.MAX_VALUE & ~ROW_MASK;
+  private static final int PARITY_MASK = 1;
+  private static final int ROW_MASK = (1 << 22) - ROW_WIDTH;
+  private static final int TAG_MASK = Integer.MAX_VALUE & -(1 << 22);
   private static final int MIN_ROW_COUNT = 4;
   private static final long KEY_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private final IntSupplier maxRowCount;
   private long[] cells = new long[MIN_ROW_COUNT * ROW_WIDTH];
+  private char[] checksums = new char[MIN_ROW_COUNT];
 
   /**
    * By linear probing, and at most half full. An element is {@link #NO_ROW}, or a row below a tag
@@ -72,8 +76,10 @@ final class SlotGeneration extends Generation {
       return index[position] & ROW_MASK;
     }
     int row = rowCount++ * ROW_WIDTH;
+    Arrays.fill(cells, row, row + ROW_WIDTH, 0);
     cells[row] = key;
-    index[position] = getTag(key) | row;
+    checksums[row / ROW_WIDTH] = foldWord(key);
+    index[position] = packElement(row);
     return row;
   }
 
@@ -82,6 +88,7 @@ final class SlotGeneration extends Generation {
   }
 
   void setValue(int row, int column, long value) {
+    checksums[row / ROW_WIDTH] ^= foldWord(cells[row + column] ^ value);
     cells[row + column] = value;
   }
 
@@ -104,6 +111,7 @@ final class SlotGeneration extends Generation {
   SlotGeneration takeSnapshot() {
     var copy = new SlotGeneration(maxRowCount); // An export needs no index.
     copy.cells = Arrays.copyOf(cells, rowCount * ROW_WIDTH);
+    copy.checksums = Arrays.copyOf(checksums, rowCount);
     copy.rowCount = rowCount;
     copy.highestPosition = highestPosition;
     return copy;
@@ -111,7 +119,7 @@ final class SlotGeneration extends Generation {
 
   @Override
   int exportRows(int cursor, int maxBytes, ByteBuffer output) {
-    return exportCells(cells, ROW_WIDTH, rowCount, cursor, maxBytes, output);
+    return exportCells(cells, ROW_WIDTH, rowCount, cursor, maxBytes, output, this::verifyRow);
   }
 
   @Override
@@ -119,7 +127,7 @@ final class SlotGeneration extends Generation {
     while (input.hasRemaining()) {
       int row = findOrAddRow(input.getLong());
       for (int column = 1; column < ROW_WIDTH; column++) {
-        cells[row + column] = input.getLong();
+        setValue(row, column, input.getLong());
       }
     }
   }
@@ -132,7 +140,7 @@ final class SlotGeneration extends Generation {
   /** Returns where the index refers to the row of {@code key}, or else would. */
   private int findIndexPosition(long key) {
     int position = findCandidate(getHome(key), key);
-    while (index[position] != NO_ROW && cells[index[position] & ROW_MASK] != key) {
+    while (index[position] != NO_ROW && readKey(index[position] & ROW_MASK) != key) {
       position = findCandidate((position + 1) & (index.length - 1), key);
     }
     return position;
@@ -140,14 +148,34 @@ final class SlotGeneration extends Generation {
 
   private int findCandidate(int firstPosition, long key) {
     int position = firstPosition;
-    while (index[position] != NO_ROW && !mayHaveKey(index[position], key)) {
+    while (Parity.verifyParity(index[position]) != NO_ROW && !mayHaveKey(index[position], key)) {
       position = (position + 1) & (index.length - 1);
     }
     return position;
   }
 
+  private int packElement(int row) {
+    return (int) Parity.addParity(getTag(cells[row]) | row, PARITY_MASK);
+  }
+
+  /** Verifies the whole row, so a row that was found needs no further check. */
+  private long readKey(int row) {
+    verifyRow(row / ROW_WIDTH);
+    return cells[row];
+  }
+
+  private void verifyRow(int number) {
+    long bits = 0;
+    for (int column = 0; column < ROW_WIDTH; column++) {
+      bits ^= cells[number * ROW_WIDTH + column];
+    }
+    if (checksums[number] != foldWord(bits)) {
+      throw new CorruptRecordException("row=" + number + " of the client table");
+    }
+  }
+
   private static boolean mayHaveKey(int element, long key) {
-    return (element & ~ROW_MASK) == getTag(key);
+    return (element & ~(ROW_MASK | PARITY_MASK)) == getTag(key);
   }
 
   private static int getTag(long key) {
@@ -160,13 +188,14 @@ final class SlotGeneration extends Generation {
 
   private void growArrays() {
     cells = Arrays.copyOf(cells, 2 * cells.length);
+    checksums = Arrays.copyOf(checksums, 2 * checksums.length);
     index = createIndex(2 * rowCount);
     for (int row = 0; row < rowCount * ROW_WIDTH; row += ROW_WIDTH) {
-      int position = getHome(cells[row]);
+      int position = getHome(readKey(row));
       while (index[position] != NO_ROW) {
         position = (position + 1) & (index.length - 1);
       }
-      index[position] = getTag(cells[row]) | row;
+      index[position] = packElement(row);
     }
   }
 

@@ -1,8 +1,12 @@
 package io.sealstore.transaction.replay;
 
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.transaction.format.Bytes;
 import io.sealstore.transaction.format.ConflictSection;
 import io.sealstore.transaction.format.SortKeyLists;
+import io.sealstore.transaction.store.CorruptRecordException;
+import io.sealstore.transaction.store.Parity;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -25,11 +29,16 @@ final class SortKeyGeneration extends Generation {
   private static final int LIST_OFFSET = 12;
   private static final int BYTES_PER_CHAIN = 128;
 
+  private static final int MIN_NODE_BYTES = LIST_OFFSET + SortKeyLists.FIRST_KEY_OFFSET;
   private static final int MAX_NODE_BYTES = LIST_OFFSET + SortKeyLists.MAX_BYTES;
 
   private final int maxBytes;
   private final byte[] nodes;
   private final int[] chainHeads;
+
+  /** Indexed by {@code node / MIN_NODE_BYTES}. */
+  private final char[] checksums;
+
   private int endOffset = FIRST_NODE;
 
   /** Keeps the JIT compiler from eliminating the prefetching loads. */
@@ -40,23 +49,26 @@ final class SortKeyGeneration extends Generation {
     this(
         maxBytes,
         new byte[FIRST_NODE + maxBytes + MAX_NODE_BYTES],
-        new int[2 * Integer.highestOneBit(1 + maxBytes / BYTES_PER_CHAIN)]);
+        new int[2 * Integer.highestOneBit(1 + maxBytes / BYTES_PER_CHAIN)],
+        new char[(maxBytes + MAX_NODE_BYTES) / MIN_NODE_BYTES + 1]);
   }
 
-  private SortKeyGeneration(int maxBytes, byte[] nodes, int[] chainHeads) {
+  private SortKeyGeneration(int maxBytes, byte[] nodes, int[] chainHeads, char[] checksums) {
     this.maxBytes = maxBytes;
     this.nodes = nodes;
     this.chainHeads = chainHeads;
+    this.checksums = checksums;
   }
 
   void appendList(long position, byte[] bytes, int listOffset) {
     int chain = getChain(SortKeyLists.getPartitionHash(bytes, listOffset));
     int listBytes = SortKeyLists.getEndOffset(bytes, listOffset) - listOffset;
     int node = endOffset;
-    Bytes.putInt(nodes, node, chainHeads[chain]);
+    Bytes.putInt(nodes, node, Parity.decodeInt(chainHeads[chain]));
     Bytes.putLong(nodes, node + POSITION_OFFSET, position);
     System.arraycopy(bytes, listOffset, nodes, node + LIST_OFFSET, listBytes);
-    chainHeads[chain] = node;
+    chainHeads[chain] = Parity.encodeInt(node);
+    checksums[node / MIN_NODE_BYTES] = computeChecksum(node);
     endOffset = node + LIST_OFFSET + listBytes;
   }
 
@@ -72,7 +84,15 @@ final class SortKeyGeneration extends Generation {
   }
 
   int getNewestNode(long partitionHash) {
-    return chainHeads[getChain(partitionHash)];
+    return Parity.decodeInt(chainHeads[getChain(partitionHash)]);
+  }
+
+  /** Must precede any use of {@code node}. */
+  void verifyNode(int node) {
+    if (getEndOffset(node) > endOffset
+        || checksums[node / MIN_NODE_BYTES] != computeChecksum(node)) {
+      throw new CorruptRecordException("node=" + node + " of the written sort keys");
+    }
   }
 
   int getPreviousNode(int node) {
@@ -119,7 +139,7 @@ final class SortKeyGeneration extends Generation {
   @Override
   SortKeyGeneration takeSnapshot() {
     // Nodes are only appended, and an export needs no chain heads.
-    var copy = new SortKeyGeneration(maxBytes, nodes, new int[0]);
+    var copy = new SortKeyGeneration(maxBytes, nodes, new int[0], checksums);
     copy.endOffset = endOffset;
     copy.highestPosition = highestPosition;
     return copy;
@@ -130,6 +150,7 @@ final class SortKeyGeneration extends Generation {
     int startNode = FIRST_NODE + cursor;
     int node = startNode;
     while (node < endOffset && node - startNode < maxBytes) {
+      verifyNode(node);
       node = getEndOffset(node);
     }
     output.put(nodes, startNode, node - startNode);
@@ -143,6 +164,9 @@ final class SortKeyGeneration extends Generation {
       int node = input.position();
       int bodySize = input.getChar(node + LIST_OFFSET);
       SortKeyLists.checkBodySize(bodySize);
+      if (bodySize == 0) {
+        throw new MalformedDataException("the sort key list of node=" + node + " is empty");
+      }
       input.position(node + LIST_OFFSET + Short.BYTES + bodySize);
       appendList(
           input.getLong(node + POSITION_OFFSET),
@@ -154,6 +178,10 @@ final class SortKeyGeneration extends Generation {
   @Override
   int getExportBytes() {
     return endOffset - FIRST_NODE;
+  }
+
+  private char computeChecksum(int node) {
+    return (char) Hashing.xxh3_64().hashBytesToLong(nodes, node, getEndOffset(node) - node);
   }
 
   private int getEndOffset(int node) {

@@ -21,9 +21,10 @@ import java.util.BitSet;
  */
 final class HashIndex {
   private static final int ALIGNMENT_BITS = 3;
-  private static final int TAG_SHIFT = ADDRESS_BITS - ALIGNMENT_BITS;
+  private static final int PARITY_SHIFT = ADDRESS_BITS - ALIGNMENT_BITS;
+  private static final int TAG_SHIFT = PARITY_SHIFT + 1;
   private static final int TAG_BITS = Long.SIZE - TAG_SHIFT;
-  private static final long ADDRESS_MASK = (1L << TAG_SHIFT) - 1;
+  private static final long ADDRESS_MASK = (1L << PARITY_SHIFT) - 1;
   private static final int SLOT_COUNT_UNIT = 8;
   private static final int MAX_SLOT_COUNT = ((1 << TAG_BITS) - 1) * SLOT_COUNT_UNIT;
 
@@ -56,15 +57,23 @@ final class HashIndex {
     this.entryCounts = new int[2 << tableBits];
     this.emptyTable = allocator.allocateBlock(Long.BYTES);
     setLong(emptyTable, 0);
-    Arrays.fill(tables, emptyTable >>> ALIGNMENT_BITS);
+    Arrays.fill(tables, packEntry(0, emptyTable));
   }
 
   static long getBlock(long slot) {
-    return (getLong(slot) & ADDRESS_MASK) << ALIGNMENT_BITS;
+    return (readEntry(slot) & ADDRESS_MASK) << ALIGNMENT_BITS;
   }
 
   static void setBlock(long slot, long block) {
-    setLong(slot, (getLong(slot) & ~ADDRESS_MASK) | block >>> ALIGNMENT_BITS);
+    setLong(slot, packEntry(readEntry(slot) >>> TAG_SHIFT, block));
+  }
+
+  private static long packEntry(long tag, long address) {
+    return Parity.addParity(tag << TAG_SHIFT | address >>> ALIGNMENT_BITS, 1L << PARITY_SHIFT);
+  }
+
+  private static long readEntry(long slot) {
+    return Parity.verifyParity(getLong(slot));
   }
 
   /** Returns the slot at which the search for {@code hash} starts, without reading it. */
@@ -104,13 +113,13 @@ final class HashIndex {
 
   /** Returns the slot after {@code slot} if it has the same tag, or {@code NULL}. */
   static long findNextSlot(long slot) {
-    return hasTag(slot + Long.BYTES, getLong(slot) >>> TAG_SHIFT) ? slot + Long.BYTES : NULL;
+    return hasTag(slot + Long.BYTES, readEntry(slot) >>> TAG_SHIFT) ? slot + Long.BYTES : NULL;
   }
 
   void insertBlock(long hash, long block) {
     int table = getTable(hash);
     long tag = getTag(hash);
-    while (!tryInsertEntry(table, hash, tag << TAG_SHIFT | block >>> ALIGNMENT_BITS)) {
+    while (!tryInsertEntry(table, hash, packEntry(tag, block))) {
       growTable(table);
     }
     entryCounts[table]++;
@@ -121,9 +130,9 @@ final class HashIndex {
     int table = getTable(hash);
     int slotCount = getSlotCount(table);
     long gap = slot;
-    for (long entry = getLong(gap + Long.BYTES);
+    for (long entry = readEntry(gap + Long.BYTES);
         entry != 0 && getAddress(table) + getHomeOffset(entry >>> TAG_SHIFT, slotCount) <= gap;
-        entry = getLong(gap + Long.BYTES)) {
+        entry = readEntry(gap + Long.BYTES)) {
       setLong(gap, entry);
       gap += Long.BYTES;
     }
@@ -160,7 +169,7 @@ final class HashIndex {
     long previousTag = -1;
     long slot = findLowerBound(getHomeSlot(fromHash & ~1L), getTag(fromHash));
     for (; slot < end; slot += Long.BYTES) {
-      long entry = getLong(slot);
+      long entry = readEntry(slot);
       if (entry != 0) {
         long tag = entry >>> TAG_SHIFT;
         if (blocks.size >= blockCount && tag != previousTag) {
@@ -180,14 +189,14 @@ final class HashIndex {
     }
     long slot = findLowerBound(getHomeSlot(hash), entry >>> TAG_SHIFT);
     long gap = slot;
-    while (getLong(gap) != 0) {
+    while (readEntry(gap) != 0) {
       gap += Long.BYTES;
     }
     if (gap == getAddress(table) + (slotCount - 1L) * Long.BYTES) {
       return false;
     }
     for (; gap > slot; gap -= Long.BYTES) {
-      setLong(gap, getLong(gap - Long.BYTES));
+      setLong(gap, readEntry(gap - Long.BYTES));
     }
     setLong(slot, entry);
     return true;
@@ -218,7 +227,7 @@ final class HashIndex {
   private boolean canShrink(int table, int slotCount) {
     long nextOffset = 0;
     for (int index = 0; index < getSlotCount(table); index++) {
-      long entry = getLong(getAddress(table) + (long) index * Long.BYTES);
+      long entry = readEntry(getAddress(table) + (long) index * Long.BYTES);
       if (entry != 0) {
         long homeOffset = getHomeOffset(entry >>> TAG_SHIFT, slotCount);
         long offset = Math.max(nextOffset, homeOffset);
@@ -240,7 +249,7 @@ final class HashIndex {
     NativeMemory.clearBytes(address, sizeBytes);
     long nextOffset = 0;
     for (int index = 0; index < oldSlotCount; index++) {
-      long entry = getLong(oldAddress + (long) index * Long.BYTES);
+      long entry = readEntry(oldAddress + (long) index * Long.BYTES);
       if (entry != 0) {
         long offset = Math.max(nextOffset, getHomeOffset(entry >>> TAG_SHIFT, slotCount));
         setLong(address + offset, entry);
@@ -250,7 +259,7 @@ final class HashIndex {
     if (oldSlotCount > 0) {
       allocator.freeBlock(oldAddress, oldSlotCount * Long.BYTES);
     }
-    tables[table] = (long) (slotCount / SLOT_COUNT_UNIT) << TAG_SHIFT | address >>> ALIGNMENT_BITS;
+    tables[table] = packEntry(slotCount / SLOT_COUNT_UNIT, address);
   }
 
   /** The last sixteenth of a table has no home slots and takes the overflow. */
@@ -261,15 +270,15 @@ final class HashIndex {
 
   private static long findLowerBound(long homeSlot, long tag) {
     long slot = homeSlot;
-    for (long entry = getLong(slot); entry != 0 && (entry >>> TAG_SHIFT) < tag; ) {
+    for (long entry = readEntry(slot); entry != 0 && (entry >>> TAG_SHIFT) < tag; ) {
       slot += Long.BYTES;
-      entry = getLong(slot);
+      entry = readEntry(slot);
     }
     return slot;
   }
 
   private static boolean hasTag(long slot, long tag) {
-    long entry = getLong(slot);
+    long entry = readEntry(slot);
     return entry != 0 && (entry >>> TAG_SHIFT) == tag;
   }
 
@@ -294,6 +303,6 @@ final class HashIndex {
   }
 
   private static long unpackAddress(long packedTable) {
-    return (packedTable & ADDRESS_MASK) << ALIGNMENT_BITS;
+    return (Parity.verifyParity(packedTable) & ADDRESS_MASK) << ALIGNMENT_BITS;
   }
 }

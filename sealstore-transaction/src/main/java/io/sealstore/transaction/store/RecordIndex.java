@@ -51,7 +51,7 @@ final class RecordIndex {
   }
 
   static long getRoot(long partitionHeader) {
-    return NativeMemory.getLong(Records.getValueAddress(partitionHeader));
+    return Parity.decodeLong(NativeMemory.getLong(Records.getValueAddress(partitionHeader)));
   }
 
   /**
@@ -322,7 +322,7 @@ final class RecordIndex {
   }
 
   private static void setRoot(long partitionHeader, long root) {
-    NativeMemory.setLong(Records.getValueAddress(partitionHeader), root);
+    NativeMemory.setLong(Records.getValueAddress(partitionHeader), Parity.encodeLong(root));
   }
 
   private void freeBlock(long block) {

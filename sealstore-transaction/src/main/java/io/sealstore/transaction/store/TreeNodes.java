@@ -14,6 +14,8 @@ import static io.sealstore.transaction.store.NativeMemory.setLong;
  * leaf   = header, record*
  * inner  = header, (record, child)*
  * </pre>
+ *
+ * The sign bit of each field is its {@link Parity}.
  */
 final class TreeNodes {
   /** The {@code deletePosition} of a node that may have a live record. */
@@ -29,30 +31,30 @@ final class TreeNodes {
     long node = allocator.allocateBlock(sizeBytes);
     setCount(node, 0);
     setDeletePosition(node, NOT_DELETED);
-    setInt(node + SHAPE, sizeBytes << Byte.SIZE | height);
+    setInt(node + SHAPE, Parity.encodeInt(sizeBytes << Byte.SIZE | height));
     return node;
   }
 
   static int getCount(long node) {
-    return getInt(node);
+    return Parity.decodeInt(getInt(node));
   }
 
   static int getSizeBytes(long node) {
-    return getInt(node + SHAPE) >>> Byte.SIZE;
+    return Parity.decodeInt(getInt(node + SHAPE)) >>> Byte.SIZE;
   }
 
   /** Returns 0 for a leaf. */
   static int getHeight(long node) {
-    return getInt(node + SHAPE) & 0xFF;
+    return Parity.decodeInt(getInt(node + SHAPE)) & 0xFF;
   }
 
   /** Returns a position since which all records below {@code node} have been tombstones. */
   static long getDeletePosition(long node) {
-    return getLong(node + DELETE_POSITION);
+    return Parity.decodeLong(getLong(node + DELETE_POSITION));
   }
 
   static void setDeletePosition(long node, long position) {
-    setLong(node + DELETE_POSITION, position);
+    setLong(node + DELETE_POSITION, Parity.encodeLong(position));
   }
 
   static int getCapacity(long node) {
@@ -60,15 +62,15 @@ final class TreeNodes {
   }
 
   static long getRecord(long node, int index) {
-    return getLong(getEntry(node, index));
+    return Parity.decodeLong(getLong(getEntry(node, index)));
   }
 
   static void setRecord(long node, int index, long record) {
-    setLong(getEntry(node, index), record);
+    setLong(getEntry(node, index), Parity.encodeLong(record));
   }
 
   static long getChild(long node, int index) {
-    return getLong(getEntry(node, index) + Long.BYTES);
+    return Parity.decodeLong(getLong(getEntry(node, index) + Long.BYTES));
   }
 
   /** Returns the index of the last entry at or below {@code key}, or -1. */
@@ -95,9 +97,9 @@ final class TreeNodes {
     int count = getCount(node);
     long entry = getEntry(node, index);
     NativeMemory.copyBytes(entry, getEntry(node, index + 1), getEntry(node, count) - entry);
-    setLong(entry, record);
+    setLong(entry, Parity.encodeLong(record));
     if (getHeight(node) > 0) {
-      setLong(entry + Long.BYTES, child);
+      setLong(entry + Long.BYTES, Parity.encodeLong(child));
     }
     setCount(node, count + 1);
   }
@@ -121,7 +123,7 @@ final class TreeNodes {
   }
 
   private static void setCount(long node, int count) {
-    setInt(node, count);
+    setInt(node, Parity.encodeInt(count));
   }
 
   private static int getEntryBytes(long node) {

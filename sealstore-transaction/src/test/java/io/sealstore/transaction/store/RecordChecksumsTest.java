@@ -15,7 +15,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecordChecksumsTest {
   private static final Key KEY = Key.of("seat", "section", "17");
@@ -59,7 +58,6 @@ class RecordChecksumsTest {
   }
 
   @Test
-  @ExpectedToFail("the slots of an index have no checksum, so the record reads as absent")
   void failsReadWhoseHashSlotChanged() {
     store.applyMutation(VERSION, KEY, VALUE);
     store.flushWrites();
@@ -68,6 +66,31 @@ class RecordChecksumsTest {
 
     assertThatThrownBy(() -> store.getValue(KEY, VERSION))
         .isInstanceOf(CorruptRecordException.class);
+  }
+
+  @Test
+  void hidesNoRecordAfterAnyFlippedBitOfAnIndex() {
+    for (int index = 0; index < 10; index++) {
+      store.applyMutation(VERSION, KEY.withSortKey(new byte[] {(byte) index}), VALUE);
+    }
+    store.flushWrites();
+    long root = store.getIndex().findRoot(new KeySlice().wrapKey(KEY));
+    long leaf = TreeNodes.getChild(root, 0);
+    long slot = store.getIndex().getHashIndex().findFirstSlot(KEY.getPartitionHash() & ~1L);
+    long rootReference = Records.getValueAddress(HashIndex.getBlock(slot));
+
+    // After a node's two words of header come its first record and, in the root, its first child.
+    for (long address :
+        new long[] {slot, rootReference, root, root + 8, root + 24, leaf, leaf + 8, leaf + 16}) {
+      long word = NativeMemory.getLong(address);
+      for (int bit = 0; bit < Long.SIZE; bit++) {
+        NativeMemory.setLong(address, word ^ 1L << bit);
+        assertThatThrownBy(
+                () -> store.scanPartition(KEY, SortKeyRange.ALL, false, VERSION, 100, 1000))
+            .isInstanceOf(CorruptRecordException.class);
+      }
+      NativeMemory.setLong(address, word);
+    }
   }
 
   private void assertReadsFail() {
