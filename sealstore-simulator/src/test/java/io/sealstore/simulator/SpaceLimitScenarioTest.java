@@ -158,7 +158,6 @@ class SpaceLimitScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("only a trim frees abandoned chunks, and it needs a complete checkpoint")
   void resumesCommitsAfterManyFailuresOfOneCheckpoint() {
     ClusterSpec spec = withCheckpointInterval(SPEC, 1 << 30);
     try (var cluster = startOnSharedFileSystem(spec, 2.8, /* hasBudget= */ false)) {
@@ -181,6 +180,7 @@ class SpaceLimitScenarioTest {
                         .anyMatch(node ->
                             node.getCounter("checkpoint_written_bytes") > 10L * RECORD_BYTES),
                 Duration.ofSeconds(1).toNanos());
+
         readers.forEach(SimulatedNode::kill);
         readers.forEach(SimulatedNode::start);
       }
@@ -223,12 +223,12 @@ class SpaceLimitScenarioTest {
 
   /** Without the requests, these disks refuse nothing. The intervals vary the headroom. */
   @Test
-  @ExpectedToFail("a requested checkpoint starts whatever capacity is left")
   void refusesNoCommitDuringRequestedCheckpoints() {
     for (int intervalCommits : new int[] {110, 170, 230}) {
       try (var cluster = startOnSharedFileSystem(SPEC, 4.7, /* hasBudget= */ true)) {
         var client = new ScenarioClient(cluster);
         for (int index = 1; index < 6 * RECORD_COUNT; index++) {
+
           if (index > RECORD_COUNT && index % intervalCommits == 0) {
             cluster.getOperator().sendRequest("reader-0", CheckpointRequest::new);
           }

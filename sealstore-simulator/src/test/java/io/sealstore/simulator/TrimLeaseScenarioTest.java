@@ -10,7 +10,6 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup's lease delays trims, but never fills a disk. */
 class TrimLeaseScenarioTest {
@@ -92,7 +91,6 @@ class TrimLeaseScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("rolling checkpoints need more than four times their size, also without a lease")
   void ignoresTheLeaseOnDisksOfFourCheckpoints() {
     overwriteRecordsUnderLease(/* checkpointsPerCopy= */ 4, /* chunkBytes= */ 16 << 10);
   }
@@ -107,6 +105,7 @@ class TrimLeaseScenarioTest {
 
       for (int index = 0; index < 6 * SmallDiskClusters.RECORD_COUNT; index++) {
         sendLease(cluster, /* offset= */ 1);
+
         client.commitRecord(index % SmallDiskClusters.RECORD_COUNT, SmallDiskClusters.RECORD_BYTES);
         cluster.runFor(SmallDiskClusters.COMMIT_INTERVAL);
       }

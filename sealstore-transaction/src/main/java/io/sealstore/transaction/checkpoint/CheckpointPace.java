@@ -47,12 +47,13 @@ record CheckpointPace(
     double replayBytes =
         Math.clamp(settings.maxReplayBytes(), checkpointBytes, 3 * checkpointBytes);
     // Just before a trim, the log holds those batches and the chunks of as many cycles. At the end
-    // of a first cycle it holds one cycle's batches, the bulk load, and its own chunks.
+    // of a first cycle it holds the bulk load, the batches since, and its own chunks.
     double fittingBytes =
         Math.min(
             PLANNED_CAPACITY_SHARE * budget.capacityBytes() / MAX_REPLAYED_CYCLES - storedBytes,
-            FIRST_CYCLE_CAPACITY_SHARE * budget.capacityBytes() - checkpointBytes - storedBytes);
-    double minFittingBytes = (double) Math.max(checkpointBytes / 3, settings.minLogBytes() / 16);
+            (FIRST_CYCLE_CAPACITY_SHARE * budget.capacityBytes() - checkpointBytes - storedBytes)
+                / (MAX_REPLAYED_CYCLES - MAX_FIRST_CYCLE_LEAD));
+    double minFittingBytes = (double) Math.max(checkpointBytes / 12, settings.minLogBytes() / 16);
     return new CheckpointPace(
         checkpointBytes,
         storedBytes,

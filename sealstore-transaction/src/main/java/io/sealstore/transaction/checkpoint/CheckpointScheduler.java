@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /**
@@ -175,7 +176,7 @@ final class CheckpointScheduler {
     stream.setRate(
         createRate(tableBytes / period, speedup, isRestoreLate(BucketRange.ALL, now), isUrgent));
     boolean isDue = isUrgent ? needsNewTables(now) : isPaced() && age >= period;
-    if (stream.updateTurn(isDue && tailer.getLag() <= MAX_LAG)) {
+    if (stream.updateTurn(isDue && isCurrent())) {
       startTables(stream, now);
     }
   }
@@ -214,7 +215,7 @@ final class CheckpointScheduler {
       isDue &=
           isPaced() && (isFirst || pace.computeAge(newest.checkpoint(), now) * speedup >= share);
     }
-    if (stream.updateTurn(isDue && tailer.getLag() <= MAX_LAG)) {
+    if (stream.updateTurn(isDue && isCurrent())) {
       var slice = selectSlice(oldest.buckets().from(), range, rangeBytes, targetOffset);
       stream.startWriting(slice, now, new RecordChunks(state.store().openVerifyingCursor(slice)));
       stepTimer.arm(0);
@@ -222,7 +223,9 @@ final class CheckpointScheduler {
   }
 
   private BucketRange selectSlice(int from, BucketRange range, long rangeBytes, long targetOffset) {
-    long remainingBytes = Math.max(rangeBytes / SLICES_PER_STREAM, (long) settings.getStepBytes());
+    // Only a trim frees abandoned chunks, so each failure must waste less than the one before it.
+    long sliceCount = SLICES_PER_STREAM * (1 + countAbandonedSlices(range));
+    long remainingBytes = Math.max(rangeBytes / sliceCount, (long) settings.getStepBytes());
     int to = from;
     for (; to < range.to() && catalog.getStartOffset(to) < targetOffset; to++) {
       long bucketBytes = currentState.get().estimateBucketBytes(to);
@@ -235,6 +238,18 @@ final class CheckpointScheduler {
     return new BucketRange(from, to);
   }
 
+  /** Counts those since the newest tables, where a complete slice is still in use. */
+  private long countAbandonedSlices(BucketRange range) {
+    long tablesOffset = catalog.getNewestTables().getStartOffset();
+    Set<ChunkHeader> completeHeaders = catalog.listChunkHeaders();
+    return lastChunkOffsets.keySet().stream()
+        .filter(header ->
+            header.startOffset() >= tablesOffset
+                && range.overlaps(header.buckets())
+                && !completeHeaders.contains(header))
+        .count();
+  }
+
   /**
    * The reserve holds every record once. So an unpaced cycle starts with recent tables, after which
    * its trim frees nearly all of the log. On full disks, cycles repeat until nothing is left to
@@ -243,7 +258,10 @@ final class CheckpointScheduler {
   private boolean needsNewTables(LogPoint now) {
     Checkpoint newest = catalog.getNewestTables();
     if (requestOffset > newest.getStartOffset()) {
-      return true;
+      // A new cycle frees nothing before its end, so short disks first finish the current one.
+      return diskPressure.isFull()
+          || catalog.getBase(BucketRange.ALL).equals(newest)
+          || diskPressure.getBudget().headroomBytes() / 2 >= pace.checkpointBytes();
     }
     if (!diskPressure.needsCheckpoint()) {
       return false;
@@ -252,6 +270,13 @@ final class CheckpointScheduler {
     return catalog.getBase(BucketRange.ALL).equals(newest)
         ? growthBytes > 0 || !catalog.listChunkHeaders().containsAll(lastChunkOffsets.keySet())
         : growthBytes > pace.checkpointBytes() / SLICES_PER_STREAM;
+  }
+
+  /** On full disks, a reader that has yet to replay a manifest must not write that slice again. */
+  private boolean isCurrent() {
+    return diskPressure.isFull()
+        ? context.health().isReaderServing && tailer.getLag() == 0
+        : tailer.getLag() <= MAX_LAG;
   }
 
   /** If no checkpoint would end a full disk, its remaining space is left to deletes. */

@@ -150,8 +150,12 @@ final class SpaceMonitor {
     nextFileBytes = 0;
   }
 
+  /** Entries in a recycled or preallocated file take no free space, so their usage is undone. */
   void recordFileGrowth(long sizeBytes) {
     currentFileUsedBytes += sizeBytes;
+    long reusedBytes = Math.min(Math.min(sizeBytes, currentFileUnusedBytes), bytesUsedDuringPoll);
+    freeBytes += reusedBytes;
+    bytesUsedDuringPoll -= reusedBytes;
     currentFileUnusedBytes = Math.max(0, currentFileUnusedBytes - sizeBytes);
   }
 
