@@ -11,6 +11,7 @@ import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.message.ClientMessage.ReserveRequest;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.runtime.MessageRule;
 import java.time.Duration;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Contention does not delay expiry, and nothing is decided on a record that is long overdue. */
 class OverdueExpiryScenarioTest {
@@ -104,6 +106,34 @@ class OverdueExpiryScenarioTest {
     }
     assertThat(commitCount).isGreaterThan(30);
     assertThat(failureCount).isZero();
+  }
+
+  /** The conflict of the first sweep of {@code hold} arrives after its second expiry time. */
+  @Test
+  @ExpectedToFail(
+      value = "core-rewritten-record-never-expires",
+      withExceptions = AssertionError.class)
+  void expiresRecordThatIsRewrittenDuringItsSweep() {
+    cluster.getNode("reader-1").kill();
+    Key neighbour = Key.of("hold", "section", "1");
+    Key hold = Key.of("hold", "section", "2");
+    Instant startTime = getTime().plusSeconds(1);
+    commitWrites(writes -> {
+      writes.put(neighbour, new byte[1], startTime);
+      writes.put(hold, new byte[1], startTime.plusMillis(400));
+    });
+    long delayNanos = Duration.ofMillis(700).toNanos();
+    holdSweeps().setDelay(delayNanos);
+    cluster.holdMessages(ReserveRequest.class).setDelay(delayNanos);
+    cluster.runFor(Duration.between(getTime(), startTime.plusMillis(600)));
+
+    commitWrites(writes -> {
+      writes.put(neighbour, new byte[1]);
+      writes.put(hold, new byte[1], startTime.plusMillis(850));
+    });
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(hasRecordExpiringBy(getTime())).isFalse();
   }
 
   @Test
