@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Contention does not delay expiry, and nothing is decided on a record that is long overdue. */
 class OverdueExpiryScenarioTest {
@@ -110,9 +109,6 @@ class OverdueExpiryScenarioTest {
 
   /** The conflict of the first sweep of {@code hold} arrives after its second expiry time. */
   @Test
-  @ExpectedToFail(
-      value = "core-rewritten-record-never-expires",
-      withExceptions = AssertionError.class)
   void expiresRecordThatIsRewrittenDuringItsSweep() {
     cluster.getNode("reader-1").kill();
     Key neighbour = Key.of("hold", "section", "1");

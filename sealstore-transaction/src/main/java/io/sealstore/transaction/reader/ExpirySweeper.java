@@ -314,7 +314,7 @@ final class ExpirySweeper {
         .round()
         .records
         .entrySet()
-        .removeIf(record -> reservedSweeps.tryAddRecord(record.getKey(), record.getValue()));
+        .removeIf(record -> reservedSweeps.tryAddAbsentRecord(record.getKey(), record.getValue()));
   }
 
   private void pauseSweep(long durationNanos) {

@@ -102,6 +102,14 @@ final class ReservedSweeps {
     return true;
   }
 
+  /** As {@link #tryAddRecord}, for an expiry time that may be stale and so must replace none. */
+  boolean tryAddAbsentRecord(Key key, long expiryMillis) {
+    Partition partition = partitionsByHash.get(key.getPartitionHash());
+    return partition != null
+        && !partition.records.containsKey(key)
+        && tryAddRecord(key, expiryMillis);
+  }
+
   long findEarliestExpiryMillis() {
     return partitionsByHash.values().stream()
         .flatMap(partition -> partition.records.values().stream())
