@@ -1,10 +1,12 @@
 package io.sealstore.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.AsyncTransaction;
+import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.Precondition;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
@@ -29,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Contention does not delay expiry, and nothing is decided on a record that is long overdue. */
 class OverdueExpiryScenarioTest {
@@ -183,6 +186,36 @@ class OverdueExpiryScenarioTest {
                   view -> view.scan(ScanQuery.ofPartition("hold", "section").withLimit(100))));
       assertThat(page.value().records().getFirst().expiryTime().orElseThrow()).isAfter(overdueTime);
     }
+  }
+
+  @Test
+  @ExpectedToFail("core-multi-key-read-starves-on-overdue-records")
+  void answersReadsAndComparisonsOfManyKeysWhileRecordsKeepBecomingOverdue() {
+    cluster.getNode("reader-0").kill();
+    Instant startTime = getTime();
+    List<Key> keys =
+        IntStream.range(0, 1500).mapToObj(index -> Key.of("hold", "section", "s" + index)).toList();
+    commitWrites(writes ->
+        IntStream.range(0, keys.size())
+            .forEach(index ->
+                writes.put(keys.get(index), new byte[1], startTime.plusMillis(20L * index))));
+    holdSweeps().setDelay(Duration.ofMillis(1200).toNanos());
+    cluster.runFor(Duration.ofSeconds(4));
+
+    var values = cluster.waitForResult(client.runReadOnly(view -> view.getAll(keys))).value();
+    var purchase =
+        client.commitConditionally(
+            TransactionOptions.DEFAULT,
+            keys.stream().map(key -> Precondition.ofValue(key, new byte[1])).toList(),
+            writes -> writes.put(TICKET, new byte[1]));
+
+    assertThat(values.subList(0, 130)).allMatch(Optional::isEmpty);
+    assertThat(values.getLast()).isPresent();
+    assertThatThrownBy(() -> cluster.waitForResult(purchase))
+        .cause()
+        .isInstanceOfSatisfying(
+            NotAppliedException.class,
+            failure -> assertThat(failure.getFailedPreconditions()).isNotEmpty());
   }
 
   @Test
