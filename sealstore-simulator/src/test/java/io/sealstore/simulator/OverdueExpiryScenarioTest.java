@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Contention does not delay expiry, and nothing is decided on a record that is long overdue. */
 class OverdueExpiryScenarioTest {
@@ -189,7 +188,6 @@ class OverdueExpiryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("core-multi-key-read-starves-on-overdue-records")
   void answersReadsAndComparisonsOfManyKeysWhileRecordsKeepBecomingOverdue() {
     cluster.getNode("reader-0").kill();
     Instant startTime = getTime();

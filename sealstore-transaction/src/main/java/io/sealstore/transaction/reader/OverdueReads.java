@@ -14,6 +14,7 @@ import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.reader.RequestQueue.Waiter;
+import io.sealstore.transaction.store.ConditionCheck;
 import io.sealstore.transaction.store.RecordStore;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -25,21 +26,21 @@ import java.util.function.Consumer;
  * Withholds the replies that depend on an overdue record. A transaction would commit on it, because
  * replay knows no expiry time (rule 13).
  *
- * <p>A read of given keys is refused, and succeeds once they are deleted. A repeated scan could
- * meet new overdue records every time, so it waits here, and only for those that were overdue at
- * first.
+ * <p>A read of one key is refused, and succeeds once that is deleted. A scan or a read of more
+ * could meet new overdue records every time, so it waits here, and only for those that were overdue
+ * at first.
  */
 final class OverdueReads {
   private static final int MAX_HELD_KEY_COUNT = 1 << 14;
 
-  /** {@code keys} are the overdue records that remain. Without any, the scan is running again. */
-  private record HeldScan(long overdueMillis, long deadlineNanos, List<Key> keys) {}
+  /** {@code keys} are the overdue records that remain. Without any, the read is running again. */
+  private record HeldRead(long overdueMillis, long deadlineNanos, List<Key> keys) {}
 
   private final Environment environment;
   private final ExpirySweeper sweeper;
   private final Consumer<Waiter<ReadQuery>> refuser;
   private final OnDemandTimer timer;
-  private final Map<Waiter<ReadQuery>, HeldScan> scans = new LinkedHashMap<>();
+  private final Map<Waiter<ReadQuery>, HeldRead> reads = new LinkedHashMap<>();
   private int heldKeyCount;
   private boolean isCheckDue;
 
@@ -53,22 +54,27 @@ final class OverdueReads {
 
   /** Returns true if it has refused or held the request, so that {@code reply} must not be sent. */
   boolean tryWithholdReply(RecordStore store, Waiter<ReadQuery> waiter, ClientMessage reply) {
-    HeldScan earlier = scans.isEmpty() ? null : scans.remove(waiter);
+    HeldRead earlier = reads.isEmpty() ? null : reads.remove(waiter);
     long overdueMillis = earlier == null ? sweeper.getOverdueMillis() : earlier.overdueMillis();
     if (overdueMillis == 0) {
       return false;
     }
     List<Key> keys = new ArrayList<>(listReadKeys(waiter.request, reply));
+    boolean canStarve = reply instanceof ScanReply || keys.size() > 1;
     keys.removeIf(key -> !sweeper.checkOverdueRecord(store, key, overdueMillis));
     if (keys.isEmpty()) {
       return false;
     }
-    if (reply instanceof ScanReply && heldKeyCount < MAX_HELD_KEY_COUNT) {
+    if (canStarve && heldKeyCount < MAX_HELD_KEY_COUNT) {
+      ConditionCheck comparison = waiter.request.comparison();
+      if (comparison != null) {
+        comparison.resetProgress();
+      }
       long deadlineNanos =
           earlier == null
               ? environment.getNanoTime() + Timing.READ_TIMEOUT_NANOS
               : earlier.deadlineNanos();
-      scans.put(waiter, new HeldScan(overdueMillis, deadlineNanos, keys));
+      reads.put(waiter, new HeldRead(overdueMillis, deadlineNanos, keys));
       heldKeyCount += keys.size();
       timer.arm(Timing.TICK_NANOS);
     } else {
@@ -77,37 +83,37 @@ final class OverdueReads {
     return true;
   }
 
-  /** Passes the scans whose records have been deleted to {@code scheduler}. */
-  void continueScans(RecordStore store, Consumer<Waiter<ReadQuery>> scheduler) {
+  /** Passes the reads whose records have been deleted to {@code scheduler}. */
+  void continueReads(RecordStore store, Consumer<Waiter<ReadQuery>> scheduler) {
     if (!isCheckDue) {
       return;
     }
     isCheckDue = false;
     heldKeyCount = 0;
     long nowNanos = environment.getNanoTime();
-    scans.forEach((waiter, scan) -> {
-      List<Key> keys = scan.keys();
-      if (keys.removeIf(key -> !sweeper.checkOverdueRecord(store, key, scan.overdueMillis()))
+    reads.forEach((waiter, read) -> {
+      List<Key> keys = read.keys();
+      if (keys.removeIf(key -> !sweeper.checkOverdueRecord(store, key, read.overdueMillis()))
           && keys.isEmpty()) {
         scheduler.accept(waiter);
-      } else if (!keys.isEmpty() && nowNanos >= scan.deadlineNanos()) {
+      } else if (!keys.isEmpty() && nowNanos >= read.deadlineNanos()) {
         refuser.accept(waiter);
       }
       heldKeyCount += keys.size();
     });
-    scans.values().removeIf(scan -> nowNanos >= scan.deadlineNanos());
-    if (!scans.isEmpty()) {
+    reads.values().removeIf(read -> nowNanos >= read.deadlineNanos());
+    if (!reads.isEmpty()) {
       timer.arm(Timing.TICK_NANOS);
     }
   }
 
-  void refuseScans() {
-    scans.forEach((waiter, scan) -> {
-      if (!scan.keys().isEmpty()) {
+  void refuseReads() {
+    reads.forEach((waiter, read) -> {
+      if (!read.keys().isEmpty()) {
         refuser.accept(waiter);
       }
     });
-    scans.clear();
+    reads.clear();
     heldKeyCount = 0;
   }
 

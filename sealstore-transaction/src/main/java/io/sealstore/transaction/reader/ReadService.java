@@ -105,7 +105,7 @@ final class ReadService {
 
   /** Answers the requests whose position {@code state} has applied. */
   void answerRequests(ShardState state) {
-    overdueReads.continueScans(state.getStore(), this::scheduleRequest);
+    overdueReads.continueReads(state.getStore(), this::scheduleRequest);
     List<Waiter<ReadQuery>> waiters = queue.removeReady(state.getAppliedSnapshot());
     if (waiters.isEmpty() && scheduler.isEmpty()) {
       return;
@@ -139,7 +139,7 @@ final class ReadService {
                 "the reader is catching up");
     queue.removeReady(Long.MAX_VALUE).forEach(refuser);
     scheduler.removeRequests(refuser);
-    overdueReads.refuseScans();
+    overdueReads.refuseReads();
   }
 
   private void handleRead(Peer peer, ShardRead read) {

@@ -39,6 +39,16 @@ public final class ConditionCheck {
   }
 
   /**
+   * After the last call of {@link #compareConditions}, allows another comparison at any snapshot.
+   */
+  public void resetProgress() {
+    mismatches.clear();
+    snapshot = NO_SNAPSHOT;
+    conditionIndex = 0;
+    remainingValueBytes = Mismatch.MAX_VALUE_BYTES;
+  }
+
+  /**
    * Continues for about {@code stepCount} steps. Every call has the same, readable {@code
    * readSnapshot}.
    *
