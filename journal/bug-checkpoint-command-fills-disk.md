@@ -5,9 +5,12 @@
 **How it showed.** In the simulator, with 4.7 checkpoints of space per replica, 3,000 commits meet no refusal. With a request after every 110, 170 or 230 commits,
 114, 41 and 73 are refused as `DISK_FULL`, and with one after every 290 or 350, none. Nor did repeated requests at 5.2 checkpoints, or single ones at the recommended 6, cause any.
 
-**Cause.** A request starts an unpaced cycle, which frees nothing before its end, whatever capacity is left.
+**Causes.** A request started an unpaced cycle, which frees nothing before its end, whatever capacity was left. And between two polls of the free space, a replica counted entries in
+recycled files twice: as used space, and as files that it could no longer delete. After 1.4 MB of chunks it took 3.1 MB for free instead of 4.5.
 
-**State.** Open. Deferring the request until a whole checkpoint fits would never end on an idle cluster, and pacing it would tie the command to the load.
-Refusing it would take the command away where the disks are short. All three are reasoned, and none is built.
+**Fix.** With less than two checkpoints of unused capacity, a request first completes the running cycle, whose trim makes room. `SpaceMonitor` returns the bytes that went into allocated space.
+A wrong guess was that writes during a queued poll counted twice; changing that had no effect.
 
-**Test.** `SpaceLimitScenarioTest.refusesNoCommitDuringRequestedCheckpoints`, expected to fail.
+**Cost.** On such disks the command writes up to two checkpoints.
+
+**Test.** `SpaceLimitScenarioTest.refusesNoCommitDuringRequestedCheckpoints`.

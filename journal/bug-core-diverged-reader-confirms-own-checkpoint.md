@@ -15,8 +15,9 @@ would have stored with a valid checksum. Frames have it with TLS too, so that th
 protects nothing: a returning replica restores from the newest checkpoint, so it would confirm the damage. Withholding the checkpoint itself
 until a second replica has replayed the same entries would work, but then the loss of one reader fills the disks and stops all commits, and
 a shard may have only one. Any bounded wait leaves the same outcome for a longer outage. So the lone reader's inputs are checked instead: entries on
-disk and in transit, and [its records and counters](bug-diverged-reader-answers.md) in memory. What is left needs a memory error in a buffer
-between two of those checks, or a bug in replay.
+disk and in transit, and [its records, counters, indexes and replay tables](bug-diverged-reader-answers.md) in memory. What is left needs a memory error in a buffer
+between two of those checks, or a bug in replay. The state is then consistent with every checksum, and only a second replay of the log can differ from it. That needs
+the memory and time of a second reader, which a cluster can already configure, and it would repeat a deterministic bug.
 
 **Cost.** 8 bytes per message, and a checksum at each end. The time was not measured by itself. HTTP without TLS has only TCP's checksum.
 

@@ -13,10 +13,16 @@ A row of the counter table has a checksum too, and a mismatch ends the incarnati
 
 One checksum over everything was the first design. A comparison of versions, and every step to an older version, would then hash up to 1 MiB.
 
-**What remains.** One in 65,536 changes passes. Nothing verifies the slots of the hash and tree indexes, where a change can hide a record until the next checkpoint, or the conflict
-and client tables, where it can change a verdict until the next comparison of digests. A bug of replay is found only by that comparison. Closing these would need two
-readers to confirm every answer, and one reader of a shard must suffice. Use ECC memory. `RecordChecksumsTest.failsReadWhoseHashSlotChanged` is expected to fail.
+**Indexes and tables.** A changed slot still hid a record, and a changed row of the conflict or client table changed a verdict. Now each word of the hash and tree indexes, and each slot or chain head
+of the replay tables, has a parity bit (`Parity`), and each row a checksum of 16 bits. Lookups and checkpoints verify what they use. The first belief was that this needs a second reader for every answer.
+A test that flips every bit in turn also found one flip that the counter's hashed checksum missed. That checksum is now an XOR of the value's parts, which no single flip passes.
 
-**Cost.** 4 bytes per record and old version, a hash per header that a read visits, and one per value that it returns or compares. The time was not measured.
+**What remains.** One in 65,536 changes of a record or sort key passes, and so do two flips in one word. Nothing checks the fields of Java objects, the buffers in which an entry waits, the
+bit sets of the tables' buckets, the expiry queue or compiled code. No complete fix is possible within one process: a value can change between its last check and its use, and so can the check.
+Only a second reader that confirms every answer would close that, and one reader of a shard must suffice (the failure model in the guarantees). Use ECC memory.
+`CheckpointTest.completesNoCheckpointOfDivergedStateWithoutOtherReplica` shows such an error, and is expected to fail.
 
-**Test.** `RecordChecksumsTest`, `DigestAuditTest.refusesValueThatChangedInMemoryAndReloadsWithoutOtherReader`, `CounterTest.usesNoCounterThatChangedInMemory`.
+**Cost.** 4 bytes per record and old version, a hash per header that a read visits, and one per value that it returns or compares. Full replay tables take about 25 MB more, and a hash tag has 18 bits instead of 19.
+With the checks of indexes and tables, the medians of `ReplayBenchmark 2 2000 true` went from 746, 1,152 and 1,170 ns per record to 920, 1,288 and 1,169, in three simultaneous pairs on an overloaded machine.
+
+**Tests.** `RecordChecksumsTest`, `TableDamageTest`, `DigestAuditTest.refusesValueThatChangedInMemoryAndReloadsWithoutOtherReader`, `CounterTest.usesNoCounterThatChangedInMemory`.

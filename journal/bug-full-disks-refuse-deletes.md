@@ -9,6 +9,7 @@
 **Fix for reads.** While disks are full, a gateway compares its limits for a read only with the other reads. It can then hold twice its usual bytes of requests.
 
 **State of deletes.** Open. A delete is a log entry, so on a disk without any space no fix is possible. Above that, a delete that takes the checkpoint's space can
-turn a temporary refusal into a lasting one. Admitting deletes only while no checkpoint fits requires that the doomed checkpoint does not start. That is reasoned, and not built.
+turn a temporary refusal into a lasting one. Admitting deletes only while no checkpoint fits requires that the doomed checkpoint does not start. A replica cannot tell that case from a checkpoint that is half written or compresses well: both have less than its estimated size free.
+Stopping one of those would leave a cluster full that recovers unaided today. That is reasoned, and not built.
 
 **Tests.** `SpaceLimitScenarioTest.servesReadsWhileCommitsWaitForSpace`. `deletesRecordWithLessThanOneCheckpointFree` is expected to fail.

@@ -11,6 +11,8 @@ and reports full memory, so that `status` names it. It refuses no puts. It loads
 The configured limit is no such bound: a reader above it must go on serving, so that records can be deleted.
 
 **What remains.** The bound does not know other processes of the machine, and was tested in the simulator only, not against the kernel. The message gives a lower bound of the required size.
+Two readers of one host can therefore still exceed it together: `NodeSettingsTest.boundsStoresOfAllReadersOfOneHostByItsMemory` is expected to fail. Dividing the bound among them would stop a large
+shard that fits beside a small one, and a bound from the available memory would let any other program stop a shard until the next trim. Neither was built.
 
 **Cost.** A reader that would have survived in swap space stops.
 

@@ -9,5 +9,7 @@ replicas with space meanwhile.
 **Cause.** Copies of old entries share files with new entries. A file is deleted only when the trim has passed its highest offset, so the copies stay for a further cycle.
 
 **State.** Open. Copies need files of their own. The progress file and the recovery of a torn tail assume one current file, so that changes the storage format.
+Requesting a checkpoint at the moment of the failure made the test pass once. It is no fix: files that are copied after the request still mix both, and the checkpoint would compete with the repair.
+The manual already allows twice the log's size during a repair.
 
 **Test.** `SpaceLimitScenarioTest.repairsSpareOnDiskOfRecommendedSize`, expected to fail.

@@ -4,7 +4,7 @@
 
 **How it showed.** The lease test's disks grew from 4 to 4.1 checkpoints, and two tests got chunks of 4 KiB instead of 16.
 
-`FullDiskScenarioTest.keepsRoomForCheckpointOfEveryReplicaOnSharedFileSystem` passes with 16 KiB, and has them again. The lease test does not:
+`FullDiskScenarioTest.keepsRoomForCheckpointOfEveryReplicaOnSharedFileSystem` passes with 16 KiB, and has them again. The lease test did not:
 
 | Checkpoints of space | Chunks | With the lease | Without |
 |--:|--:|---|---|
@@ -14,8 +14,11 @@
 | 4.1 | 16 KiB | `DISK_FULL` | `DISK_FULL` |
 | 4.5 | 16 KiB | Passes | Passes |
 
-**Cause.** The lease plays no part. Rolling checkpoints reserve 1.5 checkpoints where the first release reserved 1.2, and the manual gives 4.5 as the size below which commits are refused at times.
+**Cause.** The lease plays no part. Rolling checkpoints reserve 1.5 checkpoints where the first release reserved 1.2, and the manual gave 4.5 as the size below which commits are refused at times.
 
-**State.** Open for the lease test. A smaller reserve would take the space for deletes and for failed slices.
+**Fix.** At the end of a first cycle the log holds two copies of the records and the batches since the first. A cycle was never shorter than a third of a checkpoint, even where those batches did not fit.
+It can now shrink to a twelfth; a sixth was not enough. The plan also omitted the 0.15 cycles of batches before a first cycle starts, which left no margin at 4.5 checkpoints of space. The reserve is unchanged.
 
-**Test.** `TrimLeaseScenarioTest.ignoresTheLeaseOnDisksOfFourCheckpoints` has the former parameters, and is expected to fail.
+**Cost.** Below about four checkpoints of space, checkpoints write up to twelve times as much as the commits, instead of three times and refusals.
+
+**Test.** `TrimLeaseScenarioTest.ignoresTheLeaseOnDisksOfFourCheckpoints` has the former parameters.

@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NodeSettingsTest {
   private static final long GIB = 1L << 30;
@@ -31,6 +32,17 @@ class NodeSettingsTest {
     assertThat(NodeSettings.createForNode(cluster, "node-7001").reader().memoryLimitBytes())
         .isEqualTo(
             NodeSettings.createForNode(cluster, "node-7003").reader().memoryLimitBytes() / 2);
+  }
+
+  @Test
+  @ExpectedToFail(value = "reader-out-of-memory-loop", withExceptions = AssertionError.class)
+  void boundsStoresOfAllReadersOfOneHostByItsMemory() {
+    long totalBytes = 40 * GIB;
+    long limitBytes = NodeSettings.computeMemoryLimitBytes(totalBytes, 2, null);
+
+    long maxStoreBytes = NodeSettings.computeMaxStoreBytes(totalBytes, GIB, limitBytes);
+
+    assertThat(2 * maxStoreBytes).isLessThan(totalBytes);
   }
 
   @Test

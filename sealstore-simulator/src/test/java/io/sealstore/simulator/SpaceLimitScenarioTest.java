@@ -24,6 +24,7 @@ import io.sealstore.simulator.runtime.MessageRule;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -169,21 +170,37 @@ class SpaceLimitScenarioTest {
         cluster.runFor(COMMIT_INTERVAL);
       }
 
-      // Each failure comes after the first chunks of a slice, and before its manifest.
-      List<SimulatedNode> readers = cluster.getNodes(Role.READER);
-      for (int count = 0; count < 120; count++) {
-        cluster
-            .getSimulation()
-            .runUntil(
-                () ->
-                    readers.stream()
-                        .anyMatch(node ->
-                            node.getCounter("checkpoint_written_bytes") > 10L * RECORD_BYTES),
-                Duration.ofSeconds(1).toNanos());
+      interruptSlices(cluster, 120);
 
-        readers.forEach(SimulatedNode::kill);
-        readers.forEach(SimulatedNode::start);
+      putWithRetries(cluster, client, 0);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("checkpoint-reserve-exhausted: no slice is smaller than a partition")
+  void resumesCommitsAfterManyFailuresOfCheckpointOfOnePartition() {
+    ClusterSpec spec = withCheckpointInterval(SPEC, 1 << 30);
+    try (var cluster = startOnSharedFileSystem(spec, 1, /* hasBudget= */ false)) {
+      // The checkpoint must not complete before the first failure.
+      MessageRule reports =
+          cluster
+              .getNetwork()
+              .holdMessages(sent ->
+                  sent.message() instanceof DiskPressure && sent.receiverId().startsWith("reader"));
+      var client = new ScenarioClient(cluster);
+      for (int index = 0; index < 4 * RECORD_COUNT; index++) {
+        Key key = Key.of(ScenarioClient.TABLE, "partition", "record-" + index % 80);
+        byte[] value = new byte[RECORD_BYTES];
+        new Random(index).nextBytes(value);
+        if (!tryCommit(
+            () -> cluster.waitForResult(startCommit(client, writes -> writes.put(key, value))))) {
+          break;
+        }
+        cluster.runFor(COMMIT_INTERVAL);
       }
+
+      reports.dropMessages();
+      interruptSlices(cluster, 40);
 
       putWithRetries(cluster, client, 0);
     }
@@ -276,6 +293,24 @@ class SpaceLimitScenarioTest {
       }
 
       putWithRetries(cluster, client, 0);
+    }
+  }
+
+  private static void interruptSlices(SimulatedCluster cluster, int failureCount) {
+    // Each failure comes after the first chunks of a slice, and before its manifest.
+    List<SimulatedNode> readers = cluster.getNodes(Role.READER);
+    for (int count = 0; count < failureCount; count++) {
+      cluster
+          .getSimulation()
+          .runUntil(
+              () ->
+                  readers.stream()
+                      .anyMatch(
+                          node -> node.getCounter("checkpoint_written_bytes") > 10L * RECORD_BYTES),
+              Duration.ofSeconds(1).toNanos());
+
+      readers.forEach(SimulatedNode::kill);
+      readers.forEach(SimulatedNode::start);
     }
   }
 
