@@ -11,6 +11,6 @@ recycled files twice: as used space, and as files that it could no longer delete
 **Fix.** With less than two checkpoints of unused capacity, a request first completes the running cycle, whose trim makes room. `SpaceMonitor` returns the bytes that went into allocated space.
 A wrong guess was that writes during a queued poll counted twice; changing that had no effect.
 
-**Cost.** On such disks the command writes up to two checkpoints.
+**Cost.** On such disks the command writes up to two checkpoints. Below 4.5 checkpoints of space, refusals remain a [stated limit](../docs/operations.md#disk-space).
 
 **Test.** `SpaceLimitScenarioTest.refusesNoCommitDuringRequestedCheckpoints`.

@@ -42,7 +42,8 @@ record CheckpointPace(
       CheckpointSettings settings,
       long checkpointBytes,
       double compressionRatio,
-      DiskBudget budget) {
+      DiskBudget budget,
+      boolean isFirstCycle) {
     double storedBytes = compressionRatio * checkpointBytes;
     double replayBytes =
         Math.clamp(settings.maxReplayBytes(), checkpointBytes, 3 * checkpointBytes);
@@ -53,7 +54,9 @@ record CheckpointPace(
             PLANNED_CAPACITY_SHARE * budget.capacityBytes() / MAX_REPLAYED_CYCLES - storedBytes,
             (FIRST_CYCLE_CAPACITY_SHARE * budget.capacityBytes() - checkpointBytes - storedBytes)
                 / (MAX_REPLAYED_CYCLES - MAX_FIRST_CYCLE_LEAD));
-    double minFittingBytes = (double) Math.max(checkpointBytes / 12, settings.minLogBytes() / 16);
+    // Later cycles overlap, and shorter ones would only add the chunks of late writers.
+    long minCycleBytes = checkpointBytes / (isFirstCycle ? 12 : 3);
+    double minFittingBytes = (double) Math.max(minCycleBytes, settings.minLogBytes() / 16);
     return new CheckpointPace(
         checkpointBytes,
         storedBytes,

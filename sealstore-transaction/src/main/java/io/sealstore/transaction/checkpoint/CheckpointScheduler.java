@@ -92,7 +92,8 @@ final class CheckpointScheduler {
     this.appender = new LogAppender(context);
     this.discards = new ConfirmingAppender(appender);
     this.stepTimer = new OnDemandTimer(context.environment(), this::runStep);
-    this.pace = CheckpointPace.create(settings, 0, 1, diskPressure.getBudget());
+    this.pace =
+        CheckpointPace.create(settings, 0, 1, diskPressure.getBudget(), /* isFirstCycle= */ true);
     Metrics metrics = context.environment().getMetrics();
     metrics.setGauge(
         "checkpoint_bytes",
@@ -143,7 +144,11 @@ final class CheckpointScheduler {
     long checkpointBytes = Math.max(shardBytes, diskPressure.getBudget().checkpointBytes());
     pace =
         CheckpointPace.create(
-            settings, checkpointBytes, getCompressionRatio(), diskPressure.getBudget());
+            settings,
+            checkpointBytes,
+            getCompressionRatio(),
+            diskPressure.getBudget(),
+            /* isFirstCycle= */ catalog.getBase(BucketRange.ALL).equals(Checkpoint.NONE));
     long baseStartOffset = catalog.getBase(BucketRange.ALL).getStartOffset();
     lastChunkOffsets.values().removeIf(offset -> offset <= baseStartOffset);
     boolean isUrgent = requestOffset > baseStartOffset || diskPressure.needsCheckpoint();

@@ -40,6 +40,10 @@ class CheckpointPaceTest {
 
   private static CheckpointPace createPace(double compressionRatio, DiskBudget budget) {
     return CheckpointPace.create(
-        CheckpointSettings.SEPARATE_HOSTS, 5_700_000_000L, compressionRatio, budget);
+        CheckpointSettings.SEPARATE_HOSTS,
+        5_700_000_000L,
+        compressionRatio,
+        budget,
+        /* isFirstCycle= */ false);
   }
 }
