@@ -1,5 +1,6 @@
 package io.sealstore.simulator.conformance;
 
+import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.LayoutMessage.Accept;
@@ -7,6 +8,7 @@ import io.sealstore.protocol.message.LayoutMessage.CopyEntry;
 import io.sealstore.protocol.message.LayoutMessage.Seal;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import io.sealstore.simulator.conformance.Trace.Occurrence;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -60,12 +62,17 @@ record DecidingRound(
     return round;
   }
 
+  /** One named member seals a stripe of two (rule 4). */
+  private static boolean isSealQuorum(Group stripe, Collection<Member> repliers) {
+    return repliers.stream().filter(stripe::isNamed).count() >= stripe.members().size() - 1
+        || Trace.isRecoveryQuorum(stripe, repliers);
+  }
+
   private void classifyReplies(Layout layout, List<Occurrence<Sealed>> replies) {
     Map<String, Member> repliers = new LinkedHashMap<>();
     for (Occurrence<Sealed> reply : replies) {
       boolean isLate =
-          layout.stripes().stream()
-              .allMatch(stripe -> Trace.isRecoveryQuorum(stripe, repliers.values()));
+          layout.stripes().stream().allMatch(stripe -> isSealQuorum(stripe, repliers.values()));
       Member replica = reply.message().replica();
       if (reply.index() < proposalIndex
           && repliers.putIfAbsent(replica.nodeId(), replica) == null) {
