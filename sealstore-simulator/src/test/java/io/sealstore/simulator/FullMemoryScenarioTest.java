@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FullMemoryScenarioTest {
   private static final int VALUE_BYTES = 10_000;
@@ -68,6 +69,24 @@ class FullMemoryScenarioTest {
                 writes -> writes.delete(Key.of("absent", "record"))));
       }
       assertPutIsRefused(new ScenarioClient(cluster));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("python-keyed-delete-conflict-memory-full")
+  void reportsFailedConditionOfDeleteWithIdempotencyKeyOfAnyShard() {
+    try (var cluster = startClusterWithFullShard()) {
+      AsyncSealstoreClient client = cluster.connectClient().getApi();
+      Key key = Key.of("absent", "record");
+      for (int index = 0; index < 20; index++) {
+        var result =
+            client.commitConditionally(
+                TransactionOptions.DEFAULT.withIdempotencyKey("delete-" + index),
+                Map.of(key, 1L),
+                writes -> writes.delete(key));
+        assertThatThrownBy(() -> cluster.waitForResult(result))
+            .hasMessageContaining("CONDITION_FAILED");
+      }
     }
   }
 
