@@ -20,7 +20,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FullMemoryScenarioTest {
   private static final int VALUE_BYTES = 10_000;
@@ -73,7 +72,6 @@ class FullMemoryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("python-keyed-delete-conflict-memory-full")
   void reportsFailedConditionOfDeleteWithIdempotencyKeyOfAnyShard() {
     try (var cluster = startClusterWithFullShard()) {
       AsyncSealstoreClient client = cluster.connectClient().getApi();

@@ -1,6 +1,5 @@
 package io.sealstore.http.api;
 
-import io.sealstore.Key;
 import io.sealstore.client.IdempotencyKey;
 import io.sealstore.client.RangeDeletion;
 import io.sealstore.client.ScanQuery;
@@ -10,6 +9,7 @@ import io.sealstore.http.json.Json;
 import io.sealstore.http.json.Required;
 import io.sealstore.http.server.ErrorCode;
 import io.sealstore.http.server.HttpFailure;
+import io.sealstore.protocol.transaction.IdempotencyRecord;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What the idempotency key of a range deletion holds, so that a repeat gets the same response. */
 final class StoredDeletions {
-  /** Only a transaction with a write uses up its key. The change feed omits system tables. */
-  private static final Key ABSENT_KEY = Key.ofSystemTable("absent", new byte[0], new byte[0]);
-
   record Bounds(@Required byte[] from, @Required byte[] to) {}
 
   record StoredDeletion(@Required Integer deletedCount, @Nullable Bounds rest) {}
@@ -40,7 +37,8 @@ final class StoredDeletions {
 
   static void storeResult(WriteOperations writes, RangeDeletion deletion) {
     if (deletion.deletedCount() == 0) {
-      writes.delete(ABSENT_KEY);
+      // Only a transaction with a write uses up its key.
+      writes.delete(IdempotencyRecord.ABSENT_KEY);
     }
     writes.setStoredResult(encodeResult(deletion));
   }

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 public record IdempotencyRecord(OptionalLong fingerprint, byte @Nullable [] result) {
   public static final int PARTITION_COUNT = 256;
 
+  /** Never has a record, and is in no change feed. Its delete only makes a commit a deletion. */
+  public static final Key ABSENT_KEY = Key.ofSystemTable("absent", new byte[0], new byte[0]);
+
   private static final String TABLE_NAME = "idempotency";
   private static final byte FORMAT_VERSION = 2;
   private static final byte FENCE_VERSION = 3;

@@ -163,7 +163,7 @@ final class ConditionalCommit implements Commit.Listener {
       Runnable report = () -> reportFailure(failure);
       new IdempotencyFence<@Nullable Void>(
               session, options, deadlineNanos, idempotencyKey, retries, result, report)
-          .commitFence(conditions.get(0).version());
+          .commitFence(conditions.get(0).version(), writes);
     } else {
       reportFailure(failure);
     }

@@ -68,8 +68,6 @@ final class IdempotencyFence<T extends @Nullable Object> implements Commit.Liste
     this.onCommit = onCommit;
     this.recordKey = IdempotencyRecord.createKey(key.name());
     this.contender = new Contender(session, this.options, deadlineNanos);
-    writes.putInternalRecord(recordKey, IdempotencyRecord.encodeFence(), key.lifetime());
-    writes.seal();
   }
 
   /** Returns whether a fence must precede the report of {@code failure} of a commit. */
@@ -80,7 +78,24 @@ final class IdempotencyFence<T extends @Nullable Object> implements Commit.Liste
   }
 
   /** {@code expectedVersion} is the version with which the call has found the key unused. */
-  void commitFence(long expectedVersion) {
+  void commitFence(long expectedVersion, WriteBuffer refusedWrites) {
+    if (hasOnlyDeletes(refusedWrites)) {
+      // A full store admits deletes with the record of their key, and so also their fence.
+      writes.delete(IdempotencyRecord.ABSENT_KEY);
+    }
+    writes.putInternalRecord(recordKey, IdempotencyRecord.encodeFence(), key.lifetime());
+    writes.seal();
+    replaceVersion(expectedVersion);
+  }
+
+  private boolean hasOnlyDeletes(WriteBuffer refusedWrites) {
+    return !refusedWrites.isEmpty()
+        && refusedWrites.getCounterUpdates().isEmpty()
+        && refusedWrites.getMutations().stream()
+            .allMatch(mutation -> mutation.isDelete() || mutation.key().equals(recordKey));
+  }
+
+  private void replaceVersion(long expectedVersion) {
     conditions = List.of(Condition.ofVersion(recordKey, expectedVersion));
     sendCommit();
   }
@@ -128,7 +143,7 @@ final class IdempotencyFence<T extends @Nullable Object> implements Commit.Liste
       onCommit.run();
     } else if (IdempotencyRecords.isUnused(mismatch)) {
       isVersionFresh = true;
-      commitFence(mismatch.record().version());
+      replaceVersion(mismatch.record().version());
     } else {
       IdempotencyRecords.lookUpDuplicate(
           session, options, deadlineNanos, key, retries, result, this::sendCommit);

@@ -518,7 +518,7 @@ final class TransactionRunner<T extends @Nullable Object>
       report.run();
     } else {
       new IdempotencyFence<T>(session, options, deadlineNanos, key, retries, result, report)
-          .commitFence(unusedKeyVersion);
+          .commitFence(unusedKeyVersion, attempt.writes);
     }
   }
 
