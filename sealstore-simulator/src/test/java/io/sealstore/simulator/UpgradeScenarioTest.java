@@ -85,6 +85,21 @@ class UpgradeScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "log-identity: one server confirms the layout of a shrunken group",
+      withExceptions = AssertionError.class)
+  void ignoresHigherFormerLayoutOfShrunkenGroup() throws IOException {
+    runFormerLog(/* epochCount= */ 5);
+    for (String nodeId : List.of("layout-0", "layout-1")) {
+      cluster.getNode(nodeId).kill();
+      cluster.runFor(SETTLING_DURATION);
+    }
+    upgradeWithFormerDisk("layout-3");
+
+    assertThat(cluster.getLayout().epoch()).isLessThan(5);
+  }
+
+  @Test
   void refusesBootstrapBesideFormerSpare() throws IOException {
     runFormerLog(/* epochCount= */ 1);
     cluster.trimLog(2 * RECORD_COUNT);
