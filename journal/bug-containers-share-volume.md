@@ -9,12 +9,15 @@ A first test overwrote records on a disk of the recommended size, and passed. Th
 
 **Cause.** Each replica counts all free space as its own, so together they reserve one checkpoint where they need three.
 
-**State.** Open. It breaks the promise that deletes continue on full disks; the manual asks for a volume each, or the host's name. These options are reasoned, and none is built:
+**State.** Open. It breaks the promise that deletes continue on full disks; the manual asks for a volume each, or the host's name.
 
 | Option | Objection |
 |---|---|
 | Drop the host name from the identity | Machines that were cloned from a running one would divide their own disks among themselves, and be full at the recommended size. |
 | The [trial allocation](bug-core-disk-quota-stops-cluster.md) of quotas | It holds nothing, so each replica still counts the same space. |
-| Hold the reserve with `fallocate` | It needs no identity. But a full replica must then shrink that file before each group, on the commit path, and the file system has no free space left for layout servers and restarts. |
+
+**Attempt.** In a prototype, each replica held 1.5 checkpoints in files, counted them as free, and released them at each poll as the file system filled. That needs no identity, and the
+test passed. But `refusesPutsAtDiskQuotaUntilItIsRaised` failed with new epochs. By reading, a replica on a disk of its own could also accept more between two polls than is really free,
+and fail where it now refuses. So the release would have to precede each group, on the commit path of every cluster. That was not built, and the prototype was dropped.
 
 **Tests.** `SpaceLimitScenarioTest.deletesRecordsThatFillVolumeSharedByContainers`, expected to fail. `deletesRecordsThatFillVolumeSharedByProcesses` is its control.

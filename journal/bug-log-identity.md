@@ -45,7 +45,7 @@ The first start reads the index files and the unfinished log files twice, and ha
 **Resumed gateways.** A gateway invited clients to its log whenever it was not stalled, which one that has just resumed never is. The test for the known stale reads
 showed more: a client of the current log went back, and missed its own commit. The invitation now follows a read barrier.
 
-**Limits.** The first three have tests that are expected to fail.
+**Limits.** Each has a test that is expected to fail.
 
 - Two logs that were both bootstrapped before 0.3.0 and have both run with it since have `owner` files with the same id. Checking at every start would end that, but
   would let every restart of an upgraded cluster wait for evidence. It was not built.
