@@ -5,12 +5,15 @@ import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealstore.Key;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.message.AdminMessage.AdvanceRequest;
 import io.sealstore.protocol.message.AdminMessage.DeclareLostRequest;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
+import io.sealstore.protocol.message.LogMessage.Write;
+import io.sealstore.protocol.message.LogMessage.WriteMarkers;
 import io.sealstore.simulator.disk.SimulatedDirectory;
 import io.sealstore.simulator.workload.Workload;
 import java.time.Duration;
@@ -183,6 +186,72 @@ class MembershipScenarioTest {
     workload.waitUntilCommitsResume();
     workload.finishWorkload();
     new ConvergenceCheck(cluster).waitUntilConverged();
+  }
+
+  @Test
+  void servesReadsWhileRejoinWaitsForSpaceToCopyEntries() {
+    List<SimulatedNode> fullNodes = exhaustTwoDisksBesideUnreleasedEntry();
+
+    stopNode(fullNodes.getFirst());
+    fullNodes.getFirst().start();
+
+    assertServesReads(fullNodes);
+    assertThat(cluster.fetchStatus().orElseThrow().problems().toString())
+        .contains("No node can join until the full disks");
+    fullNodes.forEach(node -> node.getDirectory().limitFreeBytes(1L << 30));
+    cluster.waitUntil(cluster::isFullyReplicated, RECOVERY_TIMEOUT);
+  }
+
+  @Test
+  @ExpectedToFail("failover-on-exhausted-disks-stops-reads")
+  void servesReadsAfterFailoverWithoutSpaceToCopyEntries() {
+    List<SimulatedNode> fullNodes = exhaustTwoDisksBesideUnreleasedEntry();
+
+    stopNode(fullNodes.getFirst());
+    fullNodes.getFirst().start();
+    runWithExhaustedDisks(fullNodes, /* seconds= */ 1);
+    cluster.getSequencer().kill();
+
+    assertServesReads(fullNodes);
+  }
+
+  private List<SimulatedNode> exhaustTwoDisksBesideUnreleasedEntry() {
+    cluster = SimulatedCluster.startCluster(1, ClusterSpec.of(1, 1, 1, 0));
+    var _ = new SteadyClient(cluster, Duration.ofMillis(20));
+    cluster.runFor(Duration.ofSeconds(1));
+    List<SimulatedNode> fullNodes = cluster.getReplicas(0).subList(0, 2);
+    var _ =
+        cluster
+            .getNetwork()
+            .holdMessages(sent ->
+                sent.message() instanceof WriteMarkers
+                    || (sent.message() instanceof Write
+                        && fullNodes.contains(cluster.getNode(sent.receiverId()))));
+    runWithExhaustedDisks(fullNodes, /* seconds= */ 2);
+    return fullNodes;
+  }
+
+  /** Another program also takes the space of the files that the nodes delete. */
+  private void runWithExhaustedDisks(List<SimulatedNode> nodes, int seconds) {
+    long minFreeBytes = cluster.getSpec().settings().storage().files().minFreeBytes();
+    for (int count = 0; count < 100 * seconds; count++) {
+      nodes.forEach(node -> node.getDirectory().limitFreeBytes(minFreeBytes * 2 / 5));
+      cluster.runFor(Duration.ofMillis(10));
+    }
+  }
+
+  private void assertServesReads(List<SimulatedNode> fullNodes) {
+    runWithExhaustedDisks(fullNodes, /* seconds= */ 5);
+    Key key = Key.of(ScenarioClient.TABLE, "absent");
+    assertThat(
+            cluster
+                .waitForResult(
+                    cluster
+                        .connectClient()
+                        .getApi()
+                        .runReadOnly(transaction -> transaction.get(key)))
+                .value())
+        .isEmpty();
   }
 
   @Test

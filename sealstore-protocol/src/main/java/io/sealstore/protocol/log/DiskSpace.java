@@ -9,6 +9,7 @@ package io.sealstore.protocol.log;
  * @param entryOverheadBytes the most disk space that an entry takes beyond its size
  * @param fitsCheckpoint whether a log of only one checkpoint would be within the capacity
  * @param acceptsDeletes whether the free space exceeds what a checkpoint needs, failures included
+ * @param acceptsCopies false if the free space may be too little for the copies of an epoch change
  */
 public record DiskSpace(
     long fileSystemId,
@@ -16,6 +17,7 @@ public record DiskSpace(
     long capacityBytes,
     int entryOverheadBytes,
     boolean fitsCheckpoint,
-    boolean acceptsDeletes) {
-  public static final DiskSpace UNKNOWN = new DiskSpace(0, 0, 0, 0, false, false);
+    boolean acceptsDeletes,
+    boolean acceptsCopies) {
+  public static final DiskSpace UNKNOWN = new DiskSpace(0, 0, 0, 0, false, false, true);
 }

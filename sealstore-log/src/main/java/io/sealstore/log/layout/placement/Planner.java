@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -232,8 +233,36 @@ public final class Planner {
         next.sequencer().equals(current.sequencer())
             && current.layoutServers().members().containsAll(next.layoutServers().members())
             && new HashSet<>(current.getReplicas()).containsAll(next.getReplicas());
-    // A seal stops reads too, until it has found the space to copy the unreleased entries.
-    return keepsQuorums && (!isOnlyRemoval || next.stripes().stream().allMatch(this::hasDiskSpace));
+    return keepsQuorums
+        && hasSpaceForCopies(next)
+        && (!isOnlyRemoval || next.stripes().stream().allMatch(this::hasDiskSpace));
+  }
+
+  /** Returns whether the next epoch change may need more disk space than there is. */
+  public boolean lacksSpaceForCopies() {
+    return placeMembers(Urgency.OUTAGE).filter(next -> !hasSpaceForCopies(next)).isPresent();
+  }
+
+  /**
+   * A seal stops reads too, until it has copied each unreleased entry. Any one member may hold
+   * that, and f other nodes must then accept it.
+   */
+  private boolean hasSpaceForCopies(Membership next) {
+    Layout layout = cluster.getLayout();
+    return IntStream.range(0, layout.stripes().size())
+        .allMatch(index -> {
+          Group stripe = layout.stripes().get(index);
+          List<String> acceptingIds =
+              Stream.of(stripe, next.stripes().get(index))
+                  .flatMap(group -> group.getNodeIds().stream())
+                  .distinct()
+                  .filter(nodeId ->
+                      !detector.hasFailed(nodeId)
+                          && monitor.getHealth(nodeId).disk().acceptsCopies())
+                  .toList();
+          int holderCount = acceptingIds.stream().anyMatch(stripe::hasNode) ? 1 : 0;
+          return acceptingIds.size() - holderCount >= layout.tolerance();
+        });
   }
 
   private boolean isOperatorWaiting() {

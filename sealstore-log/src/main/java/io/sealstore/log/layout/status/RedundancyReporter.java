@@ -125,6 +125,9 @@ final class RedundancyReporter {
     if (!planner.canSeal()) {
       return "No node can join until every group has a recovery quorum.";
     }
+    if (planner.lacksSpaceForCopies()) {
+      return "No node can join until the full disks have more space.";
+    }
     List<String> runningIds =
         group.selectNodeIds(member ->
             monitor.isUp(member.nodeId())

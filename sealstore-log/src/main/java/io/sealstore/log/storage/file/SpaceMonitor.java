@@ -122,7 +122,7 @@ final class SpaceMonitor {
   }
 
   /** Markers and a recovery's copies may use half of what even a checkpoint must leave free. */
-  boolean hasSpaceForRecovery(int sizeBytes) {
+  boolean hasSpaceForRecovery(long sizeBytes) {
     return freeBytes - sizeBytes >= settings.minFreeBytes() / 2;
   }
 
@@ -227,7 +227,8 @@ final class SpaceMonitor {
             capacityBytes,
             ENTRY_FRAMING_BYTES + settings.blockBytes(),
             /* fitsCheckpoint= */ checkpointBytes < capacityBytes,
-            /* acceptsDeletes= */ getUsableBytes() >= reservedBytes);
+            /* acceptsDeletes= */ getUsableBytes() >= reservedBytes,
+            /* acceptsCopies= */ hasSpaceForRecovery(settings.minFreeBytes() / 4));
     if (freeBytes >= settings.minFreeBytes()) {
       reserve.saveIfChanged();
     }
