@@ -39,7 +39,7 @@ The first version corrected only the bounds, and `ExpiryOracle` found a log time
 
 A commit with a time to live or an idempotency key waits for one round trip to the layout servers, shared with other commits.
 A gateway that starts without a majority of them refuses such commits. With one layout server down and another's clock wrong, and no confirmed
-earlier round, expiry can be late by that error. So it can at tolerance 0, in a process that starts while the layout server's clock is wrong; its log time is then the earlier of the two. If both clocks of a machine stop, commits without a time to live have an old log time for up to 100 ms after it resumes.
+earlier round, expiry can be late by that error. So it can at tolerance 0, in a process that starts while the layout server's clock is wrong. See also [one slow clock](bug-core-one-slow-clock-sets-cluster-time.md). If both clocks of a machine stop, commits without a time to live have an old log time for up to 100 ms after it resumes.
 
 ## Tests
 

@@ -30,6 +30,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rule 13: no old, minority or missing clock reading decides an expiry time or a log time. */
@@ -131,6 +132,66 @@ class ClusterTimeScenarioTest {
 
     assertExpiresOnTime();
     assertCurrentLogTimes();
+  }
+
+  /** Only the gateway's own clock is right among those that answer. */
+  @ParameterizedTest
+  @CsvSource({"-1, false", "-1, true", "1, false"})
+  void keepsTimeOnThreeHostsWithOneDownAndOneWrongClock(int sign, boolean isHostDownFirst) {
+    startThreeHosts();
+    if (isHostDownFirst) {
+      cluster.getNode("node-2").kill();
+      cluster.runFor(OUTAGE);
+    }
+    setClockError("node-1", CLOCK_ERROR.multipliedBy(sign));
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.getNode("node-2").kill();
+    cluster.runFor(OUTAGE);
+    cluster.getNode("node-0").pause();
+    cluster.runFor(Duration.ofMillis(1500));
+    cluster.getNode("node-0").resume();
+    cluster.runFor(OUTAGE);
+
+    commitHold();
+    assertExpiresOnTime();
+    assertCurrentLogTimes();
+  }
+
+  @Test
+  void writesNoLogTimeAfterRestartBetweenTwoClocksThatDisagree() {
+    startThreeHosts();
+    cluster.getNode("node-2").kill();
+    setClockError("node-1", CLOCK_ERROR.negated());
+    cluster.runFor(OUTAGE);
+    restartNode("node-0");
+    cluster.runFor(OUTAGE);
+
+    long startMillis = cluster.getSimulation().getWallClockMillis();
+    commitWithoutExpiry();
+    assertThat(logTimeErrors).isNotEmpty().allMatch(errorMillis -> errorMillis <= -startMillis);
+
+    cluster.getNode("node-2").start();
+    cluster.runFor(OUTAGE);
+    logTimeErrors.clear();
+    commitWithoutExpiry();
+    assertCurrentLogTimes();
+  }
+
+  private void startThreeHosts() {
+    List<Role> logRoles = List.of(Role.LAYOUT, Role.SEQUENCER, Role.STORAGE);
+    List<Topology.Node> nodes =
+        List.of(
+            new Topology.Node("node-0", List.of(Role.values()), "node-0", 0),
+            new Topology.Node("node-1", logRoles, "node-1", 0),
+            new Topology.Node("node-2", logRoles, "node-2", 0));
+    cluster =
+        SimulatedCluster.startCluster(
+            1,
+            ClusterSpec.of(1, 1, 1, 0)
+                .withSettings(NodeSettings.DEFAULT)
+                .withTopology(new Topology("simulated", 1, 1, 1, nodes)));
+    cluster.getNetwork().observeSends(this::recordLogTime);
+    client = cluster.connectClient().getApi();
   }
 
   @Test

@@ -7,7 +7,8 @@ import io.sealstore.transaction.format.EntryKind;
 import java.time.Instant;
 
 /**
- * Finds the first batch after a time. A gateway of entry version 2 could write batches without one.
+ * Finds the first batch after a time. A gateway that does not know the time writes batches without
+ * one.
  */
 final class TimeSearch {
   private static final long NO_OFFSET = 0;

@@ -66,18 +66,27 @@ final class ClockRound {
         : null;
   }
 
-  /** Returns the bounds that hold if most of the nodes that have answered are right. */
-  TimeBounds computeMedianBounds() {
-    return computeBounds(computeMajoritySize(readingsByNodeId.size()));
+  /**
+   * Returns the bounds that hold if most of the nodes that have answered have their known errors.
+   */
+  TimeBounds computeMedianBounds(ClockErrors errors) {
+    List<Long> readings =
+        readingsByNodeId.entrySet().stream()
+            .map(entry -> entry.getValue() - errors.getErrorMillis(entry.getKey()))
+            .toList();
+    return TimeBounds.ofReadings(
+        readings, computeMajoritySize(readings.size()), startNanos, lastReplyNanos);
   }
 
   /** Returns the bounds that hold if any of the nodes that have answered is right. */
   TimeBounds computeWidestBounds() {
-    return computeBounds(readingsByNodeId.size());
+    return TimeBounds.ofReadings(
+        readingsByNodeId.values(), readingsByNodeId.size(), startNanos, lastReplyNanos);
   }
 
-  private TimeBounds computeBounds(int quorumSize) {
-    return TimeBounds.ofReadings(readingsByNodeId.values(), quorumSize, startNanos, lastReplyNanos);
+  void recordErrors(ClockErrors errors, TimeBounds bounds) {
+    readingsByNodeId.forEach((nodeId, millis) ->
+        errors.recordReading(nodeId, millis, startNanos, lastReplyNanos, bounds));
   }
 
   private List<Long> listReadings(List<String> nodeIds) {

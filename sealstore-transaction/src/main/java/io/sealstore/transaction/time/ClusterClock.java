@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * stops it.
  *
  * <p>While the sources do not decide a round, rounds go to all nodes. The last decided bounds then
- * remain in use for as long as most nodes confirm their continuation by the monotonic clock.
+ * remain in use for as long as most nodes confirm their continuation by the monotonic clock. A
+ * wrong clock confirms them too, after the subtraction of its known error.
  */
 public final class ClusterClock {
   private static final long ROUND_INTERVAL_NANOS = Timing.RETRY_INTERVAL_NANOS;
@@ -41,6 +42,7 @@ public final class ClusterClock {
   /** Oldest first, from the round after the last decided one on. */
   private final Deque<ClockRound> rounds = new ArrayDeque<>();
 
+  private final ClockErrors errors = new ClockErrors(MAX_DIVERGENCE_MILLIS);
   private ClockSources sources;
   private long startedRoundNumber;
   private long lastStartNanos = Long.MIN_VALUE;
@@ -55,6 +57,9 @@ public final class ClusterClock {
   private long logOffsetMillis;
 
   private boolean hasLogTime;
+
+  /** Whether the log time would have to start at one of several clocks that disagree. */
+  private boolean isLogTimeAmbiguous;
 
   /** The local clocks at the last {@link #checkContinuity}. */
   private long checkNanos;
@@ -145,10 +150,13 @@ public final class ClusterClock {
     return hasLogTime;
   }
 
-  /** Returns the current time, or without {@link #hasLogTime} the last one that was known. */
+  /**
+   * Returns the current time, or without {@link #hasLogTime} the last one that was known. Returns 0
+   * if the clocks that answer disagree, and nothing shows which is right.
+   */
   public long getLogTimeMillis() {
     checkContinuity();
-    return logOffsetMillis + NANOSECONDS.toMillis(checkNanos);
+    return isLogTimeAmbiguous ? 0 : logOffsetMillis + NANOSECONDS.toMillis(checkNanos);
   }
 
   private void updateSources() {
@@ -193,6 +201,7 @@ public final class ClusterClock {
 
   private void handleReply(ClockReply reply) {
     checkContinuity();
+    recordError(reply);
     ClockRound round = findRound(reply.request());
     if (round == null) {
       return;
@@ -204,12 +213,23 @@ public final class ClusterClock {
       rounds.removeIf(earlier -> earlier.number <= round.number);
       isDegraded = false;
       decidedBounds = sourceBounds;
+      round.recordErrors(errors, sourceBounds);
       updateLogTime(round, sourceBounds, sourceBounds);
       updateBounds(round, sourceBounds);
     } else if (round.isBroadcast
         && round.number >= evaluatedRoundNumber
         && round.hasMajority(round.sources.nodeIds())) {
       evaluateUndecidedRound(round);
+    }
+  }
+
+  /** Over a longer time, a jump or the drift of the monotonic clock could pass for an error. */
+  private void recordError(ClockReply reply) {
+    if (bounds != null
+        && NANOSECONDS.toMillis(checkNanos - bounds.startNanos()) < MAX_DIVERGENCE_MILLIS
+        && reply.request().incarnation() == environment.getSelf().incarnation()) {
+      errors.recordReading(
+          reply.nodeId(), reply.wallClockMillis(), reply.request().sendNanos(), checkNanos, bounds);
     }
   }
 
@@ -225,7 +245,7 @@ public final class ClusterClock {
 
   /** Most nodes or most members have answered, but too few sources, or they disagree. */
   private void evaluateUndecidedRound(ClockRound round) {
-    TimeBounds median = round.computeMedianBounds();
+    TimeBounds median = round.computeMedianBounds(errors);
     TimeBounds sourceBounds = round.findSourceBounds();
     boolean isConfirmed =
         decidedBounds != null
@@ -253,8 +273,13 @@ public final class ClusterClock {
     // Rounding the monotonic clock can add 1 ms to the log time.
     long earliestMillis = range.computeEarliestMillis(checkNanos) - 1;
     long latestMillis = Math.max(earliestMillis, range.computeLatestMillis(checkNanos));
+    boolean canContinue = hasLogTime && !isLogTimeAmbiguous;
+    isLogTimeAmbiguous =
+        !canContinue
+            && Math.min(range.computeSpreadMillis(), median.computeSpreadMillis())
+                > MAX_DIVERGENCE_MILLIS;
     long guessMillis =
-        hasLogTime ? logOffsetMillis + localMillis : median.computeEarliestMillis(checkNanos);
+        canContinue ? logOffsetMillis + localMillis : median.computeEarliestMillis(checkNanos);
     long timeMillis =
         latestMillis - earliestMillis <= MAX_SPREAD_MILLIS
             ? earliestMillis
