@@ -89,6 +89,9 @@ public final class NodeHealth {
   /** The last incarnation of the node that an operator has drained, or 0. */
   public long drainedIncarnation;
 
+  /** Storage: whether a write has been running since before the previous heartbeat. */
+  public BooleanSupplier isStorageDiskBusy = () -> false;
+
   /** The hash of the node's cluster file without the addresses. */
   public int topologyHash;
 
@@ -136,6 +139,7 @@ public final class NodeHealth {
         lacksClusterTime,
         isStorageDiskSlow.getAsBoolean(),
         drainedIncarnation,
+        isStorageDiskBusy.getAsBoolean(),
         topologyHash,
         addressHash);
   }

@@ -14,6 +14,7 @@ import io.sealstore.protocol.message.AdminMessage.DeclareLostRequest;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.protocol.message.LogMessage.WriteMarkers;
+import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.disk.SimulatedDirectory;
 import io.sealstore.simulator.workload.Workload;
 import java.time.Duration;
@@ -87,6 +88,25 @@ class MembershipScenarioTest {
     slowNodes.forEach(node -> node.setDiskLatency(cluster.getSpec().diskLatencyNanos()));
     cluster.pollUntil(
         "no disk is slow", () -> cluster.fetchStatus().orElseThrow().problems().isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {500, 1000, 2000})
+  void commitsWithoutEpochChangeWhileAllDisksAreSlow(long latencyMillis) {
+    cluster =
+        SimulatedCluster.startCluster(
+            1, ClusterSpec.of(1, 1, 1, 0).withSettings(NodeSettings.DEFAULT));
+    var client = new SteadyClient(cluster, Duration.ofMillis(500));
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster
+        .getNodes(Role.STORAGE)
+        .forEach(node -> node.setDiskLatency(MILLISECONDS.toNanos(latencyMillis)));
+    cluster.runFor(Duration.ofSeconds(60));
+    client.resetMeasurements();
+    cluster.runFor(Duration.ofSeconds(60));
+
+    assertThat(client.getMaxGap()).isLessThan(Duration.ofMillis(10 * latencyMillis));
+    assertThat(cluster.getLayout().epoch()).isOne();
   }
 
   @Test

@@ -41,10 +41,18 @@ public final class MonitoredDisk implements Disk {
 
   /** Returns whether one task has been running for so long that the delay is not transient. */
   public boolean isStalled() {
+    return hasTaskOlderThan(Timing.SETTLING_TIME_NANOS);
+  }
+
+  /** Returns whether one task has been running for long enough to explain a stall of commits. */
+  public boolean isBusy() {
+    return hasTaskOlderThan(Timing.HEARTBEAT_INTERVAL_NANOS);
+  }
+
+  private boolean hasTaskOlderThan(long ageNanos) {
     long nowNanos = environment.getNanoTime();
     return backlogs.values().stream()
-        .anyMatch(backlog ->
-            backlog.taskCount > 0 && nowNanos - backlog.startNanos >= Timing.SETTLING_TIME_NANOS);
+        .anyMatch(backlog -> backlog.taskCount > 0 && nowNanos - backlog.startNanos >= ageNanos);
   }
 
   /** Returns whether many recent tasks have taken longer than a replica may lag. */

@@ -44,6 +44,7 @@ public final class StorageNode {
           context.health().isStorageReady = true;
           context.health().isStorageDiskStalled = disk::isStalled;
           context.health().isStorageDiskSlow = disk::isSlow;
+          context.health().isStorageDiskBusy = disk::isBusy;
         });
   }
 }

@@ -32,6 +32,7 @@ import io.sealstore.protocol.Role;
  * @param lacksClusterTime gateway: whether its rounds of clock readings bound no time
  * @param isDiskSlow storage: whether its writes keep taking longer than a replica may lag
  * @param drainedIncarnation the last incarnation of the node that an operator has drained, or 0
+ * @param isDiskBusy storage: whether a write has been running since before the previous heartbeat
  * @param topologyHash of the node's cluster file without the addresses
  * @param addressHash of the addresses in that file
  */
@@ -61,6 +62,7 @@ public record Health(
     boolean lacksClusterTime,
     boolean isDiskSlow,
     long drainedIncarnation,
+    boolean isDiskBusy,
     int topologyHash,
     int addressHash) {
   /** The health of a node that has sent no heartbeat. */
@@ -91,6 +93,7 @@ public record Health(
           false,
           false,
           0,
+          false,
           0,
           0);
 
@@ -131,6 +134,7 @@ public record Health(
         lacksClusterTime,
         isDiskSlow,
         drainedIncarnation,
+        isDiskBusy,
         topologyHash,
         addressHash);
   }

@@ -11,7 +11,6 @@ import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.GatewayState;
 import io.sealstore.protocol.log.GatewayWeight;
-import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Health;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.LayoutMessage.GatewaySummary;
@@ -22,6 +21,7 @@ import io.sealstore.protocol.runtime.Peer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -118,7 +118,7 @@ public final class ProgressMonitor {
     boolean isStalled =
         (isLogStalled() || stalledGatewayIds.size() > workingGatewayIds.size())
             && cluster.getLayout().isBootstrapped()
-            && cluster.getLayout().stripes().stream().allMatch(this::acceptsWrites);
+            && hasQuorumsWithout(Health::isDiskFull);
     long nowNanos = clock.getNanoTime();
     if (!isStalled) {
       progressNanos = nowNanos;
@@ -126,7 +126,10 @@ public final class ProgressMonitor {
         endedEpochCount = 0;
       }
     }
-    if (!isStalled || !workingGatewayIds.isEmpty() || (!isLogStalled() && !isEveryShardServed())) {
+    if (!isStalled
+        || !workingGatewayIds.isEmpty()
+        || (!isLogStalled() && !isEveryShardServed())
+        || !hasQuorumsWithout(Health::isDiskBusy)) {
       explainedNanos = nowNanos;
     }
     links.requestTests(isStalled ? stalledGatewayIds : listUnavailableGatewayIds(), isStalled);
@@ -166,11 +169,15 @@ public final class ProgressMonitor {
         .anyMatch(nodeId -> links.countConnectedGateways(nodeId) > currentCount);
   }
 
-  private boolean acceptsWrites(Group stripe) {
-    return stripe.getNodeIds().stream()
-            .filter(nodeId -> monitor.isUp(nodeId) && !monitor.getHealth(nodeId).isDiskFull())
-            .count()
-        >= cluster.getLayout().getQuorumSize();
+  private boolean hasQuorumsWithout(Predicate<Health> isImpaired) {
+    Layout layout = cluster.getLayout();
+    return layout.stripes().stream()
+        .allMatch(stripe ->
+            stripe.getNodeIds().stream()
+                    .filter(nodeId ->
+                        monitor.isUp(nodeId) && !isImpaired.test(monitor.getHealth(nodeId)))
+                    .count()
+                >= layout.getQuorumSize());
   }
 
   private boolean isEveryShardServed() {
