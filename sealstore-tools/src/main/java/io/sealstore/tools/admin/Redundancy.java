@@ -99,9 +99,7 @@ final class Redundancy {
     boolean isRedundant =
         status.isAvailable()
             && status.isFullyReplicated()
-            && status.layout().stripes().size() >= config.stripes()
-            && status.nodes().stream()
-                .noneMatch(node -> node.isUp() && node.health().isLayoutDiskFull());
+            && status.layout().stripes().size() >= config.stripes();
     return isRedundant ? Optional.empty() : findProblem(status);
   }
 

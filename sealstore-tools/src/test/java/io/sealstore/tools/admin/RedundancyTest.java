@@ -18,7 +18,10 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** What a restart and a drain wait for. The nodes a, b and c are the members, and d is a spare. */
+/**
+ * What a restart and a drain wait for. The nodes a, b and c are the members, and d is a spare with
+ * a full disk.
+ */
 class RedundancyTest {
   private static final long EPOCH = 2;
 
@@ -43,6 +46,14 @@ class RedundancyTest {
         .isPresent();
   }
 
+  @Test
+  void ignoresFullDiskOfSpareLayoutNode() {
+    assertThat(
+            Redundancy.findDeficit(
+                createConfig("a", "b", "c", "d"), createStatus(List.of(), List.of())))
+        .isEmpty();
+  }
+
   private static ClusterConfig createConfig(String... nodeIds) {
     return new ClusterConfig(
         "test",
@@ -65,8 +76,7 @@ class RedundancyTest {
     var group = new Group(nodes.stream().limit(3).map(NodeStatus::member).toList());
     var layout =
         new Layout(EPOCH, 1, 1, 1, group.members().getFirst(), group, List.of(group), List.of());
-    List<Problem> problems =
-        laggingIds.stream().map(id -> new Problem(id + " lags.", "Wait.")).toList();
+    List<Problem> problems = List.of(new Problem("The disk of d is full.", "Free some space."));
     return new ClusterStatus(
         layout, true, laggingIds.isEmpty(), 1, 1, nodes, List.of(), List.of(), cutLinks, problems);
   }
@@ -74,6 +84,7 @@ class RedundancyTest {
   private static NodeStatus createNodeStatus(String nodeId, boolean isLagging) {
     var health = new NodeHealth();
     health.isReaderServing = true;
+    health.isLayoutDiskFull = nodeId.equals("d");
     health.storedEpoch = EPOCH;
     health.repairedEpoch = isLagging ? 0 : EPOCH;
     return new NodeStatus(new Member(nodeId, 1), true, true, 0, EPOCH, health.createSnapshot());

@@ -228,6 +228,8 @@ public final class StatusReporter {
     List<String> stalledIds =
         nodeIds.stream()
             .filter(id -> monitor.isUp(id) && monitor.getHealth(id).isDiskStalled())
+            // Their writes wait for space.
+            .filter(id -> !monitor.getHealth(id).isLayoutDiskFull())
             .toList();
     if (!stalledIds.isEmpty()) {
       problems.add(
