@@ -15,6 +15,7 @@ import io.sealstore.protocol.message.LogMessage.Trim;
 import io.sealstore.protocol.message.LogMessage.Write;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Trimming, recycling and running out of space. */
 class TrimTest {
@@ -92,6 +93,23 @@ class TrimTest {
     // Only the first files are too small for recycling.
     assertThat(node.getMetric("storage_deleted_files_total") - deletionCount).isLessThan(3);
     assertThat(node.disk.listLogFiles()).hasSizeGreaterThan(10);
+  }
+
+  @Test
+  @ExpectedToFail(value = "recycled-files-hide-space", withExceptions = AssertionError.class)
+  void fillsRecycledFilesWhollyAfterCapacityHasShrunk() {
+    repeatReport(new DiskReserve(/* checkpointBytes= */ 0, /* shareCount= */ 1));
+    node.writeEntries(1, 1, 201);
+    node.deliver(new Trim(201, 201, ANCHOR));
+    fixture.runFor(300);
+    long usedBytes = node.disk.getUsedBytes();
+    node.disk.capacityBytes = usedBytes + 400_000;
+    fixture.runFor(300);
+
+    node.writeEntries(1, 201, 351);
+
+    assertThat(node.getMetric("storage_recycled_files_total")).isGreaterThan(3);
+    assertThat(node.disk.getUsedBytes()).isLessThan(usedBytes + 10_000);
   }
 
   @Test
