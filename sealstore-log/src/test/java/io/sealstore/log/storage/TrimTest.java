@@ -15,7 +15,6 @@ import io.sealstore.protocol.message.LogMessage.Trim;
 import io.sealstore.protocol.message.LogMessage.Write;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Trimming, recycling and running out of space. */
 class TrimTest {
@@ -96,7 +95,6 @@ class TrimTest {
   }
 
   @Test
-  @ExpectedToFail(value = "recycled-files-hide-space", withExceptions = AssertionError.class)
   void fillsRecycledFilesWhollyAfterCapacityHasShrunk() {
     repeatReport(new DiskReserve(/* checkpointBytes= */ 0, /* shareCount= */ 1));
     node.writeEntries(1, 1, 201);

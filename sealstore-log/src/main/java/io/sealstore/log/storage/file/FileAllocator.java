@@ -98,8 +98,7 @@ final class FileAllocator {
     if (recycledFile != null) {
       recycleCount.increment();
     }
-    var emptyFile =
-        new EmptyFile(file, recycledFile == null ? capacityBytes : space.getMaxFileBytes());
+    long minCapacityBytes = recycledFile == null ? capacityBytes : space.getMaxFileBytes();
     disk.submit(
         Disk.Queue.BACKGROUND,
         directory -> createFile(directory, file, recycledFile),
@@ -107,10 +106,16 @@ final class FileAllocator {
             state.updateState(
                 old -> old.withFiles(old.files().withUnfinishedFile(file)),
                 () -> {
+                  // Only a truncated file ends within a block.
+                  long allocatedBytes = sizeBytes - sizeBytes % settings.blockBytes();
+                  // A recycled file keeps its size, so a lower capacity would waste the rest.
+                  var emptyFile =
+                      new EmptyFile(
+                          file,
+                          Math.clamp(allocatedBytes, minCapacityBytes, settings.maxFileBytes()));
                   nextFile = emptyFile;
                   onReady.run();
-                  // Only a truncated file ends within a block.
-                  fillChunk(emptyFile, sizeBytes - sizeBytes % settings.blockBytes());
+                  fillChunk(emptyFile, allocatedBytes);
                 }));
   }
 
