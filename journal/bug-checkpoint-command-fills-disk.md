@@ -9,7 +9,7 @@
 recycled files twice: as used space, and as files that it could no longer delete. After 1.4 MB of chunks it took 3.1 MB for free instead of 4.5.
 
 **Fix.** With less than two checkpoints of unused capacity, a request first completes the running cycle, whose trim makes room. `SpaceMonitor` returns the bytes that went into allocated space.
-A wrong guess was that writes during a queued poll counted twice; changing that had no effect.
+A wrong guess was that writes during a queued poll counted twice; changing that had no effect. The first version also returned the size of each file's header, and `TrimTest` found the reserve too small.
 
 **Cost.** On such disks the command writes up to two checkpoints. Below 4.5 checkpoints of space, refusals remain a [stated limit](../docs/operations.md#disk-space).
 

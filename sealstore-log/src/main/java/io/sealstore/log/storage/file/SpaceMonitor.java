@@ -153,7 +153,8 @@ final class SpaceMonitor {
   /** Entries in a recycled or preallocated file take no free space, so their usage is undone. */
   void recordFileGrowth(long sizeBytes) {
     currentFileUsedBytes += sizeBytes;
-    long reusedBytes = Math.min(Math.min(sizeBytes, currentFileUnusedBytes), bytesUsedDuringPoll);
+    long allocatedBytes = Math.max(0, currentFileUnusedBytes - LogFile.HEADER_BYTES);
+    long reusedBytes = Math.min(Math.min(sizeBytes, allocatedBytes), bytesUsedDuringPoll);
     freeBytes += reusedBytes;
     bytesUsedDuringPoll -= reusedBytes;
     currentFileUnusedBytes = Math.max(0, currentFileUnusedBytes - sizeBytes);
