@@ -21,7 +21,7 @@ class UpgradeScenarioTest {
   private static final Duration SETTLING_DURATION = Duration.ofSeconds(20);
 
   private final Simulation simulation = new Simulation(1);
-  private final UpgradedCluster cluster =
+  private UpgradedCluster cluster =
       new UpgradedCluster(simulation, ClusterSpec.of(1, 1, 1, /* spareCount= */ 1));
 
   @AfterEach
@@ -97,6 +97,64 @@ class UpgradeScenarioTest {
     upgradeWithFormerDisk("layout-3");
 
     assertThat(cluster.getLayout().epoch()).isLessThan(5);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-directory-admission.md")
+  void ignoresTwoFormerLayoutServersThatReturnAfterUpgrade() throws IOException {
+    cluster.close();
+    cluster = new UpgradedCluster(simulation, ClusterSpec.of(1, 1, 1, /* spareCount= */ 2));
+    List<String> nodeIds = List.of("layout-0", "layout-1");
+    runFormerLog(/* epochCount= */ 9);
+    cluster.convertToVersion2();
+    List<SimulatedDirectory> formerDirectories =
+        nodeIds.stream()
+            .map(nodeId -> cluster.getNode(nodeId).getDirectory().createCopy())
+            .toList();
+    runCurrentLog();
+    cluster.convertToVersion2();
+    checkRecords(cluster);
+    for (String nodeId : nodeIds) {
+      cluster.getNode(nodeId).replaceDirectory(formerDirectories.get(nodeIds.indexOf(nodeId)));
+      cluster.runFor(SETTLING_DURATION);
+    }
+
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(SETTLING_DURATION);
+
+    assertThat(cluster.getLayout().epoch()).isLessThan(9);
+    checkRecords(cluster);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-directory-admission.md")
+  void admitsFormerMemberWithTrimmedEntriesWhileReplicaIsDown() throws IOException {
+    runCurrentLog();
+    replaceReplicaBySpare();
+    cluster.trimLog(RECORD_COUNT + 1);
+    cluster.convertToVersion2();
+
+    cluster.getNodes().stream()
+        .filter(node -> !node.getId().equals("storage-1"))
+        .forEach(SimulatedNode::start);
+
+    cluster.pollUntil(
+        () -> cluster.getNode("storage-0").getDirectory().listFiles().contains("owner"));
+  }
+
+  @Test
+  @ExpectedToFail("journal/bug-directory-admission.md")
+  void reportsDirectoryThatAwaitsOtherNodes() throws IOException {
+    runCurrentLog();
+    cluster.convertToVersion2();
+
+    cluster.getNode("layout-0").start();
+    cluster.runFor(SETTLING_DURATION);
+
+    assertThat(cluster.fetchProblemCauses("layout-0"))
+        .singleElement()
+        .asString()
+        .contains("nodes=[layout-0] hold a log");
   }
 
   @Test

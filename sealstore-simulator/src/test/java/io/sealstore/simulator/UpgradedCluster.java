@@ -13,10 +13,13 @@ import io.sealstore.log.storage.file.StorageState;
 import io.sealstore.log.storage.file.StoredState;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
+import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.AdminMessage.BootstrapReply;
 import io.sealstore.protocol.message.AdminMessage.BootstrapRequest;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
+import io.sealstore.protocol.message.AdminMessage.StatusReply;
+import io.sealstore.protocol.message.AdminMessage.StatusRequest;
 import io.sealstore.simulator.disk.SimulatedDirectory;
 import io.sealstore.simulator.runtime.SimulatedNetwork;
 import io.sealstore.simulator.runtime.Simulation;
@@ -89,6 +92,18 @@ final class UpgradedCluster implements AutoCloseable {
             .isPresent());
   }
 
+  /** Returns the causes of the problems that layout node {@code nodeId} reports. */
+  List<String> fetchProblemCauses(String nodeId) {
+    return operator
+        .fetchReply(nodeId, StatusRequest::new, StatusReply.class)
+        .orElseThrow()
+        .status()
+        .problems()
+        .stream()
+        .map(Problem::cause)
+        .toList();
+  }
+
   /** Restarts the sequencer. */
   void advanceEpoch() {
     long epoch = layout.epoch();
@@ -102,6 +117,7 @@ final class UpgradedCluster implements AutoCloseable {
     operator.sendRequest(topology.getNodeIds(Role.READER).getFirst(), CheckpointRequest::new);
     pollUntil(() ->
         topology.getNodeIds(Role.STORAGE).stream()
+            .filter(nodeId -> getNode(nodeId).findMember() != null)
             .allMatch(nodeId -> getNode(nodeId).getHealth().trimOffset() >= minTrimOffset));
   }
 
