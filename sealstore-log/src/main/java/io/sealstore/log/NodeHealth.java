@@ -29,6 +29,8 @@ public final class NodeHealth {
   /** Storage: whether the disk has been opened, so that the node answers a seal promptly. */
   public boolean isStorageReady;
 
+  public boolean awaitsAdmission;
+
   /** Storage: the highest epoch that is sealed on this node, or -1. */
   public long sealedEpoch = -1;
 
@@ -141,6 +143,7 @@ public final class NodeHealth {
         drainedIncarnation,
         isStorageDiskBusy.getAsBoolean(),
         topologyHash,
-        addressHash);
+        addressHash,
+        awaitsAdmission);
   }
 }

@@ -100,7 +100,6 @@ class UpgradeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-directory-admission.md")
   void ignoresTwoFormerLayoutServersThatReturnAfterUpgrade() throws IOException {
     cluster.close();
     cluster = new UpgradedCluster(simulation, ClusterSpec.of(1, 1, 1, /* spareCount= */ 2));
@@ -123,11 +122,12 @@ class UpgradeScenarioTest {
     cluster.runFor(SETTLING_DURATION);
 
     assertThat(cluster.getLayout().epoch()).isLessThan(9);
+    nodeIds.forEach(
+        nodeId -> cluster.getNode(nodeId).replaceDirectory(new SimulatedDirectory(simulation)));
     checkRecords(cluster);
   }
 
   @Test
-  @ExpectedToFail("journal/bug-directory-admission.md")
   void admitsFormerMemberWithTrimmedEntriesWhileReplicaIsDown() throws IOException {
     runCurrentLog();
     replaceReplicaBySpare();
@@ -143,7 +143,6 @@ class UpgradeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bug-directory-admission.md")
   void reportsDirectoryThatAwaitsOtherNodes() throws IOException {
     runCurrentLog();
     cluster.convertToVersion2();

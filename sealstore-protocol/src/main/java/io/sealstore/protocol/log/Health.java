@@ -35,6 +35,8 @@ import io.sealstore.protocol.Role;
  * @param isDiskBusy storage: whether a write has been running since before the previous heartbeat
  * @param topologyHash of the node's cluster file without the addresses
  * @param addressHash of the addresses in that file
+ * @param awaitsAdmission whether its directory holds a log without an id, and is unused until other
+ *     nodes confirm it
  */
 public record Health(
     long storedEpoch,
@@ -64,7 +66,8 @@ public record Health(
     long drainedIncarnation,
     boolean isDiskBusy,
     int topologyHash,
-    int addressHash) {
+    int addressHash,
+    boolean awaitsAdmission) {
   /** The health of a node that has sent no heartbeat. */
   public static final Health UNKNOWN =
       new Health(
@@ -95,7 +98,8 @@ public record Health(
           0,
           false,
           0,
-          0);
+          0,
+          false);
 
   /** Returns false if the disk keeps the node from voting or sealing in {@code role}. */
   public boolean canWriteState(Role role) {
@@ -136,6 +140,7 @@ public record Health(
         drainedIncarnation,
         isDiskBusy,
         topologyHash,
-        addressHash);
+        addressHash,
+        awaitsAdmission);
   }
 }

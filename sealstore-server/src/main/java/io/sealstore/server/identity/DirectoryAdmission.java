@@ -59,6 +59,7 @@ final class DirectoryAdmission {
   }
 
   void startChecks() {
+    context.health().awaitsAdmission = true;
     addHandler(LayoutQuery.class, layoutCheck::handleQuery);
     addHandler(LayoutReport.class, (_, report) -> layoutCheck.handleReport(report));
     addHandler(
@@ -170,6 +171,7 @@ final class DirectoryAdmission {
   }
 
   private void endChecks() {
+    context.health().awaitsAdmission = false;
     contents = null;
     comparison = null;
     context.health().isStorageReady = false;

@@ -52,6 +52,8 @@ final class EntryComparison {
   /** Throws {@link IncompatibleDiskException} if the entry differs. */
   void handleReply(StoredEntries reply) {
     Read read = pendingReadsByRequestId.remove(reply.requestId());
+    // No node reads a trimmed offset, so a silent replica need not answer for one.
+    pendingReadsByRequestId.values().removeIf(pending -> pending.offset() < reply.trimOffset());
     if (read == null || reply.entries().getFirst().length == 0) {
       return;
     }

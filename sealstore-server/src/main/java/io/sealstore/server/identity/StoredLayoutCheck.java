@@ -4,12 +4,13 @@ import io.sealstore.log.NodeContext;
 import io.sealstore.log.layout.paxos.AcceptorState;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Layout;
-import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.LayoutMessage.LayoutQuery;
 import io.sealstore.protocol.message.LayoutMessage.LayoutReport;
 import io.sealstore.protocol.runtime.Peer;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 
 /**
@@ -23,7 +24,7 @@ final class StoredLayoutCheck {
   private final NodeContext context;
   private final AcceptorState state;
   private final long requestId;
-  private final Set<String> confirmingNodeIds = new TreeSet<>();
+  private final Map<String, long[]> startRecordsByNodeId = new TreeMap<>();
 
   StoredLayoutCheck(NodeContext context, AcceptorState state) {
     this.context = context;
@@ -31,11 +32,12 @@ final class StoredLayoutCheck {
     this.requestId = context.environment().createRequestId();
   }
 
+  /** A node that knows a layout answers the first query with it, and so before its report. */
   void sendQueries() {
     for (String nodeId : context.getTopology().getNodeIds(Role.LAYOUT)) {
-      if (state.layout().layoutServers().hasNode(nodeId)) {
-        context.environment().getPeer(nodeId).send(new LayoutQuery(requestId, QUERY_EPOCH));
-      }
+      Peer peer = context.environment().getPeer(nodeId);
+      peer.send(new LayoutQuery(requestId, context.layouts().getLayout().epoch()));
+      peer.send(new LayoutQuery(requestId, QUERY_EPOCH));
     }
   }
 
@@ -49,21 +51,36 @@ final class StoredLayoutCheck {
   }
 
   void handleReport(LayoutReport report) {
-    String nodeId = report.server().nodeId();
-    if (LongStream.of(report.startRecords())
-        .anyMatch(incarnation ->
-            state.layout().layoutServers().isNamed(new Member(nodeId, incarnation)))) {
-      confirmingNodeIds.add(nodeId);
-    }
+    startRecordsByNodeId.put(report.server().nodeId(), report.startRecords());
   }
 
   /**
-   * Returns whether at most f servers can lack their start record, which a recovery needs too (rule
-   * 4).
+   * Returns whether all but f servers have their start record, and all but f spares have answered,
+   * as a recovery needs too (rules 3 and 4). The servers of a former log confirm each other, so a
+   * layout that other nodes use must share a server's disk with the stored one.
    */
   boolean isConfirmed() {
     Layout layout = state.layout();
+    Layout knownLayout = context.layouts().getLayout();
+    List<String> confirmingIds = listConfirmingNodeIds(layout);
+    long silentSpareCount =
+        context.getTopology().getNodeIds(Role.LAYOUT).stream()
+            .filter(nodeId ->
+                !layout.layoutServers().hasNode(nodeId)
+                    && !startRecordsByNodeId.containsKey(nodeId))
+            .count();
     return layout.isBootstrapped()
-        && layout.layoutServers().members().size() - confirmingNodeIds.size() <= layout.tolerance();
+        && layout.layoutServers().members().size() - confirmingIds.size() <= layout.tolerance()
+        && silentSpareCount <= layout.tolerance()
+        && (!knownLayout.isBootstrapped()
+            || !Collections.disjoint(confirmingIds, listConfirmingNodeIds(knownLayout)));
+  }
+
+  private List<String> listConfirmingNodeIds(Layout layout) {
+    return layout
+        .layoutServers()
+        .selectNodeIds(server ->
+            LongStream.of(startRecordsByNodeId.getOrDefault(server.nodeId(), new long[0]))
+                .anyMatch(incarnation -> incarnation == server.incarnation()));
   }
 }
