@@ -20,8 +20,11 @@ four checkpoints and 256 MiB, and at most a quarter of the free space, so trials
 On Btrfs with 400 MiB per node, commits timed out after 680 overwrites of 500 KB. With the fix all 2,000 committed in one epoch, inserts ended in `DISK_FULL`, and a raised quota was noticed.
 User and group quotas were not run, because the test's kernel did not mount ext4 with them.
 
-**Cost.** A failing trial can fail a concurrent write, which ends that incarnation. So a known quota is tried again only while the log is idle.
+An independent tester (a model) of the disks found that replicas under one quota made their trials together, and took the part that each got for a full disk (disks-shared-quota-false-disk-full).
+A trial now only raises the limit, and the first that fails is repeated twice after random delays (`QuotaProbeTest`).
 
-**Limits.** A quota that is lowered, or that another program uses up, after the last trial still stops the node.
+**Cost.** A failing trial can fail a concurrent write, which ends that incarnation. So a confirmed quota is tried again only while the log is idle.
+
+**Limits.** A quota that is lowered, or that another program uses up, can still stop the node.
 
 **Tests.** `SpaceLimitScenarioTest.servesReadsAndResumesCommitsAtDiskQuota` and `refusesPutsAtDiskQuotaUntilItIsRaised`. `servesReadsAfterQuotaIsUsedUpByAnotherProgram` is expected to fail.

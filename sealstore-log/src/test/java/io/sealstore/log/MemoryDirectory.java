@@ -104,6 +104,7 @@ public final class MemoryDirectory implements Directory {
   private final List<Consumer<Map<String, MemoryFile>>> unsyncedChanges = new ArrayList<>();
   public long capacityBytes = 1L << 40;
   public long syncsUntilFailure = Long.MAX_VALUE;
+  public long allocatableBytes = Long.MAX_VALUE;
   public long readBytes;
   public long readCount;
 
@@ -160,6 +161,11 @@ public final class MemoryDirectory implements Directory {
   @Override
   public long getFreeBytes() {
     return Math.max(0, capacityBytes - getUsedBytes());
+  }
+
+  @Override
+  public long probeSpace(long sizeBytes) {
+    return Math.min(sizeBytes, allocatableBytes);
   }
 
   public long getUsedBytes() {

@@ -2,6 +2,8 @@ package io.sealstore.log.storage.file;
 
 import io.sealstore.log.disk.Directory;
 import java.io.IOException;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 
 /**
  * Finds a quota that the free space does not show, by a trial allocation before the log grows into
@@ -17,12 +19,24 @@ final class QuotaProbe {
   /** Other programs lack the tried space for a moment, so it is a small part of what is free. */
   private static final int FREE_SPACE_DIVISOR = 4;
 
+  /** The trials of replicas that share a quota can overlap, so the first that fails is repeated. */
+  private static final int CONFIRMATION_COUNT = 2;
+
+  private static final int MEAN_CONFIRMATION_POLL_COUNT = 3;
+
+  private final RandomGenerator random;
+  private int pendingConfirmationCount;
+
   /** The size up to which the log files are known to fit. */
   private long limitBytes;
 
   private boolean hasQuota;
   private long lastUsedBytes;
   private int unchangedPollCount;
+
+  QuotaProbe(long seed) {
+    random = new SplittableRandom(seed);
+  }
 
   /**
    * Returns {@code freeBytes}, or less if a quota limits it.
@@ -42,10 +56,14 @@ final class QuotaProbe {
         hasQuota
             ? unchangedPollCount >= RETRY_POLL_COUNT && leftBytes < trialBytes
             : leftBytes < trialBytes / 2;
-    if (isDue) {
+    if (isDue
+        || (pendingConfirmationCount > 0 && random.nextInt(MEAN_CONFIRMATION_POLL_COUNT) == 0)) {
       long allocatedBytes = directory.probeSpace(trialBytes);
+      int confirmationCount =
+          hasQuota ? Math.max(0, pendingConfirmationCount - 1) : CONFIRMATION_COUNT;
       hasQuota = allocatedBytes < trialBytes;
-      limitBytes = usedBytes + allocatedBytes;
+      pendingConfirmationCount = hasQuota ? confirmationCount : 0;
+      limitBytes = Math.max(limitBytes, usedBytes + allocatedBytes);
       unchangedPollCount = 0;
     }
     return hasQuota ? Math.clamp(limitBytes - usedBytes, 0, freeBytes) : freeBytes;

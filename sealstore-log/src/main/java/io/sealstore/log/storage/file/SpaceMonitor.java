@@ -42,7 +42,7 @@ final class SpaceMonitor {
   private final FileSettings settings;
   private final FileCatalog catalog;
   private final CheckpointReserve reserve;
-  private final QuotaProbe quota = new QuotaProbe();
+  private final QuotaProbe quota;
   private long fileSystemId;
   private long currentFileUsedBytes;
 
@@ -64,6 +64,7 @@ final class SpaceMonitor {
     this.disk = disk;
     this.settings = settings;
     this.catalog = catalog;
+    this.quota = new QuotaProbe(context.environment().getSelf().incarnation());
     this.reserve = new CheckpointReserve(context, disk);
     context
         .environment()

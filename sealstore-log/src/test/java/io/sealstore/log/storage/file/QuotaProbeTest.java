@@ -1,0 +1,44 @@
+package io.sealstore.log.storage.file;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.sealstore.log.MemoryDirectory;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+/** A trial gets nothing while that of another replica holds the rest of their quota. */
+class QuotaProbeTest {
+  private static final long QUOTA_BYTES = 500;
+
+  private final MemoryDirectory directory = new MemoryDirectory();
+  private final QuotaProbe probe = new QuotaProbe(/* seed= */ 1);
+
+  @Test
+  void keepsKnownLimitAfterOverlappingTrial() throws IOException {
+    directory.allocatableBytes = QUOTA_BYTES;
+    assertThat(pollFreeBytes(/* usedBytes= */ 0)).isEqualTo(QUOTA_BYTES);
+    directory.allocatableBytes = 0;
+
+    for (int pollCount = 0; pollCount < 200; pollCount++) {
+      assertThat(pollFreeBytes(/* usedBytes= */ 0)).isEqualTo(QUOTA_BYTES);
+    }
+  }
+
+  @Test
+  void repeatsOverlappingFirstTrialWhileLogGrows() throws IOException {
+    directory.allocatableBytes = 0;
+    long freeBytes = pollFreeBytes(/* usedBytes= */ 0);
+
+    for (int usedBytes = 1; usedBytes <= 20; usedBytes++) {
+      directory.allocatableBytes = QUOTA_BYTES - usedBytes;
+      freeBytes = pollFreeBytes(usedBytes);
+    }
+
+    assertThat(freeBytes).isEqualTo(QUOTA_BYTES - 20);
+  }
+
+  private long pollFreeBytes(long usedBytes) throws IOException {
+    return probe.limitFreeBytes(
+        directory, /* freeBytes= */ 1 << 20, usedBytes, /* reserveBytes= */ 1000);
+  }
+}
