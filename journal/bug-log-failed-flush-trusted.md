@@ -46,7 +46,10 @@ are a checksummed cache.
 The first account said that damage to both the last group and the progress file that counts it equals a power loss. That was wrong: the group is synced before
 its summary is written, so no power loss tears both. An incomplete or unreadable group beside a lost progress file now removes the start records (`TailCheck`).
 
-A group that is erased without a trace, whole or from a block boundary between two records, still passes, if a crash precedes the next write and 0.2 s. That disk has the bytes of
+An independent tester (a model) of the disks showed that random bytes over all record headers pass too (disks-overwritten-first-block-passes-tail-check). That stays open: a recycled file holds
+arbitrary bytes there, and no file records whether it was recycled.
+
+So a group whose record headers are erased, all or from a block boundary between two records, still passes, if a crash precedes the next write and 0.2 s. That disk has the bytes of
 one that never got the group, and whose progress file tore in an idle log. A power loss can do that to every replica, so it must not refuse. It loses a commit only on more than
 F disks at once. A third copy would move that boundary by one more damaged block, for a third fsync per group. `countsAsOldDiskIfLastGroupIsZeroedAndItsOnlySummaryDamaged` is expected to fail.
 

@@ -10,7 +10,10 @@ ended, and a restarted gateway served nothing.
 **Fix.** A layout node whose incarnation its layout does not name also stops when most layout nodes have another id. The tools first choose a log: one that is available, or else that of most answers.
 Counting only the layout nodes that run was rejected: during a restart of the real cluster, its first node would exit and ask to be emptied.
 
-**What remains.** If the current log has only half of the configured layout nodes, the former ones keep running, and a restarted gateway or reader can join them. `status` then shows it as silent.
+The first version counted any majority. An independent tester (a model) of the disks then saw a restarted real member exit beside four former hosts (disks-former-majority-stops-current-member).
+The majority must now include a named incarnation, which a log that has not run since lacks (`keepsRestartedServerBesideMajorityOfFormerDisks`).
+
+**What remains.** If the current log has at most half of the configured layout nodes, the former ones keep running, and a restarted gateway or reader can join them. `status` then shows it as silent.
 The model has three layout nodes, so it does not reach the new condition.
 
 **Tests.** `LogConflictScenarioTest.refusesFormerDisksOfTwoSpares` and `ClusterStatusTest`.

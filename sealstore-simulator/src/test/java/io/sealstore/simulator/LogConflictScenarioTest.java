@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Member;
+import io.sealstore.protocol.message.LayoutMessage.LogReport;
 import io.sealstore.simulator.disk.SimulatedDirectory;
 import io.sealstore.simulator.runtime.Simulation;
 import java.time.Duration;
@@ -113,6 +114,28 @@ class LogConflictScenarioTest {
 
       assertThat(cluster.getNodes()).noneMatch(SimulatedNode::hasFormerLog);
       assertThat(cluster.isFullyReplicated()).isTrue();
+    }
+  }
+
+  @Test
+  void keepsRestartedServerBesideMajorityOfFormerDisks() {
+    try (SimulatedCluster cluster = startAfterFormerLog(/* spareCount= */ 4)) {
+      List<String> spareIds = List.of("layout-3", "layout-4", "layout-5", "layout-6");
+      // Without answers they keep running, as if they were the former log's servers.
+      var _ =
+          cluster
+              .getNetwork()
+              .holdMessages(sent ->
+                  sent.message() instanceof LogReport && spareIds.contains(sent.receiverId()));
+      spareIds.forEach(nodeId -> mountFormerDisk(cluster.getNode(nodeId)));
+      SimulatedNode server = cluster.getNode("layout-0");
+
+      server.kill();
+      server.start();
+      Member member = server.findMember();
+      cluster.runFor(Duration.ofSeconds(5));
+
+      assertThat(server.findMember()).isEqualTo(member);
     }
   }
 

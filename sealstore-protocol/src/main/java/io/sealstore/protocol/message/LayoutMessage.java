@@ -71,10 +71,11 @@ public sealed interface LayoutMessage extends Message {
 
   /**
    * Shows the sender's log id to a node whose {@link Heartbeat} had another or none. A gateway that
-   * works also sends it to a client of another log.
+   * works also sends it to a client of another log. {@code isNamed} is whether its layout names its
+   * incarnation, so that its log has run since it started.
    */
   @WireId(129)
-  record LogReport() implements LayoutMessage {}
+  record LogReport(boolean isNamed) implements LayoutMessage {}
 
   /**
    * From every node to the layout servers, which answer an old {@code epoch} with {@link

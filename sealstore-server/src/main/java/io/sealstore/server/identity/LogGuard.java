@@ -88,7 +88,7 @@ public final class LogGuard {
 
   private void handleMismatch(Peer sender, long senderLogId, Message message) {
     if (message instanceof Heartbeat && environment.getLogId() != LogIds.NONE) {
-      sender.send(new LogReport());
+      sender.send(new LogReport(isNamed()));
     }
     if (senderLogId == LogIds.NONE || message instanceof StatusRequest || message instanceof Ping) {
       environment.deliverMessage(sender, message);
@@ -96,8 +96,8 @@ public final class LogGuard {
       refuseRequest(sender, request);
     } else if (environment.getLogId() == LogIds.NONE) {
       handleWithoutLog(sender, senderLogId, message);
-    } else if (message instanceof LogReport) {
-      recordConflict(sender, senderLogId);
+    } else if (message instanceof LogReport report) {
+      recordConflict(sender, senderLogId, report);
     }
   }
 
@@ -164,7 +164,7 @@ public final class LogGuard {
     var _ =
         gatewayBarrier.requestBarrier(
             _ -> {
-              sender.send(new LogReport());
+              sender.send(new LogReport(isNamed()));
               sendRefusal(sender, requestId);
             },
             () -> sendRefusal(sender, requestId));
@@ -183,7 +183,7 @@ public final class LogGuard {
    * Ends the incarnation if another log has f+1 layout nodes, and its own cannot have a quorum. A
    * layout node that no layout names also yields to most layout nodes.
    */
-  private void recordConflict(Peer sender, long senderLogId) {
+  private void recordConflict(Peer sender, long senderLogId, LogReport report) {
     String senderId = findLayoutNodeId(sender);
     if (senderId == null) {
       return;
@@ -203,7 +203,8 @@ public final class LogGuard {
     boolean isOutvoted =
         2 * conflictNanosByNodeId.size() > cluster.getLayoutNodeIds().size()
             && cluster.getLayoutNodeIds().contains(environment.getSelf().nodeId())
-            && !Membership.of(layout).getMembers().contains(environment.getSelf());
+            && report.isNamed()
+            && !isNamed();
     if (conflictNanosByNodeId.size() <= tolerance
         || (remainingServerCount > tolerance && !isOutvoted)) {
       return;
@@ -215,6 +216,10 @@ public final class LogGuard {
         ? new FormerLogException("this process has " + detail)
         : new IncompatibleDiskException(
             "the data directory has " + detail + "; start the node with an empty data directory");
+  }
+
+  private boolean isNamed() {
+    return Membership.of(cluster.getLayout()).getMembers().contains(environment.getSelf());
   }
 
   /** Only a connection that this node has opened proves which node is at its other end. */
