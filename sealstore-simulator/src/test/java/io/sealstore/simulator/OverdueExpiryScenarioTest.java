@@ -11,6 +11,7 @@ import io.sealstore.client.Precondition;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.WriteOperations;
+import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReserveRequest;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Contention does not delay expiry, and nothing is decided on a record that is long overdue. */
 class OverdueExpiryScenarioTest {
@@ -329,19 +331,73 @@ class OverdueExpiryScenarioTest {
     cluster.runFor(Duration.ofSeconds(3));
     List<Key> keys = new ArrayList<>();
 
-    var scan =
-        client.scanTable(
-            TransactionOptions.DEFAULT,
-            "presale",
-            page -> {
-              page.forEach(record -> keys.add(record.key()));
-              return CompletableFuture.<Void>completedFuture(null);
-            });
+    var scan = startTableScan(keys);
     cluster.runFor(Duration.ofMillis(500));
     sweeps.dropMessages();
     cluster.waitForResult(scan);
 
     assertThat(keys).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "reads-table-scan-skips-silent-shard",
+      withExceptions = AssertionError.class)
+  void returnsNoOverdueRecordInTableScanThatArrivesDuringPauseOfReaders() {
+    commitWrites(writes -> writes.put(PRESALE, new byte[1], Duration.ofSeconds(1)));
+    cluster.runFor(Duration.ofMillis(200));
+    cluster.getNodes(Role.READER).forEach(SimulatedNode::pause);
+    cluster.runFor(Duration.ofSeconds(5));
+    List<Key> keys = new ArrayList<>();
+
+    var scan = startTableScan(keys);
+    cluster.runFor(Duration.ofMillis(300));
+    cluster.getNodes(Role.READER).forEach(SimulatedNode::resume);
+    cluster.waitForResult(scan);
+
+    assertThat(keys).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("reads-lost-shard-blocks-other-resubmissions")
+  void commitsResubmissionWhileAnotherShardHasNoReader() {
+    try (var sharded =
+        SimulatedCluster.startCluster(
+            1, ClusterSpec.of(1, 1, 2, 0).withSettings(NodeSettings.DEFAULT))) {
+      int bucket = BucketRange.getBucket(TICKET.getPartitionHash());
+      sharded.getNodes(Role.READER).stream()
+          .filter(reader -> !reader.getHealth().readerBuckets().contains(bucket))
+          .forEach(SimulatedNode::kill);
+      MessageRule commits = sharded.holdMessages(CommitRequest.class);
+      var purchase =
+          sharded
+              .connectClient()
+              .getApi()
+              .runTransaction(transaction ->
+                  transaction
+                      .get(TICKET)
+                      .thenApply(value -> {
+                        transaction.put(TICKET, new byte[1]);
+                        return value;
+                      }));
+      sharded.waitUntil(() -> !commits.getHeldMessages().isEmpty(), Duration.ofSeconds(5));
+
+      commits.dropMessages();
+      sharded.getNodes(Role.GATEWAY).forEach(SimulatedNode::kill);
+      sharded.getNodes(Role.GATEWAY).forEach(SimulatedNode::start);
+
+      assertThat(sharded.waitForResult(purchase).value()).isEmpty();
+    }
+  }
+
+  private CompletableFuture<?> startTableScan(List<Key> keys) {
+    return client.scanTable(
+        TransactionOptions.DEFAULT,
+        "presale",
+        page -> {
+          page.forEach(record -> keys.add(record.key()));
+          return CompletableFuture.<Void>completedFuture(null);
+        });
   }
 
   private MessageRule holdSweeps() {
