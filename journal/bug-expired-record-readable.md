@@ -23,12 +23,20 @@ The gateway's clock would then abort transactions, even where the readers cannot
 
 **Table scans.** All pages have the first one's snapshot, so a reader cannot wait for a delete in a later page. The gateway delays the first page until no shard has a record that was overdue at its arrival.
 
+**Two bugs of these fixes,** which an independent tester (a model) of reads found:
+
+- reads-table-scan-skips-silent-shard. The gateway ignored a shard whose readers did not answer, so a scan that arrived during their outage returned what had become overdue in it. It now waits for every shard.
+  The test is `returnsNoOverdueRecordInTableScanThatArrivesDuringPauseOfReaders`.
+- reads-lost-shard-blocks-other-resubmissions. Resubmissions waited for a shard without a reader, and so timed out even if they had read only other shards. A key's hash does not show its shard,
+  so that wait is removed. The test is `commitsResubmissionWhileAnotherShardHasNoReader`.
+
 **What remains.** These commits are ordered before the expiry, as documented: one that reaches the log within about 2 s of the expiry time; the first copy from the holder of a
-reservation, for which expiry waits so that long attempts do not starve; and a first copy while the hold's shard alone has no reader. All reads return overdue records while the disks refuse deletes,
+reservation, for which expiry waits so that long attempts do not starve; and any while the hold's shard alone has no reader. All reads return overdue records while the disks refuse deletes,
 and so do `STALE` table scans.
 
-**Cost.** While the log is down, even stale reads of such records wait. A backlog of expirations delays the start of a scan of any table. While a shard has no reader, resubmissions
-with reads wait, unless all readers had reported that nothing would be overdue yet. `ReaderProgress` and `ShardRefresh` have one more field.
+**Cost.** While the log is down, even stale reads of such records wait. A backlog of expirations delays the start of a scan of any table. Behind millions of overdue records of one partition, even a short scan of it can take 10 s.
+`ReaderProgress` and `ShardRefresh` have one more field.
 
 **Tests.** `OverdueExpiryScenarioTest`: `answersReadsOfOverdueRecordOnlyAfterItsExpiry`, `answersScansWhileRecordsKeepBecomingOverdue`,
 `returnsNoOverdueRecordAfterPauseOfReaders`, `abortsDelayedCommitThatReadRecordWhichIsNowOverdue`, `abortsCommitThatOutageDelaysUntilItsHoldIsOverdue` and `returnsNoOverdueRecordInTableScan`.
+`abortsDelayedCommitWhileShardOfItsOverdueHoldHasNoReader` is expected to fail.

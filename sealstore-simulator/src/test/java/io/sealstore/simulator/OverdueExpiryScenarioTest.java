@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -340,9 +341,6 @@ class OverdueExpiryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "reads-table-scan-skips-silent-shard",
-      withExceptions = AssertionError.class)
   void returnsNoOverdueRecordInTableScanThatArrivesDuringPauseOfReaders() {
     commitWrites(writes -> writes.put(PRESALE, new byte[1], Duration.ofSeconds(1)));
     cluster.runFor(Duration.ofMillis(200));
@@ -359,15 +357,10 @@ class OverdueExpiryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("reads-lost-shard-blocks-other-resubmissions")
   void commitsResubmissionWhileAnotherShardHasNoReader() {
-    try (var sharded =
-        SimulatedCluster.startCluster(
-            1, ClusterSpec.of(1, 1, 2, 0).withSettings(NodeSettings.DEFAULT))) {
+    try (var sharded = startTwoShards()) {
       int bucket = BucketRange.getBucket(TICKET.getPartitionHash());
-      sharded.getNodes(Role.READER).stream()
-          .filter(reader -> !reader.getHealth().readerBuckets().contains(bucket))
-          .forEach(SimulatedNode::kill);
+      killReaders(sharded, buckets -> !buckets.contains(bucket));
       MessageRule commits = sharded.holdMessages(CommitRequest.class);
       var purchase =
           sharded
@@ -388,6 +381,48 @@ class OverdueExpiryScenarioTest {
 
       assertThat(sharded.waitForResult(purchase).value()).isEmpty();
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "expired-record-readable", withExceptions = AssertionError.class)
+  void abortsDelayedCommitWhileShardOfItsOverdueHoldHasNoReader() {
+    try (var sharded = startTwoShards()) {
+      AsyncSealstoreClient buyer = sharded.connectClient().getApi();
+      sharded.waitForResult(
+          buyer.commitConditionally(
+              TransactionOptions.DEFAULT,
+              Map.of(),
+              writes -> writes.put(PRESALE, new byte[1], Duration.ofSeconds(1))));
+      MessageRule commits = sharded.holdMessages(CommitRequest.class);
+      var purchase =
+          buyer.runTransaction(transaction ->
+              transaction
+                  .get(PRESALE)
+                  .thenApply(value -> {
+                    transaction.put(TICKET, new byte[1]);
+                    return value;
+                  }));
+      sharded.runFor(Duration.ofMillis(200));
+      killReaders(
+          sharded, buckets -> buckets.contains(BucketRange.getBucket(PRESALE.getPartitionHash())));
+      sharded.runFor(Duration.ofSeconds(3));
+
+      commits.releaseMessages();
+      sharded.runFor(Duration.ofSeconds(3));
+
+      assertThat(purchase).isNotCompleted();
+    }
+  }
+
+  private static SimulatedCluster startTwoShards() {
+    return SimulatedCluster.startCluster(
+        1, ClusterSpec.of(1, 1, 2, 0).withSettings(NodeSettings.DEFAULT));
+  }
+
+  private static void killReaders(SimulatedCluster sharded, Predicate<BucketRange> selector) {
+    sharded.getNodes(Role.READER).stream()
+        .filter(reader -> selector.test(reader.getHealth().readerBuckets()))
+        .forEach(SimulatedNode::kill);
   }
 
   private CompletableFuture<?> startTableScan(List<Key> keys) {

@@ -55,8 +55,7 @@ final class OverdueGuard {
       return false;
     }
     long overdueMillis = getOverdueMillis();
-    return readers.checkExpiringRecords(overdueMillis)
-        || awaitsLostShard(submission, overdueMillis);
+    return readers.checkExpiringRecords(overdueMillis) || awaitsFirstReader(overdueMillis);
   }
 
   /**
@@ -88,10 +87,15 @@ final class OverdueGuard {
     long overdueMillis =
         firstOverdueMillis == 0 && clock.hasLogTime() ? getOverdueMillis() : firstOverdueMillis;
     // After a pause the time is unknown, and any record with an expiry time may be overdue.
-    if (!readers.checkExpiringRecords(overdueMillis == 0 ? Long.MAX_VALUE - 1 : overdueMillis)) {
+    if (readers.hasReaderForEveryShard()
+        && !readers.checkExpiringRecords(overdueMillis == 0 ? Long.MAX_VALUE - 1 : overdueMillis)) {
       router.routeTableScan(call.session().id, scan, call::sendReply);
     } else if (environment.getNanoTime() >= deadlineNanos) {
-      call.sendReply(new Refusal(0, Reason.UNAVAILABLE, "expired records await their deletion"));
+      String detail =
+          readers.hasReaderForEveryShard()
+              ? "expired records await their deletion"
+              : "no reader of a shard is serving";
+      call.sendReply(new Refusal(0, Reason.UNAVAILABLE, detail));
     } else {
       environment.schedule(
           Timing.TICK_NANOS, () -> awaitDeletes(call, scan, overdueMillis, deadlineNanos));
@@ -136,16 +140,13 @@ final class OverdueGuard {
             && submission.contention().reservationId() == Contention.NO_RESERVATION);
   }
 
-  /**
-   * First copies do not wait for a shard without a reader while the other shards can commit them.
-   */
-  private boolean awaitsLostShard(Submission submission, long overdueMillis) {
+  /** Without any reader no verdict arrives. With one, a lost shard must not stop the others. */
+  private boolean awaitsFirstReader(long overdueMillis) {
     if (readers.hasReaderForEveryShard()) {
       return false;
     }
     List<RemoteReader> allReaders = readers.listReaders();
-    return (submission.isResubmission()
-            || allReaders.stream().noneMatch(RemoteReader::isResponsive))
+    return allReaders.stream().noneMatch(RemoteReader::isResponsive)
         && allReaders.stream().anyMatch(reader -> reader.earliestExpiryMillis <= overdueMillis);
   }
 
