@@ -25,9 +25,9 @@ testers (models), of request histories and of the HTTP API. None needs a fault.
 Rejected on paper: a reservation as part of `/v1/read`, because the claim needs all reads of the last attempt, and a request that blocks until its
 turn, because Python could not tell it from a paused gateway. So `/v1/reserve` is a long poll of at most 1 s under the caller's id.
 
-**What remains.** A Python commit waits in a queue for the 3 s of one request, and then joins it again at its end. So by the code, a write whose conditions
-keep holding starves beside a queue of over 2.6 s. `test_reserves_turn_in_queue_that_outlasts_one_request` is expected to fail. A fix reports the key in
-that refusal, cancels the commit's id, and calls `/v1/reserve`.
+**Long queues.** A Python commit waited in a queue for the 3 s of one request, and then joined it again at its end. So a write whose conditions
+kept holding starved beside a queue of over 2.6 s. That refusal names the key. Python now cancels the commit's id and calls `/v1/reserve`, as
+`test_reserves_turn_in_queue_that_outlasts_one_request` shows.
 
 **Cost.** `Claim` has a new field. A wide write can pass a later holder of a key that it has not claimed, which then loses that attempt to a real write.
 A single attempt that meets a slow holder waits for the queue before it learns of its conflict. A Python turn holds the key for four or five HTTP requests.

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import cast
 
 from ._commits import Committer
-from ._contention import Contender
+from ._contention import Contender, is_queue_refusal
 from ._errors import NotAppliedError, OutcomeUnknownError
 from ._gateways import Deadline, Gateways, create_tls_context
 from ._reads import MAX_PAGE_SIZE, encode_range, read_records, scan_records
@@ -168,7 +168,7 @@ class Client:
             try:
                 return self._run_attempt(function, transaction, contender, key, deadline)
             except NotAppliedError as error:
-                if error.reason not in CONFLICT_REASONS:
+                if error.reason not in CONFLICT_REASONS and not is_queue_refusal(error):
                     raise
                 contender.wait_for_retry(transaction, error)
 

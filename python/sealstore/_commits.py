@@ -5,6 +5,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 
+from ._contention import is_queue_refusal
 from ._errors import NotAppliedError, OutcomeUnknownError, UnsentRequestError
 from ._gateways import TRANSIENT_REASONS, Deadline, Gateways
 from ._values import IdempotencyKey, Json
@@ -48,7 +49,7 @@ class Committer:
             try:
                 return self._send_commit(request | {"transactionId": transaction_id}, deadline)
             except NotAppliedError as error:
-                if error.reason not in TRANSIENT_REASONS:
+                if error.reason not in TRANSIENT_REASONS or is_queue_refusal(error):
                     raise
                 deadline.wait_for_retry(error)
             except BaseException:

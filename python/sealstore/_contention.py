@@ -52,7 +52,7 @@ class Contender:
         self._loss_count += 1
         self._lost_seconds += self._attempt_seconds
         self._deadline.record_failure(conflict)
-        if self._is_starving():
+        if self._is_starving() or is_queue_refusal(conflict):
             self._wait_for_turn(transaction._encode_claim(conflict.key))
         else:
             self._deadline.wait_for_retry(conflict)
@@ -80,6 +80,11 @@ class Contender:
             status = self._gateways.send_request("reserve", request, self._deadline)["status"]
         if status == "granted":
             self._reservation_id = reservation_id
+
+
+def is_queue_refusal(error: NotAppliedError) -> bool:
+    """Returns whether the queue of a key outlasts one request. Only a reservation keeps its rank between requests."""
+    return error.reason == "overloaded" and error.key is not None
 
 
 def limit_millis(seconds: float) -> int:

@@ -84,7 +84,6 @@ class ContentionTest(unittest.TestCase):
         self.assertEqual(bool(released_ids), bool(read_only_ids))
         self.assertLessEqual(released_ids, read_only_ids)
 
-    @unittest.expectedFailure
     def test_reserves_turn_in_queue_that_outlasts_one_request(self):
         gateways = self.client._gateways
         send_once = gateways.send_once
