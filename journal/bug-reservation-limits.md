@@ -40,6 +40,12 @@ Ending the report for the buyers, as the tester proposed, would have let it star
 `ClientRequestFuzzTest` expected an empty queue 30 s after its last request, although it can claim attempts of 35 minutes. That held only if a later claim happened to end each.
 It now releases the claims of over 15 s first.
 
+### Attempts that an outage made long
+
+The same tester found reservation-outage-counts-as-attempt: a read that had waited 4.5 s for a paused reader counted as the attempt's duration, so the queue refused the call with 5 s left.
+A long claim without enough time is now dismissed, so it runs again and measures anew. A dismissal also forgets the duration of a lost turn. An attempt that really is so long
+ends in `TIMEOUT` instead of an early `OVERLOADED`. `ReservationTest.dismissesLongAttemptThatHasNoTimeLeft` shows it.
+
 ### Why 40 ms cannot return
 
 In `long-attempts` every transaction increments one key, and the slow one computes its write for 2.5 s after its read. If it commits, serializability in log order allows no

@@ -269,6 +269,9 @@ public final class ReservationQueue {
         expired.add(reservation);
         if (reservation.isHolder()) {
           expiryCounter.increment();
+        } else if (LongAttempts.isLong(reservation)) {
+          // An outage may have delayed its last attempt, and the next measures the duration anew.
+          sendDecision(reservation, Status.DISMISSED);
         } else {
           overflowCounter.increment();
           sendDecision(reservation, Status.REFUSED);

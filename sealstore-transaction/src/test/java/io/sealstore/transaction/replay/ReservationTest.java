@@ -196,6 +196,20 @@ class ReservationTest {
     assertThat(decisions.get(502L).status()).isEqualTo(Status.REFUSED);
   }
 
+  /** An outage may have delayed the last attempt, so the next can be short. */
+  @Test
+  void dismissesLongAttemptThatHasNoTimeLeft() {
+    reserveKeys(1, readKeys(SEAT), SEAT);
+    var claim = new Claim(readKeys(SEAT), List.of(SEAT), 4_500_000, true, false);
+
+    environment.deliverMessage(
+        gateway,
+        new RelayedReserve(new ReserveRequest(0, Priority.NORMAL, 2, claim, 10_000, 5000)));
+    network.runFor(MILLISECONDS.toNanos(40));
+
+    assertThat(decisions.get(2L).status()).isEqualTo(Status.DISMISSED);
+  }
+
   @Test
   void protectsCounter() {
     Key stock = Key.of("stock", "event").toCounterKey();

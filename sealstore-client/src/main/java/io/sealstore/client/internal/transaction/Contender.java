@@ -236,6 +236,7 @@ final class Contender {
             // A holder has written nothing. If all that starve queued again, the queue would last.
             lossCount = 0;
             lostAttemptNanos = 0;
+            lostTurnNanos = 0;
             contentionStartNanos = session.environment.getNanoTime();
           }
           reservationId = NO_RESERVATION;
