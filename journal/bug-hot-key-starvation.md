@@ -26,8 +26,9 @@ Rejected on paper: a reservation as part of `/v1/read`, because the claim needs 
 turn, because Python could not tell it from a paused gateway. So `/v1/reserve` is a long poll of at most 1 s under the caller's id.
 
 **Long queues.** A Python commit waited in a queue for the 3 s of one request, and then joined it again at its end. So a write whose conditions
-kept holding starved beside a queue of over 2.6 s. That refusal names the key. Python now cancels the commit's id and calls `/v1/reserve`, as
-`test_reserves_turn_in_queue_that_outlasts_one_request` shows.
+kept holding starved beside a queue of over 2.6 s. That refusal now names the key, and Python cancels the commit's id and calls `/v1/reserve`, as
+`test_reserves_turn_in_queue_that_outlasts_one_request` shows. The change to Python alone passed that test, which mocks the refusal, but not a run beside 28 real writers:
+the refusal named only keys with a condition. `StarvationScenarioTest.namesWrittenKeyWhoseQueueIsTooLong` covers that half.
 
 **Cost.** `Claim` has a new field. A wide write can pass a later holder of a key that it has not claimed, which then loses that attempt to a real write.
 A single attempt that meets a slow holder waits for the queue before it learns of its conflict. A Python turn holds the key for four or five HTTP requests.

@@ -181,6 +181,28 @@ class StarvationScenarioTest {
   }
 
   @Test
+  void namesWrittenKeyWhoseQueueIsTooLong() {
+    for (int groupCount = 0; groupCount < 4; groupCount++) {
+      startContention(tx -> updateKey(tx, HOT_SEAT));
+    }
+
+    var result =
+        client.commitConditionally(
+            DEFAULT.withTimeout(Duration.ofMillis(400)),
+            List.of(),
+            writes -> putSeats(writes, 100));
+
+    assertThatThrownBy(() -> cluster.waitForResult(result))
+        .cause()
+        .isInstanceOfSatisfying(
+            NotAppliedException.class,
+            failure -> {
+              assertThat(failure.getReason()).isEqualTo(NotAppliedException.Reason.OVERLOADED);
+              assertThat(failure.getKey()).contains(HOT_SEAT);
+            });
+  }
+
+  @Test
   void refusesNoHighPriorityAsOverloaded() {
     TransactionOptions options =
         DEFAULT.withPriority(Priority.HIGH).withTimeout(Duration.ofSeconds(1));

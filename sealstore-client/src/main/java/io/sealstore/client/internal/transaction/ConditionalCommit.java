@@ -277,9 +277,22 @@ final class ConditionalCommit implements Commit.Listener {
         Condition.createReadSet(conditions),
         writes,
         0,
-        findConflictKey(),
+        findContendedKey(),
         position -> onTurn.run(),
         this::handleFailure);
+  }
+
+  /** A reservation also refuses the write of a key without a condition. */
+  private @Nullable Key findContendedKey() {
+    Key conflictKey = findConflictKey();
+    return conflictKey != null
+        ? conflictKey
+        : writes
+            .streamKeys()
+            .filter(
+                key -> key.getHash() == lastCauseHash || key.getPartitionHash() == lastCauseHash)
+            .findFirst()
+            .orElse(null);
   }
 
   private void sendCommit() {

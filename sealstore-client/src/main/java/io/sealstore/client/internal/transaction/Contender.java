@@ -16,8 +16,6 @@ import io.sealstore.protocol.message.ClientMessage.ReserveRequest;
 import io.sealstore.protocol.message.ClientMessage.UnreserveRequest;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.Claim;
-import io.sealstore.protocol.transaction.CounterUpdate;
-import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.ReadSet;
@@ -109,9 +107,8 @@ final class Contender {
       LongConsumer onTurn,
       Consumer<RuntimeException> onFailure) {
     List<Key> writtenKeys =
-        Stream.concat(
-                writes.getMutations().stream().map(Mutation::key),
-                writes.getCounterUpdates().stream().map(CounterUpdate::key))
+        writes
+            .streamKeys()
             .sorted((left, right) ->
                 Boolean.compare(right.equals(conflictKey), left.equals(conflictKey)))
             .toList();

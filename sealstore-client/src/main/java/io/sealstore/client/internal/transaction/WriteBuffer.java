@@ -286,4 +286,10 @@ final class WriteBuffer implements WriteOperations {
     return new CounterUpdate(
         first.key(), delta.longValue(), minimum.longValue(), maximum.longValue());
   }
+
+  Stream<Key> streamKeys() {
+    return Stream.concat(
+        getMutations().stream().map(Mutation::key),
+        getCounterUpdates().stream().map(CounterUpdate::key));
+  }
 }
