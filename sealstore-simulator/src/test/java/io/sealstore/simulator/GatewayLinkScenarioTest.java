@@ -188,7 +188,6 @@ class GatewayLinkScenarioTest {
 
   /** Two gateways reach only a reader that reaches one replica of the second stripe. */
   @Test
-  @ExpectedToFail("journal/bug-repeated-gaps-under-cuts.md")
   void endsGapsOfGatewaysWhoseOnlyReaderHasCutLinks() {
     ClusterSpec base = MessageCensus.createSpec(2, /* shardCount= */ 1, /* gatewayCount= */ 3);
     NodeSettings defaults = NodeSettings.DEFAULT;

@@ -121,10 +121,7 @@ public final class EntryFetcher {
     if (fetch.isDone) {
       return;
     }
-    List<Group> stripes = context.layouts().getLayout().stripes();
-    int stripeIndex = fetch.query.stripeIndex();
-    List<String> memberIds =
-        stripeIndex < stripes.size() ? stripes.get(stripeIndex).getNodeIds() : List.of();
+    List<String> memberIds = listMemberIds(fetch.query);
     List<String> nodeIds = new ArrayList<>(context.getTopology().getNodeIds(Role.STORAGE));
     Collections.shuffle(nodeIds, environment.getRandom());
     nodeIds.sort(
@@ -135,20 +132,30 @@ public final class EntryFetcher {
     sendRequest(fetch);
   }
 
+  private List<String> listMemberIds(Query query) {
+    List<Group> stripes = context.layouts().getLayout().stripes();
+    int stripeIndex = query.stripeIndex();
+    return stripeIndex < stripes.size() ? stripes.get(stripeIndex).getNodeIds() : List.of();
+  }
+
+  private void sendCopy(Request request) {
+    Query query = request.fetch.query;
+    request.sendNanos = environment.getNanoTime();
+    request.unansweredCount++;
+    environment
+        .getPeer(request.nodeId)
+        .send(new ReadEntries(request.requestId, query.epoch(), query.offsets(), query.tags()));
+  }
+
   private void sendRequest(Fetch fetch) {
-    Query query = fetch.query;
     Request request =
         fetch.requestsByNodeId.computeIfAbsent(
             fetch.candidateNodeIds.remove(),
             nodeId -> new Request(environment.createRequestId(), fetch, nodeId));
-    request.sendNanos = environment.getNanoTime();
-    request.unansweredCount++;
     fetch.currentRequestId = request.requestId;
     long sendCount = ++fetch.sendCount;
     requests.put(request.requestId, request);
-    environment
-        .getPeer(request.nodeId)
-        .send(new ReadEntries(request.requestId, query.epoch(), query.offsets(), query.tags()));
+    sendCopy(request);
     environment.schedule(timeout.getTimeoutNanos(), () -> handleTimeout(request, sendCount));
   }
 
@@ -196,8 +203,22 @@ public final class EntryFetcher {
     } else if (offsets[0] < reply.trimOffset()) {
       fetch.cancel();
       fetch.listener.handleTrimmed(reply.trimOffset());
-    } else if (isCurrent(request)) {
-      tryNextNode(fetch);
+    } else {
+      if (isCurrent(request)) {
+        tryNextNode(fetch);
+      }
+      if (listMemberIds(fetch.query).contains(request.nodeId)) {
+        environment.schedule(Timing.TICK_NANOS, () -> repeatRequest(request));
+      }
+    }
+  }
+
+  /** A member that lacks an entry soon repairs it, while the round may wait for silent nodes. */
+  private void repeatRequest(Request request) {
+    if (!request.fetch.isDone
+        && request.fetch.currentRequestId != 0
+        && request.unansweredCount == 0) {
+      sendCopy(request);
     }
   }
 

@@ -133,7 +133,8 @@ public final class ReleaseTracker {
     }
   }
 
-  private void pollSequencer() {
+  /** Requests the releases that this tracker lacks. */
+  public void pollSequencer() {
     if (layout.isBootstrapped()) {
       environment
           .getPeer(layout.sequencer().nodeId())

@@ -52,6 +52,11 @@ final class LogRepairer {
   private long queuedEndOffset;
 
   private long fetchableEndOffset;
+
+  /** The highest offsets that readers have missed here in this tick and in the previous one. */
+  private long missedOffset;
+
+  private long previousMissedOffset;
   private boolean isStepScheduled;
 
   LogRepairer(
@@ -78,6 +83,11 @@ final class LogRepairer {
     context.layouts().addListener(this::handleLayout);
     handleLayout(context.layouts().getLayout());
     environment.scheduleRepeatedly(Timing.TICK_NANOS, this::handleTick);
+  }
+
+  /** The reader may reach no other replica, so the entry is fetched without the usual delay. */
+  void recordReadMiss(long offset) {
+    missedOffset = Math.max(missedOffset, offset);
   }
 
   private long getLag() {
@@ -121,6 +131,13 @@ final class LogRepairer {
             .skip(FETCH_DELAY_TICKS)
             .findFirst()
             .orElse(fetchableEndOffset);
+    fetchableEndOffset =
+        Math.max(fetchableEndOffset, Math.min(previousMissedOffset + 1, releases.getEndOffset()));
+    if (missedOffset >= releases.getEndOffset()) {
+      releases.pollSequencer();
+    }
+    previousMissedOffset = missedOffset;
+    missedOffset = 0;
     queue.refillBudget();
     runStep();
   }

@@ -9,6 +9,7 @@ import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
 import io.sealstore.protocol.runtime.Peer;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -24,6 +25,7 @@ final class ReadHandler {
   private final EntryCache cache;
   private final EntryReader reader;
   private final ReadLimiter limiter;
+  private final LongConsumer missListener;
   private final Counter memoryReadCount;
   private final Counter diskReadCount;
   private final Counter dropCount;
@@ -35,7 +37,9 @@ final class ReadHandler {
       StorageSettings settings,
       LocalLog log,
       EntryCache cache,
-      LongSupplier appendedBytes) {
+      LongSupplier appendedBytes,
+      LongConsumer missListener) {
+    this.missListener = missListener;
     this.disk = disk;
     this.settings = settings;
     this.log = log;
@@ -56,6 +60,7 @@ final class ReadHandler {
     }
     var plan = new ReadPlan(request, limiter, log.getIndex(), cache);
     long requestId = request.requestId();
+    missListener.accept(plan.getLastMissingOffset());
     if (!plan.needsDisk()) {
       memoryReadCount.increment();
       sendReply(sender, requestId, plan.readFromCache());

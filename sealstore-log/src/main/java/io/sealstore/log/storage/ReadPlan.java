@@ -32,6 +32,7 @@ final class ReadPlan {
   private final List<byte[]> replyEntries = new ArrayList<>();
   private long cachedBytes;
   private long replyBytes;
+  private long lastMissingOffset;
 
   ReadPlan(ReadEntries request, ReadLimiter limiter, EntryIndex index, EntryCache cache) {
     this.maxReplyBytes = limiter.getMaxReplyBytes();
@@ -48,6 +49,7 @@ final class ReadPlan {
         diskBytes += location.getEntrySize();
       } else {
         sources.add(entry == null ? ABSENT : entry);
+        lastMissingOffset = entry == null ? offset : lastMissingOffset;
         cachedBytes += entry == null ? 0 : entry.length;
       }
       // A queued plan keeps its cached entries from being collected.
@@ -57,6 +59,11 @@ final class ReadPlan {
         break;
       }
     }
+  }
+
+  /** Returns 0 if this node has every planned entry that is not trimmed. */
+  long getLastMissingOffset() {
+    return lastMissingOffset;
   }
 
   boolean needsDisk() {

@@ -35,12 +35,19 @@ public final class StorageNode {
           var releases = new ReleaseTracker(context, /* isContinuous= */ false);
           var cache = new EntryCache(settings.cacheBytes());
           var writes = new WriteHandler(context, settings, log, cache, publisher, isDecodable);
-          new ReadHandler(
-              context.environment(), disk, settings, log, cache, writes::getReceivedBytes);
           new SealHandler(context.environment(), settings, log, releases);
           new TrimHandler(context, log, releases);
           var scrubber = new LogScrubber(context, disk, settings, log);
-          new LogRepairer(context, settings, log, releases, scrubber, writes::getReceivedBytes);
+          var repairer =
+              new LogRepairer(context, settings, log, releases, scrubber, writes::getReceivedBytes);
+          new ReadHandler(
+              context.environment(),
+              disk,
+              settings,
+              log,
+              cache,
+              writes::getReceivedBytes,
+              repairer::recordReadMiss);
           context.health().isStorageReady = true;
           context.health().isStorageDiskStalled = disk::isStalled;
           context.health().isStorageDiskSlow = disk::isSlow;
