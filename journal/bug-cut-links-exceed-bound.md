@@ -29,4 +29,13 @@ With the seeds 0 to 39, the longest gaps are now 0.8, 0.1 and 1.2 s. The whole s
 - A reader that no layout server heard reported no cut link, so the stalled sequencer seemed usable. Such a reader now counts only if its shard has no other.
 - Clients left a stalled gateway for an idle one that could read but not commit. The layout servers now give a gateway with such links the weight 0 in the others' summaries.
 
+On `2006feb2`, no set of these failed:
+
+| Sets | Run | Longest gap |
+|---|--:|--:|
+| Up to two links of separate nodes | all 4,373 | 0.8 s |
+| Up to three links | 17,105 of 171,051 | 1.3 s |
+| Between four shared nodes | all 4,095 | 1.6 s |
+| Random | all 5,000 | 1.6 s |
+
 **Tests.** `GeneratedPartitionTest.commitsDespiteRandomSet206`, `498`, `3470` and `3905`. Each runs its set with 40 seeds.
