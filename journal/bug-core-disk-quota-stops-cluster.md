@@ -21,7 +21,7 @@ On Btrfs with 400 MiB per node, commits timed out after 680 overwrites of 500 KB
 User and group quotas were not run, because the test's kernel did not mount ext4 with them.
 
 An independent tester (a model) of the disks found that replicas under one quota made their trials together, and took the part that each got for a full disk (disks-shared-quota-false-disk-full).
-A trial now only raises the limit, and the first that fails is repeated twice after random delays (`QuotaProbeTest`).
+A trial now only raises the limit, and the first that fails is repeated twice after random delays (`QuotaProbeTest`). Until then it leaves the reserve, because a rerun still logged one false full disk.
 
 **Cost.** A failing trial can fail a concurrent write, which ends that incarnation. So a confirmed quota is tried again only while the log is idle.
 

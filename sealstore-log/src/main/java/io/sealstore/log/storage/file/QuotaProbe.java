@@ -66,6 +66,10 @@ final class QuotaProbe {
       limitBytes = Math.max(limitBytes, usedBytes + allocatedBytes);
       unchangedPollCount = 0;
     }
-    return hasQuota ? Math.clamp(limitBytes - usedBytes, 0, freeBytes) : freeBytes;
+    // An unconfirmed result must not make the disk full.
+    long minFreeBytes = pendingConfirmationCount > 0 ? reserveBytes : 0;
+    return hasQuota
+        ? Math.min(Math.max(limitBytes - usedBytes, minFreeBytes), freeBytes)
+        : freeBytes;
   }
 }

@@ -8,7 +8,8 @@ import org.junit.jupiter.api.Test;
 
 /** A trial gets nothing while that of another replica holds the rest of their quota. */
 class QuotaProbeTest {
-  private static final long QUOTA_BYTES = 500;
+  private static final long QUOTA_BYTES = 1500;
+  private static final long RESERVE_BYTES = 1000;
 
   private final MemoryDirectory directory = new MemoryDirectory();
   private final QuotaProbe probe = new QuotaProbe(/* seed= */ 1);
@@ -28,6 +29,7 @@ class QuotaProbeTest {
   void repeatsOverlappingFirstTrialWhileLogGrows() throws IOException {
     directory.allocatableBytes = 0;
     long freeBytes = pollFreeBytes(/* usedBytes= */ 0);
+    assertThat(freeBytes).isEqualTo(RESERVE_BYTES);
 
     for (int usedBytes = 1; usedBytes <= 20; usedBytes++) {
       directory.allocatableBytes = QUOTA_BYTES - usedBytes;
@@ -38,7 +40,6 @@ class QuotaProbeTest {
   }
 
   private long pollFreeBytes(long usedBytes) throws IOException {
-    return probe.limitFreeBytes(
-        directory, /* freeBytes= */ 1 << 20, usedBytes, /* reserveBytes= */ 1000);
+    return probe.limitFreeBytes(directory, /* freeBytes= */ 1 << 20, usedBytes, RESERVE_BYTES);
   }
 }
