@@ -414,6 +414,22 @@ class OverdueExpiryScenarioTest {
     }
   }
 
+  @Test
+  @ExpectedToFail("reads-mass-expiry-fails-other-table-scans")
+  void scansTableWhileRecordOfAnotherTableIsOverdue() {
+    commitWrites(writes -> {
+      writes.put(PRESALE, new byte[1]);
+      writes.put(TICKET, new byte[1], Duration.ofSeconds(1));
+    });
+    holdSweeps();
+    cluster.runFor(Duration.ofSeconds(3));
+    List<Key> keys = new ArrayList<>();
+
+    cluster.waitForResult(startTableScan(keys));
+
+    assertThat(keys).containsExactly(PRESALE);
+  }
+
   private static SimulatedCluster startTwoShards() {
     return SimulatedCluster.startCluster(
         1, ClusterSpec.of(1, 1, 2, 0).withSettings(NodeSettings.DEFAULT));
