@@ -5,12 +5,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
+import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.server.NodeSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -48,6 +50,24 @@ class BusyClientScenarioTest {
     cluster.runFor(Duration.ofMillis(500));
 
     assertThat(failures.size()).isZero();
+  }
+
+  /** Most reads wait for the window of their new session, longer than a loss timeout. */
+  @Test
+  void refusesNothingAfterOutageOfReaders() {
+    List<SimulatedNode> readers = cluster.getNodes(Role.READER);
+    cluster.getNode("gateway-1").kill();
+    readers.forEach(SimulatedNode::pause);
+    var results =
+        IntStream.range(0, 100)
+            .mapToObj(index -> Key.of(ScenarioClient.TABLE, "record-" + index))
+            .map(key -> client.getApi().runReadOnly(view -> view.get(key)))
+            .toList();
+
+    cluster.runFor(Duration.ofMillis(5500));
+    readers.forEach(SimulatedNode::resume);
+
+    results.forEach(result -> assertThat(cluster.waitForResult(result).value()).isEmpty());
   }
 
   /** The gateway answers after 50 ms, as one does whose code is not compiled yet. */

@@ -65,6 +65,13 @@ final class ClientSession {
 
   private long lastCommitRequestId = Long.MIN_VALUE;
   private long meanReplyBytes = INITIAL_REPLY_BYTES;
+
+  /** When a reader last answered, or the first read began to wait. */
+  private long progressNanos;
+
+  /** A read with an earlier deadline has waited for an outage, which is no overload. */
+  private long outageDeadlineNanos = Long.MIN_VALUE;
+
   private int activeReadCount;
   private boolean isStartingReads;
   private boolean isClosed;
@@ -130,8 +137,9 @@ final class ClientSession {
       activeReadCount++;
       read.run();
     } else {
-      long deadlineNanos = environment.getNanoTime() + Timing.LOSS_TIMEOUT_NANOS;
-      waitingReads.add(new WaitingRead(call, read, deadlineNanos));
+      long nowNanos = environment.getNanoTime();
+      progressNanos = waitingReads.isEmpty() ? nowNanos : progressNanos;
+      waitingReads.add(new WaitingRead(call, read, nowNanos + Timing.LOSS_TIMEOUT_NANOS));
     }
   }
 
@@ -143,6 +151,10 @@ final class ClientSession {
       long replyBytes = Math.max(0, client.getQueuedBytes() - queuedBytes);
       meanReplyBytes += (replyBytes - meanReplyBytes) / REPLY_SIZE_SAMPLES;
     }
+    if (!waitingReads.isEmpty()) {
+      detectOutage(
+          reply instanceof Refusal refusal && refusal.reason() == Refusal.Reason.UNAVAILABLE);
+    }
     activeReadCount--;
     // A read can finish within its start, and a recursion would be as deep as the queue.
     if (!isStartingReads) {
@@ -152,12 +164,26 @@ final class ClientSession {
     }
   }
 
+  private void detectOutage(boolean isUnavailable) {
+    long nowNanos = environment.getNanoTime();
+    if (nowNanos - progressNanos >= Timing.MAX_LAG_NANOS) {
+      outageDeadlineNanos = nowNanos + Timing.LOSS_TIMEOUT_NANOS;
+    }
+    progressNanos = isUnavailable ? progressNanos : nowNanos;
+  }
+
   private void startWaitingReads() {
     while (!waitingReads.isEmpty() && isWindowOpen()) {
       WaitingRead waiting = waitingReads.remove();
       activeReadCount++;
       if (acceptsReplies() && environment.getNanoTime() - waiting.deadlineNanos() < 0) {
         waiting.read().run();
+      } else if (acceptsReplies() && waiting.deadlineNanos() < outageDeadlineNanos) {
+        waiting
+            .call()
+            .sendReply(
+                new Refusal(
+                    0, Refusal.Reason.UNAVAILABLE, "no reader served the earlier reads in time"));
       } else {
         waiting.call().sendReply(AdmissionControl.createRefusal(0));
       }
