@@ -28,3 +28,11 @@ These costs were not measured:
 | Slow replicas no longer evict each other | A planned epoch change pauses commits for up to 0.9 s, instead of 50 ms, if a member is slow |
 | Long attempts no longer starve | Writers wait for a long attempt that they used to abort: 2.5 s instead of under 40 ms in `long-attempts`. The test's limit for writers was loosened accordingly |
 | Log identity | A node with a former cluster's disk and no layout idles until all but F layout nodes have answered |
+
+Later fixes, which those runs do not include, cost the following:
+
+- Parity in the indexes and replay tables made replay 0 to 23% slower in three noisy pairs of runs, and needs an estimated 25 MB of heap.
+- While long attempts get their turns, the other writers of their hot key commit far less: 1,892 instead of 21,129 times in one run of 65 s.
+- A call with an idempotency key and no write commits a fence. A Python commit takes one or two more read barriers.
+- Every link between roles carries up to 2F+1 echoes a second, and replicas decompress each checkpoint chunk.
+- A backlog of expirations, or a shard without a reader, delays the start of every table scan.
