@@ -146,7 +146,7 @@ final class SealMerge {
     var damage = new StripeDamage(layout, stripeIndex, replies);
     int[] openRunCounts = new int[replies.size()];
     long fromOffset = startOffset;
-    for (Edge edge : collectEdges(replies)) {
+    for (Edge edge : collectEdges(stripeIndex, replies)) {
       if (edge.offset() > fromOffset) {
         List<String> holderIds =
             IntStream.range(0, replies.size())
@@ -163,7 +163,7 @@ final class SealMerge {
     checkAbsence(endOffset + Math.floorMod(stripeIndex - endOffset, stripeCount), damage);
   }
 
-  private List<Edge> collectEdges(List<Sealed> replies) {
+  private List<Edge> collectEdges(int stripeIndex, List<Sealed> replies) {
     List<Edge> edges = new ArrayList<>();
     for (int replicaIndex = 0; replicaIndex < replies.size(); replicaIndex++) {
       long[] runs = replies.get(replicaIndex).entryRuns();
@@ -175,6 +175,10 @@ final class SealMerge {
         long partLength = stride == stripeCount ? count : 1;
         for (long part = 0; part < count; part += partLength) {
           long firstOffset = runs[index] + part * stride;
+          // A replica that was about to change its stripe also holds copies of the other one.
+          if (firstOffset % stripeCount != stripeIndex) {
+            continue;
+          }
           edges.add(new Edge(firstOffset, replicaIndex, 1));
           edges.add(new Edge(firstOffset + (partLength - 1) * stride + 1, replicaIndex, -1));
         }

@@ -41,6 +41,24 @@ class SealMergeTest {
         .containsExactly(7, count + 1);
   }
 
+  /** An interrupted swap has copied the offsets 1 and 3 of stripe 1 to a member of stripe 0. */
+  @Test
+  void countsNoEntriesOfOtherStripeAsHeld() {
+    Layout layout =
+        Fixtures.createLayout(1, 1, List.of(STRIPE, Fixtures.createGroup("d", "e", "f")));
+    long[] runs = {1, 2, 2};
+    var merge =
+        new SealMerge(
+            layout,
+            List.of(
+                List.of(createReply("a", 1, 0, runs), createReply("b", 1, 0, new long[0])),
+                List.of(createReply("d", 1, 0, runs), createReply("e", 1, 0, runs))),
+            /* witnessedOffset= */ 1);
+
+    assertThat(merge.getCopies()).isEmpty();
+    assertThat(merge.getNoOpCount()).isOne();
+  }
+
   @Test
   void refusesWhenReleasedOffsetIsMissing() {
     var merge =
