@@ -17,6 +17,7 @@ import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReserveRequest;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.runtime.MessageRule;
+import io.sealstore.transaction.replay.RestoreFence;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -78,6 +79,29 @@ class OverdueExpiryScenarioTest {
     assertThat(hasRecordExpiringBy(expiryTime)).isFalse();
     assertThat(commitCount).isPositive();
     assertThat(failureCount).isZero();
+  }
+
+  @Test
+  void commitsDelayedWriteOfRestoreBesideOverdueRecord() {
+    long fenceValue = -7;
+    commitWrites(writes ->
+        writes.addToCounter(RestoreFence.COUNTER_NAME, fenceValue, fenceValue, fenceValue));
+    commitWrites(writes -> {
+      writes.put(PRESALE, new byte[1], Instant.ofEpochMilli(1));
+      writes.addToCounter(RestoreFence.COUNTER_NAME, 0, fenceValue, fenceValue);
+    });
+    MessageRule commits =
+        cluster.getNetwork().holdMessages(sent -> sent.message() instanceof CommitRequest);
+    var result =
+        client.runTransaction(transaction -> {
+          transaction.put(TICKET, new byte[1]);
+          transaction.addToCounter(RestoreFence.COUNTER_NAME, 0, fenceValue, fenceValue);
+          return transaction.addConflictKeys(List.of(TICKET)).thenApply(_ -> true);
+        });
+    cluster.runFor(Duration.ofSeconds(3));
+    commits.releaseMessages();
+
+    assertThat(cluster.waitForResult(result).value()).isTrue();
   }
 
   /** The queue is seconds long, and holds expire during each attempt. */

@@ -13,6 +13,7 @@ import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.transaction.format.Submission;
+import io.sealstore.transaction.replay.RestoreFence;
 import io.sealstore.transaction.time.ClusterClock;
 import java.util.List;
 
@@ -53,6 +54,10 @@ final class OverdueGuard {
     TransactionRecord record = submission.transaction();
     if (record.reads().isEmpty() || !mayBeDelayed(submission, nowNanos) || isExpiry(record)) {
       return false;
+    }
+    if (record.counterUpdates().stream()
+        .anyMatch(update -> update.key().equals(RestoreFence.COUNTER_KEY))) {
+      return false; // No record expires until the restore ends.
     }
     long overdueMillis = getOverdueMillis();
     return readers.checkExpiringRecords(overdueMillis) || awaitsFirstReader(overdueMillis);
