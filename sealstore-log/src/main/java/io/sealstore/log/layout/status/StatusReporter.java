@@ -347,7 +347,7 @@ public final class StatusReporter {
       problems.add(
           new Problem(
               "The cluster holds an incomplete restore, and refuses reads.",
-              "Wait for 'sealstore restore'. If none is running, restore into a new, empty cluster."));
+              "Wait for 'sealstore restore'. If none is running, restore again."));
     }
   }
 
