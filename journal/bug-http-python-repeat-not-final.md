@@ -32,6 +32,7 @@ wrote nothing. A request can wait unread, so its id tells the gateway how old it
 passes only a fence at or below it. `test_cancels_commit_with_unknown_outcome_before_repeat_of_client_without_its_id` shows that.
 
 No fix is possible for an HTTP request without an id. Its bytes equal those of a new call with the same key, which must be able to commit.
+`RepeatScenarioTest.abortsRequestWithoutIdThatHttpServiceReadsAfterRefusal` shows it, and is expected to fail.
 
 **Tests.** `test_cancels_delayed_commit_with_key_before_it_reports_no_effect`,
 `test_cancels_commit_with_unknown_outcome_before_its_repeat`,

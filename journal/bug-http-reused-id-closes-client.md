@@ -14,3 +14,4 @@ serves later reads locally, because its verdict can be that of other writes.
 **Cost.** None.
 
 **Tests.** `FixedTransactionIdTest.reportsBoundOfOtherRequestWithSameId` and the one after it; `ApiClientsTest`.
+`RepeatScenarioTest.refusesOtherRequestWithCommittedId` shows the remainder, and is expected to fail.

@@ -12,3 +12,4 @@ Admitting every fence would let the refusals of a sold-out sale exceed the memor
 **What remains.** A function with a key and without any write fails while the key's shard or the disks are full.
 
 **Test.** `FullMemoryScenarioTest.reportsFailedConditionOfDeleteWithIdempotencyKeyOfAnyShard`.
+`runsFunctionWithoutWritesWithIdempotencyKeyOfAnyShard` shows the remainder, and is expected to fail.

@@ -13,3 +13,4 @@
 **Cost.** None.
 
 **Tests.** `RepeatTest.reportsNoEarlierCommitToCallThatFollowsAfterLifetime`; in Python, `test_commits_new_request_with_expired_key_although_lookup_fails`.
+`RepeatTest.reportsNoDuplicateIfKeyMayHaveBeenDeleted` shows the remainder, and is expected to fail.

@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FullMemoryScenarioTest {
   private static final int VALUE_BYTES = 10_000;
@@ -228,6 +229,21 @@ class FullMemoryScenarioTest {
       cluster.runFor(POLL_DELAY);
       assertThat(cluster.fetchStatus().orElseThrow().problems()).isEmpty();
       addToCounters(cluster, client, List.of(newCustomer), 1);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("python-keyed-delete-conflict-memory-full")
+  void runsFunctionWithoutWritesWithIdempotencyKeyOfAnyShard() {
+    try (var cluster = startClusterWithFullShard()) {
+      AsyncSealstoreClient client = cluster.connectClient().getApi();
+      for (int index = 0; index < 20; index++) {
+        var result =
+            client.runTransaction(
+                TransactionOptions.DEFAULT.withIdempotencyKey("read-" + index),
+                _ -> CompletableFuture.completedFuture(true));
+        assertThat(cluster.waitForResult(result).value()).isTrue();
+      }
     }
   }
 

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A repeat of an idempotency key commits nothing, in a client that lacks the first call's id. */
 class RepeatScenarioTest {
@@ -155,6 +156,70 @@ class RepeatScenarioTest {
     assertThat(countRecords()).isPositive();
     cluster.runFor(KEY.lifetime().plusSeconds(1));
     assertThat(countRecords()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(value = "request-without-identity", withExceptions = AssertionError.class)
+  void abortsRequestWithoutIdThatHttpServiceReadsAfterRefusal() {
+    refuseCall(Refusal.CONDITION_FAILED);
+
+    // The HTTP service starts the call only when it reads the delayed request.
+    assertThat(awaitFailure(sellConditionally(first, OPTIONS)))
+        .isInstanceOf(NotAppliedException.class);
+  }
+
+  @Test
+  @ExpectedToFail(value = "http-reused-id-closes-client", withExceptions = AssertionError.class)
+  void refusesOtherRequestWithCommittedId() {
+    String transactionId = cluster.waitForResult(first.createTransactionId(OPTIONS));
+    var _ = sellWithId(transactionId);
+
+    var otherRequest =
+        second.commitConditionally(
+            TransactionOptions.DEFAULT,
+            transactionId,
+            List.of(),
+            writes -> writes.put(SOLD, new byte[1]));
+
+    assertThat(awaitFailure(otherRequest)).isInstanceOf(NotAppliedException.class);
+  }
+
+  @Test
+  @ExpectedToFail(value = "fence-removed-before-lifetime", withExceptions = AssertionError.class)
+  void keepsIdCancelledAfterRefusalWithShorterLifetime() {
+    String transactionId = cluster.waitForResult(first.createTransactionId(OPTIONS));
+    refuseCall(Refusal.CONDITION_FAILED);
+    var options = OPTIONS.withIdempotencyKey(KEY.withLifetime(Duration.ofMillis(100)));
+    var _ = awaitKind(second.runTransaction(options, _ -> completedFuture(false)));
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThatThrownBy(() -> sellWithId(transactionId)).hasMessageContaining("CANCELLED");
+  }
+
+  @Test
+  @ExpectedToFail(value = "fence-removed-before-lifetime", withExceptions = AssertionError.class)
+  void keepsIdCancelledAfterDeletionOfUnusedKey() {
+    String transactionId = cluster.waitForResult(first.createTransactionId(OPTIONS));
+    refuseCall(Refusal.CONDITION_FAILED);
+    var _ = deleteKey();
+
+    assertThatThrownBy(() -> sellWithId(transactionId)).hasMessageContaining("CANCELLED");
+  }
+
+  /** Like the Python client, the writer fetches a new id for each attempt. */
+  @Test
+  @ExpectedToFail(value = "fence-starves-writer-of-same-key", withExceptions = AssertionError.class)
+  void commitsWithIdWhileOtherClientPollsKey() {
+    boolean isCommitted = false;
+    for (int attempt = 0; attempt < 20 && !isCommitted; attempt++) {
+      String transactionId = cluster.waitForResult(first.createTransactionId(OPTIONS));
+      refuseCall(Refusal.NO_WRITES);
+      var commit =
+          first.commitConditionally(OPTIONS, transactionId, List.of(), RepeatScenarioTest::addSale);
+      isCommitted = cluster.waitForResult(commit.handle((_, failure) -> failure == null));
+    }
+
+    assertThat(isCommitted).isTrue();
   }
 
   private long countRecords() {

@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Calls that repeat an idempotency key. */
 class RepeatTest {
@@ -236,6 +237,18 @@ class RepeatTest {
       assertThat(getFailure(repeat, OutcomeUnknownException.class).getTransactionId())
           .isEqualTo(PrintableIds.formatId(first, cluster.environment.getLogId()));
     }
+  }
+
+  @Test
+  @ExpectedToFail("repeat-false-duplicate-after-key-lifetime")
+  void reportsNoDuplicateIfKeyMayHaveBeenDeleted() {
+    loseCommit();
+
+    var result = cluster.client.runTransaction(OPTIONS, RepeatTest::sellFreeSeat);
+    cluster.acceptCommit();
+    cluster.refuseRequest(ReadRequest.class, Refusal.Reason.INVALID_REQUEST);
+
+    assertThat(result).isCompletedExceptionally();
   }
 
   private TransactionRecord loseCommit() {
