@@ -58,6 +58,29 @@ class FullMemoryScenarioTest {
   }
 
   @Test
+  void movesRecordFromFullShardToAnotherInOneTransaction() {
+    try (var cluster = startClusterWithFullShard()) {
+      AsyncSealstoreClient client = cluster.connectClient().getApi();
+      List<Key> keys =
+          List.of(
+              createKey(FULL_SHARD_RECORDS.getFirst()), createKey(listRecordIndexes(1).getFirst()));
+
+      cluster.waitForResult(
+          client.commitConditionally(
+              TransactionOptions.DEFAULT,
+              Map.of(),
+              writes -> {
+                writes.delete(keys.getFirst());
+                writes.put(keys.getLast(), new byte[VALUE_BYTES]);
+              }));
+
+      var values = cluster.waitForResult(client.runReadOnly(view -> view.getAll(keys))).value();
+      assertThat(values.getFirst()).isEmpty();
+      assertThat(values.getLast()).isPresent();
+    }
+  }
+
+  @Test
   void acceptsDeletesWithIdempotencyKeysOfAnyShard() {
     try (var cluster = startClusterWithFullShard()) {
       AsyncSealstoreClient client = cluster.connectClient().getApi();
