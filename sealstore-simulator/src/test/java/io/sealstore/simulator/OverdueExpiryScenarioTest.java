@@ -10,6 +10,7 @@ import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.Precondition;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.TransactionResult;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -452,6 +454,86 @@ class OverdueExpiryScenarioTest {
     cluster.waitForResult(startTableScan(keys));
 
     assertThat(keys).containsExactly(PRESALE);
+  }
+
+  /** The backlog outlasts the scan, and its records expired before the scanned one. */
+  @Test
+  @ExpectedToFail("reads-mass-expiry-fails-other-table-scans")
+  void scansTableWithOverdueRecordBehindBacklogOfAnotherTable() {
+    cluster.getNode("reader-1").kill();
+    MessageRule sweeps = holdSweeps();
+    for (int batch = 0; batch < 30; batch++) {
+      String section = "section-" + batch;
+      commitWrites(writes ->
+          IntStream.range(0, 5000)
+              .forEach(index ->
+                  writes.put(
+                      Key.of("hold", section, "s" + index), new byte[1], Instant.ofEpochMilli(1))));
+    }
+    commitWrites(writes -> writes.put(PRESALE, new byte[1], Instant.ofEpochMilli(2)));
+    cluster.runFor(Duration.ofSeconds(2));
+    List<Key> keys = new ArrayList<>();
+
+    sweeps.releaseMessages();
+    cluster.waitForResult(startTableScan(keys));
+
+    assertThat(keys).isEmpty();
+    assertThat(hasRecordExpiringBy(Instant.ofEpochMilli(1))).as("hasBacklog").isTrue();
+  }
+
+  /** The lease has ended, so expiry no longer waits for the holder. */
+  @Test
+  @ExpectedToFail(value = "expired-record-readable", withExceptions = AssertionError.class)
+  void abortsDelayedCommitOfFormerHolderOfReservation() {
+    MessageRule sweeps = holdSweeps();
+    var purchase = startReservedPurchase(Duration.ZERO, Duration.ofSeconds(3));
+    cluster.runFor(Duration.ofMillis(3300));
+
+    sweeps.releaseMessages();
+
+    assertThatThrownBy(() -> cluster.waitForResult(purchase)).hasMessageContaining("CONFLICT");
+  }
+
+  @Test
+  void commitsLongAttemptOfHolderOfReservationWithinItsLease() {
+    holdSweeps();
+    Duration attemptDuration = Duration.ofMillis(1900);
+    var purchase = startReservedPurchase(attemptDuration, attemptDuration);
+
+    assertThat(cluster.waitForResult(purchase).value()).as("isPurchased").isTrue();
+  }
+
+  /** Loses two attempts. The hold expires 200 ms into the third, which has a reservation. */
+  private CompletableFuture<TransactionResult<Boolean>> startReservedPurchase(
+      Duration lostDuration, Duration reservedDuration) {
+    SimulatedClient buyer = cluster.connectClient();
+    var attemptCount = new AtomicInteger();
+    return buyer
+        .getApi()
+        .runTransaction(
+            TransactionOptions.DEFAULT.withMaxAttemptCount(3).withTimeout(Duration.ofMinutes(1)),
+            transaction ->
+                transaction
+                    .get(PRESALE)
+                    .thenCompose(hold -> {
+                      transaction.put(TICKET, new byte[1]);
+                      boolean isLost = attemptCount.incrementAndGet() < 3;
+                      var result = new CompletableFuture<Boolean>();
+                      Duration duration = isLost ? lostDuration : reservedDuration;
+                      buyer
+                          .getProcess()
+                          .schedule(duration.toNanos(), () -> result.complete(hold.isPresent()));
+                      if (!isLost) {
+                        return result;
+                      }
+                      return buyer
+                          .getApi()
+                          .commitConditionally(
+                              TransactionOptions.DEFAULT,
+                              Map.of(),
+                              writes -> writes.put(PRESALE, new byte[1], duration.plusMillis(200)))
+                          .thenCompose(_ -> result);
+                    }));
   }
 
   private static SimulatedCluster startTwoShards() {
