@@ -28,15 +28,27 @@ The gateway's clock would then abort transactions, even where the readers cannot
 - reads-table-scan-skips-silent-shard. The gateway ignored a shard whose readers did not answer, so a scan that arrived during their outage returned what had become overdue in it. It now waits for every shard.
   The test is `returnsNoOverdueRecordInTableScanThatArrivesDuringPauseOfReaders`.
 - reads-lost-shard-blocks-other-resubmissions. Resubmissions waited for a shard without a reader, and so timed out even if they had read only other shards. A key's hash does not show its shard,
-  so that wait is removed. The test is `commitsResubmissionWhileAnotherShardHasNoReader`.
+  so that wait was removed, and later restored for the shards that were read. The test is `commitsResubmissionWhileAnotherShardHasNoReader`.
 
-**What remains.** These commits are ordered before the expiry, as documented: one that reaches the log within about 2 s of the expiry time; the first copy from the holder of a
-reservation, for which expiry waits so that long attempts do not starve; and any while the hold's shard alone has no reader. All reads return overdue records while the disks refuse deletes,
-and so do `STALE` table scans.
+**Four more ways around the check,** the last two found by reading while the first two were fixed:
 
-**Cost.** While the log is down, even stale reads of such records wait. A backlog of expirations delays the start of a scan of any table. Behind millions of overdue records of one partition, even a short scan of it can take 10 s.
-`ReaderProgress` and `ShardRefresh` have one more field.
+- The hold's shard alone had no reader. A `CommitRequest` now has a mask of the buckets that it read, so a delayed commit waits for exactly those shards, unless a last report at or after its snapshot shows nothing overdue.
+  The gateway could not derive the mask: it knows the shards of ranges and of written keys only. The test is `abortsDelayedCommitWhileShardOfItsOverdueHoldHasNoReader`.
+- The first copy under a reservation was exempt even after its lease. The filter now returns such a record if the gateway has marked it, which it does only where it would otherwise check.
+  The test is `abortsDelayedCommitOfFormerHolderOfReservation`.
+- A batch that was already formed repeated its request for an offset through a whole outage. It now returns to the queue (`Append.tryWithdraw`). The test is `abortsCommitThatAwaitsOffsetUntilItsHoldIsOverdue`.
+- A gateway that heard no reader took every snapshot above the last that it knew for recent. The test is `withholdsDelayedCommitAtGatewayThatHearsNoReader`.
 
-**Tests.** `OverdueExpiryScenarioTest`: `answersReadsOfOverdueRecordOnlyAfterItsExpiry`, `answersScansWhileRecordsKeepBecomingOverdue`,
+**What no check can change.** These commits are ordered before the delete, and nobody can have seen the record absent before them:
+
+- One whose request for an offset left the gateway within about 2 s of the expiry time. A pause can follow any last check, and replay cannot repeat it, because only one shard knows the time.
+- One within the lease of its reservation, for which expiry waits. Otherwise no attempt could commit that reads a section in which a hold expires during each attempt (`commitsLongAttemptOfHolderOfReservationWithinItsLease`).
+
+All reads return overdue records while the disks refuse deletes, and so do `STALE` table scans.
+
+**Cost.** While the log is down, even stale reads of such records wait. A backlog of expirations delays the start of a scan of [its table](bug-reads-mass-expiry-fails-other-table-scans.md). Behind millions of overdue records of one partition, even a short scan of it can take 10 s.
+A delayed commit that read a shard without a reader can time out, even if it read no expiring record. The mask has 64 bits, so unless the shard count divides 64, that can also hit a key near the boundary of such a shard.
+`ReaderProgress`, `ShardRefresh` and `CommitRequest` have one more field.
+
+**Tests.** In `OverdueExpiryScenarioTest` and `DelayedPurchaseScenarioTest`: `answersReadsOfOverdueRecordOnlyAfterItsExpiry`, `answersScansWhileRecordsKeepBecomingOverdue`,
 `returnsNoOverdueRecordAfterPauseOfReaders`, `abortsDelayedCommitThatReadRecordWhichIsNowOverdue`, `abortsCommitThatOutageDelaysUntilItsHoldIsOverdue` and `returnsNoOverdueRecordInTableScan`.
-`abortsDelayedCommitWhileShardOfItsOverdueHoldHasNoReader` is expected to fail.

@@ -9,7 +9,7 @@ device-damage and power-loss checks, the Java mutants and the full tier of model
 mount options, so they fall under the same rule. With `CI=true` the script also runs `model-check --full`.
 
 **Open.** The Java mutants are still outside CI. A whole run took under 4 minutes on 32 CPUs, and 2 of 120 mutants survived. `9-key-deletion-selects-more` now has a test that catches it.
-`8-full-memory-refuses-deletes` survives both 200 seeds and `FullMemoryScenarioTest`, probably because the gateway exempts a transaction with only deletes before the mutated line.
+`8-full-memory-refuses-deletes` survived both 200 seeds and `FullMemoryScenarioTest`, because the gateway exempts a transaction with only deletes apart from the mutated line. `movesRecordFromFullShardToAnotherInOneTransaction` now catches it.
 
 **What did not work.** Surefire's count of skipped tests is of no use, because JUnit Pioneer reports an expected failure as a skip. Looking for its extension anywhere in the
 stack trace is wrong too: an expected failure whose assumption fails has it there as well. Only the first frame tells the two apart. A condition in each `assumeTrue` would

@@ -10,7 +10,6 @@ import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.Precondition;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
-import io.sealstore.client.TransactionResult;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
@@ -26,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -36,7 +34,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Contention does not delay expiry, and nothing is decided on a record that is long overdue. */
 class OverdueExpiryScenarioTest {
@@ -258,29 +255,6 @@ class OverdueExpiryScenarioTest {
     assertThat(cluster.waitForResult(read).value()).isEmpty();
   }
 
-  /** The outage delays both commits, and the purchase reaches its gateway first. */
-  @Test
-  void abortsDelayedCommitThatReadRecordWhichIsNowOverdue() {
-    commitWrites(writes -> writes.put(PRESALE, new byte[1], Duration.ofSeconds(1)));
-    MessageRule sweeps = holdSweeps();
-    MessageRule purchases = cluster.holdMessages(CommitRequest.class);
-    var purchase =
-        client.runTransaction(transaction ->
-            transaction
-                .get(PRESALE)
-                .thenApply(value -> {
-                  value.ifPresent(_ -> transaction.put(TICKET, new byte[1]));
-                  return value.isPresent();
-                }));
-    cluster.runFor(Duration.ofSeconds(3));
-
-    purchases.releaseMessages();
-    cluster.runFor(Duration.ofMillis(100));
-    sweeps.releaseMessages();
-
-    assertThat(cluster.waitForResult(purchase).value()).as("isPurchased").isFalse();
-  }
-
   @ParameterizedTest
   @CsvSource({
     "SEQUENCER, false",
@@ -410,7 +384,6 @@ class OverdueExpiryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(value = "expired-record-readable", withExceptions = AssertionError.class)
   void abortsDelayedCommitWhileShardOfItsOverdueHoldHasNoReader() {
     try (var sharded = startTwoShards()) {
       AsyncSealstoreClient buyer = sharded.connectClient().getApi();
@@ -441,7 +414,6 @@ class OverdueExpiryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("reads-mass-expiry-fails-other-table-scans")
   void scansTableWhileRecordOfAnotherTableIsOverdue() {
     commitWrites(writes -> {
       writes.put(PRESALE, new byte[1]);
@@ -458,7 +430,6 @@ class OverdueExpiryScenarioTest {
 
   /** The backlog outlasts the scan, and its records expired before the scanned one. */
   @Test
-  @ExpectedToFail("reads-mass-expiry-fails-other-table-scans")
   void scansTableWithOverdueRecordBehindBacklogOfAnotherTable() {
     cluster.getNode("reader-1").kill();
     MessageRule sweeps = holdSweeps();
@@ -479,61 +450,6 @@ class OverdueExpiryScenarioTest {
 
     assertThat(keys).isEmpty();
     assertThat(hasRecordExpiringBy(Instant.ofEpochMilli(1))).as("hasBacklog").isTrue();
-  }
-
-  /** The lease has ended, so expiry no longer waits for the holder. */
-  @Test
-  @ExpectedToFail(value = "expired-record-readable", withExceptions = AssertionError.class)
-  void abortsDelayedCommitOfFormerHolderOfReservation() {
-    MessageRule sweeps = holdSweeps();
-    var purchase = startReservedPurchase(Duration.ZERO, Duration.ofSeconds(3));
-    cluster.runFor(Duration.ofMillis(3300));
-
-    sweeps.releaseMessages();
-
-    assertThatThrownBy(() -> cluster.waitForResult(purchase)).hasMessageContaining("CONFLICT");
-  }
-
-  @Test
-  void commitsLongAttemptOfHolderOfReservationWithinItsLease() {
-    holdSweeps();
-    Duration attemptDuration = Duration.ofMillis(1900);
-    var purchase = startReservedPurchase(attemptDuration, attemptDuration);
-
-    assertThat(cluster.waitForResult(purchase).value()).as("isPurchased").isTrue();
-  }
-
-  /** Loses two attempts. The hold expires 200 ms into the third, which has a reservation. */
-  private CompletableFuture<TransactionResult<Boolean>> startReservedPurchase(
-      Duration lostDuration, Duration reservedDuration) {
-    SimulatedClient buyer = cluster.connectClient();
-    var attemptCount = new AtomicInteger();
-    return buyer
-        .getApi()
-        .runTransaction(
-            TransactionOptions.DEFAULT.withMaxAttemptCount(3).withTimeout(Duration.ofMinutes(1)),
-            transaction ->
-                transaction
-                    .get(PRESALE)
-                    .thenCompose(hold -> {
-                      transaction.put(TICKET, new byte[1]);
-                      boolean isLost = attemptCount.incrementAndGet() < 3;
-                      var result = new CompletableFuture<Boolean>();
-                      Duration duration = isLost ? lostDuration : reservedDuration;
-                      buyer
-                          .getProcess()
-                          .schedule(duration.toNanos(), () -> result.complete(hold.isPresent()));
-                      if (!isLost) {
-                        return result;
-                      }
-                      return buyer
-                          .getApi()
-                          .commitConditionally(
-                              TransactionOptions.DEFAULT,
-                              Map.of(),
-                              writes -> writes.put(PRESALE, new byte[1], duration.plusMillis(200)))
-                          .thenCompose(_ -> result);
-                    }));
   }
 
   private static SimulatedCluster startTwoShards() {
@@ -558,6 +474,10 @@ class OverdueExpiryScenarioTest {
   }
 
   private MessageRule holdSweeps() {
+    return holdSweeps(cluster);
+  }
+
+  static MessageRule holdSweeps(SimulatedCluster cluster) {
     return cluster
         .getNetwork()
         .holdMessages(sent ->

@@ -28,6 +28,13 @@ public interface Append {
   /** The entry was written, but is probably not in the log. It still may be. */
   void handleLoss();
 
+  /**
+   * Runs before each request for an offset. Returns true to end the append, which is not written.
+   */
+  default boolean tryWithdraw() {
+    return false;
+  }
+
   /** Returns whether a replica with a full disk must still accept the entry. */
   default boolean mayUseReserve() {
     return false;

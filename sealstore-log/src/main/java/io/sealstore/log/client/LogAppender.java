@@ -116,7 +116,9 @@ public final class LogAppender {
   }
 
   private void sendWaitingAppends() {
-    while (!waitingAppends.isEmpty() && trySendAppend(waitingAppends.element())) {
+    while (!waitingAppends.isEmpty()
+        && (waitingAppends.element().append().tryWithdraw()
+            || trySendAppend(waitingAppends.element()))) {
       waitingAppends.remove();
     }
   }

@@ -3,6 +3,7 @@ package io.sealstore.protocol.message;
 import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.Position;
+import io.sealstore.protocol.BucketMask;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.codec.Varint;
 import io.sealstore.protocol.log.GatewayWeight;
@@ -79,6 +80,8 @@ public sealed interface ClientMessage extends Message {
    * Appends a record.
    *
    * @param isResubmission whether a copy may already be in the log (rule 9)
+   * @param readBucketMask a {@link BucketMask} of the transaction's reads, whose hashes do not show
+   *     their shards
    * @param conditions if any, the transaction has no reads: the gateway checks these at a snapshot
    *     of its own, and the verdict is {@code CANCELLED} if one does not hold
    * @param isBarrierFirst whether the first comparison of the conditions waits for a read barrier
@@ -90,6 +93,7 @@ public sealed interface ClientMessage extends Message {
       Priority priority,
       boolean isResubmission,
       TransactionRecord transaction,
+      long readBucketMask,
       List<Condition> conditions,
       Contention contention,
       RetryRead retryRead,
@@ -118,6 +122,7 @@ public sealed interface ClientMessage extends Message {
           priority,
           isResubmission,
           transaction,
+          BucketMask.ALL,
           conditions,
           Contention.NONE,
           RetryRead.NONE,

@@ -8,6 +8,7 @@ import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
 import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.StateDigests;
+import io.sealstore.protocol.transaction.TableExpiry;
 import java.util.List;
 
 /**
@@ -39,8 +40,8 @@ public sealed interface ReaderMessage extends Message {
 
   /**
    * The reader holds {@code buckets} and has applied the log through {@code snapshot}. While {@code
-   * isMemoryFull}, gateways refuse new puts into those buckets. None of its live records that it
-   * can delete expires before {@code earliestExpiryMillis}.
+   * isMemoryFull}, gateways refuse new puts into those buckets. {@code earliestExpiries} covers all
+   * of its live records with an expiry time that it can delete.
    */
   @WireId(44)
   record ReaderProgress(
@@ -48,7 +49,7 @@ public sealed interface ReaderMessage extends Message {
       boolean isServing,
       boolean isMemoryFull,
       BucketRange buckets,
-      long earliestExpiryMillis)
+      List<TableExpiry> earliestExpiries)
       implements ReaderMessage {}
 
   /** One outcome per record of the batch, whose entry the reader has applied at {@code offset}. */

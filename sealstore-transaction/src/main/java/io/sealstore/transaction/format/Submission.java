@@ -1,5 +1,6 @@
 package io.sealstore.transaction.format;
 
+import io.sealstore.protocol.BucketMask;
 import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.TransactionRecord;
@@ -9,28 +10,60 @@ import io.sealstore.protocol.transaction.TransactionRecord;
  *
  * @param isResubmission whether a copy may already be in the log, so the filter must pass it
  * @param isRefreshed whether the gateway has tried to advance the snapshot, which it does only once
+ * @param readBucketMask a {@link BucketMask} that has the buckets of all reads
+ * @param needsLease whether the filter must refuse it as {@code CANCELLED} if its reservation has
+ *     ended
  */
 public record Submission(
     TransactionRecord transaction,
     boolean isResubmission,
     boolean isRefreshed,
     Priority priority,
-    Contention contention) {
+    Contention contention,
+    long readBucketMask,
+    boolean needsLease) {
   public Submission(
       TransactionRecord transaction,
       boolean isResubmission,
       Priority priority,
       Contention contention) {
-    this(transaction, isResubmission, false, priority, contention);
+    this(transaction, isResubmission, priority, contention, BucketMask.ALL);
+  }
+
+  public Submission(
+      TransactionRecord transaction,
+      boolean isResubmission,
+      Priority priority,
+      Contention contention,
+      long readBucketMask) {
+    this(transaction, isResubmission, false, priority, contention, readBucketMask, false);
   }
 
   public Submission toResubmission() {
-    return new Submission(transaction, /* isResubmission= */ true, priority, contention);
+    return new Submission(
+        transaction, /* isResubmission= */ true, priority, contention, readBucketMask);
   }
 
   /** The reads must be unchanged through {@code snapshot}. */
   public Submission toRefreshed(long snapshot) {
     return new Submission(
-        transaction.withSnapshot(snapshot), isResubmission, true, priority, contention);
+        transaction.withSnapshot(snapshot),
+        isResubmission,
+        true,
+        priority,
+        contention,
+        readBucketMask,
+        needsLease);
+  }
+
+  public Submission requireLease() {
+    return new Submission(
+        transaction, isResubmission, isRefreshed, priority, contention, readBucketMask, true);
+  }
+
+  public Submission withoutReservation() {
+    var unreserved = new Contention(Contention.NO_RESERVATION, contention.isLastAttempt());
+    return new Submission(
+        transaction, isResubmission, isRefreshed, priority, unreserved, readBucketMask, false);
   }
 }

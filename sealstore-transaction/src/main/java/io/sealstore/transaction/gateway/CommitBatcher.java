@@ -157,7 +157,8 @@ final class CommitBatcher {
             request.transaction(),
             request.isResubmission(),
             request.priority(),
-            request.contention()),
+            request.contention(),
+            request.readBucketMask()),
         (submission, outcome, isFromLog) ->
             conflictReader.sendOutcome(call, submission, retryRead, outcome, isFromLog));
   }
@@ -237,11 +238,17 @@ final class CommitBatcher {
     var commit =
         new Commit(
             call, submission, handler, split, nowNanos, hasCheckedExpiry, appends.startRequest());
-    if (split == null) {
-      queue.addLast(commit);
-      queuedBytes += call.sizeBytes();
+    // At the end of a long queue, a check would be outdated every time.
+    enqueueCommit(commit, /* isFirst= */ hasCheckedExpiry);
+  }
+
+  private void enqueueCommit(Commit commit, boolean isFirst) {
+    Deque<Commit> target = commit.split() == null ? queue : splitQueue;
+    queuedBytes += commit.split() == null ? commit.call().sizeBytes() : 0;
+    if (isFirst) {
+      target.addFirst(commit);
     } else {
-      splitQueue.addLast(commit);
+      target.addLast(commit);
     }
   }
 
@@ -309,10 +316,14 @@ final class CommitBatcher {
     return true;
   }
 
+  private boolean needsExpiryCheck(Commit commit, long nowNanos) {
+    return !(commit.hasCheckedExpiry() && nowNanos - commit.arrivalNanos() < Timing.MAX_LAG_NANOS)
+        && overdueGuard.needsCheck(commit.submission(), nowNanos);
+  }
+
   /** Returns true if {@code commit} waits for the readers, and then joins its queue again. */
   private boolean tryCheckExpiry(Commit commit, long nowNanos) {
-    if ((commit.hasCheckedExpiry() && nowNanos - commit.arrivalNanos() < Timing.MAX_LAG_NANOS)
-        || !overdueGuard.needsCheck(commit.submission(), nowNanos)) {
+    if (!needsExpiryCheck(commit, nowNanos)) {
       return false;
     }
     unansweredCount--;
@@ -424,8 +435,11 @@ final class CommitBatcher {
     @Override
     public byte[] getFilterInput() {
       List<Submission> submissions = new ArrayList<>(commits.size());
+      long nowNanos = environment.getNanoTime();
       for (Commit commit : commits) {
-        submissions.add(commit.submission());
+        Submission submission = commit.submission();
+        submissions.add(
+            overdueGuard.needsLease(submission, nowNanos) ? submission.requireLease() : submission);
       }
       return FilterFormat.encodeInput(submissions);
     }
@@ -467,6 +481,8 @@ final class CommitBatcher {
           passedCommits.add(commit);
         } else if (refusal.verdict() == Verdict.SNAPSHOT_TOO_OLD) {
           refresher.refreshSnapshot(commit.call(), commit.submission(), suspendCommit(commit));
+        } else if (refusal.verdict() == Verdict.CANCELLED) {
+          suspendCommit(commit).accept(commit.submission().withoutReservation());
         } else if (ConflictVerifier.needsVerification(commit.submission(), refusal)) {
           filteredCount.increment();
           lastProgressNanos = environment.getNanoTime();
@@ -493,12 +509,25 @@ final class CommitBatcher {
       return diskPressure.isFull();
     }
 
+    /** A record that a commit has read can become overdue while the batch waits for an offset. */
+    @Override
+    public boolean tryWithdraw() {
+      long nowNanos = environment.getNanoTime();
+      if (nowNanos - sendNanos < Timing.TICK_NANOS
+          || commits.stream().noneMatch(commit -> needsExpiryCheck(commit, nowNanos))) {
+        return false;
+      }
+      batches.remove(batchId);
+      commits.reversed().forEach(commit -> enqueueCommit(commit, /* isFirst= */ true));
+      return true;
+    }
+
     /** The lost entry may still be in the log, so the filter must not refuse these copies. */
     @Override
     public void handleLoss() {
       batches.remove(batchId);
       for (Commit commit : commits.reversed()) {
-        var copy =
+        enqueueCommit(
             new Commit(
                 commit.call(),
                 commit.submission().toResubmission(),
@@ -506,13 +535,8 @@ final class CommitBatcher {
                 split,
                 commit.arrivalNanos(),
                 commit.hasCheckedExpiry(),
-                commit.cohort());
-        if (split == null) {
-          queue.addFirst(copy);
-          queuedBytes += commit.call().sizeBytes();
-        } else {
-          splitQueue.addFirst(copy);
-        }
+                commit.cohort()),
+            /* isFirst= */ true);
       }
     }
   }

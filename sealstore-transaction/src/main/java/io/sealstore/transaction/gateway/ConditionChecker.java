@@ -2,6 +2,7 @@ package io.sealstore.transaction.gateway;
 
 import io.sealstore.Position;
 import io.sealstore.log.client.ReadBarrier;
+import io.sealstore.protocol.BucketMask;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
@@ -205,8 +206,16 @@ final class ConditionChecker {
     }
 
     private Submission createSubmission(TransactionRecord record) {
+      long readBucketMask = 0;
+      for (Condition condition : request.conditions()) {
+        readBucketMask |= BucketMask.ofPartition(condition.key().getPartitionHash());
+      }
       return new Submission(
-          record, request.isResubmission(), request.priority(), request.contention());
+          record,
+          request.isResubmission(),
+          request.priority(),
+          request.contention(),
+          readBucketMask);
     }
 
     /** The filter refuses only a record that no hop has sent twice, so it may be sent again. */

@@ -2,6 +2,8 @@ package io.sealstore.transaction.gateway;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.sealstore.Key;
+import io.sealstore.protocol.BucketMask;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
 import io.sealstore.protocol.message.ClientMessage.Refusal.Reason;
 import io.sealstore.protocol.message.ClientMessage.TableScanRequest;
@@ -11,11 +13,11 @@ import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.SnapshotSelector.Mode;
+import io.sealstore.protocol.transaction.TableExpiry;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import io.sealstore.transaction.format.Submission;
 import io.sealstore.transaction.replay.RestoreFence;
 import io.sealstore.transaction.time.ClusterClock;
-import java.util.List;
 
 /**
  * Orders delayed commits and new table scans after the deletes of overdue records (rule 13). It
@@ -42,8 +44,11 @@ final class OverdueGuard {
     environment.scheduleRepeatedly(
         SAMPLE_INTERVAL_NANOS,
         () -> {
-          olderSample = newerSample;
-          newerSample = new Sample(readers.getNewestSnapshot(), environment.getNanoTime());
+          // Without a reader's reports, the newest known snapshot can be of any age.
+          if (readers.listReaders().stream().anyMatch(RemoteReader::isResponsive)) {
+            olderSample = newerSample;
+            newerSample = new Sample(readers.getNewestSnapshot(), environment.getNanoTime());
+          }
         });
   }
 
@@ -51,16 +56,12 @@ final class OverdueGuard {
    * Returns whether {@code submission} may be delayed, and may have read a record that is overdue.
    */
   boolean needsCheck(Submission submission, long nowNanos) {
-    TransactionRecord record = submission.transaction();
-    if (record.reads().isEmpty() || !mayBeDelayed(submission, nowNanos) || isExpiry(record)) {
-      return false;
-    }
-    if (record.counterUpdates().stream()
-        .anyMatch(update -> update.key().equals(RestoreFence.COUNTER_KEY))) {
-      return false; // No record expires until the restore ends.
-    }
-    long overdueMillis = getOverdueMillis();
-    return readers.checkExpiringRecords(overdueMillis) || awaitsFirstReader(overdueMillis);
+    return !isReservedAttempt(submission) && mayHaveOverdueRead(submission, nowNanos);
+  }
+
+  /** Returns whether only its reservation, which may have ended, exempts {@code submission}. */
+  boolean needsLease(Submission submission, long nowNanos) {
+    return isReservedAttempt(submission) && mayHaveOverdueRead(submission, nowNanos);
   }
 
   /**
@@ -72,7 +73,8 @@ final class OverdueGuard {
   }
 
   /**
-   * Routes {@code scan}. A fresh snapshot follows the deletes of all records that are overdue now.
+   * Routes {@code scan}. A fresh snapshot follows the deletes of its table's records that are
+   * overdue now.
    */
   void routeTableScan(ClientCall call, TableScanRequest scan) {
     if (scan.selector().mode() == Mode.FRESH) {
@@ -93,7 +95,8 @@ final class OverdueGuard {
         firstOverdueMillis == 0 && clock.hasLogTime() ? getOverdueMillis() : firstOverdueMillis;
     // After a pause the time is unknown, and any record with an expiry time may be overdue.
     if (readers.hasReaderForEveryShard()
-        && !readers.checkExpiringRecords(overdueMillis == 0 ? Long.MAX_VALUE - 1 : overdueMillis)) {
+        && !hasRecordExpiringBy(
+            scan.table(), overdueMillis == 0 ? Long.MAX_VALUE : overdueMillis)) {
       router.routeTableScan(call.session().id, scan, call::sendReply);
     } else if (environment.getNanoTime() >= deadlineNanos) {
       String detail =
@@ -116,6 +119,7 @@ final class OverdueGuard {
     }
     router.routeRefresh(
         call.session().id,
+        submission.readBucketMask(),
         Math.max(snapshot, readers.getNewestSnapshot()),
         /* refusesOverdue= */ true,
         new ValidateRequest(0, submission.priority(), snapshot, submission.transaction().reads()),
@@ -135,24 +139,46 @@ final class OverdueGuard {
   }
 
   /** Expiry waits for the holder of a reservation, so that a long attempt does not starve. */
+  private static boolean isReservedAttempt(Submission submission) {
+    return !submission.isResubmission()
+        && submission.contention().reservationId() != Contention.NO_RESERVATION;
+  }
+
+  private boolean mayHaveOverdueRead(Submission submission, long nowNanos) {
+    TransactionRecord record = submission.transaction();
+    if (record.reads().isEmpty() || !mayBeDelayed(submission, nowNanos) || isExpiry(record)) {
+      return false;
+    }
+    if (record.counterUpdates().stream()
+        .anyMatch(update -> update.key().equals(RestoreFence.COUNTER_KEY))) {
+      return false; // No record expires until the restore ends.
+    }
+    long overdueMillis = getOverdueMillis();
+    return readers.checkExpiringRecords(
+        submission.readBucketMask(),
+        record.snapshot(),
+        expiry -> expiry.earliestMillis() <= overdueMillis);
+  }
+
   private boolean mayBeDelayed(Submission submission, long nowNanos) {
     boolean hasRecentSnapshot =
         olderSample.snapshot() != 0
             && submission.transaction().snapshot() > olderSample.snapshot()
             && nowNanos - olderSample.timeNanos() <= Timing.MAX_LAG_NANOS;
-    return submission.isResubmission()
-        || (!hasRecentSnapshot
-            && submission.contention().reservationId() == Contention.NO_RESERVATION);
+    return submission.isResubmission() || !hasRecentSnapshot;
   }
 
-  /** Without any reader no verdict arrives. With one, a lost shard must not stop the others. */
-  private boolean awaitsFirstReader(long overdueMillis) {
-    if (readers.hasReaderForEveryShard()) {
-      return false;
+  private boolean hasRecordExpiringBy(String table, long timeMillis) {
+    int tableGroup;
+    try {
+      tableGroup = TableExpiry.getTableGroup(Key.ofScannedTable(table).getEncoded(), 0);
+    } catch (IllegalArgumentException _) {
+      return false; // A reader refuses the name.
     }
-    List<RemoteReader> allReaders = readers.listReaders();
-    return allReaders.stream().noneMatch(RemoteReader::isResponsive)
-        && allReaders.stream().anyMatch(reader -> reader.earliestExpiryMillis <= overdueMillis);
+    return readers.checkExpiringRecords(
+        BucketMask.ALL,
+        readers.getNewestSnapshot(),
+        expiry -> expiry.tableGroup() == tableGroup && expiry.earliestMillis() <= timeMillis);
   }
 
   private long getOverdueMillis() {

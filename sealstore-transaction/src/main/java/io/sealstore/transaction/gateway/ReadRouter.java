@@ -3,6 +3,7 @@ package io.sealstore.transaction.gateway;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.log.client.ReadBarrier;
+import io.sealstore.protocol.BucketMask;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.CompareQuery;
@@ -197,19 +198,29 @@ final class ReadRouter {
       long targetSnapshot,
       ValidateRequest validation,
       Consumer<ClientMessage> onReply) {
-    routeRefresh(sessionId, targetSnapshot, /* refusesOverdue= */ false, validation, onReply);
+    routeRefresh(
+        sessionId,
+        BucketMask.ALL,
+        targetSnapshot,
+        /* refusesOverdue= */ false,
+        validation,
+        onReply);
   }
 
-  /** See {@link ShardRefresh} for {@code refusesOverdue}. */
+  /**
+   * Asks only the shards of {@code bucketMask}, which is not 0. See {@link ShardRefresh} for {@code
+   * refusesOverdue}.
+   */
   void routeRefresh(
       long sessionId,
+      long bucketMask,
       long targetSnapshot,
       boolean refusesOverdue,
       ValidateRequest validation,
       Consumer<ClientMessage> onReply) {
-    int shardCount = readers.getShard(BucketRange.BUCKET_COUNT - 1) + 1;
-    var replies = new RefreshReplies(shardCount, targetSnapshot, onReply);
-    for (int shard = 0; shard < shardCount; shard++) {
+    int[] shards = readers.listShards(bucketMask);
+    var replies = new RefreshReplies(shards.length, targetSnapshot, onReply);
+    for (int shard : shards) {
       long id = environment.createRequestId();
       var message =
           new ShardRefresh(

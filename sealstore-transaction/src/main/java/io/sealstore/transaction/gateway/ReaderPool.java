@@ -1,6 +1,7 @@
 package io.sealstore.transaction.gateway;
 
 import io.sealstore.log.NodeContext;
+import io.sealstore.protocol.BucketMask;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
@@ -11,6 +12,7 @@ import io.sealstore.protocol.runtime.FlushStage;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.Mutation;
+import io.sealstore.protocol.transaction.TableExpiry;
 import io.sealstore.transaction.gateway.RemoteReader.Health;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +20,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -156,15 +159,31 @@ final class ReaderPool {
     return true;
   }
 
+  /** Returns the shards that have a bucket of {@code bucketMask}. */
+  int[] listShards(long bucketMask) {
+    return IntStream.range(0, shardRanges.length)
+        .filter(shard -> BucketMask.overlaps(bucketMask, shardRanges[shard]))
+        .toArray();
+  }
+
   /**
-   * Returns whether a shard with a responsive reader may have a live record that expires by {@code
-   * timeMillis}. Such a reader is polled next.
+   * Returns whether a shard of {@code bucketMask} may have a record that {@code expiryFilter}
+   * selects and that is unchanged since {@code snapshot}. Its reader is then polled next.
    */
-  boolean checkExpiringRecords(long timeMillis) {
+  boolean checkExpiringRecords(
+      long bucketMask, long snapshot, Predicate<TableExpiry> expiryFilter) {
     boolean hasRecord = false;
-    for (RemoteReader reader : chosenReaders) {
-      if (reader != null && reader.isResponsive() && reader.earliestExpiryMillis <= timeMillis) {
-        reader.needsPoll = true;
+    for (int shard : listShards(bucketMask)) {
+      RemoteReader chosen = chosenReaders[shard];
+      if (chosen == null || !chosen.isResponsive()) {
+        hasRecord |=
+            readers.stream()
+                .noneMatch(reader ->
+                    reader.buckets.contains(shardRanges[shard])
+                        && reader.expirySnapshot >= snapshot
+                        && reader.earliestExpiries.stream().noneMatch(expiryFilter));
+      } else if (chosen.earliestExpiries.stream().anyMatch(expiryFilter)) {
+        chosen.needsPoll = true;
         hasRecord = true;
       }
     }
@@ -188,7 +207,10 @@ final class ReaderPool {
       reader.isServing = progress.isServing();
       reader.isMemoryFull = progress.isMemoryFull();
       if (progress.isServing()) {
-        reader.earliestExpiryMillis = progress.earliestExpiryMillis();
+        reader.earliestExpiries = progress.earliestExpiries();
+        reader.expirySnapshot = progress.snapshot();
+      } else if (!progress.buckets().equals(reader.buckets)) {
+        reader.expirySnapshot = -1;
       }
       reader.snapshot = progress.snapshot(); // A reader that restores moves backwards.
       recordProgress(sender, progress.snapshot());

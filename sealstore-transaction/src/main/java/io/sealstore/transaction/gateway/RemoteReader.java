@@ -2,6 +2,8 @@ package io.sealstore.transaction.gateway;
 
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.transaction.TableExpiry;
+import java.util.List;
 
 /**
  * What a gateway knows about one reader. Silence is counted in polls, which a pause cannot skew.
@@ -29,8 +31,11 @@ final class RemoteReader {
   BucketRange buckets = BucketRange.NONE;
   long snapshot;
 
-  /** As of the last report while this reader served, and 0 before the first. */
-  long earliestExpiryMillis;
+  /** As of the last report while this reader served. */
+  List<TableExpiry> earliestExpiries = List.of();
+
+  /** The snapshot of {@link #earliestExpiries}, or -1 if no report has covered these buckets. */
+  long expirySnapshot = -1;
 
   boolean needsPoll = true;
   boolean isServing;

@@ -17,6 +17,7 @@ import io.sealstore.protocol.runtime.Timing;
 import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.TableExpiry;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.store.RecordStore;
@@ -30,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +55,7 @@ final class ExpirySweeper {
     final Map<Key, Long> records;
     final Set<Key> queuedKeys;
     long deadlineNanos;
-    final long firstExpiryMillis;
+    final List<TableExpiry> earliestExpiries;
     final int gatewayIndex;
     final List<Long> unansweredRequestIds = new ArrayList<>();
     long lastCommitPosition;
@@ -61,7 +63,7 @@ final class ExpirySweeper {
     Round(Map<Key, Long> records, Set<Key> queuedKeys, long deadlineNanos, int gatewayIndex) {
       this.records = records;
       this.queuedKeys = queuedKeys;
-      this.firstExpiryMillis = records.values().stream().min(Long::compare).orElse(Long.MAX_VALUE);
+      this.earliestExpiries = TableExpiry.selectEarliest(TableExpiry.streamExpiries(records));
       this.deadlineNanos = deadlineNanos;
       this.gatewayIndex = gatewayIndex;
     }
@@ -91,8 +93,8 @@ final class ExpirySweeper {
 
   private long overdueMillis;
 
-  /** A lower bound of the expiry times of the records that have left the store's expiry queue. */
-  private long earliestTakenMillis = Long.MAX_VALUE;
+  /** Lower bounds of the expiry times of the records that have left the store's expiry queue. */
+  private List<TableExpiry> takenExpiries = List.of();
 
   private long timeWaitEndNanos = Long.MAX_VALUE;
 
@@ -151,11 +153,12 @@ final class ExpirySweeper {
     return nowNanos < timeWaitEndNanos;
   }
 
-  /** Returns a lower bound of the live records' expiry times, unless the disks refuse deletes. */
-  long findEarliestExpiryMillis(RecordStore store) {
+  /** Returns lower bounds of the live records' expiry times, unless the disks refuse deletes. */
+  List<TableExpiry> findEarliestExpiries(RecordStore store) {
     return environment.getNanoTime() < diskFullEndNanos
-        ? Long.MAX_VALUE
-        : Math.min(earliestTakenMillis, store.findEarliestExpiryMillis());
+        ? List.of()
+        : TableExpiry.selectEarliest(
+            Stream.concat(takenExpiries.stream(), store.findEarliestExpiries().stream()));
   }
 
   /** Advances the sweep of {@code state}, which must be readable and recent. */
@@ -180,11 +183,15 @@ final class ExpirySweeper {
 
   private void updateOverdueTime(RecordStore store) {
     long timeMillis = clock.getPassedMillis() - NANOSECONDS.toMillis(Timing.MAX_LAG_NANOS);
-    earliestTakenMillis = reservedSweeps.findEarliestExpiryMillis();
-    for (Round round : rounds) {
-      earliestTakenMillis = Math.min(earliestTakenMillis, round.firstExpiryMillis);
-    }
-    overdueMillis = findEarliestExpiryMillis(store) <= timeMillis ? timeMillis : 0;
+    takenExpiries =
+        TableExpiry.selectEarliest(
+            Stream.concat(
+                reservedSweeps.streamExpiries(),
+                rounds.stream().flatMap(round -> round.earliestExpiries.stream())));
+    boolean hasOverdueRecord =
+        findEarliestExpiries(store).stream()
+            .anyMatch(expiry -> expiry.earliestMillis() <= timeMillis);
+    overdueMillis = hasOverdueRecord ? timeMillis : 0;
   }
 
   private static boolean hasExpired(long expiryMillis, long timeMillis) {

@@ -110,7 +110,7 @@ public final class Reader {
         isServing && !context.health().isStopping,
         memory.isMemoryFull(),
         shard.buckets(),
-        sweeper.findEarliestExpiryMillis(state.getStore()));
+        sweeper.findEarliestExpiries(state.getStore()));
   }
 
   private ShardState createEmptyState() {

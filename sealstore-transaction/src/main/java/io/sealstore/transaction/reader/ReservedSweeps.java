@@ -15,6 +15,7 @@ import io.sealstore.protocol.transaction.Claim;
 import io.sealstore.protocol.transaction.Contention;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Priority;
+import io.sealstore.protocol.transaction.TableExpiry;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.transaction.store.RecordStore;
@@ -23,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 
 /**
  * Deletes the expired records of contended partitions, each partition on its own and with a
@@ -110,11 +112,9 @@ final class ReservedSweeps {
         && tryAddRecord(key, expiryMillis);
   }
 
-  long findEarliestExpiryMillis() {
+  Stream<TableExpiry> streamExpiries() {
     return partitionsByHash.values().stream()
-        .flatMap(partition -> partition.records.values().stream())
-        .min(Long::compare)
-        .orElse(Long.MAX_VALUE);
+        .flatMap(partition -> TableExpiry.streamExpiries(partition.records));
   }
 
   void continueSweeps(ShardState state) {

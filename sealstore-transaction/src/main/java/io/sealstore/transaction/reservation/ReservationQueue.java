@@ -110,6 +110,12 @@ public final class ReservationQueue {
     return estimator.isSerial(hash);
   }
 
+  /** Returns whether {@code reservationId} has been granted and has not ended. */
+  public boolean isHolder(long reservationId) {
+    Reservation reservation = findReservation(reservationId);
+    return reservation != null && reservation.isHolder();
+  }
+
   /** A record has passed the filter, which ends its reservation if it has one. */
   public void handlePassedRecord(long position, long reservationId) {
     lastPosition = position;

@@ -2,7 +2,6 @@ package io.sealstore.transaction.store;
 
 import io.sealstore.Key;
 import io.sealstore.protocol.transaction.Mutation;
-import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
@@ -64,19 +63,15 @@ final class ExpiryQueue {
     return elementCount < startCount;
   }
 
-  /** Removes up to {@code maxCount} due elements, and returns the expiry times of their records. */
-  Map<Key, Long> takeDueRecords(long nowMillis, int maxCount) {
-    Map<Key, Long> records = new LinkedHashMap<>();
-    for (int count = 0; count < maxCount && hasDueElement(nowMillis); count++) {
-      findRecords(0);
-      for (int matchIndex = 0; matchIndex < matches.size; matchIndex++) {
-        RecordChecksums.verifyHeader(matches.values[matchIndex]);
-        records.put(
-            Key.wrapEncoded(Records.copyEncodedKey(matches.values[matchIndex])), getMillis(0));
-      }
-      removeElement(0);
+  /** Removes the earliest element, and adds the expiry times of its records to {@code records}. */
+  void takeFirstElement(Map<Key, Long> records) {
+    findRecords(0);
+    for (int matchIndex = 0; matchIndex < matches.size; matchIndex++) {
+      RecordChecksums.verifyHeader(matches.values[matchIndex]);
+      records.put(
+          Key.wrapEncoded(Records.copyEncodedKey(matches.values[matchIndex])), getMillis(0));
     }
-    return records;
+    removeElement(0);
   }
 
   /** Returns a lower bound of the queued expiry times. Drops a bounded number of stale elements. */

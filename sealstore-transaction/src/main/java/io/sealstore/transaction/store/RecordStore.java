@@ -7,6 +7,7 @@ import io.sealstore.Limits;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.SortKeyRange;
+import io.sealstore.protocol.transaction.TableExpiry;
 import io.sealstore.protocol.transaction.VersionedValue;
 import io.sealstore.transaction.format.MutationSink;
 import io.sealstore.transaction.store.RecordWriter.Operation;
@@ -37,7 +38,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
   private final RecordIndex index;
   private final UndoLog undoLog;
   private final RecordTotals totals = new RecordTotals();
-  private final ExpiryQueue expiries;
+  private final TableExpiryQueues expiries;
   private final RecordWriter writer;
   private final ReadCost readCost = new ReadCost();
   private final KeySlice readKey = new KeySlice();
@@ -52,7 +53,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     index = new RecordIndex(recordAllocator, indexAllocator, settings);
     compactor = new Compactor(recordAllocator, index);
     undoLog = new UndoLog(new SlabAllocator(pool), index, readCost, settings.maxUndoBytes());
-    expiries = new ExpiryQueue(indexAllocator, index);
+    expiries = new TableExpiryQueues(indexAllocator, index);
     writer = new RecordWriter(recordAllocator, index, undoLog, totals, expiries);
   }
 
@@ -261,10 +262,10 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     return readCost;
   }
 
-  /** Returns a time before which {@link #takeExpiredRecords} has nothing to return. */
-  public long findEarliestExpiryMillis() {
+  /** Returns lower bounds of the times that {@link #takeExpiredRecords} can return. */
+  public List<TableExpiry> findEarliestExpiries() {
     flushWrites();
-    return expiries.findEarliestMillis();
+    return expiries.findEarliestExpiries();
   }
 
   /** Returns whether {@link #takeExpiredRecords} has anything to examine. */
@@ -290,7 +291,7 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     if (record != NULL
         && !Records.isTombstone(record)
         && Records.getExpiryMillis(record) == expiryMillis) {
-      expiries.addElement(expiryMillis, readKey, Records.getVersion(record));
+      expiries.getQueue(readKey).addElement(expiryMillis, readKey, Records.getVersion(record));
     }
   }
 

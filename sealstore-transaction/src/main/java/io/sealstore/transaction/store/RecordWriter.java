@@ -36,7 +36,7 @@ final class RecordWriter {
   private final RecordIndex index;
   private final UndoLog undoLog;
   private final RecordTotals totals;
-  private final ExpiryQueue expiries;
+  private final TableExpiryQueues expiries;
   private final Write[] writes = new Write[BATCH_SIZE];
 
   /** One per buffered write. */
@@ -52,7 +52,7 @@ final class RecordWriter {
       RecordIndex index,
       UndoLog undoLog,
       RecordTotals totals,
-      ExpiryQueue expiries) {
+      TableExpiryQueues expiries) {
     this.expiries = expiries;
     this.allocator = allocator;
     this.index = index;

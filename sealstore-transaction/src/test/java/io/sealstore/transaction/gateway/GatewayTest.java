@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.log.NodeContext;
+import io.sealstore.protocol.BucketMask;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
@@ -295,6 +296,7 @@ class GatewayTest {
             NORMAL,
             /* isResubmission= */ false,
             record,
+            BucketMask.ALL,
             List.of(),
             Contention.NONE,
             RetryRead.NONE,
@@ -386,8 +388,7 @@ class GatewayTest {
     var buckets = BucketRange.ofShard(reader.getSelf().nodeId().charAt(0) - '0', 2);
     reader.addMessageHandler(
         PollReader.class,
-        (sender, _) ->
-            sender.send(new ReaderProgress(SNAPSHOT, true, false, buckets, Long.MAX_VALUE)));
+        (sender, _) -> sender.send(new ReaderProgress(SNAPSHOT, true, false, buckets, List.of())));
     reader.addMessageHandler(
         ShardCompare.class,
         (sender, compare) ->

@@ -203,8 +203,7 @@ class ReaderCallsTest {
       environment.addMessageHandler(
           PollReader.class,
           (sender, _) ->
-              sender.send(
-                  new ReaderProgress(getSnapshot(), isServing, false, buckets, Long.MAX_VALUE)));
+              sender.send(new ReaderProgress(getSnapshot(), isServing, false, buckets, List.of())));
       environment.addMessageHandler(
           ShardCompare.class,
           (sender, compare) ->

@@ -198,7 +198,7 @@ class ReaderTest extends ReaderFixture {
     assertThat(sendRequest(new PollReader(1, false), ReaderProgress.class))
         .isEqualTo(
             new ReaderProgress(
-                getSnapshotAt(1), true, false, BucketRange.ofShard(0, 2), Long.MAX_VALUE));
+                getSnapshotAt(1), true, false, BucketRange.ofShard(0, 2), List.of()));
   }
 
   @Test

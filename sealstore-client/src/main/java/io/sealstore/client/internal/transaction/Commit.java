@@ -57,6 +57,7 @@ final class Commit extends Request {
   private final WriteBuffer writes;
   private final Contention contention;
   private ReadSet reads = ReadSet.EMPTY;
+  private long readBucketMask;
   private long snapshot = NO_POSITION;
 
   /** The log of the snapshot or, without one, of the record. */
@@ -117,7 +118,13 @@ final class Commit extends Request {
    * ago.
    */
   void commitWithReads(
-      long logId, long snapshot, long ageNanos, ReadSet reads, RetryRead retryRead) {
+      long logId,
+      long snapshot,
+      long ageNanos,
+      ReadSet reads,
+      long readBucketMask,
+      RetryRead retryRead) {
+    this.readBucketMask = readBucketMask;
     this.retryRead = retryRead;
     this.logId = logId;
     this.snapshot = snapshot;
@@ -169,6 +176,7 @@ final class Commit extends Request {
         priority,
         hasUnansweredCopy(),
         record,
+        readBucketMask,
         conditions,
         contention,
         retryRead,

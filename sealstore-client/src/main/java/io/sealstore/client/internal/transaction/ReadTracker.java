@@ -2,6 +2,7 @@ package io.sealstore.client.internal.transaction;
 
 import io.sealstore.Key;
 import io.sealstore.Limits;
+import io.sealstore.protocol.BucketMask;
 import io.sealstore.protocol.transaction.RangeRead;
 import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.SortKeyRange;
@@ -75,6 +76,20 @@ final class ReadTracker {
       rangeReads.add(new RangeRead(scanned.partition().getPartitionHash(), scanned.range()));
     }
     return new ReadSet(keyHashes, rangeReads);
+  }
+
+  /** Returns the {@link BucketMask} of all reads. */
+  long computeBucketMask() {
+    long mask = 0;
+    for (Key key : keys) {
+      mask |= BucketMask.ofPartition(key.getPartitionHash());
+    }
+    if (ranges != null) {
+      for (ScannedRange scanned : ranges) {
+        mask |= BucketMask.ofPartition(scanned.partition().getPartitionHash());
+      }
+    }
+    return mask;
   }
 
   /** Returns the key or the scanned partition with {@code causeHash}. */

@@ -388,7 +388,12 @@ final class TransactionRunner<T extends @Nullable Object>
       return;
     }
     commit.commitWithReads(
-        attempt.getLogId(), attempt.getSnapshot(), attemptNanos, reads, selectRetryRead());
+        attempt.getLogId(),
+        attempt.getSnapshot(),
+        attemptNanos,
+        reads,
+        attempt.reads.computeBucketMask(),
+        selectRetryRead());
   }
 
   /** The values of the written keys help only if the retry is likely to read nothing else. */
