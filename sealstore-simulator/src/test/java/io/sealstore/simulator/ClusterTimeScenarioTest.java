@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rule 13: no old, minority or missing clock reading decides an expiry time or a log time. */
 class ClusterTimeScenarioTest {
@@ -40,6 +41,7 @@ class ClusterTimeScenarioTest {
   private static final Duration MAX_LATENESS = Duration.ofMillis(500);
   private static final Duration CLOCK_ERROR = Duration.ofHours(1);
   private static final Duration OUTAGE = Duration.ofSeconds(5);
+  private static final List<Role> LOG_ROLES = List.of(Role.LAYOUT, Role.SEQUENCER, Role.STORAGE);
 
   private final List<Long> logTimeErrors = new ArrayList<>();
   private SimulatedCluster cluster;
@@ -177,19 +179,108 @@ class ClusterTimeScenarioTest {
     assertCurrentLogTimes();
   }
 
+  @Test
+  @ExpectedToFail("control-processes-of-one-host-outvote-clock")
+  void writesNoWrongLogTimeAfterRestartOnSlowHostWithMostProcesses() {
+    startLogHostsAndGateway(/* tolerance= */ 1, /* gatewayDomain= */ "node-1");
+
+    assertRestartedGatewayWritesNoLogTime("node-2", List.of("node-1", "gateway", "reader"));
+  }
+
+  @Test
+  @ExpectedToFail("control-processes-of-one-host-outvote-clock")
+  void writesNoWrongLogTimeAfterRestartIfTwoSlowClocksOfFiveAnswerFirst() {
+    startLogHostsAndGateway(/* tolerance= */ 2, /* gatewayDomain= */ "node-1");
+    delayClockReplies(List.of("node-3"));
+
+    assertRestartedGatewayWritesNoLogTime(
+        "node-4", List.of("node-0", "node-1", "gateway", "reader"));
+  }
+
+  private void assertRestartedGatewayWritesNoLogTime(String deadId, List<String> slowIds) {
+    slowIds.forEach(nodeId -> setClockError(nodeId, CLOCK_ERROR.negated()));
+    cluster.getNode(deadId).kill();
+    cluster.runFor(OUTAGE);
+    restartNode("gateway");
+    cluster.runFor(OUTAGE);
+
+    long startMillis = cluster.getSimulation().getWallClockMillis();
+    commitWithoutExpiry();
+    assertThat(logTimeErrors).isNotEmpty().allMatch(errorMillis -> errorMillis <= -startMillis);
+  }
+
+  @Test
+  @ExpectedToFail("control-processes-of-one-host-outvote-clock")
+  void keepsTimeToLiveAfterSuspensionBesideSlowClock() {
+    startLogHostsAndGateway(/* tolerance= */ 1, /* gatewayDomain= */ "gateway");
+    setClockError("node-1", CLOCK_ERROR.negated());
+
+    assertKeepsHoldAfterSuspension(/* onSuspension= */ () -> {});
+  }
+
+  @Test
+  @ExpectedToFail("control-processes-of-one-host-outvote-clock")
+  void keepsTimeToLiveIfClockJumpsBackDuringSuspension() {
+    startLogHostsAndGateway(/* tolerance= */ 1, /* gatewayDomain= */ "gateway");
+
+    assertKeepsHoldAfterSuspension(() -> setClockError("node-1", CLOCK_ERROR.negated()));
+  }
+
+  /** Both clocks of the gateway's host stop, while one layout server is down. */
+  private void assertKeepsHoldAfterSuspension(Runnable onSuspension) {
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.getNode("node-2").kill();
+    cluster.runFor(OUTAGE);
+    commitWithoutExpiry();
+    List<String> suspendedIds = List.of("gateway", "reader");
+    suspendedIds.forEach(nodeId -> getProcess(nodeId).suspend());
+    onSuspension.run();
+    cluster.runFor(OUTAGE);
+    for (String nodeId : suspendedIds) {
+      setClockError(nodeId, OUTAGE.negated());
+      getProcess(nodeId).resume();
+    }
+    cluster.runFor(Duration.ofSeconds(1));
+    commitHold();
+    cluster.getNode("node-2").start();
+
+    assertExpiresOnTime();
+  }
+
+  private void delayClockReplies(List<String> senderIds) {
+    cluster
+        .getNetwork()
+        .holdMessages(
+            sent -> sent.message() instanceof ClockReply && senderIds.contains(sent.senderId()))
+        .setDelay(Duration.ofMillis(5).toNanos());
+  }
+
+  private void startLogHostsAndGateway(int tolerance, String gatewayDomain) {
+    List<Topology.Node> nodes = new ArrayList<>();
+    for (int index = 0; index <= 2 * tolerance; index++) {
+      nodes.add(new Topology.Node("node-" + index, LOG_ROLES, "node-" + index, 0));
+    }
+    nodes.add(new Topology.Node("gateway", List.of(Role.GATEWAY), gatewayDomain, 0));
+    nodes.add(new Topology.Node("reader", List.of(Role.READER), gatewayDomain, 0));
+    startNodes(tolerance, nodes);
+  }
+
   private void startThreeHosts() {
-    List<Role> logRoles = List.of(Role.LAYOUT, Role.SEQUENCER, Role.STORAGE);
-    List<Topology.Node> nodes =
+    startNodes(
+        /* tolerance= */ 1,
         List.of(
             new Topology.Node("node-0", List.of(Role.values()), "node-0", 0),
-            new Topology.Node("node-1", logRoles, "node-1", 0),
-            new Topology.Node("node-2", logRoles, "node-2", 0));
+            new Topology.Node("node-1", LOG_ROLES, "node-1", 0),
+            new Topology.Node("node-2", LOG_ROLES, "node-2", 0)));
+  }
+
+  private void startNodes(int tolerance, List<Topology.Node> nodes) {
     cluster =
         SimulatedCluster.startCluster(
             1,
-            ClusterSpec.of(1, 1, 1, 0)
+            ClusterSpec.of(tolerance, 1, 1, 0)
                 .withSettings(NodeSettings.DEFAULT)
-                .withTopology(new Topology("simulated", 1, 1, 1, nodes)));
+                .withTopology(new Topology("simulated", tolerance, 1, 1, nodes)));
     cluster.getNetwork().observeSends(this::recordLogTime);
     client = cluster.connectClient().getApi();
   }
