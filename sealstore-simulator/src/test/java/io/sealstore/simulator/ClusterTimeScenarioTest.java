@@ -32,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rule 13: no old, minority or missing clock reading decides an expiry time or a log time. */
 class ClusterTimeScenarioTest {
@@ -180,7 +179,6 @@ class ClusterTimeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("control-processes-of-one-host-outvote-clock")
   void writesNoWrongLogTimeAfterRestartOnSlowHostWithMostProcesses() {
     startLogHostsAndGateway(/* tolerance= */ 1, /* gatewayDomain= */ "node-1");
 
@@ -188,7 +186,6 @@ class ClusterTimeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("control-processes-of-one-host-outvote-clock")
   void writesNoWrongLogTimeAfterRestartIfTwoSlowClocksOfFiveAnswerFirst() {
     startLogHostsAndGateway(/* tolerance= */ 2, /* gatewayDomain= */ "node-1");
     delayClockReplies(List.of("node-3"));
@@ -210,7 +207,6 @@ class ClusterTimeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("control-processes-of-one-host-outvote-clock")
   void keepsTimeToLiveAfterSuspensionBesideSlowClock() {
     startLogHostsAndGateway(/* tolerance= */ 1, /* gatewayDomain= */ "gateway");
     setClockError("node-1", CLOCK_ERROR.negated());
@@ -219,7 +215,6 @@ class ClusterTimeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("control-processes-of-one-host-outvote-clock")
   void keepsTimeToLiveIfClockJumpsBackDuringSuspension() {
     startLogHostsAndGateway(/* tolerance= */ 1, /* gatewayDomain= */ "gateway");
 

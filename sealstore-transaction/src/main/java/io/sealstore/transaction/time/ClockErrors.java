@@ -29,9 +29,8 @@ final class ClockErrors {
     long measuredMillis =
         wallClockMillis - Math.clamp(wallClockMillis, earliestMillis, latestMillis);
     long knownMillis = getErrorMillis(nodeId);
-    // After a suspension, every right clock is ahead of the continuation of an earlier round.
-    boolean isProven =
-        measuredMillis < Math.max(knownMillis, 0) || bounds.startNanos() == startNanos;
+    // After a suspension, every clock seems further ahead of an earlier round's continuation.
+    boolean isProven = measuredMillis < knownMillis || bounds.startNanos() == startNanos;
     if (Math.abs(measuredMillis) <= minJumpMillis) {
       errorsMillisByNodeId.remove(nodeId);
     } else if (isProven && Math.abs(measuredMillis - knownMillis) > minJumpMillis) {

@@ -1,11 +1,13 @@
 package io.sealstore.transaction.time;
 
 import static io.sealstore.transaction.time.ClockSources.computeMajoritySize;
+import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The replies to one {@code ClockRequest}. Readings of different rounds are never combined. */
@@ -66,16 +68,47 @@ final class ClockRound {
         : null;
   }
 
+  /** Returns whether most clocks have answered. The nodes of a failure domain may share one. */
+  boolean hasVoterMajority() {
+    return listVoterIds().size() >= computeVoterMajoritySize();
+  }
+
   /**
-   * Returns the bounds that hold if most of the nodes that have answered have their known errors.
+   * Returns the bounds that hold if most of all clocks have their known errors, or any of fewer
+   * that have answered.
    */
-  TimeBounds computeMedianBounds(ClockErrors errors) {
+  TimeBounds computeVoterBounds(ClockErrors errors) {
+    List<String> voterIds = listVoterIds();
+    return computeCorrectedBounds(
+        voterIds, Math.min(voterIds.size(), computeVoterMajoritySize()), errors);
+  }
+
+  /**
+   * Returns the bounds that hold if most of the clocks that have answered have their known errors.
+   * The wall clock of {@code selfId} can have stopped together with its monotonic clock, so it
+   * counts only as that of a source.
+   */
+  TimeBounds computeMedianBounds(ClockErrors errors, String selfId) {
+    List<String> voterIds =
+        listVoterIds().stream().filter(id -> !sources.isLocalNonSource(id, selfId)).toList();
+    return computeCorrectedBounds(voterIds, computeMajoritySize(voterIds.size()), errors);
+  }
+
+  private TimeBounds computeCorrectedBounds(
+      List<String> nodeIds, int quorumSize, ClockErrors errors) {
     List<Long> readings =
-        readingsByNodeId.entrySet().stream()
-            .map(entry -> entry.getValue() - errors.getErrorMillis(entry.getKey()))
+        nodeIds.stream()
+            .map(id -> requireNonNull(readingsByNodeId.get(id)) - errors.getErrorMillis(id))
             .toList();
-    return TimeBounds.ofReadings(
-        readings, computeMajoritySize(readings.size()), startNanos, lastReplyNanos);
+    return TimeBounds.ofReadings(readings, quorumSize, startNanos, lastReplyNanos);
+  }
+
+  private List<String> listVoterIds() {
+    return sources.selectVoterIds(readingsByNodeId.keySet());
+  }
+
+  private int computeVoterMajoritySize() {
+    return computeMajoritySize(sources.selectVoterIds(Set.copyOf(sources.nodeIds())).size());
   }
 
   /** Returns the bounds that hold if any of the nodes that have answered is right. */

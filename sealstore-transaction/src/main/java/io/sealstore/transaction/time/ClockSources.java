@@ -7,6 +7,7 @@ import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,9 +20,13 @@ import java.util.stream.Stream;
  * @param memberIds the layout servers of the current layout, without the spares
  * @param sourceIds the members, with nodes of other failure domains added up to 2f+1, and at least
  *     to three
- * @param nodeIds the sources and all other nodes
+ * @param nodeIds the members, and then all other nodes
  */
-public record ClockSources(List<String> memberIds, List<String> sourceIds, List<String> nodeIds) {
+public record ClockSources(
+    List<String> memberIds,
+    List<String> sourceIds,
+    List<String> nodeIds,
+    Map<String, String> domainsByNodeId) {
   /** Other nodes stand in for missing layout servers, so that one wrong clock is a minority. */
   private static final int MIN_SOURCE_COUNT = 3;
 
@@ -48,7 +53,30 @@ public record ClockSources(List<String> memberIds, List<String> sourceIds, List<
         sourceIds.add(nodeId);
       }
     }
-    return new ClockSources(memberIds, List.copyOf(sourceIds), nodeIds);
+    return new ClockSources(memberIds, List.copyOf(sourceIds), nodeIds, domainsByNodeId);
+  }
+
+  /** Returns the members among {@code candidateIds}, and one node of each other failure domain. */
+  List<String> selectVoterIds(Collection<String> candidateIds) {
+    Set<String> domains = new HashSet<>();
+    List<String> voterIds = new ArrayList<>();
+    for (String nodeId : nodeIds) {
+      if (candidateIds.contains(nodeId)
+          && (domains.add(getDomain(nodeId)) || memberIds.contains(nodeId))) {
+        voterIds.add(nodeId);
+      }
+    }
+    return voterIds;
+  }
+
+  /** Returns whether {@code nodeId} is no source, and may have the clock of {@code selfId}. */
+  boolean isLocalNonSource(String nodeId, String selfId) {
+    return getDomain(nodeId).equals(getDomain(selfId))
+        && sourceIds.stream().map(this::getDomain).noneMatch(getDomain(selfId)::equals);
+  }
+
+  private String getDomain(String nodeId) {
+    return domainsByNodeId.getOrDefault(nodeId, nodeId);
   }
 
   /** Returns whether the nodes that stand in are a majority of the sources by themselves. */

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * stops it.
  *
  * <p>While the sources do not decide a round, rounds go to all nodes. The last decided bounds then
- * remain in use for as long as most nodes confirm their continuation by the monotonic clock. A
+ * remain in use for as long as most clocks confirm their continuation by the monotonic clock. A
  * wrong clock confirms them too, after the subtraction of its known error.
  */
 public final class ClusterClock {
@@ -189,14 +189,22 @@ public final class ClusterClock {
     for (ClockRound round : rounds.reversed()) {
       if (checkNanos - round.startNanos >= ROUND_INTERVAL_NANOS / 2) {
         isDegraded = true;
-        if (round.isBroadcast
-            && round.number > evaluatedRoundNumber
-            && round.hasMajority(round.sources.memberIds())) {
-          evaluateUndecidedRound(round);
+        if (round.isBroadcast && round.number > evaluatedRoundNumber) {
+          evaluateExpiredRound(round);
         }
       }
     }
     startRound();
+  }
+
+  private void evaluateExpiredRound(ClockRound round) {
+    if (round.hasMajority(round.sources.memberIds())) {
+      evaluateUndecidedRound(round);
+    } else if (!hasLogTime && round.hasMajority(round.sources.nodeIds())) {
+      // These nodes have too few clocks to tell the time, for which commits must not wait.
+      hasLogTime = true;
+      isLogTimeAmbiguous = true;
+    }
   }
 
   private void handleReply(ClockReply reply) {
@@ -218,7 +226,7 @@ public final class ClusterClock {
       updateBounds(round, sourceBounds);
     } else if (round.isBroadcast
         && round.number >= evaluatedRoundNumber
-        && round.hasMajority(round.sources.nodeIds())) {
+        && round.hasVoterMajority()) {
       evaluateUndecidedRound(round);
     }
   }
@@ -243,15 +251,16 @@ public final class ClusterClock {
     return null;
   }
 
-  /** Most nodes or most members have answered, but too few sources, or they disagree. */
+  /** Most clocks or most members have answered, but too few sources, or they disagree. */
   private void evaluateUndecidedRound(ClockRound round) {
-    TimeBounds median = round.computeMedianBounds(errors);
+    TimeBounds median = round.computeMedianBounds(errors, environment.getSelf().nodeId());
     TimeBounds sourceBounds = round.findSourceBounds();
     boolean isConfirmed =
         decidedBounds != null
             && median.computeDistanceMillis(decidedBounds) <= MAX_DIVERGENCE_MILLIS;
     if (!round.sources.hasStandInMajority()) {
-      updateLogTime(round, sourceBounds == null ? median : sourceBounds, median);
+      TimeBounds voterBounds = round.computeVoterBounds(errors);
+      updateLogTime(round, sourceBounds == null ? voterBounds : sourceBounds, voterBounds);
     } else if (isConfirmed) {
       // Only an earlier round shows that the member's clock is wrong, and not those of the others.
       updateLogTime(round, median, median);
