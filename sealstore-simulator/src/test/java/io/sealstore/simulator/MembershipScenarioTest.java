@@ -6,12 +6,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.Key;
+import io.sealstore.client.TransactionOptions;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.message.AdminMessage.AdvanceRequest;
 import io.sealstore.protocol.message.AdminMessage.DeclareLostRequest;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
+import io.sealstore.protocol.message.LogMessage.Acknowledge;
 import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.protocol.message.LogMessage.WriteMarkers;
 import io.sealstore.server.NodeSettings;
@@ -19,6 +21,7 @@ import io.sealstore.simulator.disk.SimulatedDirectory;
 import io.sealstore.simulator.workload.Workload;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -93,6 +96,46 @@ class MembershipScenarioTest {
   @ParameterizedTest
   @ValueSource(longs = {500, 1000, 2000})
   void commitsWithoutEpochChangeWhileAllDisksAreSlow(long latencyMillis) {
+    SteadyClient client = startLoadOnSlowDisks(latencyMillis);
+    client.resetMeasurements();
+    cluster.runFor(Duration.ofSeconds(60));
+
+    assertThat(client.getMaxGap()).isLessThan(Duration.ofMillis(10 * latencyMillis));
+    assertThat(cluster.getLayout().epoch()).isOne();
+  }
+
+  @Test
+  @ExpectedToFail("core-slow-fsync-stops-commits")
+  void commitsBeforeAndAfterFailoverWhileEveryWriteTakesSeconds() {
+    var _ = startLoadOnSlowDisks(/* latencyMillis= */ 6000);
+    commitWithLongTimeout("before");
+    assertThat(cluster.getLayout().epoch()).isOne();
+
+    cluster.getSequencer().kill();
+    cluster.runFor(Duration.ofMinutes(2));
+
+    commitWithLongTimeout("after");
+  }
+
+  @Test
+  @ExpectedToFail("busy-disks-suppress-failover")
+  void replacesSequencerThatReleasesNothingWhileDisksAreBusy() {
+    SteadyClient client = startLoadOnSlowDisks(/* latencyMillis= */ 500);
+    String sequencerId = cluster.getSequencer().getId();
+    var _ =
+        cluster
+            .getNetwork()
+            .holdMessages(sent ->
+                sent.message() instanceof Acknowledge && sent.receiverId().equals(sequencerId));
+
+    cluster.runFor(Duration.ofSeconds(60));
+
+    assertThat(cluster.getSequencer().getId()).isNotEqualTo(sequencerId);
+    client.resetMeasurements();
+    assertThat(client.getMaxGap()).isLessThan(Duration.ofSeconds(5));
+  }
+
+  private SteadyClient startLoadOnSlowDisks(long latencyMillis) {
     cluster =
         SimulatedCluster.startCluster(
             1, ClusterSpec.of(1, 1, 1, 0).withSettings(NodeSettings.DEFAULT));
@@ -102,11 +145,18 @@ class MembershipScenarioTest {
         .getNodes(Role.STORAGE)
         .forEach(node -> node.setDiskLatency(MILLISECONDS.toNanos(latencyMillis)));
     cluster.runFor(Duration.ofSeconds(60));
-    client.resetMeasurements();
-    cluster.runFor(Duration.ofSeconds(60));
+    return client;
+  }
 
-    assertThat(client.getMaxGap()).isLessThan(Duration.ofMillis(10 * latencyMillis));
-    assertThat(cluster.getLayout().epoch()).isOne();
+  private void commitWithLongTimeout(String partitionKey) {
+    cluster.waitForResult(
+        cluster
+            .connectClient()
+            .getApi()
+            .commitConditionally(
+                TransactionOptions.DEFAULT.withTimeout(Duration.ofSeconds(50)),
+                Map.of(),
+                writes -> writes.put(Key.of(ScenarioClient.TABLE, partitionKey), new byte[1])));
   }
 
   @Test
