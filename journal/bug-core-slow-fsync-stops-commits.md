@@ -10,6 +10,20 @@ ended with each completed commit. The report also suspected the hole timeout, bu
 **Fix.** A replica's heartbeat says whether a write has been running for 100 ms. A stall counts as explained while fewer than f+1 members of a stripe are without one,
 because another sequencer would wait for the same disks. A failed sequencer, and a move that link tests call for, are unaffected.
 
-**Limit.** An entry that is not durable after 4.8 s is still filled as a hole, so fsyncs of over about 1 s on most replicas stop commits.
+That left the hole timeout: an entry waits for up to five fsyncs, and was filled as a hole after 4.8 s. While a stripe completes no later offset, the sequencer now also waits for three times
+the latency of its last entry or marker. A marker needs no gateway, so it measures the disks even if every entry is filled. Raising the maximum of the timeout instead would let one slow gateway stall all others for that long.
 
-**Test.** `MembershipScenarioTest.commitsWithoutEpochChangeWhileAllDisksAreSlow`.
+Commits in 90 s, of 16 clients with a timeout of 30 s, in one run each on an overloaded machine:
+
+| Added to each fsync | 0.2.0 | Before | After |
+|---|---|---|---|
+| 1.6 s | 32 | 58 | 240 |
+| 3 s | not run | 5 | 135 |
+
+With 0.8 s and a timeout of 5 s, 0.2.0 committed 577 and the earlier fix 522. With 1.2 s both committed under 30, so the remainder was hardly a regression.
+
+**Cost.** After a disk stall, the next hole can take up to 30 s to be filled, if no later entry of its stripe completes and the epoch does not end.
+
+**Limit.** A write of over 10 s, which is two fsyncs, counts as a hung disk.
+
+**Tests.** In `MembershipScenarioTest`, `commitsWithoutEpochChangeWhileAllDisksAreSlow` and `commitsBeforeAndAfterFailoverWhileEveryWriteTakesSeconds`.

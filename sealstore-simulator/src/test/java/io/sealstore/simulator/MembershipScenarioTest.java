@@ -105,7 +105,6 @@ class MembershipScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("core-slow-fsync-stops-commits")
   void commitsBeforeAndAfterFailoverWhileEveryWriteTakesSeconds() {
     var _ = startLoadOnSlowDisks(/* latencyMillis= */ 6000);
     commitWithLongTimeout("before");
@@ -118,7 +117,6 @@ class MembershipScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("busy-disks-suppress-failover")
   void replacesSequencerThatReleasesNothingWhileDisksAreBusy() {
     SteadyClient client = startLoadOnSlowDisks(/* latencyMillis= */ 500);
     String sequencerId = cluster.getSequencer().getId();

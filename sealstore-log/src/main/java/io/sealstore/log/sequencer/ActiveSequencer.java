@@ -112,6 +112,7 @@ final class ActiveSequencer {
         if (!granted.hasMarker() && granted.isReleasable(layout.getQuorumSize())) {
           granted.getGrantee().recordDurableWrite(nowNanos - granted.getGrantNanos());
           holeFiller.recordDurableOffset(offset);
+          holeFiller.recordWriteLatency(offset, nowNanos - granted.getGrantNanos());
           window.recordDurable(offset);
         }
       }
@@ -120,7 +121,11 @@ final class ActiveSequencer {
       GrantedOffset granted = window.findGrant(offset);
       int replicaIndex = layout.getStripe(offset).getIndex(acknowledge.replica());
       if (granted != null && replicaIndex >= 0) {
+        boolean wasReleasable = granted.isReleasable(layout.getQuorumSize());
         granted.addMarkerAcknowledgement(replicaIndex);
+        if (!wasReleasable && granted.isReleasable(layout.getQuorumSize())) {
+          holeFiller.recordWriteLatency(offset, nowNanos - granted.getFirstMarkerNanos());
+        }
       }
     }
   }

@@ -14,6 +14,7 @@ final class GrantedOffset {
   private int entryReplicaMask;
   private int markerReplicaMask;
   private boolean hasMarker;
+  private long firstMarkerNanos;
   private long lastMarkerNanos;
 
   GrantedOffset(Grantee grantee, LongConsumer holeListener, long grantNanos, int entryBytes) {
@@ -48,11 +49,16 @@ final class GrantedOffset {
     return hasMarker;
   }
 
+  long getFirstMarkerNanos() {
+    return firstMarkerNanos;
+  }
+
   long getLastMarkerNanos() {
     return lastMarkerNanos;
   }
 
   void recordMarkerIssued(long nowNanos) {
+    firstMarkerNanos = hasMarker ? firstMarkerNanos : nowNanos;
     hasMarker = true;
     lastMarkerNanos = nowNanos;
   }

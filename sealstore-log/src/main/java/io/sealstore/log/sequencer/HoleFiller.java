@@ -16,7 +16,8 @@ import org.agrona.collections.LongArrayList;
 final class HoleFiller {
   /**
    * If a stripe has completed no later offset either, its disks may be stalled, and a marker would
-   * only queue behind the entry. The sequencer then waits this many timeouts.
+   * only queue behind the entry. The sequencer then waits this many timeouts, or as many times the
+   * stripe's last write if that took longer.
    */
   private static final int STALLED_STRIPE_TIMEOUT_FACTOR = 3;
 
@@ -27,6 +28,7 @@ final class HoleFiller {
   private final OnDemandTimer timer;
   private final long[] highestDurableOffsets;
   private final long[] reportedEndOffsets;
+  private final long[] lastWriteLatenciesNanos;
   private final Counter holeCount;
   private boolean isStopped;
 
@@ -38,6 +40,7 @@ final class HoleFiller {
     this.timer = new OnDemandTimer(environment, this::fillOverdueOffsets);
     this.highestDurableOffsets = new long[layout.stripes().size()];
     this.reportedEndOffsets = new long[layout.stripes().size()];
+    this.lastWriteLatenciesNanos = new long[layout.stripes().size()];
     this.holeCount = environment.getMetrics().getCounter("sequencer_holes", "Offsets filled");
   }
 
@@ -53,6 +56,12 @@ final class HoleFiller {
   void recordDurableOffset(long offset) {
     int stripeIndex = getStripeIndex(offset);
     highestDurableOffsets[stripeIndex] = Math.max(highestDurableOffsets[stripeIndex], offset);
+  }
+
+  /** Records the time in which the entry or the marker of {@code offset} has become durable. */
+  void recordWriteLatency(long offset, long latencyNanos) {
+    lastWriteLatenciesNanos[getStripeIndex(offset)] =
+        Math.min(latencyNanos, Timing.SETTLING_TIME_NANOS);
   }
 
   private void fillOverdueOffsets() {
@@ -83,8 +92,15 @@ final class HoleFiller {
     if (granted.hasMarker()) {
       return nowNanos - granted.getLastMarkerNanos() > Timing.RETRY_INTERVAL_NANOS;
     }
-    int factor = isStripeProgressing(offset) ? 1 : STALLED_STRIPE_TIMEOUT_FACTOR;
-    return granted.isDiscarded(offset) || granted.isOlderThanTimeouts(factor, nowNanos);
+    if (granted.isDiscarded(offset)) {
+      return true;
+    }
+    if (isStripeProgressing(offset)) {
+      return granted.isOlderThanTimeouts(1, nowNanos);
+    }
+    return granted.isOlderThanTimeouts(STALLED_STRIPE_TIMEOUT_FACTOR, nowNanos)
+        && nowNanos - granted.getGrantNanos()
+            > STALLED_STRIPE_TIMEOUT_FACTOR * lastWriteLatenciesNanos[getStripeIndex(offset)];
   }
 
   private boolean isStripeProgressing(long offset) {

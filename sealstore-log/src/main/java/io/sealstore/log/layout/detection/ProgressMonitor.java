@@ -18,6 +18,7 @@ import io.sealstore.protocol.message.LayoutMessage.Heartbeat;
 import io.sealstore.protocol.runtime.Backoff;
 import io.sealstore.protocol.runtime.PauseAwareClock;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,12 @@ public final class ProgressMonitor {
   private static final int INTERVALS_UNTIL_STALL = 2;
 
   private static final int MAX_TIMEOUT_DOUBLINGS = 4;
+
+  /**
+   * An entry waits for at most three disk tasks, none of which counts as hung. After that, the
+   * disks are busy with later entries, and do not explain a stall.
+   */
+  private static final long MAX_DISK_WAIT_NANOS = 3 * Timing.SETTLING_TIME_NANOS;
 
   private final String selfId;
   private final ClusterView cluster;
@@ -55,6 +62,9 @@ public final class ProgressMonitor {
 
   /** The last time at which something completed, or a known cause prevented that. */
   private long explainedNanos;
+
+  /** Like {@link #explainedNanos}, without busy disks as a cause. */
+  private long diskWaitStartNanos;
 
   private long epochStartNanos;
   private boolean shouldEndEpoch;
@@ -126,10 +136,11 @@ public final class ProgressMonitor {
         endedEpochCount = 0;
       }
     }
-    if (!isStalled
-        || !workingGatewayIds.isEmpty()
-        || (!isLogStalled() && !isEveryShardServed())
-        || !hasQuorumsWithout(Health::isDiskBusy)) {
+    if (!isStalled || !workingGatewayIds.isEmpty() || (!isLogStalled() && !isEveryShardServed())) {
+      diskWaitStartNanos = nowNanos;
+      explainedNanos = nowNanos;
+    } else if (!hasQuorumsWithout(Health::isDiskBusy)
+        && nowNanos - Math.max(diskWaitStartNanos, epochStartNanos) < MAX_DISK_WAIT_NANOS) {
       explainedNanos = nowNanos;
     }
     links.requestTests(isStalled ? stalledGatewayIds : listUnavailableGatewayIds(), isStalled);
