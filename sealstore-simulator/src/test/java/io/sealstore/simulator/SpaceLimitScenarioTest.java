@@ -88,6 +88,38 @@ class SpaceLimitScenarioTest {
   }
 
   @Test
+  @ExpectedToFail("core-disk-quota-stops-cluster: a trial allocation holds no space")
+  void refusesPutsAndServesReadsAfterQuotaIsLoweredUnderLoad() {
+    try (var cluster = SimulatedCluster.startCluster(1, SPEC)) {
+      var client = new ScenarioClient(cluster);
+      client.commitRecord(0, 10);
+      var _ = new SteadyClient(cluster, Duration.ofMillis(5));
+      cluster.runFor(Duration.ofSeconds(1));
+
+      cluster.getReplicas(0).forEach(node -> node.getDirectory().setQuota(0));
+      cluster.runFor(Duration.ofSeconds(20));
+
+      assertReadable(cluster, client);
+      assertThat(tryPut(client, 1)).isFalse();
+      cluster.getNodes().forEach(node -> node.getDirectory().removeSpaceLimit());
+      putWithRetries(cluster, client, 1);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("core-disk-quota-stops-cluster: a trial allocation holds no space")
+  void changesEpochWithLayoutServersAtDiskQuota() {
+    try (var cluster = SimulatedCluster.startCluster(1, SPEC)) {
+      cluster.getNodes(Role.LAYOUT).forEach(node -> node.getDirectory().setQuota(0));
+
+      cluster.getSequencer().kill();
+
+      new ScenarioClient(cluster).commitRecord(0, 10);
+      assertThat(cluster.getLayout().epoch()).isEqualTo(2);
+    }
+  }
+
+  @Test
   void refusesPutsAtDiskQuotaUntilItIsRaised() {
     try (var cluster = SimulatedCluster.startCluster(1, SPEC)) {
       cluster.getReplicas(0).forEach(node -> node.getDirectory().setQuota(900 << 10));
