@@ -53,6 +53,19 @@ final class AccessIndex {
   }
 
   /**
+   * Returns whether {@code access} would be the last of its priority, behind one that it overlaps.
+   */
+  boolean isBehindAll(Access access) {
+    NavigableSet<Access> others = getAccesses(access.hash());
+    Access previous = others.isEmpty() ? null : others.lower(access);
+    if (previous == null || !previous.overlaps(access)) {
+      return false;
+    }
+    Access next = others.higher(access);
+    return next == null || next.owner().priorityLevel < access.owner().priorityLevel;
+  }
+
+  /**
    * Returns the last reservation before the owner of {@code accesses} that overlaps one of them, or
    * {@code latest} if that is later.
    */

@@ -21,6 +21,7 @@ import io.sealstore.transaction.format.ConflictSection;
 import io.sealstore.transaction.format.RecordView;
 import io.sealstore.transaction.reservation.Reservation.Access;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -193,7 +195,7 @@ public final class ReservationQueue {
             timeoutNanos - slackNanos - 2 * estimator.recordAttempt(reservation),
             timeoutNanos / 2,
             timeoutNanos / 4 * 3);
-    long waitNanos = estimator.estimateWaitNanos(reservation);
+    long waitNanos = estimator.estimateWaitNanos(reservation, reservation.updatedHashes);
     boolean isQueueTooLong =
         waitNanos > maxWaitNanos
             || waitNanos + longAttempts.estimateWaitNanos(reservation, nowNanos)
@@ -201,7 +203,7 @@ public final class ReservationQueue {
     boolean isEstimated =
         blocker != null && replaced == null && request.priority() != Priority.HIGH;
     if (accessCount + reservation.getAccessCount() > MAX_ACCESS_COUNT
-        || (isEstimated && isQueueTooLong)) {
+        || (isEstimated && (isQueueTooLong || wouldMissDeadline(reservation, nowNanos)))) {
       overflowCounter.increment();
       sendDecision(reservation, Status.REFUSED);
       return;
@@ -212,6 +214,22 @@ public final class ReservationQueue {
     longAttempts.addReservation(reservation);
     sweepTimer.arm(Timing.TICK_NANOS);
     grantOrFollow(reservation, blocker);
+  }
+
+  /**
+   * Covers the keys that {@code arrival} only writes or only reads. The limit for updates would
+   * refuse it from every overloaded key, whose queue stays at that limit.
+   */
+  private boolean wouldMissDeadline(Reservation arrival, long nowNanos) {
+    long[] hashes =
+        Stream.concat(
+                arrival.writes.stream().filter(reads::isBehindAll),
+                arrival.reads.stream().filter(writes::isBehindAll))
+            .mapToLong(Access::hash)
+            .filter(hash -> Arrays.stream(arrival.updatedHashes).noneMatch(other -> other == hash))
+            .toArray();
+    long waitNanos = estimator.estimateWaitNanos(arrival, hashes);
+    return waitNanos > Math.max(0, arrival.deadlineNanos - nowNanos);
   }
 
   private void dismissLongAttempts(Reservation arrival, long maxWaitNanos) {

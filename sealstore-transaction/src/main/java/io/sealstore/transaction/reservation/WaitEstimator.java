@@ -29,9 +29,9 @@ final class WaitEstimator {
   private final Long2ObjectHashMap<Backlog> backlogsByHash = new Long2ObjectHashMap<>();
 
   /** Returns 0 during the first turns, which are slowed by the burst that started the queue. */
-  long estimateWaitNanos(Reservation reservation) {
+  long estimateWaitNanos(Reservation reservation, long[] hashes) {
     long waitNanos = 0;
-    for (long hash : reservation.updatedHashes) {
+    for (long hash : hashes) {
       Backlog backlog = backlogsByHash.get(hash);
       if (backlog != null && backlog.sampleCount >= SMOOTHING) {
         int earlierCount =

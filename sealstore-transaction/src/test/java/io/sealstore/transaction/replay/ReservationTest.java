@@ -271,18 +271,64 @@ class ReservationTest {
     assertRefusalAfterTurns(/* turnMillis= */ 35);
   }
 
+  @Test
+  void refusesWriteWithoutReadsAtOnceIfQueueOutlastsItsDeadline() {
+    queueUpdatesAndRunTurns(readKeys(SEAT), /* turnMillis= */ 35);
+
+    reserveKeys(501, ReadSet.EMPTY, SEAT);
+
+    assertThat(decisions).containsKey(501L);
+    assertThat(decisions.get(501L).status()).isEqualTo(Status.REFUSED);
+  }
+
+  @Test
+  void refusesReaderOfKeyAtOnceIfQueueOutlastsItsDeadline() {
+    queueUpdatesAndRunTurns(readKeys(SEAT), /* turnMillis= */ 35);
+
+    reserveKeys(501, readKeys(SEAT), Key.of("order", "501"));
+
+    assertThat(decisions).containsKey(501L);
+    assertThat(decisions.get(501L).status()).isEqualTo(Status.REFUSED);
+  }
+
+  /** In a lasting overload the queue stays at the limit for updates. */
+  @Test
+  void admitsWriteWithoutReadsThatHasTimeForFullQueue() {
+    assertRefusalAfterTurns(/* turnMillis= */ 17);
+
+    reserveKeys(502, ReadSet.EMPTY, SEAT);
+
+    assertThat(decisions).doesNotContainKey(502L);
+  }
+
+  @Test
+  void admitsWriteBesideRangeWithLongQueue() {
+    Key otherSeat = Key.of("seat", "section", "zz");
+    queueUpdatesAndRunTurns(readRange(SEAT, Key.of("seat", "section", "z")), /* turnMillis= */ 35);
+    reserveKeys(501, readKeys(otherSeat), otherSeat);
+
+    reserveKeys(502, ReadSet.EMPTY, otherSeat);
+
+    assertThat(decisions).containsKey(501L).doesNotContainKey(502L);
+  }
+
   private void assertRefusalAfterTurns(int turnMillis) {
+    queueUpdatesAndRunTurns(readKeys(SEAT), turnMillis);
+
+    reserveKeys(501, readKeys(SEAT), SEAT);
+
+    assertThat(decisions.get(501L).status()).isEqualTo(Status.REFUSED);
+  }
+
+  /** Leaves 480 updates of {@link #SEAT} in the queue. */
+  private void queueUpdatesAndRunTurns(ReadSet reads, int turnMillis) {
     for (long id = 1; id <= 500; id++) {
-      reserveKeys(id, readKeys(SEAT), SEAT);
+      reserveKeys(id, reads, SEAT);
     }
     for (long id = 1; id <= 20; id++) {
       network.runFor(MILLISECONDS.toNanos(turnMillis));
       writeKeys(id, SEAT);
     }
-
-    reserveKeys(501, readKeys(SEAT), SEAT);
-
-    assertThat(decisions.get(501L).status()).isEqualTo(Status.REFUSED);
   }
 
   /** Up to the last arrival this is the execution of {@link #refusesNobodyIfTurnsBecomeFaster}. */
