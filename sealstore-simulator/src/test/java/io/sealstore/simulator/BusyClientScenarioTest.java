@@ -17,6 +17,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One connection starts transactions at a fixed rate while a node stalls or restarts. */
 class BusyClientScenarioTest {
@@ -28,6 +29,7 @@ class BusyClientScenarioTest {
   private final SimulatedClient client = cluster.connectClient();
   private final List<Throwable> failures = new ArrayList<>();
   private int startCount;
+  private int valueBytes = 1;
 
   @Test
   void refusesNothingWithoutStall() {
@@ -40,7 +42,28 @@ class BusyClientScenarioTest {
 
   @Test
   void refusesNothingAfterShortStallOfSequencer() {
-    startTransactions(/* countPerMilli= */ 80);
+    assertNoRefusalInStall(/* countPerMilli= */ 80);
+  }
+
+  @Test
+  void refusesNoLargerCommitWithoutStall() {
+    valueBytes = 8000;
+    startTransactions(/* countPerMilli= */ 8);
+
+    cluster.runFor(Duration.ofMillis(1235));
+
+    assertThat(failures.size()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("stall-causes-refusals: the backlog exceeds the bytes of one connection")
+  void refusesNoLargerCommitAfterShortStallOfSequencer() {
+    valueBytes = 8000;
+    assertNoRefusalInStall(/* countPerMilli= */ 8);
+  }
+
+  private void assertNoRefusalInStall(int countPerMilli) {
+    startTransactions(countPerMilli);
     cluster.runFor(Duration.ofMillis(200));
     SimulatedNode sequencer = cluster.getSequencer();
 
@@ -142,7 +165,7 @@ class BusyClientScenarioTest {
               .runTransaction(transaction ->
                   transaction
                       .get(key)
-                      .thenAccept(_ -> transaction.put(key, new byte[1]))
+                      .thenAccept(_ -> transaction.put(key, new byte[valueBytes]))
                       .thenApply(_ -> true))
               .exceptionally(failure -> {
                 failures.add(failure);
