@@ -25,6 +25,22 @@ A trial now only raises the limit, and the first that fails is repeated twice af
 
 **Cost.** A failing trial can fail a concurrent write, which ends that incarnation. So a confirmed quota is tried again only while the log is idle.
 
-**Limits.** A quota that is lowered, or that another program uses up, can still stop the node.
+## A quota that is lowered or used up
 
-**Tests.** `SpaceLimitScenarioTest.servesReadsAndResumesCommitsAtDiskQuota` and `refusesPutsAtDiskQuotaUntilItIsRaised`. `servesReadsAfterQuotaIsUsedUpByAnotherProgram` is expected to fail.
+No trial can foresee that, so a write fails and ends the incarnation. The node then never started again, for three reasons.
+
+| Cause | Fix |
+|---|---|
+| A start released the reserve file only if `statvfs` showed no space. The layout server had the same mistake, and its failure ends the replica in its process too. | Both measure with a trial (`Directory.measureFreeBytes`). A trial that cannot create its file has met the quota too. |
+| The first poll created the reserve file again before its trial. | The trial comes first. |
+| An unconfirmed trial counts as free space, so the replica would accept entries for 0.6 s. | A replica starts only with a confirmed result. |
+
+On Btrfs, each node's quota was lowered under load to 300 KB less than it used. Before the fix reads and puts failed until it was raised. Now reads continue, puts fail with `DISK_FULL`, and commits
+resume once it is raised. A quota that left 3 MB did not stop the old build either, because the failed write had left room for a start.
+
+**Cost.** A start under a tight quota takes about 0.6 s longer. Each write of a layout server makes three small trials.
+
+**Limits.** As on a full file system, a node cannot start if the other program takes the reserve file's 8 MiB too, or the quota falls by that much below the node's files.
+
+**Tests.** In `SpaceLimitScenarioTest`: `servesReadsAndResumesCommitsAtDiskQuota`, `refusesPutsAtDiskQuotaUntilItIsRaised`, `servesReadsAfterQuotaIsUsedUpByAnotherProgram`,
+`refusesPutsAndServesReadsAfterQuotaIsLoweredUnderLoad` and `changesEpochWithLayoutServersAtDiskQuota`.

@@ -33,6 +33,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class MembershipScenarioTest {
   private SimulatedCluster cluster;
 
+  /** The share of the minimum free space that another program leaves on an exhausted disk. */
+  private double freeShare = 0.4;
+
   @AfterEach
   void closeCluster() {
     cluster.close();
@@ -271,12 +274,26 @@ class MembershipScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("failover-on-exhausted-disks-stops-reads")
   void servesReadsAfterFailoverWithoutSpaceToCopyEntries() {
     List<SimulatedNode> fullNodes = exhaustTwoDisksBesideUnreleasedEntry();
 
     stopNode(fullNodes.getFirst());
     fullNodes.getFirst().start();
+    runWithExhaustedDisks(fullNodes, /* seconds= */ 1);
+    cluster.getSequencer().kill();
+
+    assertServesReads(fullNodes);
+  }
+
+  @Test
+  @ExpectedToFail("failover-on-exhausted-disks-stops-reads: the released reserve is taken too")
+  void servesReadsAfterFailoverWhileOtherProgramTakesEveryByte() {
+    List<SimulatedNode> fullNodes = exhaustTwoDisksBesideUnreleasedEntry();
+    stopNode(fullNodes.getFirst());
+    fullNodes.getFirst().start();
+    runWithExhaustedDisks(fullNodes, /* seconds= */ 1);
+
+    freeShare = 0;
     runWithExhaustedDisks(fullNodes, /* seconds= */ 1);
     cluster.getSequencer().kill();
 
@@ -303,7 +320,7 @@ class MembershipScenarioTest {
   private void runWithExhaustedDisks(List<SimulatedNode> nodes, int seconds) {
     long minFreeBytes = cluster.getSpec().settings().storage().files().minFreeBytes();
     for (int count = 0; count < 100 * seconds; count++) {
-      nodes.forEach(node -> node.getDirectory().limitFreeBytes(minFreeBytes * 2 / 5));
+      nodes.forEach(node -> node.getDirectory().limitFreeBytes((long) (minFreeBytes * freeShare)));
       cluster.runFor(Duration.ofMillis(10));
     }
   }

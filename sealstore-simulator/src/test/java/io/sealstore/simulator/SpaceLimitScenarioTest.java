@@ -74,7 +74,6 @@ class SpaceLimitScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("core-disk-quota-stops-cluster: a trial allocation holds no space")
   void servesReadsAfterQuotaIsUsedUpByAnotherProgram() {
     try (var cluster = SimulatedCluster.startCluster(1, SPEC)) {
       var client = new ScenarioClient(cluster);
@@ -88,7 +87,6 @@ class SpaceLimitScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("core-disk-quota-stops-cluster: a trial allocation holds no space")
   void refusesPutsAndServesReadsAfterQuotaIsLoweredUnderLoad() {
     try (var cluster = SimulatedCluster.startCluster(1, SPEC)) {
       var client = new ScenarioClient(cluster);
@@ -107,7 +105,6 @@ class SpaceLimitScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("core-disk-quota-stops-cluster: a trial allocation holds no space")
   void changesEpochWithLayoutServersAtDiskQuota() {
     try (var cluster = SimulatedCluster.startCluster(1, SPEC)) {
       cluster.getNodes(Role.LAYOUT).forEach(node -> node.getDirectory().setQuota(0));

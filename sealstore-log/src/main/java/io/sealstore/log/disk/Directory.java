@@ -8,6 +8,11 @@ public interface Directory {
   /** The unit in which the kernel reads and writes a file, and in which a device tears. */
   int BLOCK_BYTES = 4096;
 
+  /**
+   * Other programs lack tried space for a moment, so a trial takes a small part of what is free.
+   */
+  int TRIAL_DIVISOR = 4;
+
   /** Returns the file names in ascending order. */
   List<String> listFiles() throws IOException;
 
@@ -46,6 +51,14 @@ public interface Directory {
    */
   default long probeSpace(long sizeBytes) throws IOException {
     return sizeBytes;
+  }
+
+  /** Like {@link #getFreeBytes}, but less if a quota leaves less than {@code trialBytes}. */
+  default long measureFreeBytes(long trialBytes) throws IOException {
+    long freeBytes = getFreeBytes();
+    long sizeBytes = Math.min(trialBytes, freeBytes / TRIAL_DIVISOR);
+    long allocatedBytes = probeSpace(sizeBytes);
+    return allocatedBytes < sizeBytes ? allocatedBytes : freeBytes;
   }
 
   /** Returns a number that is equal for directories on the same file system of the same host. */

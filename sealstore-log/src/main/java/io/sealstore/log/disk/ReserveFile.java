@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /**
- * A file of zeros whose space a role takes back when another program fills the file system. Its
- * methods block, so they run in disk tasks.
+ * A file of zeros whose space a role takes back when another program fills the file system or a
+ * quota. Its methods block, so they run in disk tasks.
  *
  * @param emptyFileCount the number of further files, which reserve only their inodes
  */
@@ -32,16 +32,19 @@ public record ReserveFile(String name, int sizeBytes, int emptyFileCount) {
     }
   }
 
-  /** Deletes the file if less than its size is free. Returns the free space before that. */
-  public long releaseIfExhausted(Directory directory) throws IOException {
-    long freeBytes = directory.getFreeBytes();
+  /** Deletes the file if the file system or a quota leaves less than its size. */
+  public void releaseIfExhausted(Directory directory) throws IOException {
+    releaseIfExhausted(directory, directory.measureFreeBytes(sizeBytes));
+  }
+
+  /** Deletes the file if {@code freeBytes} is less than its size. */
+  public void releaseIfExhausted(Directory directory, long freeBytes) throws IOException {
     if (freeBytes < sizeBytes) {
       directory.deleteFile(name);
       for (int index = 0; index < emptyFileCount; index++) {
         directory.deleteFile(getEmptyFileName(index));
       }
     }
-    return freeBytes;
   }
 
   private String getEmptyFileName(int index) {

@@ -117,6 +117,6 @@ final class SealHandler {
   private boolean canStore(byte[] entry) {
     return Entries.isWellFormed(entry)
         && log.getBacklogBytes() < 2 * settings.maxBacklogBytes()
-        && log.hasSpaceForRecovery(entry.length);
+        && log.hasSpaceForCopy(entry.length);
   }
 }

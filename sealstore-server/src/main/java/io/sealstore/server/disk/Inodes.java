@@ -15,8 +15,11 @@ import java.nio.file.Path;
 final class Inodes {
   private static final long MIN_FREE_COUNT = 64;
 
-  /** One inode suffices for a layout server's vote, and 63 are too few for a log entry. */
-  private static final long BYTES_PER_INODE = 64 << 10;
+  /**
+   * One inode suffices for a layout server's vote, and 63 are too few for a log entry or a marker.
+   * A replica releases its reserve below 32, which leaves it too few to create that again.
+   */
+  private static final long BYTES_PER_INODE = 256 << 10;
 
   // The layout of struct statvfs on 64-bit Linux, in fields of 8 bytes.
   private static final int FIELD_COUNT = 14;

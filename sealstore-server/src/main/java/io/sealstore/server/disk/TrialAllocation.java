@@ -17,11 +17,15 @@ import java.nio.file.Path;
 /** Allocates space with {@code fallocate}, which writes no data, and frees it again. */
 final class TrialAllocation {
   private static final int STEP_COUNT = 64;
+  private static final long MIN_STEP_BYTES = 64 << 10;
   private static final int OWNER_READ_WRITE = 0b110_000_000;
   private static final int EDQUOT = 122;
 
   private static final MethodHandle CREATE =
-      findFunction("creat", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
+      findFunction(
+          "creat",
+          FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT),
+          Linker.Option.captureCallState("errno"));
   private static final MethodHandle ALLOCATE =
       findFunction(
           "fallocate",
@@ -36,16 +40,16 @@ final class TrialAllocation {
    */
   static long probeSpace(Path file, long sizeBytes) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
+      MemorySegment state = arena.allocate(Linker.Option.captureStateLayout());
       int descriptor =
-          (int) CREATE.invokeExact(arena.allocateFrom(file.toString()), OWNER_READ_WRITE);
+          (int) CREATE.invokeExact(state, arena.allocateFrom(file.toString()), OWNER_READ_WRITE);
       if (descriptor < 0) {
-        return sizeBytes;
+        return isQuotaExceeded(state) ? 0 : sizeBytes;
       }
       try {
         // Without a name, the file does not outlast a crash.
         Files.deleteIfExists(file);
-        return allocateSteps(
-            arena.allocate(Linker.Option.captureStateLayout()), descriptor, sizeBytes);
+        return allocateSteps(state, descriptor, sizeBytes);
       } finally {
         var _ = (int) NativeFunctions.CLOSE.invokeExact(descriptor);
       }
@@ -56,12 +60,17 @@ final class TrialAllocation {
 
   private static long allocateSteps(MemorySegment state, int descriptor, long sizeBytes)
       throws Throwable {
-    long stepBytes = Math.ceilDiv(sizeBytes, STEP_COUNT);
+    long stepBytes =
+        Math.max(Math.ceilDiv(sizeBytes, STEP_COUNT), Math.min(sizeBytes, MIN_STEP_BYTES));
     for (long position = 0; position < sizeBytes; position += stepBytes) {
       if ((int) ALLOCATE.invokeExact(state, descriptor, 0, position, stepBytes) != 0) {
-        return state.get(JAVA_INT, NativeFunctions.ERRNO_OFFSET) == EDQUOT ? position : sizeBytes;
+        return isQuotaExceeded(state) ? position : sizeBytes;
       }
     }
     return sizeBytes;
+  }
+
+  private static boolean isQuotaExceeded(MemorySegment state) {
+    return state.get(JAVA_INT, NativeFunctions.ERRNO_OFFSET) == EDQUOT;
   }
 }

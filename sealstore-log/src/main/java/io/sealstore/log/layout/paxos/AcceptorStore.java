@@ -171,11 +171,11 @@ public final class AcceptorStore {
   private boolean tryWriteFile(Directory directory, AcceptorState snapshot, long requiredBytes)
       throws IOException {
     RESERVE_FILE.releaseIfExhausted(directory);
-    if (directory.getFreeBytes() < requiredBytes) {
+    if (directory.measureFreeBytes(requiredBytes) < requiredBytes) {
       return false;
     }
     file.write(directory, snapshot);
-    if (directory.getFreeBytes() >= RESERVE_FILE.sizeBytes()) {
+    if (directory.measureFreeBytes(RESERVE_FILE.sizeBytes()) >= RESERVE_FILE.sizeBytes()) {
       RESERVE_FILE.allocateSpace(directory);
     }
     return true;

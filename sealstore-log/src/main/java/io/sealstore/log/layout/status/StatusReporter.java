@@ -133,7 +133,7 @@ public final class StatusReporter {
             new Problem(
                 "In stripe " + index + ", the disks of nodes=" + fullIds + " are full.",
                 planner.lacksSpaceForCopies()
-                    ? "They are too full even for deletes or an epoch change, so a failover stops reads too. Free or add space on them, or add spare storage nodes."
+                    ? "They are too full even for deletes or an epoch change, so a failover can stop reads too. Free or add space on them, or add spare storage nodes."
                     : "Commits other than deletes are refused until the automatic checkpoint has trimmed the log. If the disks stay full, the data no longer fits or another program uses the space. Then delete records, or add disk space or spare storage nodes with larger disks."));
       }
     }

@@ -20,5 +20,5 @@ public record FileSettings(
     long minFreeBytes,
     int reserveFileBytes) {
   public static final FileSettings DEFAULT =
-      new FileSettings(Directory.BLOCK_BYTES, 1 << 20, 64 << 20, 512 << 10, 32 << 20, 2 << 20);
+      new FileSettings(Directory.BLOCK_BYTES, 1 << 20, 64 << 20, 512 << 10, 32 << 20, 8 << 20);
 }

@@ -153,6 +153,10 @@ public final class LocalLog {
     return space.hasSpaceForRecovery(sizeBytes);
   }
 
+  public boolean hasSpaceForCopy(int sizeBytes) {
+    return space.hasSpaceForCopy(sizeBytes);
+  }
+
   /** Writes a marker, or an entry for which {@link #needsEntry} holds, with the next group. */
   public void appendRecord(LogRecord record) {
     checkInvariant(

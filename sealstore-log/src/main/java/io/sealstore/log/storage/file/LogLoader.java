@@ -236,9 +236,11 @@ final class LogLoader {
         }
       }
     }
+    long minFreeBytes = settings.minFreeBytes();
     for (FileScan scan : scans) {
       // An index can be larger than the reserve file, whose space the state file needs.
-      if (scan.getLostRecordCount() == 0 && directory.getFreeBytes() >= settings.minFreeBytes()) {
+      if (scan.getLostRecordCount() == 0
+          && directory.measureFreeBytes(minFreeBytes) >= minFreeBytes) {
         scan.getIndex().write(directory, owner);
       } else {
         directory.deleteFile(scan.getIndex().getSummary().file().getIndexName());

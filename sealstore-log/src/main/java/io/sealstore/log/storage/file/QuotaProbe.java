@@ -16,9 +16,6 @@ final class QuotaProbe {
    */
   private static final int RETRY_POLL_COUNT = 50;
 
-  /** Other programs lack the tried space for a moment, so it is a small part of what is free. */
-  private static final int FREE_SPACE_DIVISOR = 4;
-
   /** The trials of replicas that share a quota can overlap, so the first that fails is repeated. */
   private static final int CONFIRMATION_COUNT = 2;
 
@@ -38,6 +35,11 @@ final class QuotaProbe {
     random = new SplittableRandom(seed);
   }
 
+  /** Returns false while {@link #limitFreeBytes} may return more than the quota leaves. */
+  boolean isConfirmed() {
+    return pendingConfirmationCount == 0;
+  }
+
   /**
    * Returns {@code freeBytes}, or less if a quota limits it.
    *
@@ -49,7 +51,7 @@ final class QuotaProbe {
     unchangedPollCount = usedBytes == lastUsedBytes ? unchangedPollCount + 1 : 0;
     lastUsedBytes = usedBytes;
     long leftBytes = limitBytes - usedBytes;
-    long trialBytes = Math.min(2 * reserveBytes + usedBytes, freeBytes / FREE_SPACE_DIVISOR);
+    long trialBytes = Math.min(2 * reserveBytes + usedBytes, freeBytes / Directory.TRIAL_DIVISOR);
     // A trial that fails can fail a concurrent write too, so a known quota is tried only while
     // idle.
     boolean isDue =
@@ -67,7 +69,7 @@ final class QuotaProbe {
       unchangedPollCount = 0;
     }
     // An unconfirmed result must not make the disk full.
-    long minFreeBytes = pendingConfirmationCount > 0 ? reserveBytes : 0;
+    long minFreeBytes = isConfirmed() ? 0 : reserveBytes;
     return hasQuota
         ? Math.min(Math.max(limitBytes - usedBytes, minFreeBytes), freeBytes)
         : freeBytes;

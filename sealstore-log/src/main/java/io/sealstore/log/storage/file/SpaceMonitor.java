@@ -13,8 +13,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides which writes the free space allows. Only a checkpoint and its trim shrink the log, so
  * ordinary entries are refused while deletes and a checkpoint still fit. Replicas on one file
- * system divide its free space evenly. A reserve file keeps seal and trim working when another
- * program fills the file system.
+ * system divide its free space evenly. A reserve file keeps seal, copy and trim working when
+ * another program fills the file system.
  */
 final class SpaceMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(SpaceMonitor.class);
@@ -36,6 +36,9 @@ final class SpaceMonitor {
 
   /** Each start creates two log files, and each write of the state a temporary one. */
   private static final int RESERVED_INODE_COUNT = 16;
+
+  /** The free space of the file system. Unless {@code isConfirmed}, a quota may leave less. */
+  private record Measurement(long freeBytes, boolean isConfirmed) {}
 
   private final NodeContext context;
   private final Disk disk;
@@ -102,15 +105,17 @@ final class SpaceMonitor {
     long reserveBytes = reserve.getShareCount() * getQuotaReserveBytes();
     disk.submit(
         Disk.Queue.BACKGROUND,
-        directory ->
-            quota.limitFreeBytes(
-                directory, pollDisk(directory, hadReserveFile), usedBytes, reserveBytes),
-        measuredBytes -> {
-          handleMeasurement(measuredBytes);
-          onFirstResult.run();
+        directory -> pollDisk(directory, hadReserveFile, usedBytes, reserveBytes),
+        measurement -> {
+          handleMeasurement(measurement);
+          // A node that starts because a write exceeded its quota must not write so much again.
+          if (measurement.isConfirmed()) {
+            onFirstResult.run();
+          }
+          Runnable onNextResult = measurement.isConfirmed() ? () -> {} : onFirstResult;
           context
               .environment()
-              .schedule(Timing.HEARTBEAT_INTERVAL_NANOS, () -> pollRepeatedly(() -> {}));
+              .schedule(Timing.HEARTBEAT_INTERVAL_NANOS, () -> pollRepeatedly(onNextResult));
         });
   }
 
@@ -122,9 +127,17 @@ final class SpaceMonitor {
     return (mayUseReserve || !isDiskFull()) && freeBytes - sizeBytes >= settings.minFreeBytes();
   }
 
-  /** Markers and a recovery's copies may use half of what even a checkpoint must leave free. */
+  /** Markers and optional epoch changes may use half of what even a checkpoint must leave free. */
   boolean hasSpaceForRecovery(long sizeBytes) {
     return freeBytes - sizeBytes >= settings.minFreeBytes() / 2;
+  }
+
+  /**
+   * Reads wait for the copies of a failover, so these may use most of the reserve file's space. The
+   * rest is for seal, trim and a start.
+   */
+  boolean hasSpaceForCopy(long sizeBytes) {
+    return freeBytes - sizeBytes >= settings.reserveFileBytes() / 4;
   }
 
   /** Returns whether preallocated and recyclable files cannot be the cause of a refusal. */
@@ -196,23 +209,29 @@ final class SpaceMonitor {
     }
   }
 
-  private long pollDisk(Directory directory, boolean hadReserveFile) throws IOException {
+  private Measurement pollDisk(
+      Directory directory, boolean hadReserveFile, long usedBytes, long reserveBytes)
+      throws IOException {
+    long measuredBytes =
+        quota.limitFreeBytes(directory, directory.getFreeBytes(), usedBytes, reserveBytes);
+    var measurement = new Measurement(measuredBytes, quota.isConfirmed());
     ReserveFile reserveFile = createReserveFile(settings);
-    long measuredBytes = reserveFile.releaseIfExhausted(directory);
-    if (!hadReserveFile && canCreateReserveFile(measuredBytes)) {
+    reserveFile.releaseIfExhausted(directory, measuredBytes);
+    if (!hadReserveFile && canCreateReserveFile(measurement)) {
       reserveFile.allocateSpace(directory);
     }
-    return measuredBytes;
+    return measurement;
   }
 
-  private boolean canCreateReserveFile(long measuredBytes) {
-    return measuredBytes >= settings.minFreeBytes() + settings.reserveFileBytes();
+  private boolean canCreateReserveFile(Measurement measurement) {
+    return measurement.isConfirmed()
+        && measurement.freeBytes() >= settings.minFreeBytes() + settings.reserveFileBytes();
   }
 
-  private void handleMeasurement(long measuredBytes) {
+  private void handleMeasurement(Measurement measurement) {
     catalog.recordMeasurement();
-    hasReserveFile = canCreateReserveFile(measuredBytes);
-    freeBytes = measuredBytes / reserve.getShareCount() - bytesUsedDuringPoll;
+    hasReserveFile = canCreateReserveFile(measurement);
+    freeBytes = measurement.freeBytes() / reserve.getShareCount() - bytesUsedDuringPoll;
     // The margin keeps the health from changing with every poll.
     if (isDiskFull() && getUsableBytes() >= getRequiredBytes() + settings.minFreeBytes()) {
       context.health().isDiskFull = false;
