@@ -1,18 +1,19 @@
 /*
- * Rule 9: calls with one idempotency key in different clients. Each commit has the version of the
- * key's record as its condition, and can arrive after its caller has given up. An entry holds one
- * record. The key neither expires nor is deleted.
+ * Rule 9: calls with one idempotency key in different clients. A commit requires that the key's
+ * record is absent and was not written since its origin position, and can arrive after its caller
+ * has given up. An entry holds one record. The key can be deleted or expire, and the reader can
+ * discard its tombstone.
  */
 #include "promises.pml"
 
 #define CALL_COUNT 3
-#define ABSENT 0
 
 hidden byte refusal_is_final; /* no call that was abandoned before a refused one began commits later */
-hidden byte key_commits_once;
+hidden byte key_commits_once; /* until its deletion */
 
 byte endPosition;
-byte keyVersion = ABSENT;
+byte writePosition; /* of the key's record or tombstone, or 0 without one */
+byte horizonPosition;
 bool isKeyUsed;
 
 /* Used only by the properties. The masks have one bit for each call. */
@@ -20,9 +21,17 @@ byte abandonedMask;
 byte refusedMask;
 bool hasCommit;
 
+#if defined(MUTANT_RULE_9_ABSENCE_WITHOUT_ORIGIN)
+#define IS_ABSENT_SINCE(position) (!isKeyUsed)
+#elif defined(MUTANT_RULE_9_DISCARDED_FENCE)
+#define IS_ABSENT_SINCE(position) (!isKeyUsed && writePosition <= position)
+#else
+#define IS_ABSENT_SINCE(position) (!isKeyUsed && writePosition <= position && horizonPosition <= position)
+#endif
+
 inline write_key(isUsed) {
   endPosition++;
-  keyVersion = endPosition;
+  writePosition = endPosition;
   isKeyUsed = isUsed
 }
 
@@ -31,45 +40,61 @@ inline may_abandon_call() {
 }
 
 active [CALL_COUNT] proctype call() {
-  byte earlierMask, expectedVersion, originPosition;
+  byte earlierMask, originPosition;
   bool hasFixedId;
   atomic {
     earlierMask = abandonedMask;
     originPosition = endPosition;
-    if :: hasFixedId = true; may_abandon_call() :: skip fi /* an HTTP request can wait unread */
+    if :: hasFixedId = true :: skip fi
   }
 attempt:
-  atomic {
-    if :: isKeyUsed -> goto finished :: else fi;
-#ifdef MUTANT_RULE_9_FIXED_ID_PASSES_LATER_FENCE
-    expectedVersion = keyVersion
-#else
-    expectedVersion = (hasFixedId && keyVersion > originPosition -> ABSENT : keyVersion)
-#endif
-  }
   if
   :: may_abandon_call();
      atomic {
        if
-       :: keyVersion == expectedVersion ->
+       :: IS_ABSENT_SINCE(originPosition) ->
          CHECK(refusal_is_final, (refusedMask & (1 << _pid)) == 0);
          CHECK(key_commits_once, !hasCommit);
          hasCommit = true;
          write_key(true)
-       :: keyVersion != expectedVersion && !hasFixedId && (abandonedMask & (1 << _pid)) == 0 -> goto attempt
-       :: else
+       :: else ->
+         if
+#ifdef MUTANT_RULE_9_FIXED_ID_PASSES_LATER_FENCE
+         :: !isKeyUsed && (hasFixedId || (abandonedMask & (1 << _pid)) == 0) ->
+#else
+         :: !isKeyUsed && !hasFixedId && (abandonedMask & (1 << _pid)) == 0 ->
+#endif
+           originPosition = endPosition;
+           goto attempt
+         :: else
+         fi
        fi
      }
-  :: atomic { /* The call commits nothing. It retries its fence while the key is unused. */
+  :: atomic { /* The call commits nothing. It accepts any write of the key since it began as its fence. */
+       skip; /* Otherwise else would also depend on the enclosing options. */
+       if
 #ifndef MUTANT_RULE_9_BLIND_FENCE
-       !isKeyUsed;
+       :: isKeyUsed -> goto finished
 #endif
-#ifndef MUTANT_RULE_9_REFUSAL_WITHOUT_FENCE
-       write_key(false);
+       :: !isKeyUsed && writePosition > originPosition
+       :: else ->
+#ifdef MUTANT_RULE_9_REFUSAL_WITHOUT_FENCE
+         skip
+#else
+         write_key(false)
 #endif
+       fi;
        refusedMask = refusedMask | earlierMask
      }
   fi;
 finished:
   skip
+}
+
+active proctype remove_key() {
+end:
+  do
+  :: atomic { isKeyUsed -> write_key(false); hasCommit = false }
+  :: atomic { !isKeyUsed && writePosition != 0 -> horizonPosition = writePosition; writePosition = 0 }
+  od
 }

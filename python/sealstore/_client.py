@@ -162,7 +162,7 @@ class Client:
         self, function: Callable[[Transaction], T], key: IdempotencyKey | None, deadline: Deadline
     ) -> Result[T] | BaseException:
         """Returns the result, or the exception that follows from current reads."""
-        contender = Contender(self._gateways, deadline)
+        contender = Contender(self._gateways, deadline, key)
         while True:
             transaction = Transaction(self._gateways, deadline)
             try:

@@ -126,15 +126,17 @@ class Committer:
                 for commit in map(commits.__getitem__, open_ids)
             ):
                 return reply
+            if committed_reply is not None:
+                return committed_reply
             detail = "its idempotency key may have expired"
         except NotAppliedError as error:
             if error.reason == "idempotency_key_reused":
                 raise
-            detail = str(error)
-        if committed_reply is None:
-            message = f"the cluster has forgotten an earlier commit with this idempotency_key, and {detail}"
-            raise OutcomeUnknownError(message, open_ids[0], is_forgotten=True)
-        return committed_reply
+            # The key may have been deleted on purpose, which would make this call a new request.
+            detail = f"its idempotency key cannot be read: {error}"
+        state = "is forgotten" if committed_reply is None else "has applied"
+        message = f"an earlier commit with this idempotency_key {state}, and {detail}"
+        raise OutcomeUnknownError(message, open_ids[0], is_forgotten=committed_reply is None)
 
     def _send_commit(self, request: Json, deadline: Deadline) -> Json:
         """Raises NotAppliedError only if no copy of the request can take effect."""

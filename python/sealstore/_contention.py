@@ -6,7 +6,7 @@ from contextlib import suppress
 from ._errors import NotAppliedError, SealstoreError
 from ._gateways import Deadline, Gateways
 from ._transaction import Transaction
-from ._values import Json
+from ._values import IdempotencyKey, Json
 
 # These are the Java client's thresholds. With fewer losses, a retry is likely to end without delaying anybody.
 STARVATION_LOSS_COUNT = 12
@@ -24,8 +24,9 @@ MAX_MILLIS = 2**31 - 1
 class Contender:
     """Decides when a call that has lost an attempt queues for a reservation, and holds it."""
 
-    def __init__(self, gateways: Gateways, deadline: Deadline) -> None:
+    def __init__(self, gateways: Gateways, deadline: Deadline, key: IdempotencyKey | None) -> None:
         self._gateways = gateways
+        self._key_field: Json = {} if key is None else {"idempotencyKey": key.name}
         self._deadline = deadline
         self._starvation_remaining_seconds = deadline.get_remaining_seconds() * (1 - STARVATION_TIMEOUT_FRACTION)
         self._loss_count = 0
@@ -73,7 +74,7 @@ class Contender:
         # An application can seed the module random alike in all of its processes.
         reservation_id = str(1 + secrets.randbits(62))
         attempt_millis = limit_millis(max(self._attempt_seconds, self._claimed_seconds))
-        request = claim | {"reservationId": reservation_id, "attemptMillis": attempt_millis}
+        request = claim | self._key_field | {"reservationId": reservation_id, "attemptMillis": attempt_millis}
         status = "waiting"
         while status == "waiting":
             request["remainingMillis"] = limit_millis(self._deadline.get_remaining_seconds())

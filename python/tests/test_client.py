@@ -391,6 +391,8 @@ class ClientTest(unittest.TestCase):
         with self.assertRaisesRegex(OutcomeUnknownError, "disk_full"):
             client.run_transaction(self.sell_seat, idempotency_key=key)
         self.server.faults = iter([lambda forward: forward(), lambda _: create_refusal(507, "disk_full")])
+        with self.assertRaisesRegex(OutcomeUnknownError, "disk_full"):
+            client.run_transaction(self.sell_seat, idempotency_key=key)
         self.assertTrue(client.run_transaction(self.sell_seat, idempotency_key=key).is_duplicate)
 
     def test_commits_once_if_outage_outlasts_lifetime_of_key(self):

@@ -8,7 +8,7 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
-from sealstore import Client, Key, NotAppliedError
+from sealstore import Client, IdempotencyKey, Key, NotAppliedError
 from sealstore._gateways import Deadline
 
 URL = os.environ["SEALSTORE_URL"]
@@ -54,6 +54,28 @@ class ContentionTest(unittest.TestCase):
         _, commit_count = self.run_beside_writers(lambda tx: self.increment_value(tx, FUNCTION_SECONDS))
 
         self.assertEqual(int(self.client.get_records([self.hot_key])[0].value), commit_count + 1)
+
+    def test_commits_while_other_calls_poll_its_idempotency_key(self):
+        key = IdempotencyKey(self.partition)
+        stop_event = threading.Event()
+
+        def poll_key():
+            while not stop_event.is_set():
+                self.client.run_transaction(lambda tx: None, idempotency_key=key)
+
+        with ThreadPoolExecutor(2 * WRITER_COUNT) as executor:
+            pollers = [executor.submit(poll_key) for _ in range(2 * WRITER_COUNT)]
+            try:
+                result = self.client.run_transaction(
+                    lambda tx: self.increment_value(tx, FUNCTION_SECONDS), idempotency_key=key
+                )
+            finally:
+                stop_event.set()
+            for poller in pollers:
+                poller.result()
+
+        self.assertFalse(result.is_duplicate)
+        self.assertEqual(self.client.get_records([self.hot_key])[0].value, b"1")
 
     def test_commits_slow_scan_with_many_writes(self):
         def write_report(tx):

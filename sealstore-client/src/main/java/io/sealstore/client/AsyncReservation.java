@@ -27,6 +27,7 @@ public interface AsyncReservation {
    * Queues for the turn, or continues to wait, for at most a second. Fails with {@link
    * NotAppliedException.Reason#OVERLOADED} if the turn would come too late.
    *
+   * @param options with the idempotency key of the commit, if any, which is reserved too
    * @param preconditions those of the last attempt. Their keys and ranges are reserved.
    * @param writtenKeys the records that the last attempt wrote
    * @param counters the counters to which it added

@@ -73,7 +73,8 @@ public interface AsyncSealstoreClient {
    * Commits conditionally under a result of {@link #createTransactionId}, so that a process which
    * may never get the result of this call can resolve it. Calls that repeat an id get the same
    * answer, unless one is refused for capacity or times out. The log decides an id once, so a
-   * conflict there ends the call, whatever the options permit.
+   * conflict there ends the call, whatever the options permit. If the id has committed with other
+   * preconditions or writes, the reason is {@code IDEMPOTENCY_KEY_REUSED}.
    */
   CompletableFuture<TransactionResult<@Nullable Void>> commitConditionally(
       TransactionOptions options,

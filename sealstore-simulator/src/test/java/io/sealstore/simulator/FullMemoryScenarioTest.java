@@ -20,7 +20,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FullMemoryScenarioTest {
   private static final int VALUE_BYTES = 10_000;
@@ -256,7 +255,6 @@ class FullMemoryScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("python-keyed-delete-conflict-memory-full")
   void runsFunctionWithoutWritesWithIdempotencyKeyOfAnyShard() {
     try (var cluster = startClusterWithFullShard()) {
       AsyncSealstoreClient client = cluster.connectClient().getApi();

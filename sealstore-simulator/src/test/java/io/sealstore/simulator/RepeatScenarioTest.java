@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
+import io.sealstore.client.AsyncReservation;
+import io.sealstore.client.AsyncReservation.Status;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.IdempotencyKey;
 import io.sealstore.client.NotAppliedException;
@@ -18,9 +20,13 @@ import io.sealstore.client.TransactionResult.Kind;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
+import io.sealstore.protocol.transaction.IdempotencyRecord;
+import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.simulator.runtime.MessageRule;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -28,11 +34,13 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A repeat of an idempotency key commits nothing, in a client that lacks the first call's id. */
 class RepeatScenarioTest {
   private static final Key SOLD = Key.of("sold", "event");
+  private static final Key SEAT = Key.of("seat", "17");
   private static final IdempotencyKey KEY =
       IdempotencyKey.of("payment").withLifetime(Duration.ofSeconds(5));
   private static final TransactionOptions OPTIONS =
@@ -151,11 +159,101 @@ class RepeatScenarioTest {
   }
 
   @Test
-  void freesFenceAfterLifetimeOfKey() {
+  void storesNoRecordForRefusal() {
     refuseCall(Refusal.NO_WRITES);
-    assertThat(countRecords()).isPositive();
-    cluster.runFor(KEY.lifetime().plusSeconds(1));
+
     assertThat(countRecords()).isZero();
+  }
+
+  @Test
+  void keepsIdCancelledAfterReadersHaveDiscardedFence() {
+    String transactionId = cluster.waitForResult(first.createTransactionId(OPTIONS));
+    refuseCall(Refusal.NO_WRITES);
+    putSeat();
+    cluster.runFor(Duration.ofSeconds(70));
+
+    assertThatThrownBy(() -> sellWithId(transactionId)).hasMessageContaining("SNAPSHOT_TOO_OLD");
+  }
+
+  @Test
+  void appendsOneRecordForFailedConditionWithId() {
+    String transactionId = cluster.waitForResult(first.createTransactionId(OPTIONS));
+    Set<TransactionId> appendedIds = new HashSet<>();
+    cluster
+        .getNetwork()
+        .observeSends(sent -> {
+          if (sent.message() instanceof CommitRequest request
+              && request.transaction().counterUpdates().isEmpty()) {
+            appendedIds.add(request.transaction().id());
+          }
+        });
+    List<Precondition> preconditions = List.of(Precondition.ofPresence(SEAT));
+    var commit =
+        first.commitConditionally(
+            OPTIONS, transactionId, preconditions, RepeatScenarioTest::addSale);
+
+    assertThat(awaitFailure(commit)).hasMessageContaining("CONDITION_FAILED");
+    assertThat(appendedIds).hasSize(1);
+    putSeat();
+    assertThatThrownBy(() -> sellWithId(transactionId)).hasMessageContaining("CANCELLED");
+  }
+
+  @Test
+  void commitsOnlyAttemptAlthoughFenceFollowsItsReads() {
+    var call = sellAfter(() -> refuseCall(Refusal.NO_WRITES));
+
+    assertThat(awaitKind(call)).isEqualTo(Kind.COMMITTED);
+  }
+
+  @Test
+  void namesKeyOfConflictThatFollowsFence() {
+    var call =
+        sellAfter(() -> {
+          putSeat();
+          refuseCall(Refusal.NO_WRITES);
+        });
+
+    assertThat(awaitFailure(call)).hasMessageContaining("reason=CONFLICT, key=" + SEAT);
+  }
+
+  @Test
+  void reportsDuplicateToOnlyAttemptIfCommitFollowsFence() {
+    var call =
+        sellAfter(() -> {
+          refuseCall(Refusal.NO_WRITES);
+          var _ = awaitKind(sellInFunction(second, OPTIONS));
+        });
+
+    assertThat(awaitKind(call)).isEqualTo(Kind.DUPLICATE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsOnlyAttemptWhileOtherClientsPollKey(boolean isConditional) {
+    startPollers();
+    TransactionOptions options = OPTIONS.withMaxAttemptCount(1);
+    var call = isConditional ? sellConditionally(first, options) : sellInFunction(first, options);
+
+    assertThat(awaitKind(call)).isEqualTo(Kind.COMMITTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsStoredFenceAsUnusedKey(boolean isConditional) {
+    storeFence();
+    var call = isConditional ? sellConditionally(first, OPTIONS) : sellInFunction(first, OPTIONS);
+
+    assertThat(awaitKind(call)).isEqualTo(Kind.COMMITTED);
+  }
+
+  @Test
+  void commitsWithNewIdAfterStoredFence() {
+    String earlierId = cluster.waitForResult(first.createTransactionId(OPTIONS));
+    storeFence();
+    assertThatThrownBy(() -> sellWithId(earlierId)).hasMessageContaining("use a new id");
+    String laterId = cluster.waitForResult(first.createTransactionId(OPTIONS));
+
+    assertThat(sellWithId(laterId).kind()).isEqualTo(Kind.COMMITTED);
   }
 
   @Test
@@ -168,24 +266,44 @@ class RepeatScenarioTest {
         .isInstanceOf(NotAppliedException.class);
   }
 
-  @Test
-  @ExpectedToFail(value = "http-reused-id-closes-client", withExceptions = AssertionError.class)
-  void refusesOtherRequestWithCommittedId() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesOtherRequestWithCommittedId(boolean isConditionFailing) {
     String transactionId = cluster.waitForResult(first.createTransactionId(OPTIONS));
-    var _ = sellWithId(transactionId);
+    var commit = sellWithId(transactionId);
 
     var otherRequest =
         second.commitConditionally(
             TransactionOptions.DEFAULT,
             transactionId,
-            List.of(),
+            isConditionFailing ? List.of(Precondition.ofPresence(SEAT)) : List.of(),
             writes -> writes.put(SOLD, new byte[1]));
 
-    assertThat(awaitFailure(otherRequest)).isInstanceOf(NotAppliedException.class);
+    assertThat(awaitFailure(otherRequest)).hasMessageContaining("IDEMPOTENCY_KEY_REUSED");
+    assertThat(sellWithId(transactionId).position()).isEqualTo(commit.position());
+    assertThat(cluster.waitForResult(second.resolveOutcome(OPTIONS, transactionId)))
+        .contains(commit.position());
   }
 
   @Test
-  @ExpectedToFail(value = "fence-removed-before-lifetime", withExceptions = AssertionError.class)
+  void cancelsOtherRequestWithAbortedId() {
+    String transactionId = cluster.waitForResult(first.createTransactionId(OPTIONS));
+    List<String> failures =
+        Stream.of(2, 1)
+            .map(delta ->
+                first.commitConditionally(
+                    TransactionOptions.DEFAULT,
+                    transactionId,
+                    List.of(),
+                    writes -> writes.addToCounter(SOLD, delta, /* minimum= */ 0, /* maximum= */ 1)))
+            .map(call -> awaitFailure(call).getMessage())
+            .toList();
+
+    assertThat(failures.getFirst()).contains("OUT_OF_BOUNDS");
+    assertThat(failures.getLast()).contains("CANCELLED");
+  }
+
+  @Test
   void keepsIdCancelledAfterRefusalWithShorterLifetime() {
     String transactionId = cluster.waitForResult(first.createTransactionId(OPTIONS));
     refuseCall(Refusal.CONDITION_FAILED);
@@ -197,7 +315,6 @@ class RepeatScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(value = "fence-removed-before-lifetime", withExceptions = AssertionError.class)
   void keepsIdCancelledAfterDeletionOfUnusedKey() {
     String transactionId = cluster.waitForResult(first.createTransactionId(OPTIONS));
     refuseCall(Refusal.CONDITION_FAILED);
@@ -206,20 +323,79 @@ class RepeatScenarioTest {
     assertThatThrownBy(() -> sellWithId(transactionId)).hasMessageContaining("CANCELLED");
   }
 
-  /** Like the Python client, the writer fetches a new id for each attempt. */
+  /** Like the Python client, the writer takes a turn and then fetches an id for each attempt. */
   @Test
-  @ExpectedToFail(value = "fence-starves-writer-of-same-key", withExceptions = AssertionError.class)
-  void commitsWithIdWhileOtherClientPollsKey() {
+  void commitsWithIdInTurnWhileOtherClientsPollKey() {
+    startPollers();
     boolean isCommitted = false;
-    for (int attempt = 0; attempt < 20 && !isCommitted; attempt++) {
+    for (long reservationId = 1; reservationId <= 3 && !isCommitted; reservationId++) {
+      AsyncReservation reservation = first.getReservation(reservationId);
+      Status status = Status.WAITING;
+      while (status == Status.WAITING) {
+        status =
+            cluster.waitForResult(
+                reservation.pollTurn(
+                    OPTIONS,
+                    List.of(),
+                    List.of(),
+                    List.of(SOLD),
+                    Duration.ZERO,
+                    OPTIONS.timeout()));
+      }
       String transactionId = cluster.waitForResult(first.createTransactionId(OPTIONS));
-      refuseCall(Refusal.NO_WRITES);
+      cluster.runFor(Duration.ofMillis(50));
       var commit =
-          first.commitConditionally(OPTIONS, transactionId, List.of(), RepeatScenarioTest::addSale);
-      isCommitted = cluster.waitForResult(commit.handle((_, failure) -> failure == null));
+          reservation.commitConditionally(
+              OPTIONS, transactionId, List.of(), RepeatScenarioTest::addSale);
+      isCommitted = awaitFailure(commit) == null;
     }
 
     assertThat(isCommitted).isTrue();
+  }
+
+  private void startPollers() {
+    for (int index = 0; index < 8; index++) {
+      pollKey(cluster.connectClient().getApi());
+    }
+    cluster.runFor(Duration.ofMillis(200));
+  }
+
+  private static void pollKey(AsyncSealstoreClient client) {
+    var _ =
+        client.runTransaction(OPTIONS, _ -> completedFuture(false)).thenRun(() -> pollKey(client));
+  }
+
+  /** Runs {@code interference} between the reads and the commit of a call's only attempt. */
+  private CompletableFuture<TransactionResult<Boolean>> sellAfter(Runnable interference) {
+    MessageRule commits = holdCommitsOfFirstClient();
+    var call =
+        first.runTransaction(
+            OPTIONS.withMaxAttemptCount(1),
+            tx ->
+                tx.get(SEAT)
+                    .thenApply(_ -> {
+                      addSale(tx);
+                      return true;
+                    }));
+    cluster.waitUntil(() -> !commits.getHeldMessages().isEmpty(), OPTIONS.timeout());
+    interference.run();
+    commits.releaseMessages();
+    return call;
+  }
+
+  /** The first builds of format 3 stored a fence as a record. */
+  private void storeFence() {
+    cluster.waitForResult(
+        second.commitConditionally(
+            TransactionOptions.DEFAULT,
+            List.of(),
+            writes -> writes.put(IdempotencyRecord.createKey(KEY.name()), new byte[] {3})));
+  }
+
+  private void putSeat() {
+    cluster.waitForResult(
+        second.commitConditionally(
+            TransactionOptions.DEFAULT, List.of(), writes -> writes.put(SEAT, new byte[1])));
   }
 
   private long countRecords() {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.internal.connection.ClientHost;
@@ -19,7 +20,6 @@ import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
 import io.sealstore.protocol.runtime.Scheduler;
-import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Verdict;
 import io.sealstore.protocol.transaction.VersionedValue;
@@ -214,7 +214,8 @@ public final class ScriptedCluster implements Scheduler, ClientHost {
     }
     assertThat(acceptCommit().transaction().mutations())
         .singleElement()
-        .matches(mutation -> IdempotencyRecord.isFence(mutation.key(), mutation.value()));
+        .matches(
+            mutation -> mutation.isDelete() && Key.isInSystemTable(mutation.key().getEncoded(), 0));
   }
 
   public <M extends ClientMessage> M refuseRequest(Class<M> type, Refusal.Reason reason) {

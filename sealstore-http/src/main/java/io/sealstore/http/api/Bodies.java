@@ -93,6 +93,7 @@ interface Bodies {
       @Nullable List<Condition> conditions,
       @Nullable List<Key> keys,
       @Nullable List<Key> counters,
+      @Nullable String idempotencyKey,
       @Nullable Integer attemptMillis,
       @Nullable Integer remainingMillis,
       @Nullable Options options) {}

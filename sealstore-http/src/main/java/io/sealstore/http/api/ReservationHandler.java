@@ -25,11 +25,13 @@ final class ReservationHandler {
 
   CompletionStage<ReserveResponse> pollTurn(ReserveRequest request) {
     Integer remainingMillis = request.remainingMillis();
+    TransactionOptions options = Options.toTransactionOptions(request.options());
+    String idempotencyKey = request.idempotencyKey();
     return client
         .get()
         .getReservation(request.reservationId())
         .pollTurn(
-            Options.toTransactionOptions(request.options()),
+            idempotencyKey == null ? options : options.withIdempotencyKey(idempotencyKey),
             CommitHandler.createPreconditions(request.conditions()),
             requireNonNullElse(request.keys(), List.of()),
             requireNonNullElse(request.counters(), List.of()),

@@ -26,7 +26,12 @@ public record Condition(
     /** {@code range} has no record. */
     EMPTY_RANGE,
     /** No record in {@code range} was put or deleted above the position {@code version}. */
-    UNCHANGED_RANGE
+    UNCHANGED_RANGE,
+    /**
+     * The record is absent, and was not written above the position {@code version}. In a system
+     * table, the delete of an absent record is a write too.
+     */
+    ABSENT_SINCE
   }
 
   private static final byte[] NO_VALUE = {};
@@ -57,6 +62,10 @@ public record Condition(
 
   public static Condition ofUnchangedRange(Key partition, SortKeyRange range, long position) {
     return new Condition(Kind.UNCHANGED_RANGE, partition, position, NO_VALUE, range);
+  }
+
+  public static Condition ofAbsenceSince(Key key, long position) {
+    return new Condition(Kind.ABSENT_SINCE, key, position, NO_VALUE, SortKeyRange.ALL);
   }
 
   /** Returns the reads whose validation shows that {@code conditions} still hold. */

@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * A record of version 2 has an expiry time. Numbers are big-endian. With 40 bits of fingerprint,
  * the record of a key of 36 characters fits a block of 72 bytes.
  *
- * <p>A value of version 3 is a fence. It leaves the key unused, and exists only to change the
- * version of the record.
+ * <p>A value of version 3 is a stored fence, which leaves the key unused. Only the first builds of
+ * format 3 wrote it.
  */
 public record IdempotencyRecord(OptionalLong fingerprint, byte @Nullable [] result) {
   public static final int PARTITION_COUNT = 256;
@@ -76,10 +76,6 @@ public record IdempotencyRecord(OptionalLong fingerprint, byte @Nullable [] resu
     return value.length == 1 + Long.BYTES
         && value[0] == 1
         && ByteBuffer.wrap(value).getLong(1) < nowMillis - VERSION_1_LIFETIME_MILLIS;
-  }
-
-  public static byte[] encodeFence() {
-    return new byte[] {FENCE_VERSION};
   }
 
   /** Returns whether {@code value}, of the record of an idempotency key, is a fence. */

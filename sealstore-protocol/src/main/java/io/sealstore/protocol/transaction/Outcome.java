@@ -6,12 +6,23 @@ package io.sealstore.protocol.transaction;
  * @param position the commit's position; for {@link Verdict#CONFLICT}, that of the conflicting
  *     write; otherwise the record's
  * @param causeHash the hash of the conflicting key, of the partition of the conflicting range or of
- *     the counter; otherwise 0
+ *     the counter; for a commit of another request, see {@link #toOtherRequest}; otherwise 0
  */
 public record Outcome(Verdict verdict, long position, long causeHash) {
   /** Returns the filter's refusal of a write to what another transaction has reserved. */
   public static Outcome ofReservedKey(long causeHash) {
     return new Outcome(Verdict.CONFLICT, 0, causeHash);
+  }
+
+  /** Returns this outcome of a single-use id as a record with another fingerprint gets it. */
+  public Outcome toOtherRequest() {
+    return verdict == Verdict.COMMITTED
+        ? new Outcome(verdict, position, /* causeHash= */ 1)
+        : new Outcome(Verdict.CANCELLED, position, 0);
+  }
+
+  public boolean isCommitOfOtherRequest() {
+    return verdict == Verdict.COMMITTED && causeHash != 0;
   }
 
   /** Returns whether this is a conflict with a reservation instead of a write. */

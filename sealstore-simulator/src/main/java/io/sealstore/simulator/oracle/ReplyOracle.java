@@ -131,6 +131,11 @@ public final class ReplyOracle {
           : model.listViolations(condition, snapshot).contains(actual.version());
     }
     VersionedValue expected = model.getValue(condition.key(), snapshot);
+    if (actual.isOmitted()) {
+      return condition.kind() == Condition.Kind.ABSENT_SINCE
+          && condition.version() < snapshot
+          && !expected.isPresent();
+    }
     return !model.isSatisfied(condition, snapshot)
         && actual.version() == expected.version()
         && (!mismatch.hasValue() || Arrays.equals(actual.value(), expected.value()));

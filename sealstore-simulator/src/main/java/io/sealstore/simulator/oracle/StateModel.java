@@ -62,6 +62,7 @@ public final class StateModel {
     byte[] expected = condition.value();
     return switch (condition.kind()) {
       case VERSION -> stored.version() == condition.version();
+      case ABSENT_SINCE -> !stored.isPresent() && !isWrittenBetween(condition, position);
       case VALUE -> stored.isPresent() && Arrays.equals(stored.value(), expected);
       case PREFIX ->
           stored.isPresent()
@@ -69,6 +70,12 @@ public final class StateModel {
               && Arrays.equals(Arrays.copyOf(stored.value(), expected.length), expected);
       case EMPTY_RANGE, UNCHANGED_RANGE -> listViolations(condition, position).isEmpty();
     };
+  }
+
+  private boolean isWrittenBetween(Condition condition, long position) {
+    NavigableMap<Long, VersionedValue> versions = versionsByKey.get(condition.key());
+    Long lastWrite = versions == null ? null : versions.floorKey(position);
+    return lastWrite != null && lastWrite > condition.version();
   }
 
   /** Returns the positions of the writes that violate a range condition at {@code position}. */

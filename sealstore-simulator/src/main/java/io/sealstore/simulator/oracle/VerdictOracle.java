@@ -51,6 +51,7 @@ public final class VerdictOracle {
   private final BatchEntry batch = new BatchEntry(BucketRange.ALL);
   private final Map<TransactionId, CommitRequest> requests = new HashMap<>();
   private final Map<TransactionId, Outcome> firstOutcomes = new HashMap<>();
+  private final Map<TransactionId, Outcome> singleUseOutcomes = new HashMap<>();
   private final Set<TransactionId> forgottenIds = new HashSet<>();
   private final Map<Slot, Long> highestSequences = new HashMap<>();
   private final List<Long> recordPositions = new ArrayList<>();
@@ -140,12 +141,16 @@ public final class VerdictOracle {
 
   private void checkRecord(RecordView record, long position, Outcome outcome) {
     TransactionId id = record.getId();
+    Outcome firstUse = id.isSingleUse() ? singleUseOutcomes.get(id.withoutFingerprint()) : null;
+    if (firstUse != null) {
+      firstOutcomes.putIfAbsent(id, firstUse.toOtherRequest());
+    }
     Outcome first = firstOutcomes.get(id);
     long highestSequence =
         highestSequences.merge(new Slot(id.clientId(), id.slot()), id.sequence(), Math::max);
     if (outcome.verdict() == Verdict.UNKNOWN) {
       boolean mayBeForgotten =
-          highestSequence > id.sequence()
+          (highestSequence > id.sequence() && !id.isSingleUse())
               || record.getOriginPosition() >= position
               || mayBeEvicted(record.getOriginPosition());
       JUSTIFIED_VERDICT.check(
@@ -165,6 +170,9 @@ public final class VerdictOracle {
           id,
           outcome);
       firstOutcomes.put(id, outcome);
+      if (id.isSingleUse()) {
+        singleUseOutcomes.put(id.withoutFingerprint(), outcome);
+      }
       checkFirstVerdict(record, position, outcome);
     }
     recordPositions.add(position);

@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * commits are delayed until their call has failed and been repeated.
  */
 final class Deleter {
-  private static final String IDEMPOTENCY_TABLE = IdempotencyRecord.createKey("key").getTable();
+  static final String IDEMPOTENCY_TABLE = IdempotencyRecord.createKey("key").getTable();
 
   /** A deletion by prefix scans every partition of the idempotency keys. */
   private static final double PREFIX_RATE = 0.1;
@@ -237,6 +237,7 @@ final class Deleter {
   private static boolean isDeletion(TransactionRecord record) {
     List<Mutation> mutations = record.mutations();
     return !mutations.isEmpty()
+        && !HistoryOracle.isFence(record)
         && mutations.stream().allMatch(mutation -> mutation.kind() == Mutation.Kind.DELETE)
         && List.of(KeySpace.TABLE, IDEMPOTENCY_TABLE)
             .contains(mutations.getFirst().key().getTable());
@@ -278,11 +279,7 @@ final class Deleter {
               : "workload_deleted_records",
           1);
     }
-    deletion.committedCount +=
-        mutations.stream()
-            .map(Mutation::key)
-            .filter(key -> !IdempotencyRecord.isFence(key, model.getValue(key, position).value()))
-            .count();
+    deletion.committedCount += mutations.size();
     simulation.countPath("workload_later_deletion_pages", deletion.commitCount++ > 0 ? 1 : 0);
     DELETION.check(
         deletion.committedCount <= deletion.limit, "%s exceeds limit=%s", deletion, deletion.limit);

@@ -41,6 +41,7 @@ final class HistoryOracle {
   private final Map<String, Long> highestPositionsByClient = new HashMap<>();
   private final Map<String, List<Key>> lastWrittenKeysByClient = new HashMap<>();
   private final Map<ClientKey, Long> lastUnknownReportNanos = new HashMap<>();
+  private final List<Operation> abandonedOperations = new ArrayList<>();
   private long highestPosition;
   private long operationCount;
 
@@ -63,7 +64,8 @@ final class HistoryOracle {
         minimumPosition,
         ownPosition,
         idempotencyKey,
-        startNanos);
+        startNanos,
+        abandonedOperations.size());
   }
 
   Attempt beginAttempt(Operation operation) {
@@ -113,7 +115,7 @@ final class HistoryOracle {
     operation.isReportedNotApplied = true;
   }
 
-  void reportDuplicate(Operation operation, long position, byte[] storedResult) {
+  void reportDuplicate(Operation operation, long position, byte[] storedResult, long nowNanos) {
     reportNotApplied(operation);
     Operation first = operationsByPosition.get(position);
     EXACTLY_ONCE.check(
@@ -127,7 +129,7 @@ final class HistoryOracle {
     Key key = IdempotencyRecord.createKey(requireNonNull(operation.idempotencyKey).name());
     getOrderProperty(operation)
         .check(
-            isRepeatOfUnknown(requireNonNull(first), operation)
+            isRepeatOfUnknown(requireNonNull(first), operation, nowNanos)
                 || model.hasStateSince(
                     operation.minimumPosition, at -> model.getValue(key, at).version() == position),
             "%s is a duplicate of position=%s, whose key was deleted before it began",
@@ -140,15 +142,21 @@ final class HistoryOracle {
   void reportUnknown(Operation operation, long nowNanos) {
     if (operation.idempotencyKey != null) {
       lastUnknownReportNanos.put(new ClientKey(operation), nowNanos);
+      abandonedOperations.add(operation);
     }
   }
 
-  /** A client outlasts the expiry of a key only for repeats less than its lifetime apart. */
-  private boolean isRepeatOfUnknown(Operation first, Operation repeat) {
+  /**
+   * A client outlasts the expiry of a key only for repeats less than its lifetime apart, and only
+   * once the key can have expired.
+   */
+  private boolean isRepeatOfUnknown(Operation first, Operation repeat, long nowNanos) {
+    long lifetimeNanos = requireNonNull(first.idempotencyKey).lifetime().toNanos();
     return first.isReportedUnknown
         && first.clientId.equals(repeat.clientId)
+        && nowNanos - first.startNanos >= lifetimeNanos
         && repeat.startNanos - requireNonNull(lastUnknownReportNanos.get(new ClientKey(first)))
-            < requireNonNull(first.idempotencyKey).lifetime().toNanos();
+            < lifetimeNanos;
   }
 
   /** {@code repeat} has failed with the transaction id of {@code first}. */
@@ -184,8 +192,19 @@ final class HistoryOracle {
         && first.idempotencyKey.fingerprint().equals(repeat.idempotencyKey.fingerprint());
   }
 
-  void reportReadOnly(Operation operation, long snapshot) {
+  /** No call with the same idempotency key that had ended before this one began commits later. */
+  private void reportRefusal(Operation operation) {
     reportNotApplied(operation);
+    if (operation.idempotencyKey != null) {
+      String name = operation.idempotencyKey.name();
+      for (Operation earlier : abandonedOperations.subList(0, operation.earlierAbandonedCount)) {
+        earlier.isFenced |= requireNonNull(earlier.idempotencyKey).name().equals(name);
+      }
+    }
+  }
+
+  void reportReadOnly(Operation operation, long snapshot) {
+    reportRefusal(operation);
     getOrderProperty(operation)
         .check(
             snapshot >= operation.minimumPosition,
@@ -199,7 +218,7 @@ final class HistoryOracle {
 
   /** The operation failed because of what it observed, and has no position. */
   void reportDeclined(Operation operation) {
-    reportNotApplied(operation);
+    reportRefusal(operation);
     Attempt attempt = Objects.requireNonNull(operation.lastAttempt);
     getOrderProperty(operation)
         .check(
@@ -233,7 +252,7 @@ final class HistoryOracle {
 
   /** Runs for every commit, acknowledged or not, before the model applies its writes. */
   private void checkCommit(TransactionRecord record, long position) {
-    checkFences(record, position);
+    checkFence(record, position);
     List<Mutation> mutations =
         record.mutations().stream()
             .filter(mutation -> mutation.key().getTable().equals(KeySpace.TABLE))
@@ -273,6 +292,11 @@ final class HistoryOracle {
         "%s is committed at position=%s after it was reported as not applied",
         operation,
         new Position(position));
+    DURABILITY.check(
+        !operation.isFenced,
+        "%s is committed at position=%s after its repeat has ended without a commit",
+        operation,
+        new Position(position));
     EXACTLY_ONCE.check(
         operation.commitPosition == 0
             && (operation.idempotencyKey == null || isUnused(operation.idempotencyKey, position)),
@@ -286,15 +310,21 @@ final class HistoryOracle {
     return !record.isPresent() || IdempotencyRecord.isFence(record.value());
   }
 
-  private void checkFences(TransactionRecord record, long position) {
-    for (Mutation mutation : record.mutations()) {
-      EXACTLY_ONCE.check(
-          !IdempotencyRecord.isFence(mutation.key(), mutation.value())
-              || isUnused(IdempotencyKey.of(mutation.key().getSortKey()), position),
-          "%s replaces the used idempotency key=%s with a fence",
-          record,
-          mutation.key());
-    }
+  /** Unlike a deletion or an expiry, a fence is conditional, so its client sends no reads. */
+  static boolean isFence(TransactionRecord record) {
+    return record.reads().isEmpty()
+        && record.mutations().size() == 1
+        && record.mutations().getFirst().kind() == Mutation.Kind.DELETE
+        && record.mutations().getFirst().key().getTable().equals(Deleter.IDEMPOTENCY_TABLE);
+  }
+
+  private void checkFence(TransactionRecord record, long position) {
+    EXACTLY_ONCE.check(
+        !isFence(record)
+            || isUnused(
+                IdempotencyKey.of(record.mutations().getFirst().key().getSortKey()), position),
+        "the fence %s deletes a used idempotency key",
+        record);
   }
 
   private void checkObservations(Property property, Attempt attempt, long position) {

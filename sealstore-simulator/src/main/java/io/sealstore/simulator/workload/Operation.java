@@ -20,12 +20,18 @@ final class Operation {
   /** The monotonic clock of its client before the call. */
   final long startNanos;
 
+  /** How many calls with any idempotency key had ended with an unknown outcome before the call. */
+  final int earlierAbandonedCount;
+
   @Nullable Attempt lastAttempt;
 
   /** The position at which the log has committed it, or 0. */
   long commitPosition;
 
   boolean isReportedNotApplied;
+
+  /** A later call with its idempotency key has ended without a commit. */
+  boolean isFenced;
 
   /** Its client remembers it for a repeat, also beyond the lifetime of its idempotency key. */
   boolean isReportedUnknown;
@@ -37,7 +43,8 @@ final class Operation {
       long minimumPosition,
       long ownPosition,
       @Nullable IdempotencyKey idempotencyKey,
-      long startNanos) {
+      long startNanos,
+      int earlierAbandonedCount) {
     this.id = id;
     this.clientId = clientId;
     this.allowsStaleReads = allowsStaleReads;
@@ -45,6 +52,7 @@ final class Operation {
     this.ownPosition = ownPosition;
     this.idempotencyKey = idempotencyKey;
     this.startNanos = startNanos;
+    this.earlierAbandonedCount = earlierAbandonedCount;
   }
 
   boolean hasWrites() {

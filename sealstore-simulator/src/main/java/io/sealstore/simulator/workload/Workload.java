@@ -262,7 +262,7 @@ public final class Workload {
       history.reportUnknown(operation, nowNanos);
     }
     switch (cause) {
-      case null -> handleSuccess(operation, result);
+      case null -> handleSuccess(operation, result, nowNanos);
       case DeclinedException _ -> {
         history.reportDeclined(operation);
         endOperation(operation, "declined");
@@ -276,7 +276,7 @@ public final class Workload {
           when notApplied.getReason() != NotAppliedException.Reason.INVALID_REQUEST -> {
         Property.JUSTIFIED_VERDICT.check(
             notApplied.getReason() != NotAppliedException.Reason.MEMORY_FULL
-                || ((operation.hasWrites() || operation.idempotencyKey != null)
+                || (operation.hasWrites()
                     && cluster.getNodes().stream().anyMatch(SimulatedNode::hasHadMemoryLimit)),
             "%s was refused for memory, but writes nothing or no reader has had a limit",
             operation);
@@ -294,7 +294,7 @@ public final class Workload {
     }
   }
 
-  private void handleSuccess(Operation operation, TransactionResult<?> result) {
+  private void handleSuccess(Operation operation, TransactionResult<?> result, long nowNanos) {
     long position = result.position().value();
     switch (result.kind()) {
       case COMMITTED -> {
@@ -303,7 +303,8 @@ public final class Workload {
       }
       case READ_ONLY -> history.reportReadOnly(operation, position);
       case DUPLICATE ->
-          history.reportDuplicate(operation, position, result.storedResult().orElseThrow());
+          history.reportDuplicate(
+              operation, position, result.storedResult().orElseThrow(), nowNanos);
     }
     endOperation(operation, result.kind().name());
   }

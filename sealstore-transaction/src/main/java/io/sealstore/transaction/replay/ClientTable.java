@@ -77,6 +77,9 @@ final class ClientTable {
     }
     int row = generation.findRow(key);
     long sequence = generation.getValue(row, SEQUENCE_COLUMN);
+    if (sequence != record.getSequence() && record.getSlot() == TransactionId.SINGLE_USE_SLOT) {
+      return readOutcome(generation, row).toOtherRequest();
+    }
     if (sequence < record.getSequence()) {
       return null;
     }
@@ -93,7 +96,7 @@ final class ClientTable {
       return null;
     }
     int row = generation.findRow(key);
-    return generation.getValue(row, SEQUENCE_COLUMN) == id.sequence()
+    return id.isSingleUse() || generation.getValue(row, SEQUENCE_COLUMN) == id.sequence()
         ? readOutcome(generation, row)
         : null;
   }

@@ -78,6 +78,10 @@ public final class ConditionCheck {
 
   private void compareRecord(RecordStore store, Condition condition) {
     long version = store.findVersion(condition.key(), snapshot);
+    if (condition.kind() == Condition.Kind.ABSENT_SINCE && version == NULL) {
+      compareTombstone(store, condition);
+      return;
+    }
     if (isMatch(condition, version, store.getReadCost())) {
       return;
     }
@@ -94,11 +98,20 @@ public final class ConditionCheck {
     mismatches.add(new Mismatch(conditionIndex, record, hasValue));
   }
 
+  private void compareTombstone(RecordStore store, Condition condition) {
+    long tombstone = store.findLastWrite(condition.key(), snapshot);
+    if (tombstone != NULL && Records.getVersion(tombstone) > condition.version()) {
+      mismatches.add(new Mismatch(conditionIndex, VersionedValue.ABSENT, false));
+    } else if (condition.version() < store.getHorizon()) {
+      mismatches.add(new Mismatch(conditionIndex, VersionedValue.OMITTED, false));
+    }
+  }
+
   private static boolean isMatch(Condition condition, long version, ReadCost cost) {
     if (condition.kind() == Condition.Kind.VERSION) {
       return condition.version() == (version == NULL ? 0 : Records.getVersion(version));
     }
-    if (version == NULL) {
+    if (version == NULL || condition.kind() == Condition.Kind.ABSENT_SINCE) {
       return false;
     }
     byte[] expected = condition.value();

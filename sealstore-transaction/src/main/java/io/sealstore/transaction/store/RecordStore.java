@@ -80,6 +80,11 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     lastPosition = position;
     checkOpen();
     boolean isDelete = valueSize < 0;
+    if (isDelete && Key.isInSystemTable(bytes, prefixOffset)) {
+      // Rule 9: a key fence deletes an absent record, and needs a tombstone nevertheless.
+      applyMutation(
+          position, bytes, prefixOffset, sortKeyOffset, sortKeySize, 0, 0, Mutation.NO_EXPIRY);
+    }
     writer.addWrite(
         isDelete ? Operation.DELETE : Operation.PUT,
         bytes,
@@ -375,10 +380,16 @@ public final class RecordStore implements MutationSink, AutoCloseable {
   }
 
   long findVersion(Key key, long snapshot) {
+    long version = findLastWrite(key, snapshot);
+    return version == NULL || Records.isTombstone(version) ? NULL : version;
+  }
+
+  /** As {@link #findVersion}, but returns a tombstone too. */
+  long findLastWrite(Key key, long snapshot) {
     prepareRead(snapshot);
     readCost.addSteps(ReadCost.ROW_STEP_COUNT);
     long record = index.findRecordForRead(readKey.wrapKey(key));
-    return record == NULL ? NULL : undoLog.findVersion(record, readKey, snapshot);
+    return record == NULL ? NULL : undoLog.findLastWrite(record, readKey, snapshot);
   }
 
   private void checkOpen() {

@@ -1,14 +1,21 @@
 package io.sealstore.transaction.store;
 
 import static io.sealstore.transaction.store.StoreModel.applyWrite;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.Key;
 import io.sealstore.Limits;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.transaction.Condition;
+import io.sealstore.protocol.transaction.Mismatch;
+import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.Row;
 import io.sealstore.protocol.transaction.SortKeyRange;
+import io.sealstore.protocol.transaction.Verdict;
+import io.sealstore.protocol.transaction.VersionedValue;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -47,6 +54,37 @@ class RecordStoreTest {
     assertThat(store.getValue(key, 1).value()).isEqualTo(value);
     assertThat(store.getValue(key, 2).isPresent()).isFalse();
     assertThat(store.getValue(key, 3).version()).isEqualTo(3);
+  }
+
+  @Test
+  void keepsTombstoneOfAbsentSystemRecordUntilItsSnapshotIsDiscarded() {
+    Key key = Key.ofSystemTable("t", new byte[1], new byte[1]);
+    long emptyDigest = store.getDigest();
+    applyWrite(store, key, null, 2);
+    applyWrite(store, key, null, 4);
+
+    assertThat(store.getDigest()).isEqualTo(emptyDigest);
+    assertThat(IntStream.rangeClosed(1, 4)).noneMatch(at -> store.getValue(key, at).isPresent());
+    assertThat(compareAbsence(key, /* position= */ 2, /* snapshot= */ 3)).isEmpty();
+    assertThat(compareAbsence(key, 3, 4)).containsExactly(VersionedValue.ABSENT);
+    var reads = new ReadSet(new long[] {key.getHash()}, List.of());
+    assertThat(new ReadSetCheck(3, reads).checkNextPage(store))
+        .isEqualTo(new Outcome(Verdict.CONFLICT, 4, key.getHash()));
+
+    store.discardSnapshotsBelow(4);
+    var _ = store.reclaimMemory();
+
+    assertThat(store.findKey(key.getHash())).isNull();
+    assertThat(compareAbsence(key, 3, 4)).containsExactly(VersionedValue.OMITTED);
+    assertThat(compareAbsence(key, 4, 4)).isEmpty();
+  }
+
+  private List<VersionedValue> compareAbsence(Key key, long position, long snapshot) {
+    var check = new ConditionCheck(List.of(Condition.ofAbsenceSince(key, position)));
+    return requireNonNull(check.compareConditions(store, snapshot, ReadCost.PAGE_STEP_COUNT))
+        .stream()
+        .map(Mismatch::record)
+        .toList();
   }
 
   @Test

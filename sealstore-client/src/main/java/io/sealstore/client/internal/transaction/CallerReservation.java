@@ -2,6 +2,7 @@ package io.sealstore.client.internal.transaction;
 
 import io.sealstore.Key;
 import io.sealstore.client.AsyncReservation;
+import io.sealstore.client.IdempotencyKey;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.Precondition;
 import io.sealstore.client.TransactionOptions;
@@ -15,8 +16,10 @@ import io.sealstore.protocol.message.ClientMessage.UnreserveRequest;
 import io.sealstore.protocol.transaction.Claim;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.Contention;
+import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.SnapshotSelector;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -51,6 +54,14 @@ final class CallerReservation implements AsyncReservation {
     }
     List<Condition> conditions = preconditions.stream().map(Precondition::getCondition).toList();
     Condition.checkLimits(conditions, /* writeBytes= */ 0);
+    IdempotencyKey idempotencyKey = options.idempotencyKey();
+    if (idempotencyKey != null) {
+      // The commit reads the key's record too, so fences must wait for it.
+      conditions = new ArrayList<>(conditions);
+      conditions.add(
+          IdempotencyRecords.createUnusedCondition(
+              IdempotencyRecord.createKey(idempotencyKey.name())));
+    }
     Claim claim =
         Claims.createClaim(
             Condition.createReadSet(conditions),

@@ -338,6 +338,7 @@ final class Commit extends Request {
       listener.handleFailure(limitFailure);
       return;
     }
+    conditions = IdempotencyRecords.bindOrigin(conditions, originPosition);
     session.lastCommit.prepareCommit(id.sequence(), writes);
     forgetUnansweredCopies();
     session.dispatcher.submitRequest(this);

@@ -41,7 +41,7 @@ final class ConditionalCommit implements Commit.Listener {
   /** Has the id and origin position that the caller has fixed, or is null. */
   private final PrintableIds.@Nullable ParsedId fixedId;
 
-  /** The version of the unused idempotency key, if there is one, and then the preconditions. */
+  /** That the idempotency key is unused, if there is one, and then the preconditions. */
   private List<Condition> conditions;
 
   private final WriteBuffer writes = new WriteBuffer();
@@ -56,6 +56,9 @@ final class ConditionalCommit implements Commit.Listener {
   /** Whether the log has decided the fixed id, so that another attempt would get that verdict. */
   private boolean isFixedIdDecided;
 
+  /** Whether a fence has shown that no copy of the fixed id has committed, and stops all others. */
+  private boolean isFixedIdFenced;
+
   ConditionalCommit(
       Session session,
       TransactionOptions options,
@@ -64,7 +67,6 @@ final class ConditionalCommit implements Commit.Listener {
       Consumer<WriteOperations> writer) {
     this.session = session;
     this.options = options;
-    this.fixedId = fixedId;
     this.deadlineNanos = session.computeDeadlineNanos(options);
     this.contender = new Contender(session, options, deadlineNanos);
     Limits.checkLimit("conditionCount", preconditions.size(), Limits.MAX_TRANSACTION_KEYS);
@@ -76,7 +78,7 @@ final class ConditionalCommit implements Commit.Listener {
     this.conditions = new ArrayList<>(preconditions.size() + 1);
     if (idempotencyKey != null) {
       Key key = IdempotencyRecord.createKey(idempotencyKey.name());
-      conditions.add(Condition.ofVersion(key, VersionedRecord.ABSENT_VERSION));
+      conditions.add(IdempotencyRecords.createUnusedCondition(key));
     }
     for (Precondition precondition : preconditions) {
       conditions.add(precondition.getCondition());
@@ -84,6 +86,10 @@ final class ConditionalCommit implements Commit.Listener {
     IdempotencyRecords.putRecord(writes, idempotencyKey);
     Condition.checkLimits(conditions, writes.getSizeBytes());
     writes.seal();
+    this.fixedId =
+        fixedId == null
+            ? null
+            : fixedId.withFingerprint(Fingerprints.hashCommit(conditions, writes));
   }
 
   CompletableFuture<TransactionResult<@Nullable Void>> startCommit() {
@@ -91,7 +97,7 @@ final class ConditionalCommit implements Commit.Listener {
     return fixedId == null
         ? result
         : new FixedIdConfirmation(session, options, deadlineNanos, fixedId, writes)
-            .confirmResult(result, () -> isFixedIdDecided);
+            .confirmResult(result, () -> isFixedIdDecided || isFixedIdFenced);
   }
 
   /** Starts a commit that ends the turn of {@code reservationId}. */
@@ -104,9 +110,14 @@ final class ConditionalCommit implements Commit.Listener {
   public void handleOutcome(CommitReply reply) {
     Outcome outcome = reply.outcome();
     isFixedIdDecided = fixedId != null && reply.isFromLog();
+    if (outcome.isCommitOfOtherRequest()) {
+      contender.finishAttempt(reply);
+      reportFailure(FixedIdConfirmation.createReuseFailure(outcome));
+      return;
+    }
     List<Mismatch> mismatches = acceptUnusedKey(reply.mismatches());
     if (mismatches.isEmpty() && !reply.mismatches().isEmpty()) {
-      handleNewKeyVersion(reply);
+      handleFence(reply);
       return;
     }
     if (!reply.isFromLog() && !mismatches.stream().allMatch(this::isOutdatedRead)) {
@@ -160,13 +171,26 @@ final class ConditionalCommit implements Commit.Listener {
       // The gateway checks the capacity before the key, and a repeat needs none.
       lookUpDuplicate(idempotencyKey, () -> reportFailure(failure));
     } else if (idempotencyKey != null && IdempotencyFence.isRequiredFor(failure)) {
-      Runnable report = () -> reportFailure(failure);
-      new IdempotencyFence<@Nullable Void>(
-              session, options, deadlineNanos, idempotencyKey, retries, result, report)
-          .commitFence(conditions.get(0).version(), writes);
+      fenceKey(idempotencyKey, failure);
     } else {
       reportFailure(failure);
     }
+  }
+
+  private void fenceKey(IdempotencyKey key, RuntimeException failure) {
+    Consumer<Boolean> report =
+        isFirstConditionMet -> {
+          isFixedIdFenced = isFirstConditionMet;
+          reportFailure(failure);
+        };
+    Condition condition = conditions.get(0);
+    new IdempotencyFence<@Nullable Void>(
+            session, options, deadlineNanos, key, retries, result, report)
+        .commitFence(
+            fixedId == null
+                ? condition
+                : Condition.ofAbsenceSince(
+                    condition.key(), fixedId.cancellation().originPosition()));
   }
 
   private void reportFailure(RuntimeException failure) {
@@ -195,73 +219,65 @@ final class ConditionalCommit implements Commit.Listener {
         || !IdempotencyRecords.isUnused(mismatches.get(0))) {
       return mismatches;
     }
-    setKeyVersion(mismatches.get(0).record().version());
+    VersionedValue record = mismatches.get(0).record();
+    Key key = conditions.get(0).key();
+    // A request that was sent keeps the list.
+    conditions = new ArrayList<>(conditions);
+    conditions.set(
+        0,
+        record.isPresent()
+            ? Condition.ofVersion(key, record.version())
+            : IdempotencyRecords.createUnusedCondition(key));
     return mismatches.subList(1, mismatches.size());
   }
 
-  /** Replaces the list, because a request that was sent keeps it. */
-  private void setKeyVersion(long version) {
-    conditions = new ArrayList<>(conditions);
-    conditions.set(0, Condition.ofVersion(conditions.get(0).key(), version));
-  }
-
   /**
-   * A fence costs a waiting caller neither an attempt nor its turn. The caller of a fixed id is in
-   * another process and may have given up, so there it ends the call.
+   * A fence may follow the origin position. It costs a waiting caller neither an attempt nor its
+   * turn. The caller of a fixed id is in another process and may have given up, so there it ends
+   * the call.
    */
-  private void handleNewKeyVersion(CommitReply reply) {
+  private void handleFence(CommitReply reply) {
     if (reply.isFromLog()) {
       contender.finishAttempt(reply);
     }
+    VersionedValue record = reply.mismatches().get(0).record();
     if (fixedId == null) {
-      sendCommit();
+      lastCauseHash = conditions.get(0).getCauseHash();
+      var conflict = new Outcome(Verdict.CONFLICT, reply.snapshot(), lastCauseHash);
+      if (contender.recordConflict(conflict, /* attemptNanos= */ 0)) {
+        awaitTurn(this::sendCommit);
+      } else {
+        sendCommit();
+      }
+    } else if (record.isOmitted()) {
+      String detail = "the writes since the transaction id are no longer known; use a new id";
+      handleFailure(new NotAppliedException(Reason.SNAPSHOT_TOO_OLD, null, detail));
     } else {
       String detail =
           "a call with the same idempotency key has ended without a commit; use a new id";
-      handleFailure(new NotAppliedException(Reason.CANCELLED, null, detail));
+      // A conflict is fenced, which deletes a stored fence for the next id.
+      Reason reason = record.isPresent() ? Reason.CONFLICT : Reason.CANCELLED;
+      handleFailure(new NotAppliedException(reason, null, detail));
     }
   }
 
   /** Only a reader knows whether a restore has omitted the caller's minimum position. */
   private void checkMinimumPosition() {
     if (options.minimumPosition().value() == 0) {
-      sendFirstCommit();
-    } else {
-      readBeforeCommit(
-          new LatestPositionRead(session, options, deadlineNanos, /* minimumPosition= */ 0),
-          position -> sendFirstCommit());
+      sendCommit();
+      return;
     }
-  }
-
-  private <T> void readBeforeCommit(SingleRequest<T> read, Consumer<T> onValue) {
     var unused =
-        read.startRequest()
-            .handle((value, failure) -> {
+        new LatestPositionRead(session, options, deadlineNanos, /* minimumPosition= */ 0)
+            .startRequest()
+            .handle((position, failure) -> {
               if (failure == null) {
-                onValue.accept(value);
+                sendCommit();
               } else {
                 handleFailure((RuntimeException) failure);
               }
               return null;
             });
-  }
-
-  /** Every copy of a fixed id passes only a fence that precedes the id. */
-  private void sendFirstCommit() {
-    if (fixedId == null || idempotencyKey == null) {
-      sendCommit();
-      return;
-    }
-    long originPosition = fixedId.cancellation().originPosition();
-    readBeforeCommit(
-        new RecordLookup(session, options, deadlineNanos, conditions.get(0).key()),
-        record -> {
-          record
-              .filter(fence ->
-                  IdempotencyRecord.isFence(fence.value()) && fence.version() <= originPosition)
-              .ifPresent(fence -> setKeyVersion(fence.version()));
-          sendCommit();
-        });
   }
 
   /** The caller is likely to read again and to write, so the waiters keep their turns. */

@@ -1,6 +1,7 @@
 package io.sealstore.client.internal.transaction;
 
 import io.sealstore.Key;
+import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.CounterUpdate;
 import io.sealstore.protocol.transaction.Mutation;
 import java.nio.ByteBuffer;
@@ -39,6 +40,28 @@ public final class Fingerprints {
       addWrite(digest, update.key(), update.delta(), update.minimum(), update.maximum());
     }
     return ByteBuffer.wrap(digest.digest()).getLong();
+  }
+
+  /** Returns a hash of all that a conditional commit compares and writes. */
+  @SuppressWarnings("EnumOrdinal") // The order of the constants is part of the format.
+  static long hashCommit(List<Condition> conditions, WriteBuffer writes) {
+    MessageDigest digest = createDigest();
+    for (Condition condition : conditions) {
+      byte[] from = condition.range().from();
+      byte[] to = condition.range().to();
+      addWrite(
+          digest,
+          condition.key(),
+          condition.kind().ordinal(),
+          condition.version(),
+          condition.value().length,
+          from.length,
+          to.length);
+      digest.update(condition.value());
+      digest.update(from);
+      digest.update(to);
+    }
+    return ByteBuffer.wrap(digest.digest()).getLong() + hashWrites(writes);
   }
 
   private static void addWrite(MessageDigest digest, Key key, long... fields) {

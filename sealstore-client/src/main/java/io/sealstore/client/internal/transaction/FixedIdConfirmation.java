@@ -1,11 +1,15 @@
 package io.sealstore.client.internal.transaction;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import io.sealstore.Position;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
+import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.Verdict;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
@@ -33,6 +37,15 @@ record FixedIdConfirmation(
           Reason.SNAPSHOT_TOO_OLD,
           Reason.IDEMPOTENCY_KEY_REUSED);
 
+  /** Not a conflict, after which the caller would send the request under a new id. */
+  static NotAppliedException createReuseFailure(Outcome otherCommit) {
+    return new NotAppliedException(
+        Reason.IDEMPOTENCY_KEY_REUSED,
+        null,
+        "a different request with this transactionId was committed at position="
+            + otherCommit.position());
+  }
+
   /** Returns {@code result}, or the commit of another copy if the log has one. */
   CompletableFuture<TransactionResult<@Nullable Void>> confirmResult(
       CompletableFuture<TransactionResult<@Nullable Void>> result, BooleanSupplier isDecided) {
@@ -49,20 +62,24 @@ record FixedIdConfirmation(
   private CompletableFuture<TransactionResult<@Nullable Void>> lookUpOutcome(
       CompletableFuture<TransactionResult<@Nullable Void>> result) {
     long remainingNanos = Math.max(1, deadlineNanos - session.environment.getNanoTime());
-    return new OutcomeLookup(
-            session,
-            options.withTimeout(Duration.ofNanos(remainingNanos)),
-            PrintableIds.formatId(id.cancellation(), id.logId()))
-        .startLookup()
-        .thenCompose(position ->
-            position.isEmpty()
-                ? result
-                : completedFuture(
-                    new TransactionResult<@Nullable Void>(
-                        TransactionResult.Kind.COMMITTED,
-                        null,
-                        position.get(),
-                        List.of(),
-                        writes.getStoredResult())));
+    return new OutcomeLookup(session, options.withTimeout(Duration.ofNanos(remainingNanos)), id)
+        .fetchOutcome()
+        .thenCompose(outcome -> {
+          if (outcome.verdict() != Verdict.COMMITTED) {
+            return result;
+          } else if (outcome.isCommitOfOtherRequest()) {
+            // A duplicate by the idempotency key remains right.
+            return result.isCompletedExceptionally()
+                ? failedFuture(createReuseFailure(outcome))
+                : result;
+          }
+          return completedFuture(
+              new TransactionResult<@Nullable Void>(
+                  TransactionResult.Kind.COMMITTED,
+                  null,
+                  new Position(outcome.position()),
+                  List.of(),
+                  writes.getStoredResult()));
+        });
   }
 }

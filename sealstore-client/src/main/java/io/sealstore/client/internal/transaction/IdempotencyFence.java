@@ -15,16 +15,19 @@ import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Mismatch;
 import io.sealstore.protocol.transaction.Outcome;
 import io.sealstore.protocol.transaction.Verdict;
+import io.sealstore.protocol.transaction.VersionedValue;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the answer of a call with an idempotency key final, if that call commits nothing (rule 9).
  * An earlier commit with the key, of any client, may still be in flight. It has read the key's
- * record, so a new version of that record aborts it. The key remains unused.
+ * record, so a write of that record aborts it. The fence deletes the record while it is absent, so
+ * it stores nothing, and a full store admits it.
  */
 final class IdempotencyFence<T extends @Nullable Object> implements Commit.Listener {
   /** For the other reasons, the key is in use, or the fence would fail as the call has. */
@@ -38,18 +41,19 @@ final class IdempotencyFence<T extends @Nullable Object> implements Commit.Liste
   private final IdempotencyKey key;
   private final List<Retry> retries;
   private final CompletableFuture<TransactionResult<T>> result;
-  private final Runnable onCommit;
+  private final Consumer<Boolean> onFinal;
   private final Key recordKey;
   private final WriteBuffer writes = new WriteBuffer();
   private final Contender contender;
   private List<Condition> conditions = List.of();
 
-  /** Whether the expected version was current after a barrier of this call. */
-  private boolean isVersionFresh;
+  /** Whether the condition held after a barrier of this call. Only the first one may not have. */
+  private boolean isConditionFresh;
 
   /**
-   * Runs {@code onCommit} when the fence is committed. Otherwise it completes {@code result}, as a
-   * repeat if the key has been used meanwhile, or with the reason for which the fence has failed.
+   * Calls {@code onFinal} when the answer may be reported, with whether this fence has committed
+   * under its first condition. Otherwise it completes {@code result}, as a repeat if the key has
+   * been used meanwhile, or with the reason for which the fence has failed.
    */
   IdempotencyFence(
       Session session,
@@ -58,14 +62,14 @@ final class IdempotencyFence<T extends @Nullable Object> implements Commit.Liste
       IdempotencyKey key,
       List<Retry> retries,
       CompletableFuture<TransactionResult<T>> result,
-      Runnable onCommit) {
+      Consumer<Boolean> onFinal) {
     this.session = session;
     this.options = options.withMaxAttemptCount(Integer.MAX_VALUE);
     this.deadlineNanos = deadlineNanos;
     this.key = key;
     this.retries = retries;
     this.result = result;
-    this.onCommit = onCommit;
+    this.onFinal = onFinal;
     this.recordKey = IdempotencyRecord.createKey(key.name());
     this.contender = new Contender(session, this.options, deadlineNanos);
   }
@@ -77,26 +81,15 @@ final class IdempotencyFence<T extends @Nullable Object> implements Commit.Liste
             && FENCED_REASONS.contains(refusal.getReason()));
   }
 
-  /** {@code expectedVersion} is the version with which the call has found the key unused. */
-  void commitFence(long expectedVersion, WriteBuffer refusedWrites) {
-    if (hasOnlyDeletes(refusedWrites)) {
-      // A full store admits deletes with the record of their key, and so also their fence.
-      writes.delete(IdempotencyRecord.ABSENT_KEY);
-    }
-    writes.putInternalRecord(recordKey, IdempotencyRecord.encodeFence(), key.lifetime());
+  void commitFence() {
+    commitFence(IdempotencyRecords.createUnusedCondition(recordKey));
+  }
+
+  /** {@code firstCondition} holds only if the key is unused. */
+  void commitFence(Condition firstCondition) {
+    writes.delete(recordKey);
     writes.seal();
-    replaceVersion(expectedVersion);
-  }
-
-  private boolean hasOnlyDeletes(WriteBuffer refusedWrites) {
-    return !refusedWrites.isEmpty()
-        && refusedWrites.getCounterUpdates().isEmpty()
-        && refusedWrites.getMutations().stream()
-            .allMatch(mutation -> mutation.isDelete() || mutation.key().equals(recordKey));
-  }
-
-  private void replaceVersion(long expectedVersion) {
-    conditions = List.of(Condition.ofVersion(recordKey, expectedVersion));
+    conditions = List.of(firstCondition);
     sendCommit();
   }
 
@@ -105,9 +98,9 @@ final class IdempotencyFence<T extends @Nullable Object> implements Commit.Liste
     Outcome outcome = reply.outcome();
     contender.finishAttempt(reply);
     if (outcome.verdict() == Verdict.COMMITTED) {
-      onCommit.run();
+      onFinal.accept(!isConditionFresh);
     } else if (!reply.mismatches().isEmpty()) {
-      handleMismatch(reply.mismatches().get(0));
+      handleMismatch(reply.mismatches().get(0), reply.snapshot());
     } else if (outcome.verdict() == Verdict.CONFLICT
         && contender.recordConflict(outcome, /* attemptNanos= */ 0)) {
       contender.awaitTurn(
@@ -129,6 +122,10 @@ final class IdempotencyFence<T extends @Nullable Object> implements Commit.Liste
       // The caller's writes have no effect in any case. After the deadline, this fails as not
       // applied.
       sendCommit();
+    } else if (failure instanceof NotAppliedException denial
+        && denial.getReason() == Reason.PERMISSION_DENIED) {
+      // A client that cannot commit repeats no commit. It only looks the key up.
+      onFinal.accept(false);
     } else {
       result.completeExceptionally(
           failure instanceof NotAppliedException refusal && !retries.isEmpty()
@@ -137,16 +134,22 @@ final class IdempotencyFence<T extends @Nullable Object> implements Commit.Liste
     }
   }
 
-  private void handleMismatch(Mismatch mismatch) {
-    if (isVersionFresh && IdempotencyRecord.isFence(mismatch.record().value())) {
-      // A concurrent call has written this fence since, and it aborts the same commits.
-      onCommit.run();
-    } else if (IdempotencyRecords.isUnused(mismatch)) {
-      isVersionFresh = true;
-      replaceVersion(mismatch.record().version());
-    } else {
+  private void handleMismatch(Mismatch mismatch, long snapshot) {
+    VersionedValue record = mismatch.record();
+    if (!IdempotencyRecords.isUnused(mismatch)) {
       IdempotencyRecords.lookUpDuplicate(
           session, options, deadlineNanos, key, retries, result, this::sendCommit);
+    } else if (isConditionFresh && !record.isOmitted()) {
+      // A concurrent call has written a fence since, which aborts the same commits.
+      onFinal.accept(false);
+    } else {
+      isConditionFresh = true;
+      conditions =
+          List.of(
+              record.isPresent()
+                  ? Condition.ofVersion(recordKey, record.version())
+                  : Condition.ofAbsenceSince(recordKey, snapshot));
+      sendCommit();
     }
   }
 

@@ -8,8 +8,10 @@ import io.sealstore.client.Retry;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.TransactionResult;
 import io.sealstore.client.VersionedRecord;
+import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
 import io.sealstore.protocol.transaction.Mismatch;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -17,7 +19,27 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes and interprets the {@link IdempotencyRecord} of a transaction. */
 final class IdempotencyRecords {
+  /** Stands for the origin position of a commit until that is known. */
+  private static final long ORIGIN_POSITION = Long.MAX_VALUE;
+
   private IdempotencyRecords() {}
+
+  /** Returns the condition that neither a commit nor a fence follows a commit's origin position. */
+  static Condition createUnusedCondition(Key recordKey) {
+    return Condition.ofAbsenceSince(recordKey, ORIGIN_POSITION);
+  }
+
+  /** Puts {@code originPosition} into a first condition from {@link #createUnusedCondition}. */
+  static List<Condition> bindOrigin(List<Condition> conditions, long originPosition) {
+    if (conditions.isEmpty()
+        || conditions.get(0).kind() != Condition.Kind.ABSENT_SINCE
+        || conditions.get(0).version() != ORIGIN_POSITION) {
+      return conditions;
+    }
+    List<Condition> boundConditions = new ArrayList<>(conditions);
+    boundConditions.set(0, Condition.ofAbsenceSince(conditions.get(0).key(), originPosition));
+    return boundConditions;
+  }
 
   /**
    * Adds the record of {@code key} to {@code writes}, unless there is no key or nothing is written.
@@ -41,8 +63,7 @@ final class IdempotencyRecords {
 
   /** Returns whether {@code mismatch}, of the first condition of a commit, shows an unused key. */
   static boolean isUnused(Mismatch mismatch) {
-    return mismatch.record().version() == VersionedRecord.ABSENT_VERSION
-        || IdempotencyRecord.isFence(mismatch.record().value());
+    return !mismatch.record().isPresent() || IdempotencyRecord.isFence(mismatch.record().value());
   }
 
   /** Completes a transaction as a repeat, or runs {@code onAbsence} if {@code key} is unused. */

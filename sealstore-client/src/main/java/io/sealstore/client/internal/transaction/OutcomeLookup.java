@@ -25,18 +25,42 @@ final class OutcomeLookup extends Request {
   private final Session session;
   private final String transactionId;
   private final PrintableIds.ParsedId id;
-  private final CompletableFuture<Optional<Position>> result = new CompletableFuture<>();
+  private final CompletableFuture<Outcome> result = new CompletableFuture<>();
 
   OutcomeLookup(Session session, TransactionOptions options, String transactionId) {
+    this(session, options, PrintableIds.parseId(transactionId), transactionId);
+  }
+
+  OutcomeLookup(Session session, TransactionOptions options, PrintableIds.ParsedId id) {
+    this(session, options, id, PrintableIds.formatId(id.cancellation(), id.logId()));
+  }
+
+  private OutcomeLookup(
+      Session session, TransactionOptions options, PrintableIds.ParsedId id, String transactionId) {
     // New commits use up the time in which the log knows the outcome, so they must not displace
     // this.
     super(session, Priority.HIGH, session.computeDeadlineNanos(options));
     this.session = session;
     this.transactionId = transactionId;
-    this.id = PrintableIds.parseId(transactionId);
+    this.id = id;
   }
 
   CompletableFuture<Optional<Position>> startLookup() {
+    var position = new CompletableFuture<Optional<Position>>();
+    // Unlike a dependent stage, this passes a failure on without a wrapper.
+    var unused =
+        result.handle((outcome, failure) ->
+            failure != null
+                ? position.completeExceptionally(failure)
+                : position.complete(
+                    outcome.verdict() == Verdict.COMMITTED
+                        ? Optional.of(new Position(outcome.position()))
+                        : Optional.empty()));
+    session.dispatcher.dispatchRequest(this);
+    return position;
+  }
+
+  CompletableFuture<Outcome> fetchOutcome() {
     session.dispatcher.dispatchRequest(this);
     return result;
   }
@@ -79,9 +103,7 @@ final class OutcomeLookup extends Request {
               transactionId, "the cluster has forgotten it", /* isForgotten= */ true));
     } else {
       session.advanceKnownPosition(outcome.position());
-      boolean isCommitted = outcome.verdict() == Verdict.COMMITTED;
-      result.complete(
-          isCommitted ? Optional.of(new Position(outcome.position())) : Optional.empty());
+      result.complete(outcome);
     }
   }
 

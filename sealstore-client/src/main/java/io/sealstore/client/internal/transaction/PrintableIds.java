@@ -26,13 +26,26 @@ public final class PrintableIds {
           "01[0-9a-f]{" + (2 * VERSION_1_BYTES - 2) + "}|02[0-9a-f]{" + (2 * SIZE_BYTES - 2) + "}");
 
   /** The cancellation of a record, and the only log in which it may be appended. */
-  record ParsedId(TransactionRecord cancellation, long logId) {}
+  record ParsedId(TransactionRecord cancellation, long logId) {
+    /** Returns this single-use id for one request. The caller's form has the fingerprint 0. */
+    ParsedId withFingerprint(long fingerprint) {
+      TransactionId id = cancellation.id();
+      if (!id.isSingleUse()) {
+        throw new IllegalArgumentException(
+            "transactionId=%s is that of an earlier commit; create a new one"
+                .formatted(formatId(cancellation, logId)));
+      }
+      var requestId = new TransactionId(id.clientId(), id.slot(), fingerprint >>> 1 | 1);
+      return new ParsedId(
+          TransactionRecord.ofCancellation(requestId, cancellation.originPosition()), logId);
+    }
+  }
 
   private PrintableIds() {}
 
   /** Returns the id that {@link #parseCancellation} accepts. */
   public static String formatId(TransactionRecord record, long logId) {
-    TransactionId id = record.id();
+    TransactionId id = record.id().withoutFingerprint();
     ByteBuffer buffer = ByteBuffer.allocate(SIZE_BYTES).put(VERSION).putLong(id.clientId());
     buffer.putInt(id.slot()).putLong(id.sequence()).putLong(record.originPosition()).putLong(logId);
     return HexFormat.of().formatHex(buffer.putInt(computeChecksum(buffer)).array());

@@ -147,7 +147,8 @@ final class Repeat<T extends @Nullable Object> {
               && refusal.getReason() == NotAppliedException.Reason.IDEMPOTENCY_KEY_REUSED) {
             result.completeExceptionally(failure);
           } else {
-            answerWithoutKey(String.valueOf(failure.getMessage()));
+            // The key may have been deleted on purpose, which would make this call a new request.
+            reportUnknownKey(String.valueOf(failure.getMessage()));
           }
           return null;
         });
@@ -155,25 +156,25 @@ final class Repeat<T extends @Nullable Object> {
 
   private void handleAbsentKey() {
     long nowNanos = session.environment.getNanoTime();
-    if (commits.stream().anyMatch(commit -> commit.mayHaveExpired(nowNanos))) {
-      answerWithoutKey("its idempotency key may have expired");
-    } else {
+    if (commits.stream().noneMatch(commit -> commit.mayHaveExpired(nowNanos))) {
       commits.forEach(session.unresolvedCommits::removeCommit);
       start.run();
+    } else if (knownDuplicate != null) {
+      commits.forEach(session.unresolvedCommits::removeCommit);
+      result.complete(knownDuplicate);
+    } else {
+      reportUnknownKey("its idempotency key may have expired");
     }
   }
 
-  private void answerWithoutKey(String detail) {
-    if (knownDuplicate != null) {
-      commits.forEach(session.unresolvedCommits::removeCommit);
-      result.complete(knownDuplicate);
-      return;
-    }
+  private void reportUnknownKey(String detail) {
+    boolean isForgotten = knownDuplicate == null;
+    String prefix =
+        isForgotten
+            ? "the cluster has forgotten it, and "
+            : "it is unknown whether this call repeats it, because its key cannot be read: ";
     reportUnknownOutcome(
-        new OutcomeUnknownException(
-            commits.get(0).transactionId,
-            "the cluster has forgotten it, and " + detail,
-            /* isForgotten= */ true));
+        new OutcomeUnknownException(commits.get(0).transactionId, prefix + detail, isForgotten));
   }
 
   private void reportUnknownOutcome(@Nullable Throwable failure) {

@@ -8,7 +8,6 @@ import io.sealstore.protocol.transaction.SnapshotSelector;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
 import java.util.List;
-import java.util.random.RandomGenerator;
 
 /**
  * Creates an id and an origin position (rule 9) that belong to no session. The origin follows a
@@ -29,9 +28,8 @@ final class TransactionIdRequest extends SingleRequest<String> {
   protected void handleReply(ClientMessage reply) {
     long originPosition = ((ReadReply) reply).snapshot();
     session.recordRecentPosition(originPosition);
-    RandomGenerator random = session.environment.getRandom();
-    // Each id has a slot of its own, because nothing orders the uses of a shared one.
-    var id = new TransactionId(random.nextLong(), 0, random.nextLong(1, Long.MAX_VALUE / 2));
+    long clientId = session.environment.getRandom().nextLong();
+    var id = new TransactionId(clientId, TransactionId.SINGLE_USE_SLOT, /* sequence= */ 0);
     result.complete(
         PrintableIds.formatId(
             TransactionRecord.ofCancellation(id, originPosition), session.environment.getLogId()));

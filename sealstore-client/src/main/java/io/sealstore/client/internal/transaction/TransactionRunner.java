@@ -23,6 +23,7 @@ import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.RetryRead;
 import io.sealstore.protocol.transaction.Verdict;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -52,9 +53,6 @@ final class TransactionRunner<T extends @Nullable Object>
 
   private @Nullable CompletableFuture<Optional<VersionedRecord>> idempotencyLookup;
   private @Nullable VersionedRecord idempotencyRecord;
-
-  /** The version with which an attempt has last found the idempotency key unused. */
-  private long unusedKeyVersion = VersionedRecord.ABSENT_VERSION;
 
   private @Nullable CommitReply conflictReply;
   private @Nullable StageWait stageWait;
@@ -171,14 +169,7 @@ final class TransactionRunner<T extends @Nullable Object>
         && (notApplied.getReason() == Reason.CONFLICT
             || notApplied.getReason() == Reason.SNAPSHOT_TOO_OLD)) {
       // The last attempt may have lost to a concurrent repeat.
-      IdempotencyRecords.lookUpDuplicate(
-          session,
-          options,
-          deadlineNanos,
-          options.idempotencyKey(),
-          retries,
-          result,
-          () -> failTransaction(notApplied));
+      lookUpDuplicate(() -> failTransaction(notApplied));
     } else {
       failTransaction(notApplied);
     }
@@ -316,9 +307,6 @@ final class TransactionRunner<T extends @Nullable Object>
             if (idempotencyRecord != null) {
               attempt.retainRead(idempotencyRecord.key());
             }
-          } else {
-            unusedKeyVersion =
-                record.map(VersionedRecord::version).orElse(VersionedRecord.ABSENT_VERSION);
           }
           finishAttempt();
           return null;
@@ -345,7 +333,8 @@ final class TransactionRunner<T extends @Nullable Object>
       returnWithoutWrites(attempt.getSnapshot());
     } else if (!attempt.hasUntrackedReads() && attempt.reads.isWithinLimit()) {
       session.counters.validations.increment();
-      session.dispatcher.submitRequest(new Validation(attempt, this));
+      session.dispatcher.submitRequest(
+          new Validation(attempt, attempt.reads.createReadSet(), this));
     } else {
       retryTransaction(new Retry(Retry.Cause.UNVALIDATED_READS, Optional.empty()));
     }
@@ -372,6 +361,10 @@ final class TransactionRunner<T extends @Nullable Object>
   }
 
   private void commitAttempt() {
+    commitAttempt(attempt.hasSnapshot() ? attempt.getSnapshot() : RecentPosition.NO_POSITION);
+  }
+
+  private void commitAttempt(long snapshot) {
     var contention = new Contention(contender.getReservationId(), !canRetry());
     var commit =
         new Commit(session, options.priority(), deadlineNanos, attempt.writes, contention, this);
@@ -389,7 +382,7 @@ final class TransactionRunner<T extends @Nullable Object>
     }
     commit.commitWithReads(
         attempt.getLogId(),
-        attempt.getSnapshot(),
+        snapshot,
         attemptNanos,
         reads,
         attempt.reads.computeBucketMask(),
@@ -441,11 +434,73 @@ final class TransactionRunner<T extends @Nullable Object>
           this::handleFailure);
     } else if (canRetry()) {
       retryTransaction(retry);
+    } else if (isCommitConflict && isIdempotencyRecord(conflictKey)) {
+      lookUpDuplicate(() ->
+          contender.awaitTurn(
+              attempt.reads.createReadSet(),
+              attempt.writes,
+              0,
+              null,
+              position -> validateCallerReads(outcome.causeHash()),
+              this::handleFailure));
     } else {
       String detail =
           "a concurrent transaction wrote the key; attemptCount=" + (retries.size() + 1);
       handleFailure(new NotAppliedException(Reason.CONFLICT, retry.key().orElse(null), detail));
     }
+  }
+
+  private boolean isIdempotencyRecord(@Nullable Key key) {
+    return options.idempotencyKey() != null
+        && IdempotencyRecord.createKey(options.idempotencyKey().name()).equals(key);
+  }
+
+  /** A fence changes nothing that the function has read, so it does not fail the last attempt. */
+  private void validateCallerReads(long recordHash) {
+    ReadSet reads = attempt.reads.createReadSet();
+    long[] callerHashes =
+        Arrays.stream(reads.keyHashes()).filter(hash -> hash != recordHash).toArray();
+    var listener =
+        new Validation.Listener() {
+          @Override
+          public void handleValidation(long barrierSnapshot, Outcome outcome) {
+            commitAfterValidation(barrierSnapshot, outcome);
+          }
+
+          @Override
+          public void handleFailure(RuntimeException failure) {
+            TransactionRunner.this.handleFailure(failure);
+          }
+        };
+    session.dispatcher.submitRequest(
+        new Validation(attempt, new ReadSet(callerHashes, reads.ranges()), listener));
+  }
+
+  private void commitAfterValidation(long snapshot, Outcome outcome) {
+    if (outcome.verdict() == Verdict.COMMITTED) {
+      // If the key is unused now, it was so at the snapshot, or the commit conflicts.
+      lookUpDuplicate(() -> commitAttempt(snapshot));
+    } else {
+      retryAfterAbort(outcome, /* isCommitConflict= */ false);
+    }
+  }
+
+  /** Completes this transaction as a repeat, or runs {@code onAbsence} if its key is unused. */
+  private void lookUpDuplicate(Runnable onAbsence) {
+    var duplicate = new CompletableFuture<TransactionResult<T>>();
+    IdempotencyRecords.lookUpDuplicate(
+        session,
+        options,
+        deadlineNanos,
+        requireNonNull(options.idempotencyKey()),
+        retries,
+        duplicate,
+        onAbsence);
+    var unused =
+        duplicate.handle((value, failure) -> {
+          contender.abandonTurn();
+          return failure == null ? result.complete(value) : result.completeExceptionally(failure);
+        });
   }
 
   private void retryInTurn(long position, Retry retry) {
@@ -522,8 +577,9 @@ final class TransactionRunner<T extends @Nullable Object>
     if (key == null) {
       report.run();
     } else {
-      new IdempotencyFence<T>(session, options, deadlineNanos, key, retries, result, report)
-          .commitFence(unusedKeyVersion, attempt.writes);
+      new IdempotencyFence<T>(
+              session, options, deadlineNanos, key, retries, result, unused -> report.run())
+          .commitFence();
     }
   }
 

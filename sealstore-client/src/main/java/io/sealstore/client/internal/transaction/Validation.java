@@ -7,8 +7,9 @@ import io.sealstore.protocol.message.ClientMessage;
 import io.sealstore.protocol.message.ClientMessage.ValidateReply;
 import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.transaction.Outcome;
+import io.sealstore.protocol.transaction.ReadSet;
 
-/** Checks after a barrier that the reads of an attempt without writes are still current. */
+/** Checks after a barrier that the reads of an attempt are still current. */
 final class Validation extends Request {
   /** Receives exactly one call. */
   interface Listener {
@@ -18,21 +19,22 @@ final class Validation extends Request {
   }
 
   private final Attempt attempt;
+  private final ReadSet reads;
   private final Listener listener;
 
-  Validation(Attempt attempt, Listener listener) {
+  Validation(Attempt attempt, ReadSet reads, Listener listener) {
     super(
         attempt.transaction.getSession(),
         attempt.transaction.getOptions().priority(),
         attempt.transaction.getDeadlineNanos());
     this.attempt = attempt;
+    this.reads = reads;
     this.listener = listener;
   }
 
   @Override
   protected ClientMessage createMessage(long requestId) {
-    return new ValidateRequest(
-        requestId, priority, attempt.getSnapshot(), attempt.reads.createReadSet());
+    return new ValidateRequest(requestId, priority, attempt.getSnapshot(), reads);
   }
 
   @Override

@@ -7,6 +7,7 @@ import static io.sealstore.client.internal.ScriptedCluster.SNAPSHOT;
 import static io.sealstore.client.internal.ScriptedCluster.getFailure;
 import static io.sealstore.client.internal.ScriptedCluster.getValue;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.sealstore.Key;
 import io.sealstore.client.IdempotencyKey;
@@ -53,9 +54,27 @@ class FixedTransactionIdTest {
     TransactionRecord cancellation = cluster.acceptCommit().transaction();
 
     assertThat(List.of(refused, committed, cancellation))
-        .allMatch(record -> record.id().equals(cancellation.id()))
+        .allMatch(record -> record.id().withoutFingerprint().equals(cancellation.id()))
         .allMatch(record -> record.originPosition() == SNAPSHOT);
+    assertThat(refused.id()).isEqualTo(committed.id());
     assertThat(getValue(result).position().value()).isEqualTo(POSITION);
+  }
+
+  @Test
+  void namesCallersIdInUnknownOutcome() {
+    String id = createId();
+    var result = startCommit(DEFAULT, id);
+    cluster.advanceTime(11_000);
+
+    assertThat(getFailure(result, OutcomeUnknownException.class).getTransactionId()).isEqualTo(id);
+  }
+
+  @Test
+  void refusesIdOfSessionSlot() {
+    var record = TransactionRecord.ofCancellation(new TransactionId(1, 0, 1), SNAPSHOT);
+    String id = PrintableIds.formatId(record, cluster.environment.getLogId());
+
+    assertThatIllegalArgumentException().isThrownBy(() -> startCommit(DEFAULT, id));
   }
 
   @ParameterizedTest
@@ -158,7 +177,6 @@ class FixedTransactionIdTest {
     var unused =
         startCommit(
             DEFAULT.withIdempotencyKey(IdempotencyKey.of("k").withoutFingerprint()), createId());
-    cluster.answerRead(SNAPSHOT, VersionedValue.ABSENT);
 
     byte[] value = cluster.acceptCommit().transaction().mutations().get(1).value();
     assertThat(IdempotencyRecord.decodeValue(value).fingerprint()).isEmpty();

@@ -24,6 +24,7 @@ import io.sealstore.client.internal.ScriptedCluster;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReadRequest;
 import io.sealstore.protocol.message.ClientMessage.Refusal;
+import io.sealstore.protocol.message.ClientMessage.ReserveRequest;
 import io.sealstore.protocol.message.ClientMessage.ValidateReply;
 import io.sealstore.protocol.message.ClientMessage.ValidateRequest;
 import io.sealstore.protocol.transaction.IdempotencyRecord;
@@ -40,7 +41,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Calls that repeat an idempotency key. */
 class RepeatTest {
@@ -105,13 +105,13 @@ class RepeatTest {
   }
 
   @Test
-  void omitsIdempotencyRecordFromConflict() {
+  void omitsIdempotencyRecordFromFailure() {
     var result =
         cluster.client.runTransaction(OPTIONS.withMaxAttemptCount(1), RepeatTest::sellFreeSeat);
     cluster.answerRead(SNAPSHOT, ABSENT, ABSENT);
     cluster.answerCommit(Verdict.CONFLICT, RECORD_KEY.getHash(), /* isFromLog= */ false);
     cluster.answerRead(SNAPSHOT, ABSENT);
-    cluster.acceptFence();
+    cluster.refuseRequest(ReserveRequest.class, Refusal.Reason.INVALID_REQUEST);
 
     assertThat(getFailure(result, NotAppliedException.class).getKey()).isEmpty();
   }
@@ -133,12 +133,13 @@ class RepeatTest {
       cluster.refuseRequest(ReadRequest.class, Refusal.Reason.INVALID_REQUEST);
     }
 
-    if (verdict == Verdict.COMMITTED) {
+    if (verdict == Verdict.COMMITTED && isKeyExpired) {
       assertThat(getValue(repeat).kind()).isEqualTo(TransactionResult.Kind.DUPLICATE);
       assertThat(getValue(repeat).position().value()).isEqualTo(POSITION);
       assertThat(getValue(repeat).storedResult()).contains(new byte[] {7});
     } else {
-      assertThat(getFailure(repeat, OutcomeUnknownException.class).isForgotten()).isTrue();
+      assertThat(getFailure(repeat, OutcomeUnknownException.class).isForgotten())
+          .isEqualTo(verdict == Verdict.UNKNOWN);
     }
   }
 
@@ -240,7 +241,6 @@ class RepeatTest {
   }
 
   @Test
-  @ExpectedToFail("repeat-false-duplicate-after-key-lifetime")
   void reportsNoDuplicateIfKeyMayHaveBeenDeleted() {
     loseCommit();
 
@@ -248,7 +248,24 @@ class RepeatTest {
     cluster.acceptCommit();
     cluster.refuseRequest(ReadRequest.class, Refusal.Reason.INVALID_REQUEST);
 
-    assertThat(result).isCompletedExceptionally();
+    assertThat(getFailure(result, OutcomeUnknownException.class).isForgotten()).isFalse();
+
+    var repeat = cluster.client.runTransaction(OPTIONS, RepeatTest::sellFreeSeat);
+    cluster.acceptCommit();
+    cluster.answerRead(LATER_SNAPSHOT, RECORD);
+
+    assertThat(getValue(repeat).isDuplicate()).isTrue();
+  }
+
+  @Test
+  void returnsResultWithoutWritesToClientWithReadOnlyAccess() {
+    var result =
+        cluster.client.runTransaction(
+            OPTIONS.withReadMode(ReadMode.BARRIER), RepeatTest::sellFreeSeat);
+    cluster.answerRead(SNAPSHOT, ABSENT, createValue("held"));
+    cluster.refuseRequest(CommitRequest.class, Refusal.Reason.PERMISSION_DENIED);
+
+    assertThat(getValue(result).value()).isFalse();
   }
 
   private TransactionRecord loseCommit() {
