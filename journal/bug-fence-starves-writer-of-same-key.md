@@ -1,12 +1,19 @@
 # fence-starves-writer-of-same-key
 
-**Found by** an independent tester (a model) of the fences. Version 0.2.0 does not have it. It is open, and no fix was attempted.
+**Found by** an independent tester (a model) of the fences. Version 0.2.0 does not have it.
 
-**Symptom.** While four or more Python clients poll an idempotency key with a function without writes, the client that commits under that key times out.
+**Symptom.** While four or more Python clients polled an idempotency key with a function without writes, the client that committed under that key timed out.
 
-**Cause.** Each poll commits a [fence](bug-java-payment-repeat-not-held.md), which cancels every earlier id. The writer's reservation does not claim the key's record.
-Fences stay, because they prevent a wrong answer, and this is a timeout without effect.
+**Cause.** Each poll commits a [fence](bug-java-payment-repeat-not-held.md), which must cancel every earlier id. The writer's reservation did not claim the key's record.
 
-**Idea.** Claim the key's record in the reservation, so that fences wait for the writer's turn.
+**Fix.** `/v1/reserve` takes the `idempotencyKey`, so fences wait for the writer's turn, in which it fetches its id. The tester's case now commits in 9 attempts.
 
-**Test.** `RepeatScenarioTest.commitsWithIdWhileOtherClientPollsKey`, expected to fail. Its writer takes no reservation, so that fix must extend it.
+The same mistake, that a fence was treated as a harmless or as a real conflict, was in two more places:
+
+- A conditional commit without an id was sent again after each fence, and never queued. It now does.
+- A fence failed the last attempt of a function with a `CONFLICT` that named no key. That attempt now takes a turn, validates the function's own reads, and commits at the new snapshot.
+
+**Cost.** Only a call that meets a fence takes those round trips.
+
+**Tests.** In `RepeatScenarioTest`, `commitsWithIdInTurnWhileOtherClientsPollKey` and the two `commitsOnlyAttempt...`; in Python, `test_commits_while_other_calls_poll_its_idempotency_key`.
+The first replaces a test whose writer took no turn and met a fence before every attempt, which no correct system can commit.

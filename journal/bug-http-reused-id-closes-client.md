@@ -9,9 +9,11 @@
 **Fix.** Such a verdict is reported as a cancelled id. The service opens a new connection if the last one has ended, whatever the error was. A commit with a fixed id no longer
 serves later reads locally, because its verdict can be that of other writes.
 
-**What remains.** Another request under an id that has committed gets that commit's position and writes nothing. The client table holds no fingerprint, so the manual says that an id names one request.
+**A wrong answer remained:** another request under an id that had committed got that commit's position and wrote nothing. The client table has no column for a fingerprint,
+but an id in a slot of its own does not need its sequence. Such ids now use slot 2^31 - 1, the sequence is a hash of the conditions and writes, and replay tells a record with another
+one that the commit is not its own. The answer is 422, because after a 409 a caller would send the request again under a new id. The id from a 504 is no longer accepted for a commit.
 
-**Cost.** None.
+**Cost.** One SHA-256 of each request with an id. No earlier log has that slot, so their verdicts are unchanged.
 
 **Tests.** `FixedTransactionIdTest.reportsBoundOfOtherRequestWithSameId` and the one after it; `ApiClientsTest`.
-`RepeatScenarioTest.refusesOtherRequestWithCommittedId` shows the remainder, and is expected to fail.
+`RepeatScenarioTest.refusesOtherRequestWithCommittedId` and the one after it; `single_use_id_model.pml`.

@@ -29,10 +29,10 @@ fence, a record of one byte that every client reads as an unused key (`Idempoten
 | A fence that expires at once, and an `UnchangedRange` condition since the origin | It needs no memory, but adds a range read to every conditional commit with a key, and fails when a reader's snapshots are discarded. Not built. |
 | A fixed number of fences that keys share | The refusals of a sold-out sale would abort unrelated commits. |
 
-**What cannot be final.** A repeat that times out or is refused for capacity cannot write. It does not know that it is a repeat, and has no id to report as unknown. It says to try again.
-A fence also ends with its key, by expiry or deletion, as the record of a commit does.
+That record caused four more bugs, so the fence is now [a delete that leaves a tombstone](bug-fence-removed-before-lifetime.md), a combination of the first two options.
 
-**Cost.** A refusal is a commit, and takes the memory of a key (117 bytes) for the key's lifetime. While disks or that shard are full, such a call fails with `DISK_FULL` or `MEMORY_FULL`.
-A conditional commit that meets a fence needs a second round trip. In the example and the recipe, a refused order id or payment id stays refused.
+**What cannot be final.** A repeat that times out or is refused for capacity cannot write. It does not know that it is a repeat, and has no id to report as unknown. It says to try again.
+
+**Cost.** A refusal is a commit. A conditional commit that meets a fence needs a second round trip. In the example and the recipe, a refused order id or payment id stays refused.
 
 **Tests.** `RepeatScenarioTest`, `LateCommitTest`, `DataModellingTest`, in `RepeatTest` the last two, and `idempotency_model.pml`.

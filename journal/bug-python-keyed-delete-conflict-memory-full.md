@@ -2,14 +2,16 @@
 
 **Found by** an independent tester (a model) of the clients. No release had it.
 
-**Symptom.** With a full reader, a Python transaction that had an idempotency key and only deleted failed with `memory_full` after one conflict.
+**Symptom.** With a full reader, a Python transaction that had an idempotency key and only deleted failed with `memory_full` after one conflict. So did any function with a key and
+without writes. With `read-only` credentials, such a Java function failed with `PERMISSION_DENIED`. And each lost attempt of a Python transaction with a key appended two records.
 
-**Cause.** The failed condition needed a [fence](bug-java-payment-repeat-not-held.md), which was refused as a put.
+**Cause.** A call that commits nothing needs a [fence](bug-java-payment-repeat-not-held.md), which was a put. A fixed id was also cancelled separately.
 
-**Fix.** The fence of a call that only deletes is itself a delete with a key, which a full store admits. It takes no more memory than the call would have.
-Admitting every fence would let the refusals of a sold-out sale exceed the memory limit.
+**Fix.** My first fix admitted only the fences of calls that tried to delete. Now [every fence is a delete](bug-fence-removed-before-lifetime.md).
+A client that may not commit cannot be repeating a commit, so its call only looks the key up, as in 0.2.0.
+A fence that commits under the condition of a fixed id shows that no copy has committed and stops all others, so no cancellation follows.
 
-**What remains.** A function with a key and without any write fails while the key's shard or the disks are full.
+**Limit.** While the disks refuse deletes too, such a call fails with `DISK_FULL`. Only a write can stop an earlier commit, so any other answer could be wrong.
 
-**Test.** `FullMemoryScenarioTest.reportsFailedConditionOfDeleteWithIdempotencyKeyOfAnyShard`.
-`runsFunctionWithoutWritesWithIdempotencyKeyOfAnyShard` shows the remainder, and is expected to fail.
+**Tests.** `FullMemoryScenarioTest.runsFunctionWithoutWritesWithIdempotencyKeyOfAnyShard` and `reportsFailedConditionOfDeleteWithIdempotencyKeyOfAnyShard`;
+`RepeatTest.returnsResultWithoutWritesToClientWithReadOnlyAccess`; `RepeatScenarioTest.appendsOneRecordForFailedConditionWithId`.

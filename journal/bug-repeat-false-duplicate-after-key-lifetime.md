@@ -8,9 +8,11 @@
 
 **Fix.** The age is tested once, first. A commit that was last reported over a lifetime ago is only cancelled, in Java and in Python.
 
-**What remains.** Within the lifetime, a call whose key was deleted on purpose and cannot be read is still answered from memory. The client cannot tell it from a repeat.
+Within the lifetime, a call whose key was deleted on purpose and could not be read was still answered from memory. The client cannot tell it from a repeat, so it now says so,
+with `OutcomeUnknownException`, and remembers the commit for the next repeat.
 
-**Cost.** None.
+**Cost.** A true repeat whose key cannot be read needs another repeat, or `resolveOutcome`.
 
 **Tests.** `RepeatTest.reportsNoEarlierCommitToCallThatFollowsAfterLifetime`; in Python, `test_commits_new_request_with_expired_key_although_lookup_fails`.
-`RepeatTest.reportsNoDuplicateIfKeyMayHaveBeenDeleted` shows the remainder, and is expected to fail.
+`RepeatTest.reportsNoDuplicateIfKeyMayHaveBeenDeleted` shows the second part. Two older tests expected that duplicate, and now expect the exception.
+The simulator accepts a duplicate from memory only once the key can have expired.
