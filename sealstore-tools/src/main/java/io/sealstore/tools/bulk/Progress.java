@@ -3,7 +3,7 @@ package io.sealstore.tools.bulk;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 /** Prints the progress of a long operation to standard error, about once a second. */
-public final class Progress {
+public class Progress {
   private static final long INTERVAL_NANOS = SECONDS.toNanos(1);
 
   private final long startNanos = System.nanoTime();
