@@ -13,4 +13,4 @@ Splitting the range was the first idea. It needs a new manifest format, and verd
 
 **Cost.** None.
 
-**Test.** `BackupSeriesTest.restoresEmptyStateAtPositionWithinRestore`. It replaces one that expected the split.
+**Tests.** `BackupSeriesTest.restoresEmptyStateAtPositionWithinRestore`, which replaces one that expected the split, and `InterruptedRestoreTest.refusesToRestoreBackupOfIncompleteRestore`.

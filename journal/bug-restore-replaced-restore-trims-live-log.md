@@ -1,9 +1,21 @@
 # restore-replaced-restore-trims-live-log
 
-**Found by** an independent tester (a model) of the fences. It is open, no fix was attempted, and it has no test.
+**Found by** an independent tester (a model) of the fences.
 
-**Symptom.** A restore that another has replaced still advances the offsets and trims the log of the serving cluster. Recent feed positions get 410. No record is lost.
+**Symptom.** A restore that another had replaced still advanced the offsets and trimmed the log of the serving cluster. Recent feed positions got 410. No record was lost.
 
-**Cause.** The fence excludes only the commits of the replaced restore. `Restore.advanceOffsets` sends administrative requests, which carry no fence.
+**Cause.** The fence excludes only the commits of the replaced restore. `Restore.advanceOffsets` sends administrative requests, which carry no fence, and after a takeover the last
+fenced commit preceded the whole first pass of the replay.
 
-**Idea.** A check of the fence before each request narrows the interval. Only requests that carry the fence close it.
+**Fix.** A fenced commit precedes each of the two requests. The offset is chosen before the first, so a restore that takes over later chooses a higher one, and the late request changes nothing.
+The failure now says "another restore has replaced this one".
+
+The search for the same mistake found that a takeover ended a running restore before it had read its own backup, which might be damaged. It now replays that backup first.
+Taking over within the first pass would save the replay, but would hold two shards in memory.
+
+**What remains.** A process that is suspended exactly between a check and its request, for the whole of another restore, still sends that one request. It equals a `sealstore checkpoint`,
+or a gap if its backup's log was ahead of the calendar. Only a fence in the layout servers and readers would exclude that, which is a protocol change for an effect that subscribers must handle anyway.
+
+**Cost.** A takeover replays its backup twice.
+
+**Tests.** `InterruptedRestoreTest.replacedRestoreLeavesLogOfServingCluster` and `damagedBackupDoesNotEndRunningRestore`.

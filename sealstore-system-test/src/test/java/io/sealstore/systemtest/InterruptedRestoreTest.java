@@ -27,7 +27,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Like every operations command, a restore can be interrupted and repeated. */
 class InterruptedRestoreTest {
@@ -96,7 +95,6 @@ class InterruptedRestoreTest {
   }
 
   @Test
-  @ExpectedToFail("restore-replaced-restore-trims-live-log")
   void replacedRestoreLeavesLogOfServingCluster(@TempDir Path directory) throws Exception {
     try (var target = ProcessCluster.startCluster(directory.resolve("target"), 0);
         var client = target.connectClient()) {
@@ -123,7 +121,6 @@ class InterruptedRestoreTest {
   }
 
   @Test
-  @ExpectedToFail("restore-replaced-restore-trims-live-log")
   void damagedBackupDoesNotEndRunningRestore(@TempDir Path directory) throws Exception {
     Path damaged = Files.createDirectory(directory.resolve("damaged"));
     for (String name : backup.toFile().list()) {

@@ -69,29 +69,32 @@ public final class Restore {
         var writer = new BulkWriter(config, this::recordCommit)) {
       admin.bindToLog();
       Transaction fence = beginInEmptyCluster(client, admin);
+      var replay =
+          new BackupReplay(
+              point.generation().directory(), point.generation().manifest(), settings, progress);
       if (fence == null) {
+        // A damaged backup must not end a restore that still runs.
+        var _ = replay.replayThrough(position, (_, _) -> {});
         writer.requireFence(new RestoreTakeover(config, client, progress).takeOverFence(settings));
       }
-      new BackupReplay(
-              point.generation().directory(), point.generation().manifest(), settings, progress)
-          .replayThrough(
-              position,
-              (store, buckets) -> {
-                // After the first pass, so that most damaged backups leave the cluster unchanged.
-                if (basePosition == 0) {
-                  // An incomplete restore may have left a longer gap.
-                  long startOffset =
-                      Math.max(
-                          chooseStartOffset(admin, point),
-                          client.fetchLatestPosition().getOffset() + 1);
-                  if (fence != null) {
-                    writer.requireFence(setFence(fence));
-                  }
-                  advanceOffsets(admin, startOffset);
-                  lastWritePosition.set(writer.changeFence(-basePosition).value());
-                }
-                writeRecords(store.openCursor(buckets), writer);
-              });
+      replay.replayThrough(
+          position,
+          (store, buckets) -> {
+            // After the first pass, so that most damaged backups leave the cluster unchanged.
+            if (basePosition == 0) {
+              // An incomplete restore may have left a longer gap.
+              long startOffset =
+                  Math.max(
+                      chooseStartOffset(admin, point),
+                      client.fetchLatestPosition().getOffset() + 1);
+              if (fence != null) {
+                writer.requireFence(setFence(fence));
+              }
+              advanceOffsets(admin, writer, startOffset);
+              lastWritePosition.set(writer.changeFence(-basePosition).value());
+            }
+            writeRecords(store.openCursor(buckets), writer);
+          });
       for (long bound : new long[] {position + 1, basePosition}) {
         writer.addRecord(
             BulkRecord.ofCounter(OmittedPositions.createCounterName(omittedBoundCount++), bound));
@@ -139,9 +142,15 @@ public final class Restore {
         Position.getOffset(point.highestPosition()));
   }
 
-  private void advanceOffsets(ClusterAdmin admin, long startOffset)
+  /**
+   * Administrative requests carry no fence, so a check precedes each. A restore that takes over
+   * after the first check chooses its own offset at a later time.
+   */
+  private void advanceOffsets(ClusterAdmin admin, BulkWriter writer, long startOffset)
       throws IOException, InterruptedException {
+    writer.checkFence();
     admin.advanceOffsets(startOffset, ADMIN_TIMEOUT);
+    writer.checkFence();
     // Trims the gap, which takes no time while the cluster is empty.
     var _ = admin.runCheckpoint(ADMIN_TIMEOUT);
     basePosition = Position.getSnapshotAt(startOffset - 1);

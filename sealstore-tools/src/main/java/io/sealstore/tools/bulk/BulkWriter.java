@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.locks.LockSupport;
@@ -107,6 +108,11 @@ public final class BulkWriter implements AutoCloseable {
     return position;
   }
 
+  /** Throws if another restore has taken the fence over. */
+  public void checkFence() {
+    var _ = changeFence(fenceValue);
+  }
+
   /** Returns when all added records are committed. */
   public void finishWrites() {
     queues.stream().filter(queue -> !queue.records.isEmpty()).forEach(this::startCommit);
@@ -140,9 +146,15 @@ public final class BulkWriter implements AutoCloseable {
       try {
         return commitRecords(client, body);
       } catch (CompletionException e) {
-        if (attempt == MAX_ATTEMPT_COUNT
-            || !(e.getCause() instanceof NotAppliedException failure)
-            || failure.getReason() != Reason.OVERLOADED) {
+        if (!(e.getCause() instanceof NotAppliedException failure)) {
+          throw e;
+        }
+        if (failure.getReason() == Reason.OUT_OF_BOUNDS
+            && failure.getKey().equals(Optional.of(RestoreFence.COUNTER_NAME))) {
+          throw new NotAppliedException(
+              Reason.OUT_OF_BOUNDS, null, "another restore has replaced this one");
+        }
+        if (attempt == MAX_ATTEMPT_COUNT || failure.getReason() != Reason.OVERLOADED) {
           throw e;
         }
         LockSupport.parkNanos(attempt * BACKOFF.toNanos());
