@@ -12,7 +12,7 @@
 At first the second setting applied to every command, and `init --hosts a b --tolerance 0` then took the option for two more hosts. The reproduction
 of another bug showed that. `init` is exempt (`InitCommandTest.endsListOfHostsAtNextOption`).
 
-The second setting also made the host lists of `init` consume the following options, which I had not tested. It does not apply to that command.
+`--value=--` was still refused, because picocli compares every value with its end-of-options delimiter. The first `--` is now replaced by a delimiter that no argument can contain.
 
 **Cost.** `--help` after a parameter is a usage error.
 

@@ -94,6 +94,7 @@ public final class SealstoreCommand implements IVersionProvider {
             .setExpandAtFiles(false)
             // A key or a value can start with -h, or be the name of an option.
             .setPosixClusteredShortOptionsAllowed(false)
+            .setEndOfOptionsDelimiter(AmbiguousArguments.END_OF_OPTIONS)
             // The host lists of init end at the next option.
             .setAllowOptionsAsOptionParameters(
                 arguments.length == 0 || !arguments[0].equals("init"))
@@ -104,7 +105,10 @@ public final class SealstoreCommand implements IVersionProvider {
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setParameterExceptionHandler((error, _) -> reportUsageError(error, isJson))
             .setExecutionExceptionHandler((error, _, _) -> reportFailure(error, isJson))
-            .execute(arguments.length == 0 ? new String[] {"--help"} : arguments);
+            .execute(
+                arguments.length == 0
+                    ? new String[] {"--help"}
+                    : AmbiguousArguments.markEndOfOptions(arguments));
     // A PrintStream records a failed write instead of throwing.
     if (System.out.checkError() && exitCode == ExitCode.OK) {
       printError(
@@ -135,7 +139,12 @@ public final class SealstoreCommand implements IVersionProvider {
 
   private static int reportUsageError(ParameterException error, boolean isJson) {
     String commandName = error.getCommandLine().getCommandSpec().qualifiedName();
-    printError(error.getMessage() + " (see '" + commandName + " --help')", isJson);
+    printError(
+        String.valueOf(error.getMessage()).replace(AmbiguousArguments.END_OF_OPTIONS, "--")
+            + " (see '"
+            + commandName
+            + " --help')",
+        isJson);
     return ExitCode.USAGE;
   }
 

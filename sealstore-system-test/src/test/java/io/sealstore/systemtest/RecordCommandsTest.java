@@ -110,7 +110,7 @@ class RecordCommandsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"-hQ7x9Zk", "-VQ7x9Zk", "-h", "--version", "--json"})
+  @ValueSource(strings = {"-hQ7x9Zk", "-VQ7x9Zk", "-h", "--version", "--json", "--"})
   void acceptsTextWithDashOnlyWhereItIsUnambiguous(String text) throws Exception {
     assertThat(cluster.runSubcommand("put", "dash", text, "--value=paid").exitCode()).isEqualTo(2);
     assertThat(cluster.runSubcommand("delete", "dash", text).exitCode()).isEqualTo(2);
