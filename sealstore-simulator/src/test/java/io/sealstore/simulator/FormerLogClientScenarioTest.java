@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.sealstore.Key;
+import io.sealstore.Position;
 import io.sealstore.client.AsyncSealstoreClient;
 import io.sealstore.client.AsyncTransaction;
 import io.sealstore.client.NotAppliedException;
@@ -12,6 +13,7 @@ import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.client.ReadMode;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
 import java.time.Duration;
 import java.util.List;
@@ -149,6 +151,20 @@ class FormerLogClientScenarioTest {
                 STALE_OPTIONS, transaction -> transaction.get(Key.of("records", "record-0")));
 
     assertThat(cluster.waitForResult(read).value()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("former-gateway-feed")
+  void reportsNoTrimOfFormerLogAtResumedGatewayToNewClient() {
+    cluster.getOperator().sendRequest("reader-0", CheckpointRequest::new);
+    cluster.pollUntil(
+        "the log is trimmed",
+        () -> cluster.getNode("storage-0").getHealth().trimOffset() > FORMER_RECORD_COUNT);
+    createLogBesidePausedNodes("gateway-1").forEach(SimulatedNode::resume);
+
+    var page = cluster.connectClient().getApi().readChanges(OPTIONS, new Position(0), Set.of());
+
+    assertThat(cluster.waitForResult(page).logId()).isEqualTo(cluster.getLayout().logId());
   }
 
   @Test

@@ -82,6 +82,23 @@ class RollbackScenarioTest {
     cluster.getNodes(Role.STORAGE).forEach(SimulatedNode::kill);
     List.of("storage-0", "storage-1").forEach(nodeId -> cluster.getNode(nodeId).start());
     declareLost("storage-2");
+
+    assertEpochEndSurvivesTrim(client);
+  }
+
+  /** The disks may have been old copies, and an original one can be mounted later. */
+  @Test
+  @ExpectedToFail("core-returning-node-hides-loss-after-trim")
+  void keepsEndOfEpochWithRestartedReplicasAfterTrim() {
+    var client = new ScenarioClient(cluster);
+    client.commitRecord(0, 10);
+    cluster.getNodes(Role.STORAGE).forEach(SimulatedNode::kill);
+    cluster.getNodes(Role.STORAGE).forEach(SimulatedNode::start);
+
+    assertEpochEndSurvivesTrim(client);
+  }
+
+  private void assertEpochEndSurvivesTrim(ScenarioClient client) {
     cluster.pollUntil("the epoch ends", () -> cluster.getLayout().epoch() > 1);
     long endOffset = cluster.getLogOracle().getLayout(2).startOffset();
     client.commitRecord(1, 10);

@@ -133,6 +133,20 @@ class ProgressTest {
   }
 
   @Test
+  @ExpectedToFail("disks-overwritten-first-block-passes-tail-check")
+  void countsAsOldDiskIfLastGroupIsOverwrittenAndItsOnlySummaryDamaged() throws IOException {
+    Node member = writeLastGroupAndDamageItsSummary();
+    byte[] block = new byte[4096];
+    new SplittableRandom(1).nextBytes(block);
+    member
+        .disk
+        .openFile(member.disk.listLogFiles().getFirst())
+        .write(ByteBuffer.wrap(block), LAST_GROUP_POSITION);
+
+    assertThat(member.restart().sealEpoch(1).hasStartRecord(member.getSelf())).isFalse();
+  }
+
+  @Test
   void keepsIntactLastGroupWhoseOnlySummaryIsDamaged() {
     Node member = writeLastGroupAndDamageItsSummary();
 
@@ -197,7 +211,7 @@ class ProgressTest {
     member.deliver(createWrite(1, 3), createWrite(1, 4));
     fixture.runFor(1);
     assertThat(member.takeAcknowledgedOffsets()).contains(3, 4);
-    member.disk.openFile(NAMES.getFirst()).flipBit(40);
+    member.disk.openFile(NAMES.getFirst()).truncate(40);
     return member;
   }
 
