@@ -39,6 +39,7 @@ bool isLayoutAdmitted[LAYOUT_NODE_COUNT] = true;
 byte formerLayoutDiskCount;
 
 byte clientLog = FORMER;
+byte newClientLog;
 
 byte storedId;   /* the spare's owner file */
 byte processId;
@@ -151,6 +152,15 @@ inline invite_client(index) {
   clientLog = FORMER + index
 }
 
+/* A stale read or a feed, which the paused gateway and reader could answer by themselves. */
+inline serve_first_read(index) {
+#ifndef MUTANT_RULE_15_FIRST_READ_WITHOUT_BARRIER
+  FORMER + index == CURRENT ->
+#endif
+  newClientLog = FORMER + index;
+  CHECK(promise3_consistent_prefix, newClientLog == CURRENT)
+}
+
 active proctype cluster() {
   do
   STEP(restart_spare())
@@ -161,6 +171,7 @@ active proctype cluster() {
 #ifndef WITH_EQUAL_IDS
   STEP(trim_replicas(FORMER, FORMER)) /* the paused reader resumes */
   ANY(2, invite_client)
+  ANY(2, serve_first_read)
 #endif
 #if !defined(WITH_EQUAL_IDS) || defined(WITH_UPGRADED_FORMER_DISK)
   STEP(mount_directory(FORMER, ID_OF(FORMER)))

@@ -139,7 +139,6 @@ class FormerLogClientScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("log-identity: a stale read has no barrier, and a new client knows no log")
   void readsNoFormerRecordAtResumedGatewayWithNewClient() {
     createLogBesidePausedNodes("gateway-1").forEach(SimulatedNode::resume);
 
@@ -154,7 +153,6 @@ class FormerLogClientScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("former-gateway-feed")
   void reportsNoTrimOfFormerLogAtResumedGatewayToNewClient() {
     cluster.getOperator().sendRequest("reader-0", CheckpointRequest::new);
     cluster.pollUntil(

@@ -45,6 +45,7 @@ public final class Environment {
   private Runnable[] orderedFlushHandlers = {};
   private long lastRequestId;
   private long logId = LogIds.NONE;
+  private long senderLogId = LogIds.NONE;
   private LogMismatchHandler logMismatchHandler = this::deliverUnlessConflicting;
 
   public Environment(String nodeId, Scheduler scheduler, Network network, RandomGenerator random) {
@@ -63,6 +64,11 @@ public final class Environment {
   /** Returns the log that this incarnation's state belongs to, or {@link LogIds#NONE}. */
   public long getLogId() {
     return logId;
+  }
+
+  /** For a message handler. Returns whether the sender has not joined this incarnation's log. */
+  public boolean isSenderOutsideLog() {
+    return senderLogId != logId;
   }
 
   /** Every message that is sent from now on carries {@code newLogId}. */
@@ -157,6 +163,7 @@ public final class Environment {
 
   /** For the host. {@code senderLogId} is the sender's log id when it sent {@code message}. */
   public void deliverMessage(Peer sender, long senderLogId, Message message) {
+    this.senderLogId = senderLogId;
     if (senderLogId == logId) {
       deliverMessage(sender, message);
     } else {

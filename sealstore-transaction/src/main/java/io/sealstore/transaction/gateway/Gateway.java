@@ -103,10 +103,10 @@ public final class Gateway {
         admitRead(client, request.requestId(), request.priority(), request.selector(), sizeBytes);
     if (call != null) {
       var options = new ReadRouter.ReadOptions(call.session().id, request.priority());
-      call.session()
-          .startRead(
-              call,
-              () -> router.routeRead(options, request.selector(), request.keys(), call::sendReply));
+      startRead(
+          call,
+          request.selector(),
+          () -> router.routeRead(options, request.selector(), request.keys(), call::sendReply));
     }
   }
 
@@ -118,8 +118,10 @@ public final class Gateway {
     ClientCall call =
         admitRead(client, request.requestId(), request.priority(), request.selector(), sizeBytes);
     if (call != null) {
-      call.session()
-          .startRead(call, () -> router.routeScan(call.session().id, request, call::sendReply));
+      startRead(
+          call,
+          request.selector(),
+          () -> router.routeScan(call.session().id, request, call::sendReply));
     }
   }
 
@@ -128,7 +130,7 @@ public final class Gateway {
     ClientCall call =
         admitRead(client, request.requestId(), request.priority(), request.selector(), sizeBytes);
     if (call != null) {
-      call.session().startRead(call, () -> batcher.overdueGuard.routeTableScan(call, request));
+      startRead(call, request.selector(), () -> batcher.overdueGuard.routeTableScan(call, request));
     }
   }
 
@@ -143,8 +145,27 @@ public final class Gateway {
             true,
             sizeBytes);
     if (call != null) {
-      feed.readChanges(request, call::sendReply);
+      guardFirstRead(call, () -> feed.readChanges(request, call::sendReply)).run();
     }
+  }
+
+  private void startRead(ClientCall call, SnapshotSelector selector, Runnable read) {
+    boolean hasBarrier = selector.mode() == SnapshotSelector.Mode.FRESH;
+    call.session().startRead(call, hasBarrier ? read : guardFirstRead(call, read));
+  }
+
+  /**
+   * A client without a log takes that of its first reply, so a barrier precedes {@code read} then.
+   * It fails if the cluster was created anew while this gateway was paused or cut off (rule 15).
+   */
+  private Runnable guardFirstRead(ClientCall call, Runnable read) {
+    if (!environment.isSenderOutsideLog()) {
+      return read;
+    }
+    return () -> {
+      var _ =
+          barrier.requestBarrier(_ -> read.run(), () -> call.sendReply(ReadRouter.BARRIER_TIMEOUT));
+    };
   }
 
   private void handleValidateRequest(Peer client, ValidateRequest request) {
