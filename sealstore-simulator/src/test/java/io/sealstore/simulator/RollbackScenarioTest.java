@@ -1,6 +1,7 @@
 package io.sealstore.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Segment;
@@ -8,6 +9,7 @@ import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.AdminMessage.DeclareLostRequest;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import io.sealstore.simulator.disk.SimulatedDirectory;
+import io.sealstore.simulator.runtime.Simulation;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -88,7 +90,6 @@ class RollbackScenarioTest {
 
   /** The disks may have been old copies, and an original one can be mounted later. */
   @Test
-  @ExpectedToFail("core-returning-node-hides-loss-after-trim")
   void keepsEndOfEpochWithRestartedReplicasAfterTrim() {
     var client = new ScenarioClient(cluster);
     client.commitRecord(0, 10);
@@ -96,6 +97,33 @@ class RollbackScenarioTest {
     cluster.getNodes(Role.STORAGE).forEach(SimulatedNode::start);
 
     assertEpochEndSurvivesTrim(client);
+  }
+
+  /** This cluster has no oracles, which would report the loss itself. */
+  @Test
+  void refusesOriginalDiskAfterJointRollbackAndTrim() {
+    try (var unchecked = new UpgradedCluster(new Simulation(1), ClusterSpec.of(1, 1, 1, 0))) {
+      unchecked.createLog();
+      Map<SimulatedNode, SimulatedDirectory> copies = new LinkedHashMap<>();
+      unchecked.getNodes().forEach(node -> copies.put(node, node.getDirectory().createCopy()));
+      unchecked.putRecords("lost", 10);
+      unchecked.runFor(Duration.ofSeconds(1));
+      SimulatedNode replica = unchecked.getNode("storage-0");
+      SimulatedDirectory originalDirectory = replica.getDirectory();
+      copies.forEach(SimulatedNode::replaceDirectory);
+      unchecked.getNodes().forEach(SimulatedNode::start);
+      unchecked.putRecords("later", 20);
+      unchecked.advanceEpoch();
+      unchecked.putRecords("later", 20);
+      unchecked.trimLog(30);
+      unchecked.advanceEpoch();
+
+      replica.replaceDirectory(originalDirectory);
+      replica.start();
+
+      assertThatThrownBy(() -> unchecked.runFor(Duration.ofSeconds(5)))
+          .hasStackTraceContaining("acknowledged commits are lost");
+    }
   }
 
   private void assertEpochEndSurvivesTrim(ScenarioClient client) {

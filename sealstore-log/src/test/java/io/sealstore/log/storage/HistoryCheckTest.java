@@ -11,7 +11,6 @@ import io.sealstore.protocol.message.LogMessage.Release;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node returns that has seen epoch 1 release the offsets below 10. */
 class HistoryCheckTest {
@@ -35,15 +34,6 @@ class HistoryCheckTest {
           .withMessageContaining("acknowledged commits are lost");
       node = node.restart();
     }
-  }
-
-  @Test
-  @ExpectedToFail("core-returning-node-hides-loss-after-trim")
-  void reportsDroppedOffsetsAfterTrimWithoutDeclaration() {
-    var layout = fixture.createLayout(4, List.of(new Segment(3, 50, 60, 1, new long[0])));
-
-    assertThatExceptionOfType(IncompatibleDiskException.class)
-        .isThrownBy(() -> node.deliver(layout));
   }
 
   /** Epoch 1 has ended at offset 9, and its segment is trimmed. */

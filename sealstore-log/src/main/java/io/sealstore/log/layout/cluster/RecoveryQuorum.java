@@ -55,8 +55,14 @@ public final class RecoveryQuorum {
    */
   public boolean isReachedForSeal(
       Layout layout, Group stripe, Function<String, @Nullable Member> findReplier) {
-    return countNamedRepliers(stripe, findReplier) >= stripe.members().size() - layout.tolerance()
+    return hasNamedSealQuorum(layout, stripe, findReplier)
         || isReached(layout, stripe, findReplier);
+  }
+
+  /** Returns whether the seal depends on no disk that may be an old copy. */
+  public static boolean hasNamedSealQuorum(
+      Layout layout, Group stripe, Function<String, @Nullable Member> findReplier) {
+    return countNamedRepliers(stripe, findReplier) >= stripe.members().size() - layout.tolerance();
   }
 
   static boolean hasNamedQuorum(

@@ -28,6 +28,9 @@ final class SealMerge {
 
   private static final int RUN_FIELD_COUNT = 3;
 
+  /** They take 3 KB, so that a layout server's state with two layouts fits its reserve file. */
+  static final int MAX_EPOCH_END_COUNT = 100;
+
   private final Layout layout;
   private final int stripeCount;
   private final LongStream.Builder holes = LongStream.builder();
@@ -88,7 +91,7 @@ final class SealMerge {
     return Optional.ofNullable(refusal);
   }
 
-  /** Makes all later layouts state the end of this epoch, for a declared replica that returns. */
+  /** Makes later layouts state the end of this epoch, for a disk that knows more and returns. */
   void keepEpochEnd() {
     keepsEpochEnd = true;
   }
@@ -101,6 +104,10 @@ final class SealMerge {
       allSegments.add(sealedSegment);
     }
     if (keepsEpochEnd) {
+      List<Segment> epochEnds = allSegments.stream().filter(Segment::isEmpty).toList();
+      if (epochEnds.size() >= MAX_EPOCH_END_COUNT) {
+        allSegments.remove(epochEnds.getFirst());
+      }
       allSegments.add(Segment.ofEpochEnd(layout.epoch(), endOffset));
     }
     List<Segment> segments =

@@ -2,7 +2,6 @@ package io.sealstore.log.layout.reconfiguration;
 
 import static io.sealstore.log.Invariants.checkInvariant;
 
-import io.sealstore.log.layout.cluster.Membership;
 import io.sealstore.log.layout.cluster.RecoveryQuorum;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.log.Layout;
@@ -102,8 +101,8 @@ final class SealRound {
                         .toList())
                 .toList(),
             witnessedOffset);
-    if (Membership.of(layout).getReplicas().stream()
-        .anyMatch(replica -> quorum.isDeclaredLost(layout, replica.nodeId()))) {
+    if (!layout.stripes().stream()
+        .allMatch(stripe -> RecoveryQuorum.hasNamedSealQuorum(layout, stripe, this::findReplier))) {
       merge.keepEpochEnd();
     }
     return merge;

@@ -130,6 +130,24 @@ class SealMergeTest {
   }
 
   @Test
+  void keepsOnlyNewestEpochEnds() {
+    Layout layout = LAYOUT;
+    for (int count = 0; count <= SealMerge.MAX_EPOCH_END_COUNT; count++) {
+      var merge =
+          new SealMerge(
+              layout,
+              List.of(List.of(createReply("a", 1, 0, new long[0]))),
+              /* witnessedOffset= */ 1);
+      merge.keepEpochEnd();
+      layout = createNextLayout(merge);
+    }
+
+    assertThat(layout.sealedSegments())
+        .extracting(Segment::epoch)
+        .containsExactlyElementsOf(LongStream.range(2, layout.epoch()).boxed().toList());
+  }
+
+  @Test
   void agreesWithRuleAppliedToEachOffset() {
     var random = new SplittableRandom(5);
     for (int round = 0; round < 2000; round++) {
