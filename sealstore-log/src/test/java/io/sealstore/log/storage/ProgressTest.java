@@ -10,8 +10,10 @@ import io.sealstore.log.disk.Directory;
 import io.sealstore.log.storage.StorageFixture.Node;
 import io.sealstore.log.storage.file.FileSettings;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
+import io.sealstore.protocol.message.LogMessage.Release;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -20,7 +22,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the progress files prove about the end of the log. */
 class ProgressTest {
@@ -120,8 +121,6 @@ class ProgressTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "last-write-damage: a progress file that tears in an idle log leaves the same bytes")
   void countsAsOldDiskIfLastGroupIsZeroedAndItsOnlySummaryDamaged() throws IOException {
     Node member = writeLastGroupAndDamageItsSummary();
     member
@@ -133,7 +132,6 @@ class ProgressTest {
   }
 
   @Test
-  @ExpectedToFail("disks-overwritten-first-block-passes-tail-check")
   void countsAsOldDiskIfLastGroupIsOverwrittenAndItsOnlySummaryDamaged() throws IOException {
     Node member = writeLastGroupAndDamageItsSummary();
     byte[] block = new byte[4096];
@@ -144,6 +142,55 @@ class ProgressTest {
         .write(ByteBuffer.wrap(block), LAST_GROUP_POSITION);
 
     assertThat(member.restart().sealEpoch(1).hasStartRecord(member.getSelf())).isFalse();
+  }
+
+  /** The erased record leaves no trace, as if the group had ended before it. */
+  @Test
+  void countsAsOldDiskIfLastRecordIsZeroedAndItsOnlySummaryDamaged() throws IOException {
+    Node member = writeLastGroupAndDamageItsSummary();
+    var logFile = member.disk.openFile(member.disk.listLogFiles().getFirst());
+    ByteBuffer group = ByteBuffer.allocate(4096).order(ByteOrder.LITTLE_ENDIAN);
+    logFile.read(group, LAST_GROUP_POSITION);
+    int recordIndex =
+        IntStream.range(0, 4096 / Long.BYTES)
+            .map(index -> index * Long.BYTES)
+            .filter(index -> group.getLong(index) == group.getLong(0))
+            .max()
+            .orElseThrow();
+    logFile.write(ByteBuffer.allocate(4096 - recordIndex), LAST_GROUP_POSITION + recordIndex);
+
+    assertThat(member.restart().sealEpoch(1).hasStartRecord(member.getSelf())).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {40, Directory.BLOCK_BYTES + 40})
+  void reportsZeroedLastGroupBesideOneDamagedCopyOfItsSummary(int position) throws IOException {
+    Node member = writeLastGroup();
+    member.disk.openFile(NAMES.getFirst()).flipBit(position);
+    member
+        .disk
+        .openFile(member.disk.listLogFiles().getFirst())
+        .write(ByteBuffer.allocate(4096), LAST_GROUP_POSITION);
+
+    assertThat(member.restart().sealEpoch(1).lostOffset()).isEqualTo(5);
+  }
+
+  /** A power loss can tear such a write on every replica. */
+  @ParameterizedTest
+  @FieldSource("NAMES")
+  void keepsStartRecordIfWriteInIdleLogIsTorn(String name) {
+    node.writeEntries(1, 1, 4);
+    var file = node.disk.openFile(name);
+    file.writtenBytes = 0;
+    for (long endOffset = 2; file.writtenBytes == 0; endOffset++) {
+      node.deliver(new Release(1, endOffset - 1, endOffset, new long[0], 1));
+      fixture.runFor(200);
+    }
+    assertThat(file.writtenBytes).isEqualTo(file.getSize() - Directory.BLOCK_BYTES);
+
+    file.flipBit(40);
+
+    assertThat(node.restart().sealEpoch(1).hasStartRecord(node.getSelf())).isTrue();
   }
 
   @Test
@@ -202,8 +249,14 @@ class ProgressTest {
     assertThat(sealed.hasStartRecord(node.getSelf())).isTrue();
   }
 
-  /** The last group holds the offsets 3 and 4, and has a block of the device to itself. */
   private Node writeLastGroupAndDamageItsSummary() {
+    Node member = writeLastGroup();
+    member.disk.openFile(NAMES.getFirst()).truncate(40);
+    return member;
+  }
+
+  /** The last group holds the offsets 3 and 4, and has a block of the device to itself. */
+  private Node writeLastGroup() {
     Node member = fixture.startMember(SETTINGS_WITH_LARGE_FILES);
     member.deliver(createWrite(1, 1), createWrite(1, 2));
     fixture.runFor(1);
@@ -211,7 +264,6 @@ class ProgressTest {
     member.deliver(createWrite(1, 3), createWrite(1, 4));
     fixture.runFor(1);
     assertThat(member.takeAcknowledgedOffsets()).contains(3, 4);
-    member.disk.openFile(NAMES.getFirst()).truncate(40);
     return member;
   }
 

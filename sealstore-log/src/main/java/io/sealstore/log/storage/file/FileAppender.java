@@ -74,7 +74,7 @@ final class FileAppender {
     DiskFile handle = target.handle();
     FileSummary summary = target.summary();
     bufferPosition = Math.ceilDiv(summary.endPosition(), blockBytes) * blockBytes;
-    appendRecord(handle, file, RecordFormat.createSummaryRecord(summary));
+    appendRecord(handle, file, RecordFormat.createSummaryRecord(summary, records.size()));
     var group = new Group(file, getPosition(), records);
     for (LogRecord record : records) {
       long extent = Extents.pack(getPosition(), record.entry().length);

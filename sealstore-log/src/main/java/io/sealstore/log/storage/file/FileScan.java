@@ -37,6 +37,9 @@ final class FileScan {
   private final Queue<FileSummary> summaries =
       new PriorityQueue<>(Comparator.comparingLong(FileSummary::endPosition));
   private FileSummary lastSummary;
+  private int lastGroupPosition;
+  private long lastGroupRecordCount;
+  private boolean hasCompleteTail;
   private int lostEntryCount;
   private int lostMarkerCount;
   private Position lostEntryBound = Position.NONE;
@@ -64,6 +67,10 @@ final class FileScan {
     }
     Predicate<StoredRecord> isInTail =
         record -> Extents.getPosition(record.extent()) >= tailPosition;
+    scan.hasCompleteTail =
+        scan.lastGroupPosition >= tailPosition
+            && scan.lastGroupRecordCount > 0
+            && scan.lastGroupRecordCount == records.stream().filter(isInTail).count();
     switch (tailPolicy) {
       case IGNORE -> records.removeIf(isInTail);
       case REWRITE ->
@@ -82,9 +89,9 @@ final class FileScan {
     return index;
   }
 
-  /** Returns the end of the records that a summary counts. */
-  long getCountedEndPosition() {
-    return lastSummary.endPosition();
+  /** Returns whether exactly one group, with all of its records, follows the last summary. */
+  boolean hasCompleteTail() {
+    return hasCompleteTail;
   }
 
   int getLostRecordCount() {
@@ -128,7 +135,7 @@ final class FileScan {
   }
 
   /** Bypasses the page cache, which hides damage. */
-  static ByteBuffer readDevice(Directory directory, LogFile file) throws IOException {
+  private static ByteBuffer readDevice(Directory directory, LogFile file) throws IOException {
     try (DiskFile handle = directory.openUncachedFile(file.getName())) {
       // After a crash of an earlier format version, the last group may not have reached the medium
       // yet.
@@ -154,6 +161,8 @@ final class FileScan {
         int start = position + RecordFormat.HEADER_BYTES;
         byte[] bytes = Arrays.copyOfRange(contents.array(), start, start + size);
         summaries.add(RecordCodec.decode(FileSummary.class, bytes));
+        lastGroupPosition = position;
+        lastGroupRecordCount = RecordFormat.getOffset(contents, position);
       } else {
         long offset = RecordFormat.getOffset(contents, position);
         records.add(new StoredRecord(epoch, offset, Extents.pack(position, size)));

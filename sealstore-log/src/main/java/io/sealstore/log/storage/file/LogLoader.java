@@ -47,7 +47,7 @@ final class LogLoader {
   private final StorageState storedState;
   private final boolean hasSyncedProgress;
   private final long storedLogId;
-  private final List<Progress> progressContents;
+  private final ProgressFile.Reading progress;
   private final Set<LogFile> expectedFiles;
   private final Map<LogFile, FileSummary> finalSummaries = new HashMap<>();
   private final EntryIndex index;
@@ -70,7 +70,7 @@ final class LogLoader {
     this.storedState = stored.state();
     this.storedLogId = stored.logId();
     this.hasSyncedProgress = stored.hasSyncedProgress();
-    this.progressContents = new ProgressFile(owner).read(directory);
+    this.progress = new ProgressFile(owner).read(directory);
     this.expectedFiles = Set.copyOf(storedState.files().listAllFiles());
     this.index = new EntryIndex(stripeCount);
     index.trimBelow(storedState.trimOffset());
@@ -90,14 +90,9 @@ final class LogLoader {
         reportLoss(file, findFinalSummary(file, readStoredIndex(file)), "is missing");
       }
     }
-    if (hasSyncedProgress
-        && progressContents.isEmpty()
-        && !storedState.files().unfinishedFiles().isEmpty()) {
-      LOG.warn("No progress file is intact, so the log may lack its end; the disk counts as old");
+    if (hasSyncedProgress && mayLackLastGroup()) {
+      LOG.warn("A progress file is lost, so the log may lack its end; the disk counts as old");
       highestLostEpoch = Long.MAX_VALUE;
-    }
-    if (hasSyncedProgress && progressContents.size() < ProgressFile.FILE_COUNT) {
-      checkTails(settings.blockBytes());
     }
     // Nothing is changed before this point, so the disk of another node is refused intact.
     SpaceMonitor.createReserveFile(settings).releaseIfExhausted(directory);
@@ -107,7 +102,7 @@ final class LogLoader {
         storedState
             .withFiles(new FileList(List.of(), files))
             .withReleasedEnd(
-                progressContents.stream()
+                progress.copies().stream()
                     .map(Progress::releasedEnd)
                     .reduce(Position.NONE, Position::selectHigher))
             .withoutStartRecords(highestLostEpoch);
@@ -162,8 +157,7 @@ final class LogLoader {
     if (!hasSyncedProgress) {
       return TailPolicy.KEEP;
     }
-    return expectedFiles.contains(unfinishedFile)
-            && progressContents.size() == ProgressFile.FILE_COUNT
+    return expectedFiles.contains(unfinishedFile) && !progress.hasLostFile()
         ? TailPolicy.IGNORE
         : TailPolicy.REWRITE;
   }
@@ -180,8 +174,8 @@ final class LogLoader {
   }
 
   private FileSummary getProgressSummary(LogFile file) {
-    return progressContents.stream()
-        .flatMap(progress -> Stream.of(progress.currentFile(), progress.previousFile()))
+    return progress.copies().stream()
+        .flatMap(copy -> Stream.of(copy.currentFile(), copy.previousFile()))
         .filter(summary -> summary.file().equals(file))
         .max(Comparator.comparingLong(FileSummary::endPosition))
         .orElse(FileSummary.createEmpty(file));
@@ -214,17 +208,16 @@ final class LogLoader {
     }
   }
 
-  private void checkTails(int blockBytes) throws IOException {
-    for (FileScan scan : scans) {
-      LogFile file = scan.getIndex().getSummary().file();
-      if (storedState.files().unfinishedFiles().contains(file)
-          && TailCheck.isTailDamaged(directory, file, scan.getCountedEndPosition(), blockBytes)) {
-        LOG.warn(
-            "file={} ends with a damaged group that a lost progress file may have counted; the disk counts as old",
-            file.getName());
-        highestLostEpoch = Long.MAX_VALUE;
-      }
-    }
+  /** A lost progress file may have counted one more group, which must then be there. */
+  private boolean mayLackLastGroup() {
+    List<LogFile> unfinishedFiles = storedState.files().unfinishedFiles();
+    boolean hasUncountedGroup =
+        scans.stream()
+            .filter(scan -> unfinishedFiles.contains(scan.getIndex().getSummary().file()))
+            .anyMatch(FileScan::hasCompleteTail);
+    return progress.hasLostFile()
+        && !unfinishedFiles.isEmpty()
+        && !(progress.isRecent() && hasUncountedGroup);
   }
 
   private void rewriteIndexFiles(FileSettings settings) throws IOException {

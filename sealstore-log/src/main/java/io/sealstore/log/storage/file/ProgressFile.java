@@ -1,5 +1,7 @@
 package io.sealstore.log.storage.file;
 
+import static io.sealstore.log.disk.Directory.BLOCK_BYTES;
+
 import io.sealstore.log.disk.Directory;
 import io.sealstore.log.disk.DiskFile;
 import io.sealstore.log.disk.DiskOwner;
@@ -7,18 +9,39 @@ import io.sealstore.log.disk.Envelope;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
  * Holds the summary of the newest group, which no later group holds yet, where a truncation of the
  * log cannot remove it. The summary is written after the group's fsync, and is durable before the
  * group counts as stored. Two files are overwritten alternately, so a torn write never destroys the
- * summary of an acknowledged group. The methods block, so they run in disk tasks.
+ * summary of an acknowledged group. Each holds two copies in separate blocks, and only a write that
+ * follows a group replaces both. So a power loss destroys a whole file only beside a complete group
+ * that no summary counts. The methods block, so they run in disk tasks.
  */
 public final class ProgressFile {
   private static final List<String> NAMES = List.of("storage.progress", "storage.progress2");
 
-  static final int FILE_COUNT = NAMES.size();
+  private static final int FILE_COUNT = NAMES.size();
+  private static final int COPY_COUNT = 2;
+
+  /**
+   * What the files hold.
+   *
+   * @param copies all intact ones
+   * @param intactFileCount the number of files that have an intact copy
+   */
+  record Reading(List<Progress> copies, int intactFileCount) {
+    boolean hasLostFile() {
+      return intactFileCount < FILE_COUNT;
+    }
+
+    /** Returns whether at most one acknowledged group can follow the summaries of the copies. */
+    boolean isRecent() {
+      return copies.size() >= COPY_COUNT;
+    }
+  }
 
   /**
    * The contents, which have a constant size. Every version of them stays true.
@@ -51,49 +74,63 @@ public final class ProgressFile {
             .withEarlierVersion(2, Progress.class, progress -> progress);
   }
 
-  /** Returns the contents of each file that is neither missing, torn nor damaged. */
-  List<Progress> read(Directory directory) throws IOException {
-    List<Progress> contents = new ArrayList<>();
+  Reading read(Directory directory) throws IOException {
+    List<Progress> copies = new ArrayList<>();
+    int intactFileCount = 0;
     for (String name : NAMES) {
-      if (directory.listFiles().contains(name)) {
-        envelope.decode(name, BlockReader.readFile(directory, name)).ifPresent(contents::add);
+      byte[] bytes =
+          directory.listFiles().contains(name)
+              ? BlockReader.readFile(directory, name)
+              : new byte[0];
+      int earlierCopyCount = copies.size();
+      for (int position = 0; position < bytes.length; position += BLOCK_BYTES) {
+        envelope
+            .decode(name, Arrays.copyOfRange(bytes, position, position + BLOCK_BYTES))
+            .ifPresent(copies::add);
       }
+      intactFileCount += copies.size() > earlierCopyCount ? 1 : 0;
     }
-    return contents;
+    return new Reading(copies, intactFileCount);
   }
 
-  /** Allocates each file's block, so that a later write needs no free space. */
+  /** Allocates each file's blocks, so that a later write needs no free space. */
   void reset(Directory directory) throws IOException {
     for (String name : NAMES) {
       // A partial write to an unreadable block would fail at every start.
       directory.deleteFile(name);
       try (DiskFile handle = directory.openFile(name)) {
-        writeDurably(handle, Progress.NONE);
+        writeDurably(handle, Progress.NONE, COPY_COUNT);
       }
     }
   }
 
   /** Makes {@code summary} durable. Only the log queue calls this. */
   void writeSummary(Directory directory, FileSummary summary) throws IOException {
-    write(directory, writtenProgress.withSummary(summary));
+    write(directory, writtenProgress.withSummary(summary), COPY_COUNT);
   }
 
-  /** Like {@link #writeSummary}. Afterwards, both files hold the newest summary. */
+  /**
+   * Like {@link #writeSummary}, but replaces only a first copy. Afterwards, both files hold the
+   * newest summary.
+   */
   void writeReleasedEnd(Directory directory, Position releasedEnd) throws IOException {
-    write(directory, writtenProgress.withReleasedEnd(releasedEnd));
+    write(directory, writtenProgress.withReleasedEnd(releasedEnd), /* copyCount= */ 1);
   }
 
-  private void write(Directory directory, Progress progress) throws IOException {
+  private void write(Directory directory, Progress progress, int copyCount) throws IOException {
     if (handles.size() == nextFileIndex) {
       handles.add(directory.openFile(NAMES.get(nextFileIndex)));
     }
-    writeDurably(handles.get(nextFileIndex), progress);
+    writeDurably(handles.get(nextFileIndex), progress, copyCount);
     nextFileIndex = (nextFileIndex + 1) % FILE_COUNT;
     writtenProgress = progress;
   }
 
-  private void writeDurably(DiskFile handle, Progress progress) throws IOException {
-    handle.write(ByteBuffer.wrap(envelope.encode(progress)), 0);
+  private void writeDurably(DiskFile handle, Progress progress, int copyCount) throws IOException {
+    byte[] copy = envelope.encode(progress);
+    for (int index = 0; index < copyCount; index++) {
+      handle.write(ByteBuffer.wrap(copy), (long) index * BLOCK_BYTES);
+    }
     handle.sync();
   }
 }

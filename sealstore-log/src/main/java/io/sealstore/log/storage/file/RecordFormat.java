@@ -12,7 +12,8 @@ import java.util.zip.CRC32C;
  * </pre>
  *
  * <p>The checksum covers the fields before it and the entry. A marker has size 0. Each group starts
- * with a record that holds the {@link FileSummary} of the groups before it.
+ * with a record that holds the {@link FileSummary} of the groups before it. Its offset is the
+ * number of further records in the group, or 0 if an earlier build wrote it.
  */
 final class RecordFormat {
   static final int HEADER_BYTES = 32;
@@ -32,8 +33,8 @@ final class RecordFormat {
     return (HEADER_BYTES + entrySize + ALIGNMENT_BYTES - 1) & -ALIGNMENT_BYTES;
   }
 
-  static LogRecord createSummaryRecord(FileSummary summary) {
-    return new LogRecord(SUMMARY_EPOCH, 0, RecordCodec.encode(summary), false);
+  static LogRecord createSummaryRecord(FileSummary summary, int groupRecordCount) {
+    return new LogRecord(SUMMARY_EPOCH, groupRecordCount, RecordCodec.encode(summary), false);
   }
 
   /** Fills the heap buffer {@code header}, which has exactly {@link #HEADER_BYTES}. */
