@@ -9,7 +9,11 @@ import io.sealstore.simulator.disk.SimulatedDirectory;
 import io.sealstore.simulator.runtime.Simulation;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -217,6 +221,41 @@ class UpgradeScenarioTest {
             () -> upgraded.getNodes().stream().allMatch(UpgradeScenarioTest::hasOpenedDisk));
       }
     }
+  }
+
+  /** All nodes lose power before the same change or sync of their first start. */
+  @Test
+  void upgradesAfterPowerLossAtEachDiskOperation() throws IOException {
+    runCurrentLog();
+    cluster.convertToVersion2();
+    Map<SimulatedNode, SimulatedDirectory> directories = new LinkedHashMap<>();
+    cluster.getNodes().forEach(node -> directories.put(node, node.getDirectory()));
+    Set<SimulatedNode> interruptedNodes = new HashSet<>();
+    int count = 0;
+    do {
+      count++;
+      interruptedNodes.clear();
+      for (SimulatedNode node : cluster.getNodes()) {
+        SimulatedDirectory directory = directories.get(node).createCopy();
+        // The last released version had one progress file.
+        directory.deleteFile("storage.progress2");
+        directory.sync();
+        node.replaceDirectory(directory);
+        directory.crashBeforeOperation(
+            count,
+            () -> {
+              interruptedNodes.add(node);
+              node.losePower();
+            });
+      }
+      cluster.runFor(Duration.ofSeconds(1));
+      cluster.getNodes().forEach(SimulatedNode::start);
+      cluster.runFor(Duration.ofSeconds(1));
+      cluster.getNodes().forEach(node -> node.getDirectory().cancelCrash());
+      cluster.getNodes().forEach(SimulatedNode::losePower);
+      checkRecords(cluster);
+    } while (!interruptedNodes.isEmpty());
+    assertThat(count).isGreaterThan(50);
   }
 
   private static boolean hasOpenedDisk(SimulatedNode node) {

@@ -3,7 +3,11 @@ package io.sealstore.simulator;
 import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealstore.log.disk.Directory;
+import io.sealstore.log.disk.DiskFile;
 import io.sealstore.simulator.disk.SimulatedDirectory;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -60,11 +64,12 @@ class VerificationScenarioTest {
         .allMatch(replica -> replica.getCounter("storage_scrubbed_bytes") > 250 * 2000);
   }
 
-  @Test
-  void restoresStateFilesOfRunningNodes() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoresStateFilesOfRunningNodes(boolean isDeleted) throws IOException {
     for (int index = 0; index < 2; index++) {
-      cluster.getNode("layout-" + index).getDirectory().removeFile("layout"::equals);
-      cluster.getNode("storage-" + index).getDirectory().removeFile("storage.state"::equals);
+      damageStateFile("layout-" + index, "layout", isDeleted);
+      damageStateFile("storage-" + index, "storage.state", isDeleted);
       cluster.runFor(Duration.ofSeconds(61));
     }
     cluster.getNodes().forEach(SimulatedNode::losePower);
@@ -72,6 +77,22 @@ class VerificationScenarioTest {
 
     client.commitRecord(0, 100);
     new ConvergenceCheck(cluster).waitUntilConverged();
+  }
+
+  /** Deletes the file, or else overwrites the checksums of both of its copies. */
+  private void damageStateFile(String nodeId, String name, boolean isDeleted) throws IOException {
+    SimulatedDirectory directory = cluster.getNode(nodeId).getDirectory();
+    if (isDeleted) {
+      directory.removeFile(name::equals);
+      return;
+    }
+    try (DiskFile file = directory.openFile(name)) {
+      assertThat(file.getSize()).isGreaterThan(Directory.BLOCK_BYTES);
+      for (long position = 0; position < file.getSize(); position += Directory.BLOCK_BYTES) {
+        file.write(ByteBuffer.allocate(Integer.BYTES), position);
+      }
+      file.sync();
+    }
   }
 
   private void waitUntilRepaired(SimulatedNode replica) {

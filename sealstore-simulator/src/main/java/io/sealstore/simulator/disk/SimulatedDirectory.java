@@ -226,6 +226,20 @@ public final class SimulatedDirectory implements Directory {
     damageFile(selector, (_, file, position) -> file.makeSectorUnreadable(position));
   }
 
+  /** Like {@link #makeSectorUnreadable}, for all sectors of the file {@code name}. */
+  public void makeFileUnreadable(String name) {
+    SimulatedFile file = Objects.requireNonNull(files.get(name));
+    isDamaged = true;
+    for (int position = 0; position < file.getSize(); position += SECTOR_BYTES) {
+      file.makeSectorUnreadable(position);
+    }
+  }
+
+  /** Makes all sectors readable again, as after a transient error. */
+  public void endReadErrors() {
+    files.values().forEach(SimulatedFile::endReadErrors);
+  }
+
   /** Drops the clean pages of all files, so that reads show what the device holds. */
   public void evictPageCache() {
     files.values().forEach(SimulatedFile::evictCleanSectors);

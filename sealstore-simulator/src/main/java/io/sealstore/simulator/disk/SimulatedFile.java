@@ -139,6 +139,10 @@ final class SimulatedFile {
     unreadableSectors.set(position / SECTOR_BYTES);
   }
 
+  void endReadErrors() {
+    unreadableSectors.clear();
+  }
+
   void truncate(int newSize) {
     Arrays.fill(cachedBytes, newSize, cachedBytes.length, (byte) 0);
     Arrays.fill(durableBytes, newSize, durableBytes.length, (byte) 0);
