@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every read of a node's state or layout file fails, so neither of its copies helps. */
 class UnreadableStateScenarioTest {
@@ -27,7 +26,6 @@ class UnreadableStateScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("unreadable-state-file-stops-node")
   void repairsReplicaAndLayoutServerOfRunningCluster() {
     restartWithUnreadableFiles(List.of("layout-0", "storage-0"));
 
@@ -35,7 +33,6 @@ class UnreadableStateScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("unreadable-state-file-stops-node")
   void repairsReplicaAndLayoutServerAfterPowerLossOfAllNodes() {
     cluster.getNodes().forEach(SimulatedNode::losePower);
 
@@ -45,19 +42,16 @@ class UnreadableStateScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("unreadable-state-file-stops-node")
   void keepsFilesOfTwoReplicasUntilErrorEnds() {
     assertFilesAreKeptUntilErrorEnds(List.of("storage-0", "storage-1"));
   }
 
   @Test
-  @ExpectedToFail("unreadable-state-file-stops-node")
   void keepsFilesOfTwoLayoutServersUntilErrorEnds() {
     assertFilesAreKeptUntilErrorEnds(List.of("layout-0", "layout-1"));
   }
 
   @Test
-  @ExpectedToFail("unreadable-state-file-stops-node")
   void keepsFilesBesideMembersWithoutStartRecord() {
     cluster.getNodes().forEach(SimulatedNode::kill);
     for (String nodeId : List.of("layout-1", "storage-1")) {

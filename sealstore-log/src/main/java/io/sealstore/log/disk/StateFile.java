@@ -24,11 +24,21 @@ public final class StateFile<T extends Record> {
   private static final Logger LOG = LoggerFactory.getLogger(StateFile.class);
 
   /** The rest of the device is readable. */
-  private static final class UnreadableFileException extends IOException {
+  public static final class UnreadableFileException extends IOException {
     private static final long serialVersionUID = 1;
 
-    UnreadableFileException(String message, IOException cause) {
-      super(message, cause);
+    private final String fileName;
+
+    private UnreadableFileException(String fileName, IOException cause) {
+      super(
+          "file=%s is unreadable: %s. If that lasts and the other members are intact, delete it; the disk then counts as an old one"
+              .formatted(fileName, cause.getMessage()),
+          cause);
+      this.fileName = fileName;
+    }
+
+    public String getFileName() {
+      return fileName;
     }
   }
 
@@ -78,10 +88,7 @@ public final class StateFile<T extends Record> {
       contents = readBytes(directory);
     } catch (IOException e) {
       DeviceCheck.checkDevice(directory, e);
-      throw new UnreadableFileException(
-          "file=%s is unreadable: %s. If that lasts and the other members are intact, delete it; the disk then counts as an old one"
-              .formatted(name, e.getMessage()),
-          e);
+      throw new UnreadableFileException(name, e);
     }
     Optional<T> value = envelope.decode(name, contents);
     if (value.isEmpty()) {

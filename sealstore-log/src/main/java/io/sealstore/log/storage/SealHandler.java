@@ -13,8 +13,11 @@ import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.LogIds;
 import io.sealstore.protocol.message.LayoutMessage.Copied;
 import io.sealstore.protocol.message.LayoutMessage.CopyEntry;
+import io.sealstore.protocol.message.LayoutMessage.LayoutReport;
+import io.sealstore.protocol.message.LayoutMessage.NewLayout;
 import io.sealstore.protocol.message.LayoutMessage.Seal;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
+import io.sealstore.protocol.message.LayoutMessage.StartRecordQuery;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
 import io.sealstore.protocol.runtime.Metrics.Counter;
@@ -50,6 +53,16 @@ final class SealHandler {
     refusalCount = metrics.getCounter("storage_recovery_refusals", "Seals and copies refused");
     environment.addMessageHandler(Seal.class, this::handleSeal);
     environment.addMessageHandler(CopyEntry.class, this::handleCopy);
+    environment.addMessageHandler(StartRecordQuery.class, this::handleStartRecordQuery);
+  }
+
+  private void handleStartRecordQuery(Peer sender, StartRecordQuery query) {
+    Layout layout = releases.getLayout();
+    long[] startRecords = log.getDurableState().getStartIncarnations(query.epoch());
+    sender.send(
+        query.epoch() < layout.epoch()
+            ? new NewLayout(layout)
+            : new LayoutReport(query.requestId(), environment.getSelf(), startRecords));
   }
 
   private void handleSeal(Peer sender, Seal seal) {

@@ -63,6 +63,13 @@ public sealed interface LayoutMessage extends Message {
   record Copied(long requestId, long offset, Member replica) implements LayoutMessage {}
 
   /**
+   * Asks a storage node for its start records of {@code epoch}. It answers as a layout server does
+   * to a {@link LayoutQuery}.
+   */
+  @WireId(125)
+  record StartRecordQuery(long requestId, long epoch) implements LayoutMessage {}
+
+  /**
    * The sender has {@code logId} from here on (rule 15). The transport adds it to a connection, and
    * does not deliver it.
    */

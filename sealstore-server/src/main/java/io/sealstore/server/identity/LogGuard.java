@@ -63,7 +63,8 @@ public final class LogGuard {
     Topology.Node node = context.getTopology().getNode(environment.getSelf().nodeId());
     if (node.hasRole(Role.STORAGE) || node.hasRole(Role.LAYOUT)) {
       ownedDisk = new OwnedDisk(context, disk, () -> delayedLayoutDelivery.run());
-      roleDisk = ownedDisk;
+      Disk layoutDisk = new StateFileRepair(context, ownedDisk, Disk.Queue.LAYOUT);
+      roleDisk = new StateFileRepair(context, layoutDisk, Disk.Queue.STORAGE_STATE);
     } else {
       ownedDisk = null;
       roleDisk = disk;

@@ -9,9 +9,6 @@ import io.sealstore.protocol.message.LayoutMessage.LayoutReport;
 import io.sealstore.protocol.runtime.Peer;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.LongStream;
 
 /**
  * Asks the servers of a layout without a log id for their start records. If the cluster was created
@@ -24,7 +21,7 @@ final class StoredLayoutCheck {
   private final NodeContext context;
   private final AcceptorState state;
   private final long requestId;
-  private final Map<String, long[]> startRecordsByNodeId = new TreeMap<>();
+  private final StartRecordReports reports = new StartRecordReports();
 
   StoredLayoutCheck(NodeContext context, AcceptorState state) {
     this.context = context;
@@ -51,7 +48,7 @@ final class StoredLayoutCheck {
   }
 
   void handleReport(LayoutReport report) {
-    startRecordsByNodeId.put(report.server().nodeId(), report.startRecords());
+    reports.addReport(report);
   }
 
   /**
@@ -62,25 +59,16 @@ final class StoredLayoutCheck {
   boolean isConfirmed() {
     Layout layout = state.layout();
     Layout knownLayout = context.layouts().getLayout();
-    List<String> confirmingIds = listConfirmingNodeIds(layout);
+    List<String> confirmingIds = reports.listConfirmingNodeIds(layout.layoutServers());
     long silentSpareCount =
         context.getTopology().getNodeIds(Role.LAYOUT).stream()
-            .filter(nodeId ->
-                !layout.layoutServers().hasNode(nodeId)
-                    && !startRecordsByNodeId.containsKey(nodeId))
+            .filter(nodeId -> !layout.layoutServers().hasNode(nodeId) && !reports.hasReport(nodeId))
             .count();
     return layout.isBootstrapped()
         && layout.layoutServers().members().size() - confirmingIds.size() <= layout.tolerance()
         && silentSpareCount <= layout.tolerance()
         && (!knownLayout.isBootstrapped()
-            || !Collections.disjoint(confirmingIds, listConfirmingNodeIds(knownLayout)));
-  }
-
-  private List<String> listConfirmingNodeIds(Layout layout) {
-    return layout
-        .layoutServers()
-        .selectNodeIds(server ->
-            LongStream.of(startRecordsByNodeId.getOrDefault(server.nodeId(), new long[0]))
-                .anyMatch(incarnation -> incarnation == server.incarnation()));
+            || !Collections.disjoint(
+                confirmingIds, reports.listConfirmingNodeIds(knownLayout.layoutServers())));
   }
 }

@@ -1,0 +1,112 @@
+package io.sealstore.server.identity;
+
+import io.sealstore.log.LayoutTracker;
+import io.sealstore.log.NodeContext;
+import io.sealstore.log.disk.Disk;
+import io.sealstore.log.disk.StateFile.UnreadableFileException;
+import io.sealstore.protocol.log.Group;
+import io.sealstore.protocol.log.Layout;
+import io.sealstore.protocol.message.LayoutMessage.LayoutQuery;
+import io.sealstore.protocol.message.LayoutMessage.LayoutReport;
+import io.sealstore.protocol.message.LayoutMessage.StartRecordQuery;
+import io.sealstore.protocol.message.Message;
+import io.sealstore.protocol.runtime.Environment;
+import io.sealstore.protocol.runtime.Timing;
+import java.util.List;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Repeats the task that loads a role's state file while that file is unreadable. The error can be
+ * transient and affect other nodes too, so the file is deleted only once all but f members of the
+ * role's groups have reported their start records (rule 4). The disk then counts as an old one.
+ *
+ * <p>A node reports only while its own file is loaded, and counts only reports from after its first
+ * failed read. So at most f members of a group delete their files.
+ */
+final class StateFileRepair implements Disk {
+  private static final Logger LOG = LoggerFactory.getLogger(StateFileRepair.class);
+
+  private final Environment environment;
+  private final LayoutTracker layouts;
+  private final Disk disk;
+
+  /** The queue of the role's state file. The tasks of other queues pass unchanged. */
+  private final Queue stateQueue;
+
+  private StartRecordReports reports = new StartRecordReports();
+  private long requestId;
+
+  StateFileRepair(NodeContext context, Disk disk, Queue stateQueue) {
+    this.layouts = context.layouts();
+    this.environment = context.environment();
+    this.disk = disk;
+    this.stateQueue = stateQueue;
+    environment.addMessageHandler(LayoutReport.class, (_, report) -> handleReport(report));
+  }
+
+  @Override
+  public <T> void submit(Queue queue, Task<T> task, Consumer<T> onCompletion) {
+    if (queue != stateQueue) {
+      disk.submit(queue, task, onCompletion);
+      return;
+    }
+    disk.<Runnable>submit(
+        queue,
+        directory -> {
+          try {
+            T result = task.run(directory);
+            return () -> onCompletion.accept(result);
+          } catch (UnreadableFileException e) {
+            return () -> handleReadError(e, () -> submit(queue, task, onCompletion));
+          }
+        },
+        Runnable::run);
+  }
+
+  private void handleReadError(UnreadableFileException error, Runnable retry) {
+    Layout layout = layouts.getLayout();
+    if (layout.isBootstrapped()
+        && listGroups(layout).stream().allMatch(group -> hasStartRecords(layout, group))) {
+      String name = error.getFileName();
+      LOG.warn("Deleting the unreadable file={}; the disk will be repaired from other nodes", name);
+      disk.submit(
+          stateQueue,
+          directory -> {
+            directory.deleteFile(name);
+            return name;
+          },
+          _ -> retry.run());
+    } else {
+      LOG.error("Waiting for the file, or for the other members: {}", error.getMessage());
+      sendQueries(layout);
+      environment.schedule(Timing.LOSS_TIMEOUT_NANOS, retry);
+    }
+  }
+
+  private void sendQueries(Layout layout) {
+    requestId = environment.createRequestId();
+    reports = new StartRecordReports();
+    Message query =
+        stateQueue == Queue.LAYOUT
+            ? new LayoutQuery(requestId, layout.epoch())
+            : new StartRecordQuery(requestId, layout.epoch());
+    listGroups(layout).forEach(group -> environment.sendToGroup(group, query));
+  }
+
+  private void handleReport(LayoutReport report) {
+    if (report.requestId() == requestId) {
+      reports.addReport(report);
+    }
+  }
+
+  private List<Group> listGroups(Layout layout) {
+    return stateQueue == Queue.LAYOUT ? List.of(layout.layoutServers()) : layout.stripes();
+  }
+
+  private boolean hasStartRecords(Layout layout, Group group) {
+    return group.members().size() - reports.listConfirmingNodeIds(group).size()
+        <= layout.tolerance();
+  }
+}
