@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
@@ -125,10 +126,18 @@ public final class FileDirectory implements Directory {
 
   /** A file that this creates is accessible only to its owner, whatever the umask is. */
   static FileChannel openPrivateFile(Path file, OpenOption... options) throws IOException {
-    return FileChannel.open(
-        file,
-        Set.of(options),
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    try {
+      return FileChannel.open(
+          file,
+          Set.of(options),
+          PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    } catch (FileSystemException e) {
+      // The system reports "No space left on device", although blocks may be free.
+      if (Inodes.getMaxFreeBytes(file.resolveSibling(".")) == 0) {
+        throw new IOException(e.getMessage() + "; the file system has no free inodes", e);
+      }
+      throw e;
+    }
   }
 
   /** A direct reference causes a compiler warning that cannot be suppressed. */

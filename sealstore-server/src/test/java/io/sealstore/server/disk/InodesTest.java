@@ -1,6 +1,7 @@
 package io.sealstore.server.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.sealstore.log.storage.file.FileSettings;
@@ -39,6 +40,9 @@ class InodesTest {
         Files.createFile(path.resolve("file-" + index));
       }
       assertThat(directory.getFreeBytes()).isZero();
+      assertThatIOException()
+          .isThrownBy(() -> directory.openFile("owner"))
+          .withMessageContaining("no free inodes");
 
       directory.deleteFile("file-1");
       assertThat(directory.getFreeBytes()).isBetween(1L, FileSettings.DEFAULT.minFreeBytes());
