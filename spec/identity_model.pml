@@ -40,12 +40,14 @@ byte formerLayoutDiskCount;
 
 byte clientLog = FORMER;
 byte newClientLog;
+byte emptyLayoutNodeId; /* a spare that has started empty, and that no layout has named */
 
 byte storedId;   /* the spare's owner file */
 byte processId;
 byte answers[LAYOUT_NODE_COUNT];
 
 #define COUNT_ANSWERS(id) ((answers[0] == (id)) + (answers[1] == (id)) + (answers[2] == (id)))
+#define COUNT_IDS(id) ((layoutNodeId[0] == (id)) + (layoutNodeId[1] == (id)) + (layoutNodeId[2] == (id)))
 #define COUNT_START_RECORDS(log) ((layoutLog[0] == (log)) + (layoutLog[1] == (log)) + (layoutLog[2] == (log)))
 #define IS_SPARE_OPEN (storedId != NO_LOG)
 
@@ -143,6 +145,20 @@ inline serve_spare_entry() {
   CHECK(promise4_write_once, spareEntryLog == CURRENT)
 }
 
+/* One answer suffices, because the node may be needed to repair a group of which one is left. */
+inline join_as_layout_node(node) {
+  emptyLayoutNodeId == NO_LOG ->
+  emptyLayoutNodeId = layoutNodeId[node]
+}
+
+inline leave_as_layout_node() {
+  emptyLayoutNodeId != NO_LOG && COUNT_IDS(FORMER + CURRENT - emptyLayoutNodeId) > TOLERANCE ->
+#ifdef MUTANT_RULE_15_EMPTY_NODE_STAYS_BOUND
+  CHECK(only_former_disk_exits, false);
+#endif
+  emptyLayoutNodeId = NO_LOG
+}
+
 /* A gateway that has just resumed is not stalled, but only the current log's replicas confirm a barrier. */
 inline invite_client(index) {
 #ifndef MUTANT_RULE_15_INVITATION_WITHOUT_BARRIER
@@ -182,6 +198,8 @@ active proctype cluster() {
   ANY(LAYOUT_NODE_COUNT, answer_spare)
   ANY(2, join_log)
   STEP(leave_log())
+  ANY(LAYOUT_NODE_COUNT, join_as_layout_node)
+  STEP(leave_as_layout_node())
   ANY(2, admit_directory)
   STEP(spread_spare_trim())
   STEP(serve_spare_entry())

@@ -10,7 +10,6 @@ import io.sealstore.simulator.runtime.Simulation;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node of the current log keeps running while layout nodes answer from a former log. */
 class LogConflictScenarioTest {
@@ -64,7 +63,6 @@ class LogConflictScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(value = "empty-node-joins-former-log", withExceptions = AssertionError.class)
   void keepsEmptyLayoutNodeThatFirstHearsSpareWithFormerDisk() {
     try (SimulatedCluster cluster = startAfterFormerLog(/* spareCount= */ 2)) {
       SimulatedNode layoutNode = cluster.getNode("layout-4");
@@ -81,6 +79,7 @@ class LogConflictScenarioTest {
 
       // The simulated operator replaces the directory of a node that has exited.
       assertThat(layoutNode.getDirectory()).isSameAs(emptyDirectory);
+      assertThat(layoutNode.getHealth().storedEpoch()).isEqualTo(cluster.getLayout().epoch());
     }
   }
 

@@ -164,6 +164,11 @@ public final class StateFile<T extends Record> {
     return envelope.encode(value).length;
   }
 
+  public void delete(Directory directory) throws IOException {
+    directory.deleteFile(name);
+    directory.sync();
+  }
+
   /** Durably replaces the value. A crash leaves either the previous value or {@code value}. */
   public void write(Directory directory, T value) throws IOException {
     String temporaryName = name + TEMPORARY_SUFFIX;

@@ -55,6 +55,7 @@ public final class LogGuard {
   private Runnable delayedLayoutDelivery = () -> {};
 
   private @Nullable ReadBarrier gatewayBarrier;
+  private boolean hasBeenNamed;
 
   public LogGuard(NodeContext context, Disk disk) {
     this.context = context;
@@ -71,6 +72,7 @@ public final class LogGuard {
       // Only refuses the directory of another node, whose own is then probably misplaced too.
       disk.submit(Disk.Queue.BACKGROUND, new OwnerFile(DiskOwner.of(context))::read, _ -> {});
     }
+    context.layouts().addListener(_ -> hasBeenNamed |= isNamed());
     environment.setLogMismatchHandler(this::handleMismatch);
     // The next incarnation of that layout node can belong to this log.
     environment.addDisconnectHandler(peer ->
@@ -213,10 +215,18 @@ public final class LogGuard {
     String detail =
         "logId=%016x, but the layout nodes=%s have logId=%016x: the cluster was created anew"
             .formatted(environment.getLogId(), conflictNanosByNodeId.keySet(), senderLogId);
-    throw ownedDisk == null
-        ? new FormerLogException("this process has " + detail)
-        : new IncompatibleDiskException(
-            "the data directory has " + detail + "; start the node with an empty data directory");
+    var restart = new FormerLogException("this process has " + detail);
+    if (ownedDisk == null) {
+      throw restart;
+    }
+    if (!ownedDisk.wasEmpty() || hasBeenNamed) {
+      throw new IncompatibleDiskException(
+          "the data directory has " + detail + "; start the node with an empty data directory");
+    }
+    // It may have followed one layout node with a former disk, and no log depends on its files.
+    ownedDisk.deleteLogId(() -> {
+      throw restart;
+    });
   }
 
   private boolean isNamed() {

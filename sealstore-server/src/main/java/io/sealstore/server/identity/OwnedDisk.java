@@ -3,6 +3,9 @@ package io.sealstore.server.identity;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.DiskOwner;
+import io.sealstore.log.disk.StateFile;
+import io.sealstore.log.layout.paxos.AcceptorState;
+import io.sealstore.log.storage.file.StoredState;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.LogIds;
@@ -32,6 +35,7 @@ final class OwnedDisk implements Disk {
   private boolean isAdmitted;
   private boolean isWriting;
   private boolean wasFull;
+  private boolean wasEmpty;
 
   /**
    * Sets the log id of the environment to that of the directory, and then runs {@code onLoaded}.
@@ -52,6 +56,27 @@ final class OwnedDisk implements Disk {
 
   boolean isLoaded() {
     return isLoaded;
+  }
+
+  /** Returns whether the directory held nothing of any log when this incarnation started. */
+  boolean wasEmpty() {
+    return wasEmpty;
+  }
+
+  /**
+   * Deletes the files that name the log, each behind the tasks that write it, and accepts no
+   * further task. It deletes no entry, so a directory that has any needs an admission afterwards.
+   */
+  void deleteLogId(Runnable onDeleted) {
+    if (!isAdmitted) {
+      return;
+    }
+    isAdmitted = false;
+    DiskOwner owner = DiskOwner.of(context);
+    Runnable deleteOwner = () -> deleteFiles(Queue.READ, file.getCopies(), onDeleted);
+    Runnable deleteLayout =
+        () -> deleteFiles(Queue.LAYOUT, List.of(AcceptorState.createFile(owner)), deleteOwner);
+    deleteFiles(Queue.STORAGE_STATE, List.of(StoredState.createFile(owner)), deleteLayout);
   }
 
   @Override
@@ -84,7 +109,7 @@ final class OwnedDisk implements Disk {
     environment.setLogId(reading.logId());
     if (reading.copyCount() > 0) {
       storedLogId = reading.logId();
-      if (reading.copyCount() < file.getCopyCount()) {
+      if (reading.copyCount() < file.getCopies().size()) {
         // One copy is enough to run, also on a full disk.
         disk.submit(
             Queue.BACKGROUND, directory -> file.tryWrite(directory, reading.logId()), _ -> {});
@@ -92,6 +117,7 @@ final class OwnedDisk implements Disk {
     }
     UnownedContents contents = reading.unownedContents();
     if (contents == null) {
+      wasEmpty = reading.logId() == LogIds.NONE;
       admitDirectory();
     } else {
       new DirectoryAdmission(context, disk, contents, this::admitDirectory).startChecks();
@@ -118,6 +144,18 @@ final class OwnedDisk implements Disk {
             environment.schedule(Timing.RETRY_INTERVAL_NANOS, () -> writeFile(logId));
           }
         });
+  }
+
+  private void deleteFiles(Queue queue, List<? extends StateFile<?>> files, Runnable onDeleted) {
+    disk.submit(
+        queue,
+        directory -> {
+          for (StateFile<?> stateFile : files) {
+            stateFile.delete(directory);
+          }
+          return files;
+        },
+        _ -> onDeleted.run());
   }
 
   /** The roles cannot notice it, because their tasks wait. They measure again afterwards. */

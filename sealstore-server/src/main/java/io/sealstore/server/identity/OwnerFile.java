@@ -42,8 +42,8 @@ public final class OwnerFile {
             .toList();
   }
 
-  int getCopyCount() {
-    return copies.size();
+  List<StateFile<Contents>> getCopies() {
+    return copies;
   }
 
   /**

@@ -24,7 +24,7 @@ public record StoredState(StorageState state, boolean hasSyncedProgress, long lo
     return createFile(owner).read(directory).map(StoredState::logId).orElse(LogIds.NONE);
   }
 
-  static StateFile<StoredState> createFile(DiskOwner owner) {
+  public static StateFile<StoredState> createFile(DiskOwner owner) {
     return new StateFile<>(
             "storage.state",
             new Envelope<>(StoredState.class, LogFile.FORMAT_VERSION, owner)
