@@ -142,14 +142,32 @@ class FormerLogClientScenarioTest {
   void readsNoFormerRecordAtResumedGatewayWithNewClient() {
     createLogBesidePausedNodes("gateway-1").forEach(SimulatedNode::resume);
 
-    var read =
-        cluster
-            .connectClient()
-            .getApi()
-            .runReadOnly(
-                STALE_OPTIONS, transaction -> transaction.get(Key.of("records", "record-0")));
+    assertThat(readFormerRecord(cluster.connectClient().getApi())).isEmpty();
+  }
 
-    assertThat(cluster.waitForResult(read).value()).isEmpty();
+  /** The HTTP service of a paused node is such a client. */
+  @Test
+  @ExpectedToFail("log-identity")
+  void readsNoFormerRecordAtResumedGatewayWithFormerClient() {
+    List<SimulatedNode> pausedNodes = createLogBesidePausedNodes("gateway-0");
+    cluster.runFor(Duration.ofSeconds(1));
+    pausedNodes.forEach(SimulatedNode::resume);
+    process.getProcess().resume();
+
+    assertThat(readFormerRecord(client)).isEmpty();
+  }
+
+  /** Their pause is too short to be noticed, as if they had kept running behind a partition. */
+  @Test
+  @ExpectedToFail(
+      value = "log-identity: every partition looks the same, and permits stale reads",
+      withExceptions = AssertionError.class)
+  void readsNoFormerRecordAtCutOffGatewayWithFormerClient() {
+    List<SimulatedNode> cutOffNodes = createLogBesidePausedNodes("gateway-0");
+    cutOffNodes.forEach(SimulatedNode::resume);
+    process.getProcess().resume();
+
+    assertThat(readFormerRecord(client)).isEmpty();
   }
 
   @Test
@@ -210,6 +228,13 @@ class FormerLogClientScenarioTest {
     for (int index = 0; index < recordCount; index++) {
       FormerLogs.putRecord(cluster, writer, Key.of("records", "record-" + index));
     }
+  }
+
+  private Optional<byte[]> readFormerRecord(AsyncSealstoreClient reader) {
+    Key key = Key.of("records", "record-0");
+    return cluster
+        .waitForResult(reader.runReadOnly(STALE_OPTIONS, transaction -> transaction.get(key)))
+        .value();
   }
 
   private boolean hasSeat() {
