@@ -147,7 +147,6 @@ class FormerLogClientScenarioTest {
 
   /** The HTTP service of a paused node is such a client. */
   @Test
-  @ExpectedToFail("log-identity")
   void readsNoFormerRecordAtResumedGatewayWithFormerClient() {
     List<SimulatedNode> pausedNodes = createLogBesidePausedNodes("gateway-0");
     cluster.runFor(Duration.ofSeconds(1));

@@ -252,6 +252,11 @@ final class CommitBatcher {
     }
   }
 
+  /** Returns false after a long pause, until nodes of this gateway's log have answered. */
+  boolean hasLogTime() {
+    return clock.hasLogTime();
+  }
+
   boolean lacksClusterTime() {
     return clock.isUnbounded();
   }

@@ -145,21 +145,21 @@ public final class Gateway {
             true,
             sizeBytes);
     if (call != null) {
-      guardFirstRead(call, () -> feed.readChanges(request, call::sendReply)).run();
+      guardRead(call, () -> feed.readChanges(request, call::sendReply)).run();
     }
   }
 
   private void startRead(ClientCall call, SnapshotSelector selector, Runnable read) {
     boolean hasBarrier = selector.mode() == SnapshotSelector.Mode.FRESH;
-    call.session().startRead(call, hasBarrier ? read : guardFirstRead(call, read));
+    call.session().startRead(call, hasBarrier ? read : guardRead(call, read));
   }
 
   /**
-   * A client without a log takes that of its first reply, so a barrier precedes {@code read} then.
-   * It fails if the cluster was created anew while this gateway was paused or cut off (rule 15).
+   * Lets a barrier precede {@code read} after a pause, and for a client without a log, which takes
+   * that of its first reply. The barrier fails if the cluster was created anew (rule 15).
    */
-  private Runnable guardFirstRead(ClientCall call, Runnable read) {
-    if (!environment.isSenderOutsideLog()) {
+  private Runnable guardRead(ClientCall call, Runnable read) {
+    if (!environment.isSenderOutsideLog() && batcher.hasLogTime()) {
       return read;
     }
     return () -> {
