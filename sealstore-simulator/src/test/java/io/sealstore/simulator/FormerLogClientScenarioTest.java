@@ -156,15 +156,26 @@ class FormerLogClientScenarioTest {
     assertThat(readFormerRecord(client)).isEmpty();
   }
 
-  /** Their pause is too short to be noticed, as if they had kept running behind a partition. */
   @Test
   @ExpectedToFail(
       value = "log-identity: every partition looks the same, and permits stale reads",
       withExceptions = AssertionError.class)
   void readsNoFormerRecordAtCutOffGatewayWithFormerClient() {
-    List<SimulatedNode> cutOffNodes = createLogBesidePausedNodes("gateway-0");
+    List<String> cutOffIds = List.of("gateway-0", "reader-0", process.getId());
+    List<SimulatedNode> cutOffNodes =
+        List.of(cluster.getNode("gateway-0"), cluster.getNode("reader-0"));
+    List<String> otherIds =
+        cluster.getNodes().stream()
+            .map(SimulatedNode::getId)
+            .filter(id -> !cutOffIds.contains(id))
+            .toList();
+    cluster.getNode("reader-1").kill();
+    cluster.runFor(Duration.ofSeconds(2));
+    var _ = cluster.getNetwork().blockLinks(otherIds, cutOffIds);
+    cluster.abandonLog(cutOffNodes);
     cutOffNodes.forEach(SimulatedNode::resume);
-    process.getProcess().resume();
+    cluster.startNodes();
+    cluster.pollUntil("the log exists", () -> cluster.getLayout().isBootstrapped());
 
     assertThat(readFormerRecord(client)).isEmpty();
   }
