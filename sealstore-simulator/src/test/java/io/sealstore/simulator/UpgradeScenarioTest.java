@@ -131,6 +131,36 @@ class UpgradeScenarioTest {
     checkRecords(cluster);
   }
 
+  /** The two layouts share only layout-1, which does not return. */
+  @Test
+  @ExpectedToFail("upgrade-stale-layout-blocks-current-members")
+  void admitsCurrentServerAfterStaleOneOfShrunkenGroup() throws IOException {
+    cluster.close();
+    cluster = new UpgradedCluster(simulation, ClusterSpec.of(1, 1, 1, /* spareCount= */ 0));
+    cluster.createLog();
+    SimulatedNode currentServer = cluster.getNode("layout-2");
+    currentServer.kill();
+    cluster.pollUntil(() -> !cluster.getLayout().hasNode("layout-2"));
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.getNode("layout-0").kill();
+    currentServer.start();
+    cluster.declareLost("layout-0");
+    cluster.putRecords(TABLE, RECORD_COUNT);
+    cluster.convertToVersion2();
+    cluster.getNode("layout-0").start();
+    cluster.runFor(Duration.ofSeconds(2));
+
+    // It then hears of the stale layout before it has read its own.
+    currentServer.setDiskLatency(Duration.ofMillis(50).toNanos());
+    cluster.getNodes().stream()
+        .filter(node -> !node.getId().equals("layout-1"))
+        .forEach(SimulatedNode::start);
+
+    cluster.pollUntil(() -> hasOpenedDisk(currentServer));
+    cluster.declareLost("layout-1");
+    assertThat(cluster.countRecords(TABLE, RECORD_COUNT)).isEqualTo(RECORD_COUNT);
+  }
+
   @Test
   void admitsFormerMemberWithTrimmedEntriesWhileReplicaIsDown() throws IOException {
     runCurrentLog();

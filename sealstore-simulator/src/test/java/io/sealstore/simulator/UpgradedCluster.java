@@ -18,6 +18,7 @@ import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.AdminMessage.BootstrapReply;
 import io.sealstore.protocol.message.AdminMessage.BootstrapRequest;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
+import io.sealstore.protocol.message.AdminMessage.DeclareLostRequest;
 import io.sealstore.protocol.message.AdminMessage.StatusReply;
 import io.sealstore.protocol.message.AdminMessage.StatusRequest;
 import io.sealstore.simulator.disk.SimulatedDirectory;
@@ -102,6 +103,17 @@ final class UpgradedCluster implements AutoCloseable {
         .stream()
         .map(Problem::cause)
         .toList();
+  }
+
+  /** Repeats the declaration at all layout nodes until the epoch ends. */
+  void declareLost(String nodeId) {
+    long epoch = layout.epoch();
+    pollUntil(() -> {
+      for (String serverId : topology.getNodeIds(Role.LAYOUT)) {
+        operator.sendRequest(serverId, id -> new DeclareLostRequest(id, epoch, List.of(nodeId)));
+      }
+      return layout.epoch() > epoch;
+    });
   }
 
   /** Restarts the sequencer. */
