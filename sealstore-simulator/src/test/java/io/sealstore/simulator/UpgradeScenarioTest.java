@@ -133,7 +133,6 @@ class UpgradeScenarioTest {
 
   /** The two layouts share only layout-1, which does not return. */
   @Test
-  @ExpectedToFail("upgrade-stale-layout-blocks-current-members")
   void admitsCurrentServerAfterStaleOneOfShrunkenGroup() throws IOException {
     cluster.close();
     cluster = new UpgradedCluster(simulation, ClusterSpec.of(1, 1, 1, /* spareCount= */ 0));

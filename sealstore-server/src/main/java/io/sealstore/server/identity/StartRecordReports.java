@@ -1,28 +1,44 @@
 package io.sealstore.server.identity;
 
 import io.sealstore.protocol.log.Group;
+import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.LayoutMessage.LayoutReport;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.stream.LongStream;
 
 /** The start records that other nodes have last reported (rule 4). */
 final class StartRecordReports {
-  private final Map<String, long[]> startRecordsByNodeId = new TreeMap<>();
+  private final Map<String, LayoutReport> reportsByNodeId = new TreeMap<>();
 
   void addReport(LayoutReport report) {
-    startRecordsByNodeId.put(report.server().nodeId(), report.startRecords());
+    reportsByNodeId.put(report.server().nodeId(), report);
   }
 
   boolean hasReport(String nodeId) {
-    return startRecordsByNodeId.containsKey(nodeId);
+    return reportsByNodeId.containsKey(nodeId);
   }
 
   /** Returns the members of {@code group} that have the start record of the named incarnation. */
   List<String> listConfirmingNodeIds(Group group) {
-    return group.selectNodeIds(member ->
-        LongStream.of(startRecordsByNodeId.getOrDefault(member.nodeId(), new long[0]))
-            .anyMatch(incarnation -> incarnation == member.incarnation()));
+    return selectNodeIds(
+        group,
+        (member, report) ->
+            LongStream.of(report.startRecords())
+                .anyMatch(incarnation -> incarnation == member.incarnation()));
+  }
+
+  /** Returns the members of {@code group} for which a later incarnation has reported. */
+  List<String> listRestartedNodeIds(Group group) {
+    return selectNodeIds(group, (member, report) -> !member.equals(report.server()));
+  }
+
+  private List<String> selectNodeIds(Group group, BiPredicate<Member, LayoutReport> isSelected) {
+    return group.selectNodeIds(member -> {
+      LayoutReport report = reportsByNodeId.get(member.nodeId());
+      return report != null && isSelected.test(member, report);
+    });
   }
 }

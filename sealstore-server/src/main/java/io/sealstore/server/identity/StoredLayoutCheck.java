@@ -3,6 +3,7 @@ package io.sealstore.server.identity;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.layout.paxos.AcceptorState;
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.LayoutMessage.LayoutQuery;
 import io.sealstore.protocol.message.LayoutMessage.LayoutReport;
@@ -68,7 +69,20 @@ final class StoredLayoutCheck {
         && layout.layoutServers().members().size() - confirmingIds.size() <= layout.tolerance()
         && silentSpareCount <= layout.tolerance()
         && (!knownLayout.isBootstrapped()
+            || mayBeStale(knownLayout)
             || !Collections.disjoint(
                 confirmingIds, reports.listConfirmingNodeIds(knownLayout.layoutServers())));
+  }
+
+  /**
+   * Up to f servers confirm a shrunken group, as a former member does with its last layout. Until
+   * such a layout runs, it has no better claim than a later one, whose commits it would hide.
+   */
+  private boolean mayBeStale(Layout knownLayout) {
+    Group servers = knownLayout.layoutServers();
+    int tolerance = knownLayout.tolerance();
+    return knownLayout.epoch() < state.layout().epoch()
+        && servers.members().size() <= 2 * tolerance
+        && servers.members().size() - reports.listRestartedNodeIds(servers).size() <= tolerance;
   }
 }

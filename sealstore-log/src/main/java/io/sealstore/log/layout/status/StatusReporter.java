@@ -239,7 +239,7 @@ public final class StatusReporter {
                 "The data directories of nodes="
                     + nodeIds
                     + " hold a log without an id, as after an upgrade, and no other nodes have confirmed it.",
-                "Start all nodes with their original disks, and remove lost spare layout nodes from the cluster file. Empty such a directory only if the cluster serves without it, or if it is from before the cluster was created anew."));
+                "Start all nodes with their original disks, and remove lost spare layout nodes from the cluster file. Replace such a directory by an empty one only if the cluster serves without it, or if it is from before the cluster was created anew. Keep it until you have checked the latest commits."));
   }
 
   private void addImpairedNodes(List<Problem> problems) {
