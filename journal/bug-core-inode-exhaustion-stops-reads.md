@@ -14,6 +14,6 @@ Catching the error was rejected. Java reports it only as a message, and each pla
 
 **Cost.** One more `statvfs` per poll, and 16 empty files. A file system that reports a limit of inodes and wrongly none free counts as full.
 
-**Limits.** As with blocks, the other program can take what the reserve releases. Each start uses two inodes. A quota of inodes is [invisible](bug-core-disk-quota-stops-cluster.md).
+**Limits.** As with blocks, the other program can take what the reserve releases. Each start uses two inodes. A directory of 0.2.0 has no reserve of them, so without any its upgrade fails at each start; the error says that the file system has no free inodes. A quota of inodes is [invisible](bug-core-disk-quota-stops-cluster.md).
 
 **Tests.** `SpaceLimitScenarioTest.servesReadsWithoutFreeInodes` and `startsStorageNodeWithoutFreeInodes`. `InodesTest` uses a real file system.

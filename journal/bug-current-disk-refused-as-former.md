@@ -13,8 +13,9 @@ had become spares, returned with former disks and answered first, it exited too.
 
 **Wrong guess.** That an empty node had joined the former log through a layout node with a former disk. The trace showed no such node.
 That bug, empty-node-joins-former-log, exists too; the node that it stops holds no data. An empty storage node now needs the answers of f+1 layout nodes.
-For a node with the layout role it stays open: a new one must join a shrunken group's last server, and cannot tell that from a spare with a former disk.
-It could only erase its own directory afterwards, which is a greater risk than the exit.
+A node with the layout role cannot wait for them: a new one must join a shrunken group's last server, and cannot tell that from a spare with a former disk.
+So it leaves afterwards. If its directory was empty when the incarnation started, and no layout has named it, it deletes its id, layout and state instead of exiting. It deletes no entry, and
+no log counts on such a disk. Accepting only the answer of a server was rejected, because a former disk can be a server's. If the process restarts between joining and leaving, it still exits.
 
 **Fix.** An answer counts only while its connection is open. Until a node has a layout, every layout node counts as one of its servers.
 
@@ -22,7 +23,7 @@ It could only erase its own directory afterwards, which is a greater risk than t
 
 **Limit.** Behind a partition a node does not see the connection close, and still counts the answer for 2 s.
 
-**Tests.** `LogConflictScenarioTest`, one for each case, and an expected failure for the open bug.
+**Tests.** `LogConflictScenarioTest`, one for each case.
 
 ## A wrong oracle in the same runs
 

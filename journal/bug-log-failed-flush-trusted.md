@@ -41,22 +41,26 @@ same one. Half of its failed fsyncs now leave the bytes readable on the device u
 **Elsewhere.** The `layout` and state files are written anew and synced at each start, before anything depends on them. Index files
 are a checksummed cache.
 
-## What remains
+## Damage to both the group and its summary
 
-The first account said that damage to both the last group and the progress file that counts it equals a power loss. That was wrong: the group is synced before
-its summary is written, so no power loss tears both. An incomplete or unreadable group beside a lost progress file now removes the start records (`TailCheck`).
+The first account said that this equals a power loss. That was wrong: the group is synced before its summary is written, so no power loss tears both. A check of the bytes after
+the last summary came next. It missed a group whose record headers were all erased or overwritten, which an independent tester (a model) of the disks showed
+(disks-overwritten-first-block-passes-tail-check). The second account called that undecidable, because a progress file that tears in an *idle* log leaves the same bytes.
 
-An independent tester (a model) of the disks showed that random bytes over all record headers pass too (disks-overwritten-first-block-passes-tail-check). That stays open: a recycled file holds
-arbitrary bytes there, and no file records whether it was recycled.
+That depended on how the idle log was written. Each progress file now has two copies in separate blocks. The write after a group replaces both, with one fsync, and a write in an idle log only
+the first. So a power loss destroys a whole file only beside a complete group that no summary counts, and each group states its number of records. In any other case, a lost file removes
+the start records. That replaced the search for traces of a group.
 
-So a group whose record headers are erased, all or from a block boundary between two records, still passes, if a crash precedes the next write and 0.2 s. That disk has the bytes of
-one that never got the group, and whose progress file tore in an idle log. A power loss can do that to every replica, so it must not refuse. It loses a commit only on more than
-F disks at once. A third copy would move that boundary by one more damaged block, for a third fsync per group. `countsAsOldDiskIfLastGroupIsZeroedAndItsOnlySummaryDamaged` is expected to fail.
+| Rejected | Why |
+|---|---|
+| Writing both files before each acknowledgement | A third fsync in a row for every commit |
+| A third file for the idle writes, and one copy in each | One flipped bit in the older file would remove the start records |
 
 ## Cost
 
-Each group takes two fsyncs in a row instead of one. [The measurements](correctness-costs.md) include it.
+Each group takes two fsyncs in a row instead of one. [The measurements](correctness-costs.md) include it. The second copy adds a block to the second fsync, and was not measured.
+A progress file that is deleted or wholly destroyed now makes its disk an old one. On more than F disks at once, the cluster then refuses, although it may have lost nothing.
 
 ## Tests
 
-`ProgressTest`, and `DurabilityScenarioTest.countsNothingThatFailedFlushLeftInDeviceCache`, which failed in five of six cases without the fix.
+`ProgressTest`, and `DurabilityScenarioTest.countsNothingThatFailedFlushLeftInDeviceCache`, which failed in five of six cases without the fix. The tester's script gets a refusal on real processes, also with both copies overwritten.

@@ -49,11 +49,12 @@ showed more: a client of the current log went back, and missed its own commit. T
 
 - Two logs that were both bootstrapped before 0.3.0 and have both run with it since have `owner` files with the same id. Checking at every start would end that, but
   would let every restart of an upgraded cluster wait for evidence. It was not built.
-- A new client's `STALE` read at a resumed gateway and reader sees the former log, until they hear the layout nodes. They are in the state of a partitioned pair, which must
-  answer such a read without a barrier.
+- A gateway that is cut off answers [the stale reads of its earlier clients](bug-former-gateway-feed.md).
 - [A stored feed position](bug-core-open-feed-continues-in-new-log.md) names no log.
 - A former layout whose group had shrunk to f+1 servers is confirmed by one of them alone.
-- [An empty layout node](bug-current-disk-refused-as-former.md) believes the first layout node that answers.
+
+**Suspicions that did not hold.** `LogGuard` looks for a named sender only in the latest report, but a named node answers every heartbeat, so its own report decides.
+A power loss at each disk operation of the first start after an upgrade loses nothing (`upgradesAfterPowerLossAtEachDiskOperation`).
 
 **Cost.** One comparison per message, 13 bytes per connection, and two small files. A node with a disk joins only after it has read
 that disk, so a disk that hangs at the start also delays the node's other roles.

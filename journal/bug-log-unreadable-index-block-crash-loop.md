@@ -15,7 +15,12 @@ state no longer fitted. That is worse than a node that does not start, so these 
 
 **Second copy** (unreadable-state-file-stops-node). Both files now repeat their envelope from the next block on, and either copy suffices. A second file would have added
 an fsync to every seal and vote, and could differ from the first after a crash. Earlier builds ignore the bytes after an envelope, so the versions stay. The first attempt always wrote
-the copy, and a start on a full disk failed; it is now omitted there. If every block of the file is unreadable, the node still waits for the device or the operator.
+the copy, and a start on a full disk failed; it is now omitted there.
+
+**Both copies.** The node still waited for an operator then, although one damaged disk is within the tolerance. What the undone fix lacked was evidence that the error is this node's alone.
+`StateFileRepair` reads the file again every 2 s, and deletes it once all but F members of its groups have reported their start records. A node that waits reports none, so errors on
+more than F nodes delete nothing. Waiting until the cluster serves without the node was rejected, because after a stop of all nodes it never does. It costs one message type,
+`StartRecordQuery`. A directory without an `owner` file, as at an upgrade, needs its state to prove its log, and still waits for the operator.
 
 **Tests.** `RecoveryTest.losesNothingToUnreadableHeaderOrIndexFile`, whose disk now also fails a partial write to an unreadable block, `startsWithUnreadableBudgetFile` and
-`losesNothingToTransientReadErrorOfStateFile`. `keepsEntriesAfterLastingReadErrorOfStateFile` covers the copy.
+`losesNothingToTransientReadErrorOfStateFile`. `keepsEntriesAfterLastingReadErrorOfStateFile` covers the copy, and `UnreadableStateScenarioTest` the deletion.

@@ -1,0 +1,17 @@
+# upgrade-stale-layout-blocks-current-members
+
+**Found by** an independent tester (a model) of the operator's tools. It was a regression of the fix for two former hosts ([log identity](bug-log-identity.md)), and in no release.
+
+**How it showed.** A node that had been declared lost under 0.2.0 started first at the upgrade, with its last layout of two servers. The other one did not return. The current
+server's directory then stayed unused, and the `declare-lost` that `status` printed served 1 of 41 sales.
+
+**Cause.** One server confirms a layout of two. A directory yielded to any known layout with which it shares no server's disk, and here the only shared one was lost.
+
+**Fix.** It does not yield to an earlier layout of a shrunken group whose servers have restarted. `status` now advises keeping a directory that it replaces.
+
+**Rejected.** Yielding only to a layout that runs. Two former hosts that start together with the whole upgraded cluster, as after a power cut, would replace its layout again.
+
+**Limit.** If f+1 stale servers of a full group confirm each other and share no disk with the current layout, its servers still wait. The stale ones cannot recover, because they wait for
+those spares. Stop all nodes, and start the stale ones last.
+
+**Test.** `UpgradeScenarioTest.admitsCurrentServerAfterStaleOneOfShrunkenGroup`.
