@@ -129,7 +129,7 @@ final class GatewayHealth {
             prober.getStallNanos(), diskPressure.isFull() ? 0 : batcher.appends.getStallNanos());
     context.health().lacksClusterTime = batcher.lacksClusterTime();
     if (batcher.isRefusingTimeToLive()) {
-      stallNanos = Math.max(stallNanos, Timing.STALL_TIMEOUT_NANOS);
+      stallNanos = Math.max(stallNanos, REPORT_DELAY_NANOS);
     }
     List<GatewaySummary> summaries = listSummaries();
     // Any working gateway that a quorum hears is known to some member of another quorum.
@@ -150,7 +150,9 @@ final class GatewayHealth {
       isExcluded = false;
       return;
     }
-    if (clock.getTickNanos() - lagStartNanos >= REPORT_DELAY_NANOS && !isExcluded) {
+    // Short stalls of the commits and of each shard can follow each other without a gap.
+    long lagNanos = Math.min(clock.getTickNanos() - lagStartNanos, stallNanos);
+    if (lagNanos >= REPORT_DELAY_NANOS && !isExcluded) {
       isExcluded = true;
       exclusionCount.increment();
     }
