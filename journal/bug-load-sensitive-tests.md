@@ -11,3 +11,9 @@ overload does not pass the sequencer around, and it kept that figure for ten min
 **Fix.** The figures are dropped once the sequencer has been as fast as an idle node for 50 echoes in a row, because the overload has then ended. Each new overload can again try every candidate once.
 
 **Test.** `SlowSequencerScenarioTest.leavesSlowMachineAfterOverloadHasEnded`. The limits of both system tests are unchanged. The timeout of `SeparateHostsTest` was not reproduced.
+
+## A test that needed a lucky seed
+
+`FullDiskScenarioTest.keepsRoomForCheckpointOfEveryReplicaOnSharedFileSystem` failed with 3% of the seeds, because no commit was refused. The disks did fill three times, and recovered each time.
+But a commit that is admitted just before its gateway learns of that waits for the checkpoint, as documented, and the test's only client waited with it.
+The client now starts its next commit after at most 200 ms, and the waiting ones must commit too. The disk size, the seed and the limits are unchanged.

@@ -19,6 +19,8 @@ import io.sealstore.protocol.message.LayoutMessage.DiskPressure;
 import io.sealstore.simulator.disk.SimulatedDirectory;
 import io.sealstore.simulator.runtime.MessageRule;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -240,11 +242,19 @@ class FullDiskScenarioTest {
     ClusterSpec spec = withCheckpointInterval(ClusterSpec.of(1, 1, 1, 0), 64 << 10);
     try (var cluster = startOnSharedFileSystem(spec, 3.5, /* hasBudget= */ false)) {
       var client = new ScenarioClient(cluster);
+      List<CompletableFuture<?>> waitingCommits = new ArrayList<>();
 
       assertThatThrownBy(
               () -> {
                 for (int index = 0; index < 4 * RECORD_COUNT; index++) {
-                  client.commitRecord(index % RECORD_COUNT, RECORD_BYTES);
+                  var commit = client.startCommit(index % RECORD_COUNT, RECORD_BYTES);
+                  // One that was admitted just before the disks filled waits for the checkpoint.
+                  // The next must not wait for it, or none would meet the full disks.
+                  if (cluster.getSimulation().runUntil(commit::isDone, MILLISECONDS.toNanos(200))) {
+                    cluster.waitForResult(commit);
+                  } else {
+                    waitingCommits.add(commit);
+                  }
                   cluster.runFor(COMMIT_INTERVAL);
                 }
               })
@@ -259,6 +269,7 @@ class FullDiskScenarioTest {
           Duration.ofSeconds(5));
       cluster.runFor(Duration.ofSeconds(1));
       client.commitRecord(0, RECORD_BYTES);
+      waitingCommits.forEach(cluster::waitForResult);
     }
   }
 }
