@@ -10,6 +10,6 @@ replicas with space meanwhile.
 
 **State.** Open. Copies need files of their own. The progress file and the recovery of a torn tail assume one current file, so that changes the storage format.
 Requesting a checkpoint at the moment of the failure made the test pass once. It is no fix: files that are copied after the request still mix both, and the checkpoint would compete with the repair.
-The manual already allows twice the log's size during a repair.
+The manual already allows twice the log's size during a repair (C26), and no commit is refused while F+1 replicas have space (C24). So this is a stated limit.
 
 **Test.** `SpaceLimitScenarioTest.repairsSpareOnDiskOfRecommendedSize`, expected to fail.
