@@ -6,9 +6,9 @@ Found by a review of the project's records (by a model).
 device-damage and power-loss checks, the Java mutants and the full tier of models ran only when somebody remembered them.
 
 **Fix.** `scripts/test` prints every skipped test with its reason, and with `CI=true` fails if there is one. `DeviceFaultTest` runs the three device checks, each with both
-mount options, so they fall under the same rule. With `CI=true` the script also runs `model-check --full`.
+mount options, so they fall under the same rule. With `CI=true` the script also runs `model-check --full` and `mutation-check`.
 
-**Open.** The Java mutants are still outside CI. A whole run took under 4 minutes on 32 CPUs, and 2 of 120 mutants survived. `9-key-deletion-selects-more` now has a test that catches it.
+**What it found.** The first whole run of the Java mutants took under 4 minutes on 32 CPUs, and 2 of 120 mutants survived. `9-key-deletion-selects-more` now has a test that catches it.
 `8-full-memory-refuses-deletes` survived both 200 seeds and `FullMemoryScenarioTest`, because the gateway exempts a transaction with only deletes apart from the mutated line. `movesRecordFromFullShardToAnotherInOneTransaction` now catches it.
 
 **What did not work.** Surefire's count of skipped tests is of no use, because JUnit Pioneer reports an expected failure as a skip. Looking for its extension anywhere in the
