@@ -18,6 +18,7 @@ a shard may have only one. Any bounded wait leaves the same outcome for a longer
 disk and in transit, and [its records, counters, indexes and replay tables](bug-diverged-reader-answers.md) in memory. What is left needs a memory error in a buffer
 between two of those checks, or a bug in replay. The state is then consistent with every checksum, and only a second replay of the log can differ from it. That needs
 the memory and time of a second reader, which a cluster can already configure, and it would repeat a deterministic bug.
+It would not remove the symptom either: the same flip in a gateway's buffer, before the entry has a checksum, changes the value for good with any number of readers.
 
 **Cost.** 8 bytes per message, and a checksum at each end. The time was not measured by itself. HTTP without TLS has only TCP's checksum.
 

@@ -1,7 +1,9 @@
 package io.sealstore.transaction.reader;
 
 import io.sealstore.protocol.transaction.EntryVerdicts;
+import java.util.Arrays;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -10,8 +12,10 @@ import org.jspecify.annotations.Nullable;
  * batch of plain commits takes no memory.
  */
 final class VerdictHistory {
+  private record StoredVerdicts(EntryVerdicts verdicts, int checksum) {}
+
   private final long maxBytes;
-  private final NavigableMap<Long, EntryVerdicts> verdictsByOffset = new TreeMap<>();
+  private final NavigableMap<Long, StoredVerdicts> verdictsByOffset = new TreeMap<>();
   private long firstOffset;
   private long firstReplayedOffset;
   private long sizeBytes;
@@ -42,7 +46,8 @@ final class VerdictHistory {
   }
 
   void addVerdicts(EntryVerdicts verdicts) {
-    verdictsByOffset.put(verdicts.offset(), verdicts);
+    verdictsByOffset.put(
+        verdicts.offset(), new StoredVerdicts(verdicts, computeChecksum(verdicts)));
     sizeBytes += verdicts.getHeapBytes();
     while (sizeBytes > maxBytes) {
       discardBelow(verdictsByOffset.firstKey() + 1);
@@ -52,12 +57,28 @@ final class VerdictHistory {
   void discardBelow(long offset) {
     firstOffset = Math.max(firstOffset, offset);
     while (!verdictsByOffset.isEmpty() && verdictsByOffset.firstKey() < firstOffset) {
-      sizeBytes -= verdictsByOffset.pollFirstEntry().getValue().getHeapBytes();
+      sizeBytes -= verdictsByOffset.pollFirstEntry().getValue().verdicts().getHeapBytes();
     }
   }
 
   /** Returns null if {@code offset}, which must be known, holds nothing but plain commits. */
   @Nullable EntryVerdicts findVerdicts(long offset) {
-    return verdictsByOffset.get(offset);
+    StoredVerdicts stored = verdictsByOffset.get(offset);
+    if (stored == null) {
+      return null;
+    }
+    if (stored.checksum() != computeChecksum(stored.verdicts())) {
+      throw new IllegalStateException("the verdicts of offset=" + offset + " changed in memory");
+    }
+    return stored.verdicts();
+  }
+
+  /** Every step multiplies by an odd number, so one flipped bit always changes the result. */
+  private static int computeChecksum(EntryVerdicts verdicts) {
+    return Objects.hash(
+        verdicts.offset(),
+        verdicts.skippedRecords(),
+        Arrays.hashCode(verdicts.counterValues()),
+        Arrays.hashCode(verdicts.partOffsets()));
   }
 }

@@ -8,7 +8,8 @@ import java.util.Map;
  * The expiry times of the live records, in a binary min-heap outside the Java heap. A write leaves
  * the element of the overwritten version in place. Such stale elements are dropped when they are
  * due, or once they are the majority. A record may return to an earlier expiry time, so an element
- * also has a hash of its version, in bits of the locator that the index ignores.
+ * also has a hash of its version, and its {@link Parity}, in bits of the locator that the index
+ * ignores.
  *
  * <pre>
  * element = i64 expiryMillis, i64 locator
@@ -25,8 +26,9 @@ final class ExpiryQueue {
   private static final int EXAMINED_COUNT_PER_STEP = 1024;
 
   private static final long VERSION_MULTIPLIER = 0x9E3779B97F4A7C15L;
-  private static final int VERSION_HASH_BITS = 24;
+  private static final int VERSION_HASH_BITS = 23;
   private static final long VERSION_HASH_MASK = ((1L << VERSION_HASH_BITS) - 1) << 1;
+  private static final long PARITY_MASK = 1L << (VERSION_HASH_BITS + 1);
 
   private final SlabAllocator allocator;
   private final RecordIndex index;
@@ -164,18 +166,22 @@ final class ExpiryQueue {
 
   private void setElement(long elementIndex, long expiryMillis, long locator) {
     NativeMemory.setLong(getAddress(elementIndex), expiryMillis);
-    NativeMemory.setLong(getAddress(elementIndex) + Long.BYTES, locator);
+    long parity = (Long.bitCount(expiryMillis ^ locator) & 1) * PARITY_MASK;
+    NativeMemory.setLong(getAddress(elementIndex) + Long.BYTES, locator ^ parity);
   }
 
   private long getMillis(long elementIndex) {
-    return NativeMemory.getLong(getAddress(elementIndex));
+    long expiryMillis = NativeMemory.getLong(getAddress(elementIndex));
+    Parity.verifyParity(expiryMillis ^ getLocator(elementIndex));
+    return expiryMillis;
   }
 
+  /** Every caller also calls {@link #getMillis}, which verifies the element. */
   private long getLocator(long elementIndex) {
     return NativeMemory.getLong(getAddress(elementIndex) + Long.BYTES);
   }
 
-  private long getAddress(long elementIndex) {
+  long getAddress(long elementIndex) {
     return pages.values[(int) (elementIndex >>> PAGE_BITS)]
         + (elementIndex & ((1 << PAGE_BITS) - 1)) * ELEMENT_BYTES;
   }

@@ -14,14 +14,24 @@ final class TableBuckets {
 
   private final BitSet bits = new BitSet(SET_COUNT * BucketRange.BUCKET_COUNT);
 
+  /** A bit that a memory error clears in one set would otherwise hide records from scans. */
+  private final BitSet copiedBits = new BitSet(SET_COUNT * BucketRange.BUCKET_COUNT);
+
   void addKey(KeySlice key) {
-    bits.set(getFirstBit(key.bytes, key.prefixOffset) + BucketRange.getBucket(key.partitionHash));
+    int bit = getFirstBit(key.bytes, key.prefixOffset) + BucketRange.getBucket(key.partitionHash);
+    bits.set(bit);
+    copiedBits.set(bit);
   }
 
   /** Returns the lowest bucket of {@code table} from {@code bucket} on, or the bucket count. */
   int findNextBucket(Key table, int bucket) {
     int firstBit = getFirstBit(table.getEncoded(), 0);
-    int bit = bits.nextSetBit(firstBit + bucket);
+    return Math.min(
+        findNextBucket(bits, firstBit, bucket), findNextBucket(copiedBits, firstBit, bucket));
+  }
+
+  private static int findNextBucket(BitSet source, int firstBit, int bucket) {
+    int bit = source.nextSetBit(firstBit + bucket);
     return bit < 0 ? BucketRange.BUCKET_COUNT : Math.min(bit - firstBit, BucketRange.BUCKET_COUNT);
   }
 

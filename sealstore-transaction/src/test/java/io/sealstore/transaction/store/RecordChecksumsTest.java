@@ -7,6 +7,8 @@ import io.sealstore.Key;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.transaction.Condition;
 import io.sealstore.protocol.transaction.SortKeyRange;
+import java.lang.reflect.Field;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
@@ -90,6 +92,42 @@ class RecordChecksumsTest {
             .isInstanceOf(CorruptRecordException.class);
       }
       NativeMemory.setLong(address, word);
+    }
+  }
+
+  @Test
+  void hidesNoBucketOfTableAfterFlippedBit() throws IllegalAccessException {
+    store.applyMutation(VERSION, KEY, VALUE);
+    store.flushWrites();
+    TableBuckets buckets = store.getIndex().getTableBuckets();
+    int bucket = BucketRange.getBucket(KEY.getPartitionHash());
+
+    for (Field field : TableBuckets.class.getDeclaredFields()) {
+      field.setAccessible(true);
+      if (field.get(buckets) instanceof BitSet bits) {
+        int bit = bits.nextSetBit(0);
+        bits.flip(bit);
+        assertThat(buckets.findNextBucket(KEY, 0)).isEqualTo(bucket);
+        bits.flip(bit);
+      }
+    }
+  }
+
+  @Test
+  void losesNoExpiryAfterAnyFlippedBitOfItsElement() {
+    try (var pool = new PagePool(StoreSettings.ofTinySizes(/* maxUndoBytes= */ 4096))) {
+      var queue = new ExpiryQueue(new SlabAllocator(pool), store.getIndex());
+      queue.addElement(/* expiryMillis= */ 1000, new KeySlice().wrapKey(KEY), VERSION);
+
+      for (long address : new long[] {queue.getAddress(0), queue.getAddress(0) + Long.BYTES}) {
+        long word = NativeMemory.getLong(address);
+        for (int bit = 0; bit < Long.SIZE; bit++) {
+          NativeMemory.setLong(address, word ^ 1L << bit);
+          assertThatThrownBy(() -> queue.hasDueElement(1000))
+              .isInstanceOf(CorruptRecordException.class);
+        }
+        NativeMemory.setLong(address, word);
+      }
     }
   }
 
