@@ -10,9 +10,12 @@
 and reports full memory, so that `status` names it. It refuses no puts. It loads again after a trim, at most once a minute, because only a later checkpoint can be smaller.
 The configured limit is no such bound: a reader above it must go on serving, so that records can be deleted.
 
-**What remains.** The bound does not know other processes of the machine, and was tested in the simulator only, not against the kernel. The message gives a lower bound of the required size.
-Two readers of one host can therefore still exceed it together: `NodeSettingsTest.boundsStoresOfAllReadersOfOneHostByItsMemory` is expected to fail. Dividing the bound among them would stop a large
-shard that fits beside a small one, and a bound from the available memory would let any other program stop a shard until the next trim. Neither was built.
+**Several readers of one host** could still exceed it together. Dividing the bound among them would stop a large shard that fits beside a small one, and a bound from the available memory would let
+any other program stop a shard until the next trim. So both must hold: a reader stops if it exceeds its equal share while the host has less than 512 MiB available (`HostMemory`).
+`NodeSettingsTest.boundsStoresOfAllReadersOfOneHostByItsMemory` shows that.
+
+**What remains.** Nothing was tested against the kernel's out-of-memory killer. Several readers in one container see the available memory of its host, so there the undivided bound applies.
+The message gives a lower bound of the required size.
 
 **Cost.** A reader that would have survived in swap space stops.
 

@@ -13,6 +13,7 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The sizes and timeouts of all roles. Only the simulator and tests use tiny sizes. */
@@ -42,11 +43,9 @@ public record NodeSettings(
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     Executor populator =
         Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("populator").factory());
+    int readerCount = countHostReaders(cluster, nodeId);
     long limitBytes =
-        computeMemoryLimitBytes(
-            totalBytes,
-            countHostReaders(cluster, nodeId),
-            System.getProperty(MEMORY_LIMIT_PROPERTY));
+        computeMemoryLimitBytes(totalBytes, readerCount, System.getProperty(MEMORY_LIMIT_PROPERTY));
     ReaderSettings reader =
         DEFAULT
             .reader
@@ -57,7 +56,11 @@ public record NodeSettings(
                     .withPopulator(populator::execute)
                     .withMaxMemory(() ->
                         computeMaxStoreBytes(
-                            totalBytes, Runtime.getRuntime().totalMemory(), limitBytes)),
+                            totalBytes,
+                            Runtime.getRuntime().totalMemory(),
+                            limitBytes,
+                            readerCount,
+                            HostMemory::readAvailableBytes)),
                 limitBytes)
             .withCounterLimit(Runtime.getRuntime().maxMemory() / COUNTER_HEAP_DIVISOR);
     return new NodeSettings(DEFAULT.layout, DEFAULT.storage, reader, DEFAULT.gateway)
@@ -94,10 +97,20 @@ public record NodeSettings(
             .count();
   }
 
-  /** A store within {@code limitBytes} always fits, with its old versions and free blocks. */
-  static long computeMaxStoreBytes(long totalBytes, long heapBytes, long limitBytes) {
+  /**
+   * A store within {@code limitBytes} always fits, with its old versions and free blocks. It may
+   * exceed its share of a host with several readers only while the host has memory available.
+   */
+  static long computeMaxStoreBytes(
+      long totalBytes,
+      long heapBytes,
+      long limitBytes,
+      int readerCount,
+      LongSupplier availableBytes) {
+    int shareCount = readerCount > 1 && availableBytes.getAsLong() < MARGIN_BYTES ? readerCount : 1;
     return Math.max(
-        totalBytes - heapBytes - MARGIN_BYTES, limitBytes + limitBytes / 4 + MARGIN_BYTES);
+        (totalBytes - MARGIN_BYTES) / shareCount - heapBytes,
+        limitBytes + limitBytes / 4 + MARGIN_BYTES);
   }
 
   /** The rest of {@code totalBytes} is for the undo log, free blocks, buffers and other roles. */

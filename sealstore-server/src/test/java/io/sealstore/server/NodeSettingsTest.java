@@ -11,7 +11,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NodeSettingsTest {
   private static final long GIB = 1L << 30;
@@ -35,14 +34,29 @@ class NodeSettingsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "reader-out-of-memory-loop", withExceptions = AssertionError.class)
   void boundsStoresOfAllReadersOfOneHostByItsMemory() {
     long totalBytes = 40 * GIB;
     long limitBytes = NodeSettings.computeMemoryLimitBytes(totalBytes, 2, null);
 
-    long maxStoreBytes = NodeSettings.computeMaxStoreBytes(totalBytes, GIB, limitBytes);
+    long maxStoreBytes =
+        NodeSettings.computeMaxStoreBytes(totalBytes, GIB, limitBytes, 2, () -> GIB / 4);
 
-    assertThat(2 * maxStoreBytes).isLessThan(totalBytes);
+    assertThat(2 * (maxStoreBytes + GIB)).isLessThan(totalBytes);
+  }
+
+  @Test
+  void letsStoreExceedItsShareOfHostWhileMemoryIsAvailable() {
+    long limitBytes = NodeSettings.computeMemoryLimitBytes(40 * GIB, 2, null);
+
+    assertThat(NodeSettings.computeMaxStoreBytes(40 * GIB, GIB, limitBytes, 2, () -> GIB))
+        .isGreaterThan(38 * GIB);
+  }
+
+  @Test
+  void parsesAvailableMemoryOfLinux() {
+    assertThat(HostMemory.parseAvailableBytes("MemFree:   7 kB\nMemAvailable:    2048 kB\n"))
+        .isEqualTo(2 << 20);
+    assertThat(HostMemory.parseAvailableBytes("MemFree:   7 kB\n")).isEqualTo(Long.MAX_VALUE);
   }
 
   @Test
