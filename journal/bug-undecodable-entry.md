@@ -15,7 +15,13 @@ At first only readers decoded the mutations of a split commit and the compressed
 empty tables. Of a part it decodes the whole mutations. One that spans parts can span stripes, so the gateway decodes all parts before it appends their record, and uploads them again if that fails.
 Without the record, no reader decodes them.
 
-**What remains.** A reader still stops at an invalid entry that an earlier version stored; the remedy is a restore. Damage that leaves each entry decodable by itself is a
+**What remains.** A reader still stops at an invalid entry that an earlier version stored, as that version's own readers did; the remedy is a restore. If only one copy is invalid, a restarted reader
+picks its source at random, so it gets past the entry (by reading). If all are, no automatic rule is safe:
+
+- A skip loses an acknowledged commit if a reader of another shard, or one with a good copy that is now lost, has decoded the entry. Nothing in the log says whether one has.
+- A scrub that dropped undecodable copies would repair a single one. But it would also drop all copies of an entry that no reader needs to decode, such as an abandoned chunk, and leave a hole that stops them all.
+
+`CheckpointTest.replaysBeyondEntryThatNoReaderCanDecode` is expected to fail. Damage that leaves each entry decodable by itself is a
 [memory error](bug-diverged-reader-answers.md) that no decoder can find.
 
 **Cost.** Each replica decodes each batch and chunk once more, and loads the Zstandard library. A gateway keeps the parts of an upload until its end, and copies them once. The time was not measured.

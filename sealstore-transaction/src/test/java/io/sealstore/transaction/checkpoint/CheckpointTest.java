@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.sealstore.Key;
 import io.sealstore.Position;
 import io.sealstore.protocol.BucketRange;
+import io.sealstore.protocol.codec.MalformedDataException;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.ReadSet;
 import io.sealstore.protocol.transaction.TransactionId;
 import io.sealstore.protocol.transaction.TransactionRecord;
+import io.sealstore.transaction.format.EntryKind;
 import io.sealstore.transaction.reader.ReaderSettings;
 import io.sealstore.transaction.replay.RandomRecords;
 import io.sealstore.transaction.replay.ReplayFormat;
@@ -210,6 +212,16 @@ class CheckpointTest {
     cluster.getStore(FIRST_REPLICA).applyMutation(Position.pack(1, 1), COLD_KEY, null);
 
     assertCheckpointIsCorrectAfterReload(FIRST_REPLICA);
+  }
+
+  /** No replica would store this entry now, but those of 0.2.0 did. */
+  @Test
+  @ExpectedToFail(value = "undecodable-entry", withExceptions = MalformedDataException.class)
+  void replaysBeyondEntryThatNoReaderCanDecode() {
+    cluster.startReaders(1, 1);
+    cluster.log.appendEntry(EntryKind.BATCH.allocateEntry(/* headerBodyBytes= */ 1, 0).array());
+
+    appendColdRecord();
   }
 
   @Test
