@@ -363,7 +363,7 @@ class SpaceLimitScenarioTest {
     cluster.pollUntil("a delete commits", () -> tryCommit(commit));
   }
 
-  private static boolean tryPut(ScenarioClient client, int index) {
+  static boolean tryPut(ScenarioClient client, int index) {
     return tryCommit(() -> client.commitRecord(index, RECORD_BYTES));
   }
 

@@ -9,13 +9,15 @@ import io.sealstore.protocol.message.LogMessage.Anchor;
 import io.sealstore.protocol.message.LogMessage.AnchorRequest;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Peer;
+import io.sealstore.protocol.runtime.Timing;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 
 /**
  * Serves {@link CheckpointRequest}. The request is appended to the log, where every replica of
- * every shard sees it, and is answered once the named storage nodes have trimmed that entry.
+ * every shard sees it, and is answered once the named storage nodes have trimmed that entry. A
+ * silent minority of a stripe is left out, because it copies the trim from its peers.
  */
 final class CheckpointRequests {
   private static final int MAX_REQUEST_COUNT = 64;
@@ -40,13 +42,20 @@ final class CheckpointRequests {
   private final List<PendingRequest> requests = new ArrayList<>();
   private final IdentityHashMap<Peer, Long> trimOffsetsByPeer = new IdentityHashMap<>();
 
+  /** When each storage node was first asked since its last reply. */
+  private final IdentityHashMap<Peer, Long> unansweredNanosByPeer = new IdentityHashMap<>();
+
   CheckpointRequests(NodeContext context) {
     this.context = context;
     this.environment = context.environment();
     this.appender = new ConfirmingAppender(new LogAppender(context));
     environment.addMessageHandler(CheckpointRequest.class, this::handleRequest);
     environment.addMessageHandler(
-        Anchor.class, (sender, anchor) -> trimOffsetsByPeer.put(sender, anchor.trimOffset()));
+        Anchor.class,
+        (sender, anchor) -> {
+          trimOffsetsByPeer.put(sender, anchor.trimOffset());
+          unansweredNanosByPeer.remove(sender);
+        });
     environment.addDisconnectHandler(peer -> {
       trimOffsetsByPeer.remove(peer);
       requests.removeIf(request -> request.sender.equals(peer));
@@ -87,11 +96,18 @@ final class CheckpointRequests {
 
   /** Returns the lowest trim offset that the named storage nodes last reported, and asks again. */
   private long pollTrimOffset() {
+    long nowNanos = environment.getNanoTime();
     long trimOffset = Long.MAX_VALUE;
     for (var stripe : context.layouts().getLayout().stripes()) {
+      int omittableCount = (stripe.members().size() - 1) / 2;
       for (String nodeId : stripe.getNodeIds()) {
         Peer peer = environment.getPeer(nodeId);
-        trimOffset = Math.min(trimOffset, trimOffsetsByPeer.getOrDefault(peer, 0L));
+        long silenceNanos = nowNanos - unansweredNanosByPeer.computeIfAbsent(peer, _ -> nowNanos);
+        if (silenceNanos >= Timing.LOSS_TIMEOUT_NANOS && omittableCount > 0) {
+          omittableCount--;
+        } else {
+          trimOffset = Math.min(trimOffset, trimOffsetsByPeer.getOrDefault(peer, 0L));
+        }
         peer.send(new AnchorRequest(environment.createRequestId()));
       }
     }

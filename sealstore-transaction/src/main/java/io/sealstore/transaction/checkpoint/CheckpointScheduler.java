@@ -69,6 +69,9 @@ final class CheckpointScheduler {
   private CheckpointPace pace;
   private long requestOffset;
 
+  /** The applied offset since which the disks have needed a checkpoint, if they do. */
+  private long pressureOffset = Long.MAX_VALUE;
+
   /** The highest start of any tables that have a chunk in the log. */
   private long tablesStartOffset;
 
@@ -151,6 +154,8 @@ final class CheckpointScheduler {
             /* isFirstCycle= */ catalog.getBase(BucketRange.ALL).equals(Checkpoint.NONE));
     long baseStartOffset = catalog.getBase(BucketRange.ALL).getStartOffset();
     lastChunkOffsets.values().removeIf(offset -> offset <= baseStartOffset);
+    pressureOffset =
+        diskPressure.needsCheckpoint() ? Math.min(pressureOffset, now.offset()) : Long.MAX_VALUE;
     boolean isUrgent = requestOffset > baseStartOffset || diskPressure.needsCheckpoint();
     for (CheckpointStream stream : streams) {
       if (stream.holdsTables()) {
@@ -181,7 +186,7 @@ final class CheckpointScheduler {
     stream.setRate(
         createRate(tableBytes / period, speedup, isRestoreLate(BucketRange.ALL, now), isUrgent));
     boolean isDue = isUrgent ? needsNewTables(now) : isPaced() && age >= period;
-    if (stream.updateTurn(isDue && isCurrent())) {
+    if (updateTurn(stream, isDue, now)) {
       startTables(stream, now);
     }
   }
@@ -220,7 +225,7 @@ final class CheckpointScheduler {
       isDue &=
           isPaced() && (isFirst || pace.computeAge(newest.checkpoint(), now) * speedup >= share);
     }
-    if (stream.updateTurn(isDue && isCurrent())) {
+    if (updateTurn(stream, isDue, now)) {
       var slice = selectSlice(oldest.buckets().from(), range, rangeBytes, targetOffset);
       stream.startWriting(slice, now, new RecordChunks(state.store().openVerifyingCursor(slice)));
       stepTimer.arm(0);
@@ -257,8 +262,8 @@ final class CheckpointScheduler {
 
   /**
    * The reserve holds every record once. So an unpaced cycle starts with recent tables, after which
-   * its trim frees nearly all of the log. On full disks, cycles repeat until nothing is left to
-   * free.
+   * its trim frees nearly all of the log. It keeps them, or continuing deletes would restart it
+   * forever. On full disks, cycles repeat until nothing is left to free.
    */
   private boolean needsNewTables(LogPoint now) {
     Checkpoint newest = catalog.getNewestTables();
@@ -274,14 +279,16 @@ final class CheckpointScheduler {
     long growthBytes = now.logBytes() - newest.header().startLogBytes();
     return catalog.getBase(BucketRange.ALL).equals(newest)
         ? growthBytes > 0 || !catalog.listChunkHeaders().containsAll(lastChunkOffsets.keySet())
-        : growthBytes > pace.checkpointBytes() / SLICES_PER_STREAM;
+        : newest.getStartOffset() < pressureOffset
+            && growthBytes > pace.checkpointBytes() / SLICES_PER_STREAM;
   }
 
   /** On full disks, a reader that has yet to replay a manifest must not write that slice again. */
-  private boolean isCurrent() {
-    return diskPressure.isFull()
-        ? context.health().isReaderServing && tailer.getLag() == 0
-        : tailer.getLag() <= MAX_LAG;
+  private boolean updateTurn(CheckpointStream stream, boolean isDue, LogPoint now) {
+    boolean isFull = diskPressure.isFull();
+    boolean isCurrent = isFull ? context.health().isReaderServing : tailer.getLag() <= MAX_LAG;
+    long requiredOffset = now.offset() + (isFull ? tailer.getLag() : 0);
+    return stream.updateTurn(isDue && isCurrent, now.offset(), requiredOffset);
   }
 
   /** If no checkpoint would end a full disk, its remaining space is left to deletes. */

@@ -55,6 +55,9 @@ final class CheckpointStream {
   /** When the next checkpoint became due. */
   private long dueNanos;
 
+  /** The offset that this reader must replay before it uses its turn, if it has one. */
+  private long turnOffset = Long.MAX_VALUE;
+
   /** Whether this reader wrote the stream's last manifest, and no other has written since. */
   private boolean isLastWriter;
 
@@ -143,6 +146,7 @@ final class CheckpointStream {
     isLastWriter = appender.handleEntry(epoch, offset);
     dueNanos = environment.getNanoTime();
     otherDeadlineNanos = dueNanos;
+    turnOffset = Long.MAX_VALUE;
     if (isLastWriter && writer != null) {
       compressionRatio = OptionalDouble.of(writer.computeCompressionRatio());
       writer = null;
@@ -151,8 +155,11 @@ final class CheckpointStream {
     }
   }
 
-  /** Returns whether this reader should start the stream's next checkpoint. */
-  boolean updateTurn(boolean isDue) {
+  /**
+   * Returns whether this reader should start the stream's next checkpoint. It first replays {@code
+   * requiredOffset} as of the start of its turn, so that a lag does not restart the wait.
+   */
+  boolean updateTurn(boolean isDue, long appliedOffset, long requiredOffset) {
     long nowNanos = environment.getNanoTime();
     if (!isDue) {
       dueNanos = nowNanos;
@@ -161,10 +168,13 @@ final class CheckpointStream {
     if (isLastWriter) {
       delayNanos = Math.min(delayNanos, settings.takeoverDelayNanos() / HANDBACK_DELAY_DIVISOR);
     }
-    return isDue
-        && writer == null
-        && nowNanos - dueNanos >= delayNanos
-        && nowNanos - otherDeadlineNanos >= 0;
+    boolean hasTurn =
+        isDue
+            && writer == null
+            && nowNanos - dueNanos >= delayNanos
+            && nowNanos - otherDeadlineNanos >= 0;
+    turnOffset = hasTurn ? Math.min(turnOffset, requiredOffset) : Long.MAX_VALUE;
+    return appliedOffset >= turnOffset;
   }
 
   /** {@code source} must be of the state that has applied the log through {@code start}. */
