@@ -51,7 +51,8 @@ showed more: a client of the current log went back, and missed its own commit. T
   would let every restart of an upgraded cluster wait for evidence. It was not built.
 - A gateway that is cut off answers [the stale reads of its earlier clients](bug-former-gateway-feed.md).
 - [A stored feed position](bug-core-open-feed-continues-in-new-log.md) names no log.
-- A former layout whose group had shrunk to f+1 servers is confirmed by one of them alone.
+- A former layout of a shrunken group was confirmed by one server alone. The replicas must now confirm it too. That leaves a host with both roles, whose stripe had shrunk as well and whose log was trimmed.
+  It has the evidence of the last host of its own log, and the current nodes have that of [stale members](bug-upgrade-stale-layout-blocks-current-members.md), which must join it.
 
 **Suspicions that did not hold.** `LogGuard` looks for a named sender only in the latest report, but a named node answers every heartbeat, so its own report decides.
 A power loss at each disk operation of the first start after an upgrade loses nothing (`upgradesAfterPowerLossAtEachDiskOperation`).

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.sealstore.log.disk.IncompatibleDiskException;
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.message.AdminMessage.BootstrapReply;
 import io.sealstore.simulator.disk.SimulatedDirectory;
 import io.sealstore.simulator.runtime.Simulation;
@@ -14,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -89,9 +91,6 @@ class UpgradeScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "log-identity: one server confirms the layout of a shrunken group",
-      withExceptions = AssertionError.class)
   void ignoresHigherFormerLayoutOfShrunkenGroup() throws IOException {
     runFormerLog(/* epochCount= */ 5);
     for (String nodeId : List.of("layout-0", "layout-1")) {
@@ -101,6 +100,42 @@ class UpgradeScenarioTest {
     upgradeWithFormerDisk("layout-3");
 
     assertThat(cluster.getLayout().epoch()).isLessThan(5);
+  }
+
+  /** The only host that is left of its own log must start from the same evidence. */
+  @Test
+  @ExpectedToFail(
+      "log-identity: one host confirms a layout in which both of its groups have shrunk")
+  void ignoresHigherFormerLayoutOfShrunkenHosts() throws IOException {
+    ClusterSpec spec = ClusterSpec.of(1, 1, 1, /* spareCount= */ 0);
+    List<Topology.Node> nodes =
+        Stream.of("node-0", "node-1", "node-2")
+            .map(id -> new Topology.Node(id, List.of(Role.values()), id, 0))
+            .toList();
+    cluster.close();
+    cluster =
+        new UpgradedCluster(
+            simulation,
+            spec.withTopology(new Topology(spec.topology().clusterId(), 1, 1, 1, nodes)));
+    runFormerLog(/* epochCount= */ 5);
+    // Otherwise the current nodes find a different entry, and exit with their data intact.
+    cluster.trimLog(2 * RECORD_COUNT);
+    cluster.getNode("node-0").kill();
+    cluster.runFor(SETTLING_DURATION);
+    cluster.convertToVersion2();
+    SimulatedDirectory formerDirectory = cluster.getNode("node-2").getDirectory().createCopy();
+    runCurrentLog();
+    cluster.convertToVersion2();
+    cluster.getNode("node-2").replaceDirectory(formerDirectory);
+
+    cluster.getNodes().forEach(node -> node.expectFailure(IncompatibleDiskException.class));
+    cluster.getNode("node-2").start();
+    cluster.runFor(SETTLING_DURATION);
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(SETTLING_DURATION);
+
+    cluster.getNode("node-2").replaceDirectory(new SimulatedDirectory(simulation));
+    checkRecords(cluster);
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.sealstore.protocol.message.LayoutMessage.LayoutQuery;
 import io.sealstore.protocol.message.LayoutMessage.LayoutReport;
 import io.sealstore.protocol.message.LayoutMessage.Seal;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
+import io.sealstore.protocol.message.LayoutMessage.StartRecordQuery;
 import io.sealstore.protocol.message.LogMessage.StoredEntries;
 import io.sealstore.protocol.message.Message;
 import io.sealstore.protocol.runtime.Environment;
@@ -55,12 +56,13 @@ final class DirectoryAdmission {
     this.disk = disk;
     this.contents = contents;
     this.onAdmitted = onAdmitted;
-    this.layoutCheck = new StoredLayoutCheck(context, contents.acceptor());
+    this.layoutCheck = new StoredLayoutCheck(context, contents);
   }
 
   void startChecks() {
     context.health().awaitsAdmission = true;
     addHandler(LayoutQuery.class, layoutCheck::handleQuery);
+    addHandler(StartRecordQuery.class, layoutCheck::handleReplicaQuery);
     addHandler(LayoutReport.class, (_, report) -> layoutCheck.handleReport(report));
     addHandler(
         StoredEntries.class,

@@ -30,6 +30,13 @@ final class StartRecordReports {
                 .anyMatch(incarnation -> incarnation == member.incarnation()));
   }
 
+  /** Returns whether at most {@code tolerance} members of each group may lack the start record. */
+  boolean confirmsGroups(List<Group> groups, int tolerance) {
+    return groups.stream()
+        .allMatch(
+            group -> group.members().size() - listConfirmingNodeIds(group).size() <= tolerance);
+  }
+
   /** Returns the members of {@code group} for which a later incarnation has reported. */
   List<String> listRestartedNodeIds(Group group) {
     return selectNodeIds(group, (member, report) -> !member.equals(report.server()));

@@ -67,8 +67,7 @@ final class StateFileRepair implements Disk {
 
   private void handleReadError(UnreadableFileException error, Runnable retry) {
     Layout layout = layouts.getLayout();
-    if (layout.isBootstrapped()
-        && listGroups(layout).stream().allMatch(group -> hasStartRecords(layout, group))) {
+    if (layout.isBootstrapped() && reports.confirmsGroups(listGroups(layout), layout.tolerance())) {
       String name = error.getFileName();
       LOG.warn("Deleting the unreadable file={}; the disk will be repaired from other nodes", name);
       disk.submit(
@@ -103,10 +102,5 @@ final class StateFileRepair implements Disk {
 
   private List<Group> listGroups(Layout layout) {
     return stateQueue == Queue.LAYOUT ? List.of(layout.layoutServers()) : layout.stripes();
-  }
-
-  private boolean hasStartRecords(Layout layout, Group group) {
-    return group.members().size() - reports.listConfirmingNodeIds(group).size()
-        <= layout.tolerance();
   }
 }

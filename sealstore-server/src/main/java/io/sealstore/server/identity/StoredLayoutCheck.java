@@ -2,11 +2,13 @@ package io.sealstore.server.identity;
 
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.layout.paxos.AcceptorState;
+import io.sealstore.log.storage.file.StorageState;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.LayoutMessage.LayoutQuery;
 import io.sealstore.protocol.message.LayoutMessage.LayoutReport;
+import io.sealstore.protocol.message.LayoutMessage.StartRecordQuery;
 import io.sealstore.protocol.runtime.Peer;
 import java.util.Collections;
 import java.util.List;
@@ -21,13 +23,18 @@ final class StoredLayoutCheck {
 
   private final NodeContext context;
   private final AcceptorState state;
+  private final StorageState storageState;
   private final long requestId;
+  private final long replicaRequestId;
   private final StartRecordReports reports = new StartRecordReports();
+  private final StartRecordReports replicaReports = new StartRecordReports();
 
-  StoredLayoutCheck(NodeContext context, AcceptorState state) {
+  StoredLayoutCheck(NodeContext context, UnownedContents contents) {
     this.context = context;
-    this.state = state;
+    this.state = contents.acceptor();
+    this.storageState = contents.storage().getState();
     this.requestId = context.environment().createRequestId();
+    this.replicaRequestId = context.environment().createRequestId();
   }
 
   /** A node that knows a layout answers the first query with it, and so before its report. */
@@ -37,6 +44,8 @@ final class StoredLayoutCheck {
       peer.send(new LayoutQuery(requestId, context.layouts().getLayout().epoch()));
       peer.send(new LayoutQuery(requestId, QUERY_EPOCH));
     }
+    var query = new StartRecordQuery(replicaRequestId, state.layout().epoch());
+    state.layout().stripes().forEach(stripe -> context.environment().sendToGroup(stripe, query));
   }
 
   /** Answers the same check of another node, as the layout role does once it has the disk. */
@@ -48,14 +57,21 @@ final class StoredLayoutCheck {
     }
   }
 
+  /** Like {@link #handleQuery}, for the storage role. */
+  void handleReplicaQuery(Peer sender, StartRecordQuery query) {
+    long[] startRecords = storageState.getStartIncarnations(query.epoch());
+    sender.send(new LayoutReport(query.requestId(), context.environment().getSelf(), startRecords));
+  }
+
   void handleReport(LayoutReport report) {
-    reports.addReport(report);
+    (report.requestId() == replicaRequestId ? replicaReports : reports).addReport(report);
   }
 
   /**
    * Returns whether all but f servers have their start record, and all but f spares have answered,
    * as a recovery needs too (rules 3 and 4). The servers of a former log confirm each other, so a
-   * layout that other nodes use must share a server's disk with the stored one.
+   * layout that other nodes use must share a server's disk with the stored one. Up to f servers can
+   * all be former disks, so the replicas must then confirm them.
    */
   boolean isConfirmed() {
     Layout layout = state.layout();
@@ -66,7 +82,9 @@ final class StoredLayoutCheck {
             .filter(nodeId -> !layout.layoutServers().hasNode(nodeId) && !reports.hasReport(nodeId))
             .count();
     return layout.isBootstrapped()
-        && layout.layoutServers().members().size() - confirmingIds.size() <= layout.tolerance()
+        && reports.confirmsGroups(List.of(layout.layoutServers()), layout.tolerance())
+        && (confirmingIds.size() > layout.tolerance()
+            || replicaReports.confirmsGroups(layout.stripes(), layout.tolerance()))
         && silentSpareCount <= layout.tolerance()
         && (!knownLayout.isBootstrapped()
             || mayBeStale(knownLayout)
