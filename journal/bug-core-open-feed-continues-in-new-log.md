@@ -10,4 +10,7 @@
 **What remains.** A position is one number, so one that a subscriber has stored without the log id, or sends over HTTP, is still accepted by a cluster that was created anew
 without a restore. Starting every log above all earlier ones would end that, but a feed after position 0 must work on a new cluster.
 
+An attempt started each log at an offset that follows the calendar, as a restore does, and refused all positions in the gap but 0. It was dropped before any test passed: the simulator's oracle,
+which holds every offset, ran out of memory. It would also have put all positions above 2^53, by which the backup tools recognize a restored log, and which JSON numbers do not hold.
+
 **Test.** `ChangeFeedPrefetchTest.failsInClusterThatWasCreatedAnew`.

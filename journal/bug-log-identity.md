@@ -47,8 +47,9 @@ showed more: a client of the current log went back, and missed its own commit. T
 
 **Limits.** Each has a test that is expected to fail.
 
-- Two logs that were both bootstrapped before 0.3.0 and have both run with it since have `owner` files with the same id. Checking at every start would end that, but
-  would let every restart of an upgraded cluster wait for evidence. It was not built.
+- Two logs that were both bootstrapped before 0.3.0 and have both run with it since have `owner` files with the same id. An admission at every start of such a directory fixed
+  the test, and was undone. With upgraded logs, 7 of 63 scenarios of lost hosts and damaged disks then failed, and none without it. Every upgraded cluster would pay that, against a disk of a second
+  one with the same cluster and node ids. A new id after the upgrade would end open transactions, feeds and continuous backups.
 - A gateway that is cut off answers [the stale reads of its earlier clients](bug-former-gateway-feed.md).
 - [A stored feed position](bug-core-open-feed-continues-in-new-log.md) names no log.
 - A former layout of a shrunken group was confirmed by one server alone. The replicas must now confirm it too. That leaves a host with both roles, whose stripe had shrunk as well and whose log was trimmed.
