@@ -17,7 +17,10 @@ A `get` after the call still returned the deleted record, and a function that di
 That left a deletion that exceeded a limit *before* the function ended: only its future failed, and if the function ignored that, the rest committed. The client cannot know whether
 a future was checked, so in the asynchronous API a failed deletion now fails the attempt, as a failed read does. The blocking call throws, and its caller can still continue.
 
+That broke a correct program of 0.2.0, which catches the failure and deletes a smaller range. The client can know one thing: a call, or the end of the function, that occurs on the thread
+and within the completion of the failed future comes from a handler of it. Then the failure no longer counts.
+
 **Cost.** The deletions of one attempt scan one after the other. A queued write that exceeds a limit of the transaction fails the commit instead of its own call.
-An asynchronous function cannot fall back to a smaller deletion within the same call.
+A handler that continues on another thread, or that is added after the failure, still fails the transaction.
 
 **Tests.** `DeletionTest`, from `keepsPutsThatFollowUnfinishedDeletion` to `failsTransactionWhoseQueuedWriteExceedsLimit`.

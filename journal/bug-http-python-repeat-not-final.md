@@ -31,7 +31,10 @@ client needs a gateway of this version.
 wrote nothing. A request can wait unread, so its id tells the gateway how old it is: the origin position now follows a barrier, and an id
 passes only a fence at or below it. `test_cancels_commit_with_unknown_outcome_before_repeat_of_client_without_its_id` shows that.
 
-No fix is possible for an HTTP request without an id. Its bytes equal those of a new call with the same key, which must be able to commit.
+**request-without-identity.** No fix is possible for a request without an id, a key or a log id. Take two runs. In one, a request waits in a proxy while its repeat is refused, and then arrives.
+In the other, the first request is lost, and after the refusal the caller sends the same bytes as a new call. The cluster receives the same messages at the same times in both. The released manual
+requires that the second commits, because a refusal leaves the key unused. So the first commits too. The same pair of runs exists for a second copy of a limited deletion, and for a deletion that
+reaches a new cluster. A closed connection is no evidence, because a proxy keeps its own open. Only a required field could tell the runs apart, and every released HTTP program lacks it.
 `RepeatScenarioTest.abortsRequestWithoutIdThatHttpServiceReadsAfterRefusal` shows it, and is expected to fail.
 
 **Tests.** `test_cancels_delayed_commit_with_key_before_it_reports_no_effect`,

@@ -11,6 +11,7 @@ from ._commits import Committer
 from ._contention import Contender, is_queue_refusal
 from ._errors import NotAppliedError, OutcomeUnknownError
 from ._gateways import Deadline, Gateways, create_tls_context
+from ._log import KnownLog
 from ._reads import MAX_PAGE_SIZE, encode_range, read_records, scan_records
 from ._transaction import Transaction
 from ._values import IdempotencyKey, Json, Key, Record, Result, T
@@ -51,7 +52,8 @@ class Client:
         if credentials_directory is not None:
             tls_context = create_tls_context(Path(credentials_directory), identity)
         self._gateways = Gateways(urls.split(",") if isinstance(urls, str) else urls, tls_context, allow_insecure)
-        self._committer = Committer(self._gateways)
+        self._known_log = KnownLog(self._gateways)
+        self._committer = Committer(self._gateways, self._known_log)
         self._timeout_seconds = timeout_seconds
 
     def __enter__(self) -> "Client":
@@ -139,9 +141,9 @@ class Client:
         """
         deadline = Deadline(self._timeout_seconds if timeout_seconds is None else timeout_seconds)
         if idempotency_key is not None:
-            key = idempotency_key
+            key, empty_attempt = idempotency_key, Transaction(self._gateways, self._known_log, deadline)
             reply = self._committer.resolve_earlier_commits(
-                key, deadline, lambda: self._validate_reads(Transaction(self._gateways, deadline), key, deadline)
+                key, deadline, lambda: self._validate_reads(empty_attempt, key, deadline)
             )
             if reply is not None:
                 return decode_result(reply, cast(T, None))
@@ -164,7 +166,7 @@ class Client:
         """Returns the result, or the exception that follows from current reads."""
         contender = Contender(self._gateways, deadline, key)
         while True:
-            transaction = Transaction(self._gateways, deadline)
+            transaction = Transaction(self._gateways, self._known_log, deadline)
             try:
                 return self._run_attempt(function, transaction, contender, key, deadline)
             except NotAppliedError as error:
@@ -196,7 +198,8 @@ class Client:
         if writes:
             request = {"conditions": transaction._encode_conditions(), **writes, **encode_idempotency_key(key)}
             try:
-                reply = self._committer.commit_writes(request | contender.encode_reservation(), key, deadline)
+                request |= contender.encode_reservation()
+                reply = self._committer.commit_writes(request, transaction._log_id, key, deadline)
             except NotAppliedError as error:
                 if error.reason not in INVALID_WRITE_REASONS:
                     raise
@@ -236,7 +239,9 @@ class Client:
         except NotAppliedError as error:
             if error.key != last_key or list(error.failed_versions) != [last_version]:
                 raise
-            return None
+        if transaction._snapshot_count > 1:
+            self._known_log.check_id(transaction._log_id, self._known_log.fetch_id(deadline))
+        return None
 
 
 def is_interruption(error: BaseException) -> bool:

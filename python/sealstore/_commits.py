@@ -8,6 +8,7 @@ from dataclasses import dataclass
 from ._contention import is_queue_refusal
 from ._errors import NotAppliedError, OutcomeUnknownError, UnsentRequestError
 from ._gateways import TRANSIENT_REASONS, Deadline, Gateways
+from ._log import KnownLog
 from ._values import IdempotencyKey, Json
 
 # These hold only for one copy of a request, and a proxy may have sent another.
@@ -38,14 +39,17 @@ class Committer:
     It is thread-safe without a lock, which a forked process could inherit in the locked state.
     """
 
-    def __init__(self, gateways: Gateways) -> None:
+    def __init__(self, gateways: Gateways, known_log: KnownLog) -> None:
         self._gateways = gateways
+        self._known_log = known_log
         self._unknown_commits_by_id: dict[str, UnknownCommit] = {}
 
-    def commit_writes(self, request: Json, key: IdempotencyKey | None, deadline: Deadline) -> Json:
+    def commit_writes(self, request: Json, read_log_id: str | None, key: IdempotencyKey | None, deadline: Deadline) -> Json:
         while True:
             start_time = time.monotonic()
-            transaction_id = str(self._gateways.send_request("transaction-id", {}, deadline)["transactionId"])
+            id_reply = self._gateways.send_request("transaction-id", {}, deadline)
+            self._known_log.check_id(read_log_id, id_reply["logId"])
+            transaction_id = str(id_reply["transactionId"])
             try:
                 return self._send_commit(request | {"transactionId": transaction_id}, deadline)
             except NotAppliedError as error:

@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from datetime import datetime, timedelta
 
 from ._gateways import Deadline, Gateways
+from ._log import KnownLog
 from ._reads import check_limit, encode_range, read_records, scan_records
 from ._values import EPOCH, Json, Key, Record, convert_to_bytes, convert_to_millis, encode_bytes, encode_key
 
@@ -14,8 +15,10 @@ MAX_CLAIMED_WRITE_COUNT = 32
 class Transaction:
     """The argument of a transaction's function. It reads its own writes, and is not thread-safe."""
 
-    def __init__(self, gateways: Gateways, deadline: Deadline) -> None:
+    def __init__(self, gateways: Gateways, known_log: KnownLog, deadline: Deadline) -> None:
         self._gateways = gateways
+        self._known_log = known_log
+        self._log_id: str | None = None
         self._deadline = deadline
         self._records: dict[Key, Record | None] = {}
         self._snapshot_count = 0
@@ -32,6 +35,8 @@ class Transaction:
     def get_all(self, keys: Sequence[Key]) -> list[bytes | None]:
         """Reads up to 1,000 keys with one request."""
         missing_keys = [key for key in keys if key not in self._records and key not in self._written_values]
+        if missing_keys:
+            self._record_log_id()
         self._records.update(zip(missing_keys, read_records(self._gateways, missing_keys, self._deadline)))
         self._snapshot_count += 1 if missing_keys else 0
         return [self._get_known_value(key) for key in keys]
@@ -50,6 +55,7 @@ class Transaction:
         }
         # Each own delete can hide one stored record.
         stored_limit = limit and limit + list(own_values.values()).count(None)
+        self._record_log_id()
         records, positions = scan_records(self._gateways, start, stored_limit, self._deadline)
         self._snapshot_count += len(positions)
         covered_range = encode_range(start)
@@ -82,6 +88,9 @@ class Transaction:
     def set_stored_result(self, result: str | bytes) -> None:
         """Stores up to 64 KiB with the idempotency key, for every repeat of the transaction."""
         self._stored_result = convert_to_bytes(result)
+
+    def _record_log_id(self) -> None:
+        self._log_id = self._log_id or self._known_log.get_id(self._deadline)
 
     def _get_known_value(self, key: Key) -> bytes | None:
         if key in self._written_values:

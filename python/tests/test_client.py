@@ -446,6 +446,26 @@ class ClientTest(unittest.TestCase):
         with mock.patch("time.monotonic", side_effect=lambda: read_clock() + 7200):
             self.assertTrue(client.run_transaction(self.sell_seat, idempotency_key=key).value)
 
+    def test_repeats_attempt_whose_reads_may_be_of_former_log(self):
+        def forward_from_former_log(path, body, forward=forward_request):
+            status, reply = forward(path, body)
+            if path == "/v1/position" and not runs_with_reads:
+                reply = json.dumps(json.loads(reply) | {"logId": "1"}).encode()
+            return status, reply
+
+        def read_twice(tx):
+            tx.get(self.counter)
+            tx.scan("python-test", self.partition)
+            runs_with_reads.append(tx)
+
+        for has_writes in (False, True):
+            runs_with_reads = []
+            with self.subTest(has_writes), mock.patch(f"{__name__}.forward_request", forward_from_former_log):
+                client = self.connect_with_faults([])
+                for expected_run_count in (2, 3):
+                    client.run_transaction(lambda tx: (read_twice(tx), has_writes and tx.put(self.seat, "sold")))
+                    self.assertEqual(len(runs_with_reads), expected_run_count)
+
     def test_sends_deletions_that_another_log_refuses(self):
         client = self.connect_with_faults([])
         client.delete_range("python-test", self.partition)

@@ -14,7 +14,8 @@ public interface AsyncTransaction extends AsyncReadTransaction, WriteOperations 
   /**
    * See {@link Transaction#deleteRange}. Later calls of this attempt, and its commit, take effect
    * after the deletion. If the deletion, or a write among them, exceeds a limit of the transaction,
-   * the commit fails.
+   * the commit fails, unless a handler of the deletion's failure directly makes the next call or
+   * completes the function.
    */
   default CompletableFuture<RangeDeletion> deleteRange(ScanQuery query) {
     return deleteRange(query, ChangeFeed.NO_BOUND);

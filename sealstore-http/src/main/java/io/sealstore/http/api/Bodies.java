@@ -121,7 +121,7 @@ interface Bodies {
 
   record TransactionIdRequest(@Nullable Options options) {}
 
-  record TransactionIdResponse(String transactionId) {}
+  record TransactionIdResponse(String transactionId, long logId) {}
 
   record OutcomeRequest(@Required String transactionId, @Nullable Options options) {}
 

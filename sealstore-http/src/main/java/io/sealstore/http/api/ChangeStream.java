@@ -7,8 +7,11 @@ import io.sealstore.client.ChangePage;
 import io.sealstore.client.TransactionOptions;
 import io.sealstore.http.api.ChangePages.SharedPage;
 import io.sealstore.http.json.Int64Format;
+import io.sealstore.http.server.ErrorCode;
+import io.sealstore.http.server.HttpFailure;
 import io.sealstore.http.server.Request;
 import io.sealstore.http.server.Response;
+import io.sealstore.protocol.log.LogIds;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +32,7 @@ final class ChangeStream {
   private final Executor eventLoop;
   private final Set<String> tables;
   private final @Nullable Position start;
+  private long logId = LogIds.NONE;
 
   ChangeStream(
       AsyncSealstoreClient client, ChangePages pages, Executor eventLoop, Request request) {
@@ -48,8 +52,9 @@ final class ChangeStream {
     }
     return client
         .fetchLatestPosition(TransactionOptions.DEFAULT)
-        .thenCompose(
-            position -> createPart(new SharedPage(new ChangePage(List.of(), position, position))));
+        .thenCompose(position ->
+            createPart(
+                new SharedPage(new ChangePage(List.of(), position, position, client.getLogId()))));
   }
 
   /** A reconnecting EventSource repeats its first URL, so the header has precedence. */
@@ -71,6 +76,12 @@ final class ChangeStream {
   /** Encodes in a later task, so that the request for the next page leaves the thread first. */
   private CompletionStage<Response> createPart(SharedPage sharedPage) {
     ChangePage page = sharedPage.page;
+    if (LogIds.areConflicting(logId, page.logId())) {
+      throw new HttpFailure(
+          ErrorCode.POSITION_TRIMMED,
+          "the last position belongs to a former log: the cluster was created anew");
+    }
+    logId = page.logId();
     CompletionStage<SharedPage> prefetchedPage =
         page.transactions().size() >= MIN_PREFETCH_TRANSACTIONS
             ? readPage(page.resumePosition())

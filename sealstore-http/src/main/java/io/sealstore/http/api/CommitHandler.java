@@ -151,10 +151,10 @@ final class CommitHandler {
   }
 
   CompletionStage<TransactionIdResponse> createTransactionId(TransactionIdRequest request) {
-    return client
-        .get()
+    AsyncSealstoreClient current = client.get();
+    return current
         .createTransactionId(createOptions(request.options()))
-        .thenApply(TransactionIdResponse::new);
+        .thenApply(transactionId -> new TransactionIdResponse(transactionId, current.getLogId()));
   }
 
   CompletionStage<OutcomeResponse> resolveOutcome(OutcomeRequest request) {

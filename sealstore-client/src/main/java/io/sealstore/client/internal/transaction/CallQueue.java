@@ -1,9 +1,13 @@
 package io.sealstore.client.internal.transaction;
 
+import static java.util.function.Predicate.not;
+
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,20 +15,28 @@ import org.jspecify.annotations.Nullable;
  * after a scan, so the calls that follow it wait here. Any thread may call this.
  */
 final class CallQueue {
+  /** {@code thread} is passing {@code failure} to the dependents of a deletion. */
+  private record Report(Thread thread, Throwable failure) {}
+
   /** Null unless a deletion is unfinished, or the calls behind it are being started. */
   private volatile @Nullable Queue<Runnable> waitingCalls;
 
   private boolean isDeleting;
   private boolean isStartingCalls;
   private volatile boolean isClosed;
-  private volatile @Nullable Throwable unreportedFailure;
 
-  /** Returns the failure of a write or deletion that the caller may not have seen. */
+  /** The failures of writes and deletions that the caller may not have seen. */
+  private volatile List<Throwable> unreportedFailures = List.of();
+
+  private volatile @Nullable Report report;
+
   @Nullable Throwable getUnreportedFailure() {
-    return unreportedFailure;
+    List<Throwable> failures = unreportedFailures;
+    return failures.isEmpty() ? null : failures.get(0);
   }
 
   void applyWrite(Runnable write) {
+    acknowledgeFailure();
     checkOpen();
     if (waitingCalls == null || !tryEnqueue(() -> applyQueuedWrite(write))) {
       write.run();
@@ -32,6 +44,7 @@ final class CallQueue {
   }
 
   <T> CompletableFuture<T> startRead(Supplier<CompletableFuture<T>> read) {
+    acknowledgeFailure();
     if (waitingCalls == null) {
       return read.get();
     }
@@ -43,17 +56,27 @@ final class CallQueue {
 
   /**
    * The result completes after the calls that waited, so the caller's next write does not wait.
-   * Unless it {@code isAwaited}, the caller can miss its failure, which then fails the attempt.
+   * Unless it {@code isAwaited}, the caller can miss its failure, which then fails the attempt. A
+   * dependent that makes a call, or ends the function, has not missed it.
    */
   <T> CompletableFuture<T> startDeletion(
       Supplier<CompletableFuture<T>> deletion, boolean isAwaited) {
     if (isClosed) {
       return CompletableFuture.failedFuture(new IllegalStateException(Attempt.ENDED_DETAIL));
     }
+    acknowledgeFailure();
     var turn = new CompletableFuture<Boolean>();
-    CompletableFuture<T> result =
+    var result = new CompletableFuture<T>();
+    var unused =
         turn.thenCompose(hasTurn -> deletion.get())
-            .whenComplete((value, failure) -> finishDeletion(failure, isAwaited));
+            .whenComplete((value, failure) -> {
+              finishDeletion(failure, isAwaited);
+              if (failure == null) {
+                result.complete(value);
+              } else {
+                reportFailure(result, failure);
+              }
+            });
     synchronized (this) {
       if (waitingCalls == null) {
         waitingCalls = new ArrayDeque<>();
@@ -73,6 +96,7 @@ final class CallQueue {
    * @throws IllegalStateException if the queue is closed
    */
   void close(Runnable onEnd) {
+    acknowledgeFailure();
     synchronized (this) {
       checkOpen();
       isClosed = true;
@@ -100,16 +124,37 @@ final class CallQueue {
     try {
       write.run();
     } catch (IllegalArgumentException | IllegalStateException failure) {
-      unreportedFailure = failure;
+      addFailure(failure);
     }
   }
 
   private void finishDeletion(@Nullable Throwable failure, boolean isAwaited) {
     if (failure != null && (isClosed || !isAwaited)) {
-      unreportedFailure = failure;
+      addFailure(failure);
     }
     setDeleting(false);
     startWaitingCalls();
+  }
+
+  private synchronized void addFailure(Throwable failure) {
+    unreportedFailures = Stream.concat(unreportedFailures.stream(), Stream.of(failure)).toList();
+  }
+
+  private synchronized void removeFailure(Throwable failure) {
+    unreportedFailures = unreportedFailures.stream().filter(not(failure::equals)).toList();
+  }
+
+  private void reportFailure(CompletableFuture<?> result, Throwable failure) {
+    report = new Report(Thread.currentThread(), failure);
+    result.completeExceptionally(failure);
+    report = null;
+  }
+
+  private void acknowledgeFailure() {
+    Report current = report;
+    if (current != null && current.thread().equals(Thread.currentThread())) {
+      removeFailure(current.failure());
+    }
   }
 
   private synchronized void setDeleting(boolean isDeleting) {

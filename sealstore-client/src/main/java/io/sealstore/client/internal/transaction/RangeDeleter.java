@@ -1,12 +1,14 @@
 package io.sealstore.client.internal.transaction;
 
 import io.sealstore.Position;
+import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.client.PartialDeletionException;
 import io.sealstore.client.RangeDeletion;
 import io.sealstore.client.ReadMode;
 import io.sealstore.client.ScanQuery;
 import io.sealstore.client.TransactionOptions;
+import io.sealstore.protocol.log.LogIds;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +32,7 @@ final class RangeDeleter {
   private final Queue<ScanQuery> queries;
   private final CompletableFuture<Long> result = new CompletableFuture<>();
   private long maxVersion;
+  private long logId = LogIds.NONE;
   private long deletedCount;
 
   /** The records that the next attempt scans. It halves with each attempt of a page. */
@@ -108,6 +111,7 @@ final class RangeDeleter {
     return CompletableFuture.allOf(deletions.toArray(CompletableFuture<?>[]::new))
         .thenApply(unused -> {
           if (attempt.hasSnapshot()) {
+            bindToLog(attempt.getLogId());
             maxVersion = Math.min(maxVersion, attempt.getSnapshot());
           }
           List<RangeDeletion> page = deletions.stream().map(CompletableFuture::join).toList();
@@ -116,6 +120,17 @@ final class RangeDeleter {
                   && page.stream().allMatch(deletion -> deletion.nextQuery().isEmpty());
           return page;
         });
+  }
+
+  /** In another log, {@link #maxVersion} and the rest of each range mean nothing (rule 15). */
+  private void bindToLog(long snapshotLogId) {
+    if (LogIds.areConflicting(logId, snapshotLogId)) {
+      throw new NotAppliedException(
+          NotAppliedException.Reason.SNAPSHOT_TOO_OLD,
+          null,
+          "the cluster was created anew or restored");
+    }
+    logId = snapshotLogId;
   }
 
   /** Reaches the limit in one attempt, because a repeat of a partial deletion would exceed it. */

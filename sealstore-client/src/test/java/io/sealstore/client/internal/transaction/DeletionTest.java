@@ -138,6 +138,65 @@ class DeletionTest {
   }
 
   @Test
+  void commitsSmallerDeletionThatHandlerOfFailureStarts() {
+    var result =
+        cluster.client.runTransaction(tx -> {
+          tx.put(Key.of("t", "other"), VALUE);
+          return tx.deleteRange(PARTITION)
+              .exceptionallyCompose(failure -> tx.deleteRange(PARTITION.withLimit(1)));
+        });
+    answerScanWithMaximumRowCount();
+    answerScan(SNAPSHOT, createRow("a"));
+
+    assertThat(listWrites(cluster.acceptCommit())).containsOnly("+", "-a");
+    assertThat(getValue(result).value().deletedCount()).isEqualTo(1);
+  }
+
+  @Test
+  void commitsIfFunctionReturnsHandlerOfFailedDeletion() {
+    var result =
+        cluster.client.runTransaction(tx -> {
+          tx.put(Key.of("t", "other"), VALUE);
+          return tx.deleteRange(PARTITION).handle((deletion, failure) -> failure == null);
+        });
+    answerScanWithMaximumRowCount();
+
+    assertThat(listWrites(cluster.acceptCommit())).containsOnly("+");
+    assertThat(getValue(result).value()).isFalse();
+  }
+
+  @Test
+  void failsTransactionThatHandlesOnlySecondFailedDeletion() {
+    var result =
+        cluster.client.runTransaction(
+            DEFAULT.withReadMode(ReadMode.BARRIER),
+            tx -> {
+              tx.put(Key.of("t", "other"), VALUE);
+              var unused = tx.deleteRange(PARTITION);
+              return tx.deleteRange(PARTITION).handle((deletion, failure) -> true);
+            });
+    answerScanWithMaximumRowCount();
+    answerScanWithMaximumRowCount();
+
+    assertThat(getFailure(result, IllegalArgumentException.class))
+        .hasMessageContaining("writeCount=20001");
+  }
+
+  /** Every record of a restored log lies above the positions of the former one. */
+  @Test
+  void stopsDeletionWhoseNextPageIsInAnotherLog() {
+    cluster.environment.setLogId(1);
+    var result = cluster.core.createClient(cluster.channel, 1).deleteRange(DEFAULT, PARTITION);
+    answerScan(SNAPSHOT, createRow("a"));
+    cluster.acceptCommit();
+    cluster.environment.setLogId(2);
+    answerScan(LATER_SNAPSHOT, new Row(encodeText("b"), LATER_SNAPSHOT, VALUE));
+
+    assertThat(getFailure(result, PartialDeletionException.class))
+        .hasMessageContaining("deletedCount=1");
+  }
+
+  @Test
   void failsTransactionWhoseQueuedWriteExceedsLimit() {
     AsyncTransaction tx = cluster.client.beginTransaction(DEFAULT);
     var unusedDeletion = tx.deleteRange(PARTITION);
