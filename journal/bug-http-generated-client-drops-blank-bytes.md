@@ -14,7 +14,8 @@ fields are plain objects.
 Five forms of the schema were generated. `nullable: false` and `not: {type: null}` change nothing. A list of types and `anyOf`
 create a wrapper class, which breaks callers that pass strings. `allOf` with one empty schema gives a plain `Object` in the native
 library, but the default library then calls `Object.validateJsonElement`, which does not exist, and the Python generator logs 36
-errors. Sending blank strings in Base64 would break the documented form of responses.
+errors. In a second attempt, `additionalProperties: true`, `x-nullable: false`, empty `properties`, `minLength`, `maxProperties` and an empty `allOf` changed nothing, and
+`oneOf` with one empty schema created a wrapper class. Sending blank strings in Base64 would break the documented form of responses.
 
 **Cost.** None.
 

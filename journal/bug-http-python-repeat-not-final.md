@@ -35,6 +35,7 @@ passes only a fence at or below it. `test_cancels_commit_with_unknown_outcome_be
 In the other, the first request is lost, and after the refusal the caller sends the same bytes as a new call. The cluster receives the same messages at the same times in both. The released manual
 requires that the second commits, because a refusal leaves the key unused. So the first commits too. The same pair of runs exists for a second copy of a limited deletion, and for a deletion that
 reaches a new cluster. A closed connection is no evidence, because a proxy keeps its own open. Only a required field could tell the runs apart, and every released HTTP program lacks it.
+A gateway could date a request when it reads it, which would stop only those that wait afterwards. That takes a barrier before every commit with a key and makes no answer final, so it was not built.
 `RepeatScenarioTest.abortsRequestWithoutIdThatHttpServiceReadsAfterRefusal` shows it, and is expected to fail.
 
 **Tests.** `test_cancels_delayed_commit_with_key_before_it_reports_no_effect`,
