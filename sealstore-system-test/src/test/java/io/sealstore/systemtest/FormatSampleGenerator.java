@@ -97,10 +97,28 @@ class FormatSampleGenerator {
   private Position writeRound(int round) throws Exception {
     try (var client = cluster.connectClient()) {
       writeExpiringRecords(client, round);
+      commitWithFixedId(client, round);
       Position position = commitRound(client, round);
       positionsByTransactionId.put(readRecord(position).transactionId(), position.value());
       return position;
     }
+  }
+
+  /** Leaves the fence of an unused idempotency key, and an id that is bound to its request. */
+  private void commitWithFixedId(SealstoreClient client, int round) {
+    var _ = client.runTransaction(FormatSample.createIdempotentOptions("unused"), _ -> false);
+    Key key = Key.of(FormatSample.TABLE, "fixed-id-" + round);
+    byte[] value = key.getPartitionKeyBytes();
+    var asyncClient = client.getAsyncClient();
+    String id = asyncClient.createTransactionId(TransactionOptions.DEFAULT).join();
+    Position position =
+        asyncClient
+            .commitConditionally(
+                TransactionOptions.DEFAULT, id, List.of(), writes -> writes.put(key, value))
+            .join()
+            .position();
+    recordPut(key, value, position);
+    positionsByTransactionId.put(id, position.value());
   }
 
   /** Leaves a record and an idempotency key that outlive the sample, and an expiry in the log. */

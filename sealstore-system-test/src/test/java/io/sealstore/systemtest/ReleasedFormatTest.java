@@ -25,9 +25,11 @@ import org.junit.jupiter.params.provider.ValueSource;
  * promise in docs/formats.md: fix the change, and never regenerate an archive.
  */
 @ParameterizedClass
-@ValueSource(ints = {1, 2, 3})
+@ValueSource(strings = {"1", "2", "3", "3-complete"})
 class ReleasedFormatTest {
-  @Parameter int formatVersion;
+  /** The first sample of version 3 has no fence, no fixed id and one copy per progress file. */
+  @Parameter String formatVersion;
+
   @TempDir Path directory;
 
   @Test
@@ -83,7 +85,7 @@ class ReleasedFormatTest {
   }
 
   private void checkIdempotencyKeys(SealstoreClient client, FormatSample sample) {
-    assertThat(sample.idempotencyKeys().isEmpty()).isEqualTo(formatVersion == 1);
+    assertThat(sample.idempotencyKeys().isEmpty()).isEqualTo(formatVersion.equals("1"));
     for (String idempotencyKey : sample.idempotencyKeys()) {
       var result =
           client.commitConditionally(
