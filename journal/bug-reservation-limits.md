@@ -54,7 +54,8 @@ Writers arrive 20 times a second, so one waits for nearly 2.5 s or fails. Either
 
 The strictest limit is therefore the attempt plus the former 40 ms. `delaysWritersForOneLongAttemptAndCommitsIt` now has 2,540 ms instead of 2,700.
 That first failed with 2,660 ms: the 50 waiting writers were dismissed together, and collided. Followers of a long attempt now count as starving, and take turns.
-The former limit holds where the attempt gives way: in `StarvationScenarioTest.delaysNoBuyerForLongAttemptOfLowerPriority` and `delaysNoBuyerForAttemptThatExceedsTheirTimeout`.
+That sum would also allow a wait for an attempt that never commits. So `LongAttemptScenarioTest` runs the same shape with the former 40 ms for each writer, and exempts only the 2.5 s of an attempt that
+commits and the wait for an earlier writer. It held for 60 seeds. The former limit holds without an exemption where the attempt gives way: in `StarvationScenarioTest.delaysNoBuyerForLongAttemptOfLowerPriority` and `delaysNoBuyerForAttemptThatExceedsTheirTimeout`.
 
 By the same argument an attempt that outlasts the writers' timeout cannot commit unless they fail. `commitsLongAttemptForWhichBuyersCannotWait` is expected to fail.
 The bound is half of the timeout, because a writer may have lost a quarter before it queues, and needs an eighth of slack and its own turn.
