@@ -24,6 +24,8 @@ An independent tester (a model) of the disks found that replicas under one quota
 A trial now only raises the limit, and the first that fails is repeated twice after random delays (`QuotaProbeTest`). Until then it leaves the reserve, because a rerun still logged one false full disk.
 
 **Cost.** A failing trial can fail a concurrent write, which ends that incarnation. So a confirmed quota is tried again only while the log is idle.
+That still took the whole quota every 5 s, and in one of four reruns all replicas restarted. It is now tried again only after the disk has been full (`triesConfirmedQuotaAgainOnlyAfterDiskWasFull`).
+The three trials that find a quota remain: in one of five later runs, one replica restarted during the load, and no commit failed.
 
 ## A quota that is lowered or used up
 

@@ -28,6 +28,7 @@ final class QuotaProbe {
   private long limitBytes;
 
   private boolean hasQuota;
+  private boolean wasFullSinceTrial;
   private long lastUsedBytes;
   private int unchangedPollCount;
 
@@ -38,6 +39,11 @@ final class QuotaProbe {
   /** Returns false while {@link #limitFreeBytes} may return more than the quota leaves. */
   boolean isConfirmed() {
     return pendingConfirmationCount == 0;
+  }
+
+  /** The node lacks space, so a raised quota is worth another trial. */
+  void recordFullDisk() {
+    wasFullSinceTrial = true;
   }
 
   /**
@@ -53,10 +59,10 @@ final class QuotaProbe {
     long leftBytes = limitBytes - usedBytes;
     long trialBytes = Math.min(2 * reserveBytes + usedBytes, freeBytes / Directory.TRIAL_DIVISOR);
     // A trial that fails can fail a concurrent write too, so a known quota is tried only while
-    // idle.
+    // idle, and only if it has caused refusals.
     boolean isDue =
         hasQuota
-            ? unchangedPollCount >= RETRY_POLL_COUNT && leftBytes < trialBytes
+            ? wasFullSinceTrial && unchangedPollCount >= RETRY_POLL_COUNT && leftBytes < trialBytes
             : leftBytes < trialBytes / 2;
     if (isDue
         || (pendingConfirmationCount > 0 && random.nextInt(MEAN_CONFIRMATION_POLL_COUNT) == 0)) {
@@ -67,6 +73,7 @@ final class QuotaProbe {
       pendingConfirmationCount = hasQuota ? confirmationCount : 0;
       limitBytes = Math.max(limitBytes, usedBytes + allocatedBytes);
       unchangedPollCount = 0;
+      wasFullSinceTrial = false;
     }
     // An unconfirmed result must not make the disk full.
     long minFreeBytes = isConfirmed() ? 0 : reserveBytes;

@@ -100,12 +100,18 @@ final class SpaceMonitor {
   private void pollRepeatedly(Runnable onFirstResult) {
     bytesUsedDuringPoll = 0;
     boolean hadReserveFile = hasReserveFile;
+    boolean isFull = isDiskFull();
     // The replicas on this file system may share a quota, and their logs grow alike.
     long usedBytes = reserve.getShareCount() * getFileBytes();
     long reserveBytes = reserve.getShareCount() * getQuotaReserveBytes();
     disk.submit(
         Disk.Queue.BACKGROUND,
-        directory -> pollDisk(directory, hadReserveFile, usedBytes, reserveBytes),
+        directory -> {
+          if (isFull) {
+            quota.recordFullDisk();
+          }
+          return pollDisk(directory, hadReserveFile, usedBytes, reserveBytes);
+        },
         measurement -> {
           handleMeasurement(measurement);
           // A node that starts because a write exceeded its quota must not write so much again.

@@ -21,6 +21,7 @@ class QuotaProbeTest {
     directory.allocatableBytes = 0;
 
     for (int pollCount = 0; pollCount < 200; pollCount++) {
+      probe.recordFullDisk();
       assertThat(pollFreeBytes(/* usedBytes= */ 0)).isEqualTo(QUOTA_BYTES);
     }
   }
@@ -37,6 +38,26 @@ class QuotaProbeTest {
     }
 
     assertThat(freeBytes).isEqualTo(QUOTA_BYTES - 20);
+  }
+
+  /** A trial takes the rest of the quota for a moment, which can fail the write of any replica. */
+  @Test
+  void triesConfirmedQuotaAgainOnlyAfterDiskWasFull() throws IOException {
+    directory.allocatableBytes = QUOTA_BYTES;
+    assertThat(pollWhileIdle()).isEqualTo(QUOTA_BYTES);
+    directory.allocatableBytes = QUOTA_BYTES + 100;
+    assertThat(pollWhileIdle()).isEqualTo(QUOTA_BYTES);
+
+    probe.recordFullDisk();
+
+    assertThat(pollWhileIdle()).isEqualTo(QUOTA_BYTES + 100);
+  }
+
+  private long pollWhileIdle() throws IOException {
+    for (int pollCount = 0; pollCount < 200; pollCount++) {
+      pollFreeBytes(/* usedBytes= */ 0);
+    }
+    return pollFreeBytes(/* usedBytes= */ 0);
   }
 
   private long pollFreeBytes(long usedBytes) throws IOException {
