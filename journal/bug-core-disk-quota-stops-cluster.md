@@ -45,4 +45,4 @@ resume once it is raised. A quota that left 3 MB did not stop the old build eith
 **Limits.** As on a full file system, a node cannot start if the other program takes the reserve file's 8 MiB too, or the quota falls by that much below the node's files.
 
 **Tests.** In `SpaceLimitScenarioTest`: `servesReadsAndResumesCommitsAtDiskQuota`, `refusesPutsAtDiskQuotaUntilItIsRaised`, `servesReadsAfterQuotaIsUsedUpByAnotherProgram`,
-`refusesPutsAndServesReadsAfterQuotaIsLoweredUnderLoad` and `changesEpochWithLayoutServersAtDiskQuota`.
+`refusesPutsAndServesReadsAfterQuotaIsLoweredUnderLoad` and `changesEpochWithLayoutServersAtDiskQuota`. `servesReadsAfterQuotaFallsFarBelowUsage` is expected to fail.

@@ -75,11 +75,21 @@ class SpaceLimitScenarioTest {
 
   @Test
   void servesReadsAfterQuotaIsUsedUpByAnotherProgram() {
+    assertReadableWithQuota(/* freeBytes= */ 0);
+  }
+
+  @Test
+  @ExpectedToFail("core-disk-quota-stops-cluster: a start must write, and the reserve is too small")
+  void servesReadsAfterQuotaFallsFarBelowUsage() {
+    assertReadableWithQuota(-2L * SPEC.settings().storage().files().reserveFileBytes());
+  }
+
+  private static void assertReadableWithQuota(long freeBytes) {
     try (var cluster = SimulatedCluster.startCluster(1, SPEC)) {
       var client = new ScenarioClient(cluster);
       client.commitRecord(0, 10);
 
-      cluster.getReplicas(0).forEach(node -> node.getDirectory().setQuota(0));
+      cluster.getReplicas(0).forEach(node -> node.getDirectory().setQuota(freeBytes));
       cluster.runFor(Duration.ofNanos(StateFile.REWRITE_INTERVAL_NANOS).plusSeconds(5));
 
       assertReadable(cluster, client);
