@@ -12,7 +12,10 @@ import io.sealstore.server.NodeSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** How many round trips a subscriber needs for a backlog, with the production sizes of parts. */
 class FeedCatchUpScenarioTest {
@@ -28,6 +31,55 @@ class FeedCatchUpScenarioTest {
     assertThat(splitDuration).isLessThan(unsplitDuration.multipliedBy(2));
   }
 
+  /** The mean round trip is 90 ms. The writer starts each commit when the last has ended. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void staysAheadOfTrimsAtLongRoundTrip(int valuesPerCommit) {
+    ClusterSpec base = ClusterSpec.of(1, 1, 1, 0);
+    var spec =
+        new ClusterSpec(
+            base.topology(),
+            NodeSettings.DEFAULT,
+            /* networkLatencyNanos= */ MILLISECONDS.toNanos(90) / 4,
+            base.diskLatencyNanos());
+    try (var cluster =
+        SimulatedCluster.startCluster(
+            /* seed= */ 1, SmallDiskClusters.withCheckpointInterval(spec, 4 << 20, 384 << 10))) {
+      AsyncSealstoreClient client = cluster.connectClient().getApi();
+      Position after = cluster.waitForResult(client.fetchLatestPosition(OPTIONS));
+      CompletableFuture<?> writer = CompletableFuture.completedFuture(null);
+      int commitCount = 60;
+      for (int count = 0; count < commitCount; count++) {
+        writer = writer.thenCompose(_ -> commitValues(client, valuesPerCommit));
+      }
+
+      AsyncSealstoreClient subscriber = cluster.connectClient().getApi();
+      int changeCount = 0;
+      while (changeCount < commitCount * valuesPerCommit) {
+        ChangePage page =
+            cluster.waitForResult(
+                subscriber.readChanges(
+                    OPTIONS, after, new Position(Long.MAX_VALUE), Set.of("large")));
+        changeCount += page.transactions().stream().mapToInt(next -> next.changes().size()).sum();
+        after = page.resumePosition();
+        assertThat(writer).isNotCompletedExceptionally();
+      }
+
+      assertThat(cluster.getReplicas(0).getFirst().getHealth().trimOffset()).isGreaterThan(1);
+    }
+  }
+
+  private static CompletableFuture<?> commitValues(AsyncSealstoreClient client, int valueCount) {
+    return client.commitConditionally(
+        OPTIONS,
+        List.of(),
+        writes -> {
+          for (int index = 0; index < valueCount; index++) {
+            writes.put(Key.of("large", "key-" + index), new byte[VALUE_BYTES]);
+          }
+        });
+  }
+
   /** Returns the simulated time in which a subscriber reads all values. */
   private static Duration measureCatchUp(int valuesPerCommit) {
     ClusterSpec base = ClusterSpec.of(1, 1, 1, 0);
@@ -41,15 +93,7 @@ class FeedCatchUpScenarioTest {
       AsyncSealstoreClient client = cluster.connectClient().getApi();
       Position after = cluster.waitForResult(client.fetchLatestPosition(OPTIONS));
       for (int count = 0; count < VALUE_COUNT; count += valuesPerCommit) {
-        cluster.waitForResult(
-            client.commitConditionally(
-                OPTIONS,
-                List.of(),
-                writes -> {
-                  for (int index = 0; index < valuesPerCommit; index++) {
-                    writes.put(Key.of("large", "key-" + index), new byte[VALUE_BYTES]);
-                  }
-                }));
+        cluster.waitForResult(commitValues(client, valuesPerCommit));
       }
       Position end = cluster.waitForResult(client.fetchLatestPosition(OPTIONS));
 

@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * How the released offsets {@code [fromOffset, toOffset)} of one epoch were decided.
  *
- * @param noOpOffsets ascending
+ * @param noOpOffsets ascending, and with the parts and checkpoint chunks, which decide nothing
  * @param entries ascending, and without the batches that hold nothing but plain commits
  * @param parts those of a committed split batch, which is then the only entry of the range
  */

@@ -233,6 +233,9 @@ public final class Reader {
       } else {
         state.skipOffset(offset);
       }
+      if (kind == EntryKind.PAYLOAD_PART || kind == EntryKind.CHECKPOINT_CHUNK) {
+        state.getHistory().addBulkOffset(offset);
+      }
       if (kind != EntryKind.BATCH) {
         checkpoints.handleEntry(epoch, offset, entry);
       }

@@ -3,8 +3,10 @@ package io.sealstore.transaction.reader;
 import io.sealstore.protocol.transaction.EntryVerdicts;
 import java.util.Arrays;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,10 @@ final class VerdictHistory {
 
   private final long maxBytes;
   private final NavigableMap<Long, StoredVerdicts> verdictsByOffset = new TreeMap<>();
+
+  /** The parts and checkpoint chunks. They are large, and no commit has a position in them. */
+  private final NavigableSet<Long> bulkOffsets = new TreeSet<>();
+
   private long firstOffset;
   private long firstReplayedOffset;
   private long sizeBytes;
@@ -54,8 +60,17 @@ final class VerdictHistory {
     }
   }
 
+  void addBulkOffset(long offset) {
+    bulkOffsets.add(offset);
+  }
+
+  boolean isBulkOffset(long offset) {
+    return bulkOffsets.contains(offset);
+  }
+
   void discardBelow(long offset) {
     firstOffset = Math.max(firstOffset, offset);
+    bulkOffsets.headSet(firstOffset).clear();
     while (!verdictsByOffset.isEmpty() && verdictsByOffset.firstKey() < firstOffset) {
       sizeBytes -= verdictsByOffset.pollFirstEntry().getValue().verdicts().getHeapBytes();
     }

@@ -122,7 +122,7 @@ final class VerdictService {
       if (verdicts != null) {
         entries.add(verdicts);
         sizeBytes += verdicts.getHeapBytes();
-      } else if (releases.isNoOp(offset)) {
+      } else if (releases.isNoOp(offset) || history.isBulkOffset(offset)) {
         noOpOffsets.addLong(offset);
       }
     }
