@@ -12,6 +12,7 @@ import io.sealstore.client.TransactionResult;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.LogMessage.GrantRequest;
+import io.sealstore.protocol.message.ReaderMessage.ClockReply;
 import io.sealstore.protocol.transaction.Mutation;
 import io.sealstore.protocol.transaction.Priority;
 import io.sealstore.protocol.transaction.ReadSet;
@@ -103,6 +104,39 @@ class DelayedPurchaseScenarioTest {
 
     assertThat(cluster.waitForResult(client.runReadOnly(view -> view.get(TICKET))).value())
         .isEmpty();
+  }
+
+  /** The readers swept all the while, but the hold was not written after those sweeps. */
+  @Test
+  void sellsNothingOnOverdueHoldThatReadersHaveJustReplayed() {
+    cluster.getNode("reader-1").kill();
+    commitWrites(writes -> writes.put(TICKET, new byte[1], Duration.ofHours(1)));
+    cluster.runFor(Duration.ofMillis(200));
+    MessageRule releases =
+        cluster
+            .getNetwork()
+            .holdMessages(sent ->
+                !(sent.message() instanceof ClockReply)
+                    && !sent.senderId().startsWith("gateway")
+                    && sent.receiverId().startsWith("reader"));
+    var _ =
+        client.commitConditionally(
+            TransactionOptions.DEFAULT,
+            Map.of(),
+            writes -> writes.put(PRESALE, new byte[1], Duration.ofSeconds(1)));
+    cluster.runFor(Duration.ofSeconds(5));
+    MessageRule sweeps = holdSweeps(cluster);
+    releases.releaseMessages();
+    cluster.waitUntil(
+        () -> cluster.getNode("reader-0").getMetric("reader_expiring_records") == 2,
+        Duration.ofSeconds(1));
+    cluster.runFor(Duration.ofMillis(200));
+
+    var purchase = startPurchase(client);
+    cluster.runFor(Duration.ofMillis(500));
+    sweeps.releaseMessages();
+
+    assertThat(cluster.waitForResult(purchase).value()).as("isPurchased").isFalse();
   }
 
   /** The lease has ended, so expiry no longer waits for the holder. */

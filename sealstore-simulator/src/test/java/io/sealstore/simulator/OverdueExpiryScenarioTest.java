@@ -13,6 +13,7 @@ import io.sealstore.client.TransactionOptions;
 import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.BucketRange;
 import io.sealstore.protocol.Role;
+import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.message.ClientMessage.CommitRequest;
 import io.sealstore.protocol.message.ClientMessage.ReserveRequest;
 import io.sealstore.server.NodeSettings;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -452,6 +454,68 @@ class OverdueExpiryScenarioTest {
     assertThat(hasRecordExpiringBy(Instant.ofEpochMilli(1))).as("hasBacklog").isTrue();
   }
 
+  /** Each record lives until the next sweep, so the table always has one that is long expired. */
+  @Test
+  void scansTableWhileRecordsAreWrittenWithPastExpiryTime() {
+    startWriter(cluster, (writes, key) -> writes.put(key, new byte[1], Instant.ofEpochMilli(1)));
+    cluster.runFor(Duration.ofSeconds(2));
+
+    for (int count = 0; count < 5; count++) {
+      Instant startTime = getTime();
+      cluster.waitForResult(startTableScan(new ArrayList<>()));
+      assertThat(getTime()).isBefore(startTime.plusSeconds(3));
+      cluster.runFor(Duration.ofMillis(500));
+    }
+  }
+
+  @Test
+  void scansTableOfExpiringRecordsWhileOnlyLastOfManyReadersRuns() {
+    ClusterSpec base = ClusterSpec.of(1, 1, 3, 0);
+    List<Topology.Node> nodes =
+        base.topology().nodes().stream()
+            .map(node -> new Topology.Node(node.id(), node.roles(), node.failureDomain(), 0))
+            .toList();
+    var spec =
+        new ClusterSpec(
+            new Topology(base.topology().clusterId(), 1, 1, 1, nodes),
+            NodeSettings.DEFAULT,
+            base.networkLatencyNanos(),
+            base.diskLatencyNanos());
+    try (var replicated = SimulatedCluster.startCluster(1, spec)) {
+      replicated.getNodes(Role.READER).stream().limit(5).forEach(SimulatedNode::kill);
+      startWriter(
+          replicated, (writes, key) -> writes.put(key, new byte[1], Duration.ofMillis(200)));
+      replicated.runFor(Duration.ofSeconds(7));
+      List<Key> keys = new ArrayList<>();
+
+      replicated.waitForResult(startTableScan(replicated.connectClient().getApi(), keys));
+
+      assertThat(keys).isNotEmpty();
+    }
+  }
+
+  /** Writes a new key of the scanned table every millisecond, for 20 s. */
+  private static void startWriter(
+      SimulatedCluster target, BiConsumer<WriteOperations, Key> writer) {
+    SimulatedClient owner = target.connectClient();
+    for (int index = 0; index < 20_000; index++) {
+      Key key = Key.of("presale", "p" + index);
+      owner
+          .getProcess()
+          .schedule(
+              Duration.ofMillis(index).toNanos(),
+              () -> {
+                var _ =
+                    owner
+                        .getApi()
+                        .commitConditionally(
+                            TransactionOptions.DEFAULT,
+                            Map.of(),
+                            writes -> writer.accept(writes, key));
+              });
+    }
+  }
+
   private static SimulatedCluster startTwoShards() {
     return SimulatedCluster.startCluster(
         1, ClusterSpec.of(1, 1, 2, 0).withSettings(NodeSettings.DEFAULT));
@@ -464,7 +528,11 @@ class OverdueExpiryScenarioTest {
   }
 
   private CompletableFuture<?> startTableScan(List<Key> keys) {
-    return client.scanTable(
+    return startTableScan(client, keys);
+  }
+
+  private static CompletableFuture<?> startTableScan(AsyncSealstoreClient scanner, List<Key> keys) {
+    return scanner.scanTable(
         TransactionOptions.DEFAULT,
         "presale",
         page -> {

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * the hashes of their names, so that their number limits neither a reader nor its reports.
  */
 public record TableExpiry(int tableGroup, long earliestMillis) {
-  private static final int GROUP_COUNT = 256;
+  public static final int GROUP_COUNT = 256;
 
   /** Returns one element for each record in {@code expiryTimes}. */
   public static Stream<TableExpiry> streamExpiries(Map<Key, Long> expiryTimes) {

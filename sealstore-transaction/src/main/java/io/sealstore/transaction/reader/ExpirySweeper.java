@@ -46,6 +46,9 @@ final class ExpirySweeper {
   /** A conflict of one key delays the others of its transaction by a round. */
   private static final int KEYS_PER_TRANSACTION = 128;
 
+  /** A table scan waits for the last replica's deletes, and must get them within its timeout. */
+  private static final long MAX_REPLICA_DELAY_NANOS = Timing.READ_TIMEOUT_NANOS;
+
   private static final int TRANSACTIONS_PER_ROUND = 8;
   private static final int MAX_OPEN_ROUND_COUNT = 64;
   private static final int MAX_AWAITED_KEY_COUNT = 4096;
@@ -60,12 +63,27 @@ final class ExpirySweeper {
     final List<Long> unansweredRequestIds = new ArrayList<>();
     long lastCommitPosition;
 
-    Round(Map<Key, Long> records, Set<Key> queuedKeys, long deadlineNanos, int gatewayIndex) {
+    Round(
+        Map<Key, Long> records,
+        List<TableExpiry> earliestExpiries,
+        Set<Key> queuedKeys,
+        long deadlineNanos,
+        int gatewayIndex) {
       this.records = records;
       this.queuedKeys = queuedKeys;
-      this.earliestExpiries = TableExpiry.selectEarliest(TableExpiry.streamExpiries(records));
+      this.earliestExpiries = earliestExpiries;
       this.deadlineNanos = deadlineNanos;
       this.gatewayIndex = gatewayIndex;
+    }
+
+    /** Returns the earliest time of the table of {@code key}, which is one of {@link #records}. */
+    long getEarliestMillis(Key key) {
+      int group = TableExpiry.getTableGroup(key.getEncoded(), 0);
+      return earliestExpiries.stream()
+          .filter(expiry -> expiry.tableGroup() == group)
+          .findFirst()
+          .orElseThrow()
+          .earliestMillis();
     }
   }
 
@@ -81,6 +99,7 @@ final class ExpirySweeper {
   private final long clientId;
   private final SweepGateway gateway;
   private final ReservedSweeps reservedSweeps;
+  private final SweepProgress progress = new SweepProgress();
 
   /** The overdue records that reads wait for. The next round deletes them ahead of a backlog. */
   private final Set<Key> awaitedKeys = new LinkedHashSet<>();
@@ -153,19 +172,28 @@ final class ExpirySweeper {
     return nowNanos < timeWaitEndNanos;
   }
 
-  /** Returns lower bounds of the live records' expiry times, unless the disks refuse deletes. */
+  /**
+   * Returns lower bounds of the live records' expiry times, as {@link SweepProgress} counts them,
+   * unless the disks refuse deletes.
+   */
   List<TableExpiry> findEarliestExpiries(RecordStore store) {
     return environment.getNanoTime() < diskFullEndNanos
         ? List.of()
         : TableExpiry.selectEarliest(
-            Stream.concat(takenExpiries.stream(), store.findEarliestExpiries().stream()));
+            Stream.concat(
+                takenExpiries.stream(),
+                store.findEarliestExpiries().stream().map(progress::raiseExpiry)));
   }
 
   /** Advances the sweep of {@code state}, which must be readable and recent. */
   void continueSweep(ShardState state) {
     while (!rounds.isEmpty() && hasEnded(rounds.element(), state)) {
       Round round = rounds.remove();
-      round.records.forEach(state.getStore()::requeueExpiry);
+      round.records.forEach((key, expiryMillis) -> {
+        if (state.getStore().requeueExpiry(key, expiryMillis)) {
+          progress.recordRequeue(key, round.getEarliestMillis(key));
+        }
+      });
       round.unansweredRequestIds.forEach(transactionsByRequestId::remove);
       if (!round.unansweredRequestIds.isEmpty()) {
         gateway.leaveGateway(round.gatewayIndex);
@@ -216,7 +244,15 @@ final class ExpirySweeper {
         store.takeExpiredRecords(nowMillis, TRANSACTIONS_PER_ROUND * KEYS_PER_TRANSACTION);
     records
         .entrySet()
-        .removeIf(record -> reservedSweeps.tryAddRecord(record.getKey(), record.getValue()));
+        .removeIf(record ->
+            reservedSweeps.tryAddRecord(
+                record.getKey(), record.getValue(), progress.getSweptMillis(record.getKey())));
+    List<TableExpiry> earliestExpiries =
+        TableExpiry.selectEarliest(TableExpiry.streamExpiries(records).map(progress::raiseExpiry));
+    // Entries that this reader has yet to receive may have been written since the last one.
+    progress.recordRound(
+        Math.min(nowMillis, state.getReplayer().getBatchTimeMillis()),
+        store.findEarliestExpiries());
     List<Key> keys = new ArrayList<>(records.keySet());
     // These stay in the expiry queue.
     Set<Key> queuedKeys = new HashSet<>();
@@ -225,7 +261,7 @@ final class ExpirySweeper {
       if (hasExpired(expiryMillis, clock.getPassedMillis())
           && !records.containsKey(key)
           && !isInOpenRound(key)
-          && !reservedSweeps.tryAddRecord(key, expiryMillis)) {
+          && !reservedSweeps.tryAddRecord(key, expiryMillis, progress.getSweptMillis(key))) {
         keys.add(key);
         queuedKeys.add(key);
       }
@@ -239,6 +275,7 @@ final class ExpirySweeper {
       var round =
           new Round(
               records,
+              earliestExpiries,
               queuedKeys,
               environment.getNanoTime() + Timing.MAX_LAG_NANOS,
               gateway.getIndex());
@@ -317,29 +354,33 @@ final class ExpirySweeper {
         backlogTimer.arm(BACKLOG_INTERVAL_NANOS);
       }
     }
-    transaction
-        .round()
+    Round round = transaction.round();
+    round
         .records
         .entrySet()
-        .removeIf(record -> reservedSweeps.tryAddAbsentRecord(record.getKey(), record.getValue()));
+        .removeIf(record ->
+            reservedSweeps.tryAddAbsentRecord(
+                record.getKey(), record.getValue(), round.getEarliestMillis(record.getKey())));
   }
 
   private void pauseSweep(long durationNanos) {
     resumeNanos = Math.max(resumeNanos, environment.getNanoTime() + durationNanos);
   }
 
-  /** Each replica of a shard acts only after a round of the previous one would have timed out. */
+  /**
+   * Each replica of a shard acts only after a round of the previous one would have timed out, or
+   * sooner if they are many.
+   */
   private long getReplicaDelayNanos() {
-    return getReplicaIndex() * Timing.MAX_LAG_NANOS;
-  }
-
-  private int getReplicaIndex() {
-    return Math.max(
-        0,
+    List<String> replicaIds =
         context.getTopology().getNodes(Role.READER).stream()
             .filter(node -> node.shard() == shard.index())
             .map(Topology.Node::id)
-            .toList()
-            .indexOf(environment.getSelf().nodeId()));
+            .toList();
+    int replicaIndex = replicaIds.indexOf(environment.getSelf().nodeId());
+    return replicaIndex <= 0
+        ? 0
+        : replicaIndex
+            * Math.min(Timing.MAX_LAG_NANOS, MAX_REPLICA_DELAY_NANOS / (replicaIds.size() - 1));
   }
 }

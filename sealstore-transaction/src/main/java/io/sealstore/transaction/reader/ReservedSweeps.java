@@ -49,6 +49,9 @@ final class ReservedSweeps {
     /** These have left the store's expiry queue. The first ones are claimed as writes. */
     final SequencedMap<Key, Long> records = new LinkedHashMap<>();
 
+    /** For each of {@link #records}, the time from which it counts as expired. */
+    final Map<Key, Long> countedTimes = new HashMap<>();
+
     List<Key> claimedKeys = List.of();
     State state = State.IDLE;
     long deadlineNanos;
@@ -90,14 +93,18 @@ final class ReservedSweeps {
     }
   }
 
-  /** Takes over a record that has left the expiry queue, if its partition is contended. */
-  boolean tryAddRecord(Key key, long expiryMillis) {
+  /**
+   * Takes over a record that has left the expiry queue, if its partition is contended. It counts as
+   * expiring no earlier than {@code sweptMillis}, see {@link SweepProgress}.
+   */
+  boolean tryAddRecord(Key key, long expiryMillis, long sweptMillis) {
     Partition partition =
         partitionsByHash.isEmpty() ? null : partitionsByHash.get(key.getPartitionHash());
     if (partition == null || partition.records.size() >= MAX_KEY_COUNT) {
       return false;
     }
     partition.records.put(key, expiryMillis);
+    partition.countedTimes.merge(key, Math.max(expiryMillis, sweptMillis), Math::min);
     if (partition.state == State.IDLE) {
       enterState(partition, State.APPLYING, 0);
     }
@@ -105,16 +112,16 @@ final class ReservedSweeps {
   }
 
   /** As {@link #tryAddRecord}, for an expiry time that may be stale and so must replace none. */
-  boolean tryAddAbsentRecord(Key key, long expiryMillis) {
+  boolean tryAddAbsentRecord(Key key, long expiryMillis, long sweptMillis) {
     Partition partition = partitionsByHash.get(key.getPartitionHash());
     return partition != null
         && !partition.records.containsKey(key)
-        && tryAddRecord(key, expiryMillis);
+        && tryAddRecord(key, expiryMillis, sweptMillis);
   }
 
   Stream<TableExpiry> streamExpiries() {
     return partitionsByHash.values().stream()
-        .flatMap(partition -> TableExpiry.streamExpiries(partition.records));
+        .flatMap(partition -> TableExpiry.streamExpiries(partition.countedTimes));
   }
 
   void continueSweeps(ShardState state) {
@@ -196,6 +203,7 @@ final class ReservedSweeps {
         .records
         .entrySet()
         .removeIf(record -> store.getExpiryMillis(record.getKey()) != record.getValue());
+    partition.countedTimes.keySet().retainAll(partition.records.keySet());
   }
 
   private void releaseReservation(Partition partition) {

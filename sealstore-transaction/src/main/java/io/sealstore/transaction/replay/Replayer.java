@@ -200,6 +200,11 @@ public final class Replayer {
     return batchOffset;
   }
 
+  /** Returns the log time of the last batch that was applied here, or 0. */
+  public long getBatchTimeMillis() {
+    return batch.getTimeMillis();
+  }
+
   /** Returns the total size of all batches so far. It is the same on every shard. */
   public long getLogBytes() {
     return logBytes;

@@ -289,15 +289,21 @@ public final class RecordStore implements MutationSink, AutoCloseable {
     return expiries.takeDueRecords(nowMillis, maxCount);
   }
 
-  /** Undoes {@link #takeExpiredRecords} for {@code key}, if it still has {@code expiryMillis}. */
-  public void requeueExpiry(Key key, long expiryMillis) {
+  /**
+   * Undoes {@link #takeExpiredRecords} for {@code key}, if it still has {@code expiryMillis}, and
+   * returns whether it has.
+   */
+  public boolean requeueExpiry(Key key, long expiryMillis) {
     flushWrites();
     long record = index.findRecord(readKey.wrapKey(key));
-    if (record != NULL
-        && !Records.isTombstone(record)
-        && Records.getExpiryMillis(record) == expiryMillis) {
+    boolean isUnchanged =
+        record != NULL
+            && !Records.isTombstone(record)
+            && Records.getExpiryMillis(record) == expiryMillis;
+    if (isUnchanged) {
       expiries.getQueue(readKey).addElement(expiryMillis, readKey, Records.getVersion(record));
     }
+    return isUnchanged;
   }
 
   /** Returns the expiry time of the live record {@code key}, or {@link Mutation#NO_EXPIRY}. */
