@@ -18,7 +18,7 @@ an fsync to every seal and vote, and could differ from the first after a crash. 
 the copy, and a start on a full disk failed; it is now omitted there.
 
 **Both copies.** The node still waited for an operator then, although one damaged disk is within the tolerance. What the undone fix lacked was evidence that the error is this node's alone.
-`StateFileRepair` reads the file again every 2 s, and deletes it once all but F members of its groups have reported their start records. A node that waits reports none, so errors on
+`StateFileRepair` reads the file again every 2 s, and deletes it once F+1 members of its groups have reported their start records, in [a layout that is not stale](bug-disks-stale-layout-deletes-unreadable-files.md). A node that waits reports none, so errors on
 more than F nodes delete nothing. Waiting until the cluster serves without the node was rejected, because after a stop of all nodes it never does. It costs one message type,
 `StartRecordQuery`. A directory without an `owner` file, as at an upgrade, needs its state to prove its log, and still waits for the operator.
 

@@ -11,6 +11,9 @@
 #ifndef SERVER_COUNT
 #define SERVER_COUNT 3         /* nodes beyond the first 2f + 1 start as spares */
 #endif
+#ifndef FIRST_GROUP_SIZE
+#define FIRST_GROUP_SIZE GROUP_SIZE /* a smaller one has shrunk */
+#endif
 #ifndef ATTEMPT_COUNT
 #define ATTEMPT_COUNT 2      /* one attempt is one ballot of one controller, in any instance */
 #endif
@@ -91,7 +94,7 @@ hidden byte each_node, is_repaired;
     LOST_DISKS(lost_servers[INSTANCE_OF(attempt)], attempts[attempt].replied)))
 
 inline bootstrap_cluster() {
-    for (each_node : 0 .. GROUP_SIZE - 1) {
+    for (each_node : 0 .. FIRST_GROUP_SIZE - 1) {
         ADD(layouts[0].servers, each_node);
         layouts[0].named_incarnation[each_node] = 0;
         DISK(each_node).layout_epoch = 0
@@ -148,15 +151,23 @@ inline handle_Accept(node, attempt) {
     !IS_NAMED(node, QUERIED_EPOCH(node)) && !layout_servers[node].has_finished_query)
 #define HAS_QUERY_QUORUM(node) IS_RECOVERY_QUORUM(QUERIED_SERVERS(node), \
     layout_servers[node].reported | lost_servers[QUERIED_EPOCH(node)], layout_servers[node].reported_as_current)
+#define FAILED_SERVERS(node) (QUERIED_SERVERS(node) & (layout_servers[node].without_start_record | \
+    LOST_DISKS(lost_servers[QUERIED_EPOCH(node)], layout_servers[node].reported)))
+/* After a declaration, one server of a shrunken group can have decided alone, and then lost its disk. */
+#if FIRST_GROUP_SIZE < GROUP_SIZE && !defined(MUTANT_RULE_3_SHRUNKEN_GROUP_MISSES_SPARE)
+#define FAILED_SHRUNKEN_SERVERS(node) FAILED_SERVERS(node)
+#else
+#define FAILED_SHRUNKEN_SERVERS(node) 0
+#endif
 /* A later group that has been repaired has f + 1 disks with a later layout, and any nodes may be its members. */
 #ifdef MUTANT_RULE_3_QUERY_WITHOUT_SPARES
 #define HAS_HEARD_SPARES(node) true
 #else
 #define HAS_HEARD_SPARES(node) (HAS_MORE_THAN_F(layout_servers[node].reported_as_current) || !HAS_MORE_THAN_F( \
-    (SET_OF(SERVER_COUNT) - 1) & ~(layout_servers[node].reported | lost_servers[QUERIED_EPOCH(node)])))
+    ((SET_OF(SERVER_COUNT) - 1) & ~(layout_servers[node].reported | lost_servers[QUERIED_EPOCH(node)])) | \
+    FAILED_SHRUNKEN_SERVERS(node)))
 #endif
-#define IS_QUERY_REFUSED(node) IS_REFUSED(QUERIED_SERVERS(node), layout_servers[node].without_start_record | \
-    LOST_DISKS(lost_servers[QUERIED_EPOCH(node)], layout_servers[node].reported))
+#define IS_QUERY_REFUSED(node) IS_REFUSED(QUERIED_SERVERS(node), FAILED_SERVERS(node))
 
 /* `peer`, which may be `node` or a spare, answers LayoutQuery with no later layout. A later one is a handle_NewLayout step. */
 inline handle_LayoutReport(node, peer) {

@@ -11,7 +11,6 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The layout servers shrink to layout-0 and layout-1. Then layout-0 is declared lost and replaced
@@ -37,7 +36,6 @@ class StaleLayoutScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("disks-stale-shrunken-layout-forks-log")
   void waitsForSpareBesideEmptyDiskOfShrunkenGroup() {
     replaceFirstServerAndStopNodes();
     cluster.getNode("layout-1").replaceDirectory(new SimulatedDirectory(cluster.getSimulation()));
@@ -53,7 +51,6 @@ class StaleLayoutScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("disks-stale-shrunken-layout-forks-log")
   void recoversEmptyDiskOfShrunkenGroupAfterDeclarationOfSpare() {
     SimulatedNode server = cluster.getNode("layout-1");
     server.replaceDirectory(new SimulatedDirectory(cluster.getSimulation()));
@@ -67,7 +64,6 @@ class StaleLayoutScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("disks-stale-layout-deletes-unreadable-files")
   void keepsUnreadableFilesOfCurrentServers() {
     replaceFirstServerAndStopNodes();
     List<SimulatedDirectory> directories =

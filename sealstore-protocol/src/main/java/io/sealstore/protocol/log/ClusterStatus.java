@@ -38,6 +38,8 @@ public record ClusterStatus(
       Comparator.<ClusterStatus>comparingLong(status -> status.layout().epoch())
           .thenComparingLong(status -> status.nodes().stream().filter(NodeStatus::isUp).count())
           .thenComparing(ClusterStatus::isAvailable)
+          // Only a restarted server knows for which spares it waits.
+          .thenComparingInt(status -> status.awaitedNodeIds().size())
           .thenComparingLong(ClusterStatus::watermark);
 
   /**

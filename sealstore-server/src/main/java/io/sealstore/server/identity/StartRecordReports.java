@@ -37,6 +37,11 @@ final class StartRecordReports {
             group -> group.members().size() - listConfirmingNodeIds(group).size() <= tolerance);
   }
 
+  /** Returns the members of {@code group} whose named incarnation has reported. */
+  List<String> listNamedNodeIds(Group group) {
+    return selectNodeIds(group, (member, report) -> member.equals(report.server()));
+  }
+
   /** Returns the members of {@code group} for which a later incarnation has reported. */
   List<String> listRestartedNodeIds(Group group) {
     return selectNodeIds(group, (member, report) -> !member.equals(report.server()));

@@ -1,9 +1,9 @@
 package io.sealstore.server.identity;
 
-import io.sealstore.log.LayoutTracker;
 import io.sealstore.log.NodeContext;
 import io.sealstore.log.disk.Disk;
 import io.sealstore.log.disk.StateFile.UnreadableFileException;
+import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.message.LayoutMessage.LayoutQuery;
@@ -19,17 +19,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Repeats the task that loads a role's state file while that file is unreadable. The error can be
- * transient and affect other nodes too, so the file is deleted only once all but f members of the
- * role's groups have reported their start records (rule 4). The disk then counts as an old one.
+ * transient and affect other nodes too, so the file is deleted only once other nodes have shown
+ * that the cluster can do without it (rule 4). The disk then counts as an old one.
  *
  * <p>A node reports only while its own file is loaded, and counts only reports from after its first
- * failed read. So at most f members of a group delete their files.
+ * failed read.
  */
 final class StateFileRepair implements Disk {
   private static final Logger LOG = LoggerFactory.getLogger(StateFileRepair.class);
 
   private final Environment environment;
-  private final LayoutTracker layouts;
+  private final NodeContext context;
   private final Disk disk;
 
   /** The queue of the role's state file. The tasks of other queues pass unchanged. */
@@ -39,7 +39,7 @@ final class StateFileRepair implements Disk {
   private long requestId;
 
   StateFileRepair(NodeContext context, Disk disk, Queue stateQueue) {
-    this.layouts = context.layouts();
+    this.context = context;
     this.environment = context.environment();
     this.disk = disk;
     this.stateQueue = stateQueue;
@@ -66,8 +66,8 @@ final class StateFileRepair implements Disk {
   }
 
   private void handleReadError(UnreadableFileException error, Runnable retry) {
-    Layout layout = layouts.getLayout();
-    if (layout.isBootstrapped() && reports.confirmsGroups(listGroups(layout), layout.tolerance())) {
+    Layout layout = context.layouts().getLayout();
+    if (layout.isBootstrapped() && isFileDispensable(layout)) {
       String name = error.getFileName();
       LOG.warn("Deleting the unreadable file={}; the disk will be repaired from other nodes", name);
       disk.submit(
@@ -91,16 +91,34 @@ final class StateFileRepair implements Disk {
         stateQueue == Queue.LAYOUT
             ? new LayoutQuery(requestId, layout.epoch())
             : new StartRecordQuery(requestId, layout.epoch());
-    listGroups(layout).forEach(group -> environment.sendToGroup(group, query));
+    listNodeIds().forEach(nodeId -> environment.getPeer(nodeId).send(query));
+  }
+
+  /**
+   * The file may be what would show that {@code layout} is stale. So that layout must run, or else
+   * wait for this member while every other node of the role knows no later one.
+   */
+  private boolean isFileDispensable(Layout layout) {
+    List<Group> groups =
+        stateQueue == Queue.LAYOUT ? List.of(layout.layoutServers()) : layout.stripes();
+    String selfId = environment.getSelf().nodeId();
+    boolean isOnlySilentMember =
+        groups.stream().anyMatch(group -> group.hasNode(selfId))
+            && listNodeIds().stream().allMatch(id -> id.equals(selfId) || reports.hasReport(id));
+    return groups.stream()
+        .map(isOnlySilentMember ? reports::listConfirmingNodeIds : reports::listNamedNodeIds)
+        .allMatch(nodeIds -> nodeIds.size() > layout.tolerance());
+  }
+
+  private List<String> listNodeIds() {
+    return context
+        .getTopology()
+        .getNodeIds(stateQueue == Queue.LAYOUT ? Role.LAYOUT : Role.STORAGE);
   }
 
   private void handleReport(LayoutReport report) {
     if (report.requestId() == requestId) {
       reports.addReport(report);
     }
-  }
-
-  private List<Group> listGroups(Layout layout) {
-    return stateQueue == Queue.LAYOUT ? List.of(layout.layoutServers()) : layout.stripes();
   }
 }

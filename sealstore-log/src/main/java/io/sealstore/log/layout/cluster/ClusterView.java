@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ public final class ClusterView {
   private final Map<String, Topology.Node> nodesById = new HashMap<>();
   private List<Topology.Node> layoutNodes = List.of();
   private Layout initialLayout = Layout.NONE;
+  private IntSupplier unconfirmedServerCount = () -> 0;
 
   public ClusterView(NodeContext context) {
     topologies = context.topologies();
@@ -131,7 +133,9 @@ public final class ClusterView {
   /**
    * Returns the spare layout nodes that restarted layout servers still wait for (rule 3). Their
    * whole group may have been replaced, by one of which only f+1 disks know that. So all but f must
-   * have replied, unless f+1 named incarnations have.
+   * have replied, unless f+1 named incarnations have. After a declaration, one server of a shrunken
+   * group may have decided alone, so each of its servers without a start record counts among those
+   * f.
    */
   public List<String> listAwaitedSpareIds(Function<String, @Nullable Member> findReplier) {
     Layout layout = getLayout();
@@ -145,7 +149,14 @@ public final class ClusterView {
             .filter(nodeId -> !layout.layoutServers().hasNode(nodeId))
             .filter(nodeId -> findReplier.apply(nodeId) == null && !isDeclaredLost(nodeId))
             .toList();
-    return nodeIds.size() > layout.tolerance() ? nodeIds : List.of();
+    boolean hasShrunk = layout.layoutServers().members().size() <= 2 * layout.tolerance();
+    int failedServerCount = hasShrunk ? unconfirmedServerCount.getAsInt() : 0;
+    return nodeIds.size() + failedServerCount > layout.tolerance() ? nodeIds : List.of();
+  }
+
+  /** {@code source} counts the servers that a pending restart query has no start record of. */
+  public void setUnconfirmedServerCountSource(IntSupplier source) {
+    unconfirmedServerCount = source;
   }
 
   /** Returns the configured nodes that are layout servers, and the first spares. */

@@ -5,6 +5,7 @@ import io.sealstore.log.layout.cluster.ClusterView;
 import io.sealstore.log.layout.cluster.LayoutSettings;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
+import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.message.LayoutMessage.LayoutQuery;
@@ -48,6 +49,7 @@ public final class RestartQuery {
     environment.addMessageHandler(LayoutReport.class, (_, report) -> handleLayoutReport(report));
     environment.scheduleRepeatedly(settings.heartbeatIntervalNanos(), this::sendQueries);
     context.layouts().addListener(_ -> restartQuery());
+    cluster.setUnconfirmedServerCountSource(this::countUnconfirmedServers);
   }
 
   boolean isPending() {
@@ -111,6 +113,16 @@ public final class RestartQuery {
       finishedEpoch = layout.epoch();
       finishedCounter.increment();
     }
+  }
+
+  private int countUnconfirmedServers() {
+    Group servers = cluster.getLayout().layoutServers();
+    return isPending()
+        ? servers
+            .selectNodeIds(
+                server -> !reports.containsKey(server.nodeId()) || lacksStartRecord(server))
+            .size()
+        : 0;
   }
 
   private @Nullable Member findReplier(String nodeId) {
