@@ -12,6 +12,7 @@ import io.sealstore.client.NotAppliedException.Reason;
 import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.client.ReadMode;
 import io.sealstore.client.TransactionOptions;
+import io.sealstore.client.WriteOperations;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.message.AdminMessage.CheckpointRequest;
 import io.sealstore.protocol.message.ClientMessage.CommitReply;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -100,13 +102,28 @@ class FormerLogClientScenarioTest {
     createLogAnew(3 * FORMER_RECORD_COUNT);
 
     for (AsyncSealstoreClient committer : List.of(client, cluster.connectClient().getApi())) {
-      var _ =
-          waitForFailure(
-              committer.commitConditionally(
-                  OPTIONS, transactionId, List.of(), writes -> writes.put(SEAT, new byte[1])),
-              NotAppliedException.class);
+      var commit =
+          committer.commitConditionally(
+              OPTIONS, transactionId, List.of(), writes -> writes.put(SEAT, new byte[1]));
+      // Another copy may have committed in the former log, and a restore can include it.
+      assertThat(waitForFailure(commit, OutcomeUnknownException.class).isForgotten()).isTrue();
     }
     assertThat(hasSeat()).isFalse();
+  }
+
+  @Test
+  void answersFixedIdOfFormerLogOnlyFromItsIdempotencyKey() {
+    TransactionOptions options = OPTIONS.withIdempotencyKey("payment");
+    String transactionId = cluster.waitForResult(client.createTransactionId(OPTIONS));
+    createLogAnew(3 * FORMER_RECORD_COUNT);
+    Consumer<WriteOperations> writer = writes -> writes.put(SEAT, new byte[1]);
+
+    var commit = client.commitConditionally(options, transactionId, List.of(), writer);
+    assertThat(waitForFailure(commit, OutcomeUnknownException.class).isForgotten()).isTrue();
+    cluster.waitForResult(client.commitConditionally(options, List.of(), writer));
+    var copy = client.commitConditionally(options, transactionId, List.of(), writer);
+
+    assertThat(cluster.waitForResult(copy).isDuplicate()).isTrue();
   }
 
   @Test

@@ -286,6 +286,16 @@ class RepeatScenarioTest {
   }
 
   @Test
+  void cancelsEarlierIdWhenRepeatHasCancelledId() {
+    String earlierId = cluster.waitForResult(first.createTransactionId(OPTIONS));
+    String laterId = cluster.waitForResult(first.createTransactionId(OPTIONS));
+    cluster.waitForResult(first.resolveOutcome(OPTIONS, laterId));
+
+    assertThatThrownBy(() -> sellWithId(laterId)).hasMessageContaining("CANCELLED");
+    assertThatThrownBy(() -> sellWithId(earlierId)).hasMessageContaining("CANCELLED");
+  }
+
+  @Test
   void cancelsOtherRequestWithAbortedId() {
     String transactionId = cluster.waitForResult(first.createTransactionId(OPTIONS));
     List<String> failures =

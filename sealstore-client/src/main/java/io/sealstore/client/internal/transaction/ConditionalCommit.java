@@ -7,6 +7,7 @@ import io.sealstore.client.FailedPrecondition;
 import io.sealstore.client.IdempotencyKey;
 import io.sealstore.client.NotAppliedException;
 import io.sealstore.client.NotAppliedException.Reason;
+import io.sealstore.client.OutcomeUnknownException;
 import io.sealstore.client.Precondition;
 import io.sealstore.client.ReadMode;
 import io.sealstore.client.Retry;
@@ -87,12 +88,19 @@ final class ConditionalCommit implements Commit.Listener {
     Condition.checkLimits(conditions, writes.getSizeBytes());
     writes.seal();
     this.fixedId =
-        fixedId == null
-            ? null
+        fixedId == null || !fixedId.cancellation().id().isSingleUse()
+            ? fixedId
             : fixedId.withFingerprint(Fingerprints.hashCommit(conditions, writes));
   }
 
   CompletableFuture<TransactionResult<@Nullable Void>> startCommit() {
+    if (fixedId != null && !fixedId.cancellation().id().isSingleUse()) {
+      // Without a fingerprint, its verdict could be that of another request.
+      return CompletableFuture.failedFuture(
+          new OutcomeUnknownException(
+              PrintableIds.formatId(fixedId.cancellation(), fixedId.logId()),
+              "the id is that of an earlier commit, which is not sent again; resolve its outcome"));
+    }
     Repeat.startCall(session, options, idempotencyKey, this::checkMinimumPosition, result);
     return fixedId == null
         ? result
@@ -180,7 +188,10 @@ final class ConditionalCommit implements Commit.Listener {
   private void fenceKey(IdempotencyKey key, RuntimeException failure) {
     Consumer<Boolean> report =
         isFirstConditionMet -> {
-          isFixedIdFenced = isFirstConditionMet;
+          isFixedIdFenced =
+              isFirstConditionMet
+                  && fixedId != null
+                  && fixedId.logId() == session.environment.getLogId();
           reportFailure(failure);
         };
     Condition condition = conditions.get(0);
@@ -255,9 +266,14 @@ final class ConditionalCommit implements Commit.Listener {
     } else {
       String detail =
           "a call with the same idempotency key has ended without a commit; use a new id";
-      // A conflict is fenced, which deletes a stored fence for the next id.
-      Reason reason = record.isPresent() ? Reason.CONFLICT : Reason.CANCELLED;
-      handleFailure(new NotAppliedException(reason, null, detail));
+      var failure = new NotAppliedException(Reason.CANCELLED, null, detail);
+      if (record.isPresent()) {
+        handleFailure(failure); // Its fence deletes the stored one for the next id.
+      } else {
+        // That fence has cancelled the earlier ids too, and another would cancel later ones.
+        contender.abandonTurn();
+        reportFailure(failure);
+      }
     }
   }
 

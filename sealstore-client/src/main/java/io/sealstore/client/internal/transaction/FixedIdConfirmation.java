@@ -46,16 +46,19 @@ record FixedIdConfirmation(
             + otherCommit.position());
   }
 
-  /** Returns {@code result}, or the commit of another copy if the log has one. */
+  /**
+   * Returns {@code result}, or the commit of another copy if the log has one. The outcome of an id
+   * of another log is unknown, unless its idempotency key shows a duplicate.
+   */
   CompletableFuture<TransactionResult<@Nullable Void>> confirmResult(
       CompletableFuture<TransactionResult<@Nullable Void>> result, BooleanSupplier isDecided) {
     return result
         .handle((value, failure) ->
             !isDecided.getAsBoolean()
-                && id.logId() == session.environment.getLogId()
                 && (failure == null
-                    || (failure instanceof NotAppliedException refusal
-                        && CONFIRMED_REASONS.contains(refusal.getReason()))))
+                    ? id.logId() == session.environment.getLogId()
+                    : failure instanceof NotAppliedException refusal
+                        && CONFIRMED_REASONS.contains(refusal.getReason())))
         .thenCompose(needsLookup -> needsLookup ? lookUpOutcome(result) : result);
   }
 

@@ -33,7 +33,11 @@ final class IdempotencyFence<T extends @Nullable Object> implements Commit.Liste
   /** For the other reasons, the key is in use, or the fence would fail as the call has. */
   private static final Set<Reason> FENCED_REASONS =
       EnumSet.of(
-          Reason.CONDITION_FAILED, Reason.OUT_OF_BOUNDS, Reason.CONFLICT, Reason.SNAPSHOT_TOO_OLD);
+          Reason.CONDITION_FAILED,
+          Reason.OUT_OF_BOUNDS,
+          Reason.CONFLICT,
+          Reason.CANCELLED,
+          Reason.SNAPSHOT_TOO_OLD);
 
   private final Session session;
   private final TransactionOptions options;

@@ -30,11 +30,6 @@ public final class PrintableIds {
     /** Returns this single-use id for one request. The caller's form has the fingerprint 0. */
     ParsedId withFingerprint(long fingerprint) {
       TransactionId id = cancellation.id();
-      if (!id.isSingleUse()) {
-        throw new IllegalArgumentException(
-            "transactionId=%s is that of an earlier commit; create a new one"
-                .formatted(formatId(cancellation, logId)));
-      }
       var requestId = new TransactionId(id.clientId(), id.slot(), fingerprint >>> 1 | 1);
       return new ParsedId(
           TransactionRecord.ofCancellation(requestId, cancellation.originPosition()), logId);

@@ -7,7 +7,6 @@ import static io.sealstore.client.internal.ScriptedCluster.SNAPSHOT;
 import static io.sealstore.client.internal.ScriptedCluster.getFailure;
 import static io.sealstore.client.internal.ScriptedCluster.getValue;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.sealstore.Key;
 import io.sealstore.client.IdempotencyKey;
@@ -70,11 +69,14 @@ class FixedTransactionIdTest {
   }
 
   @Test
-  void refusesIdOfSessionSlot() {
+  void leavesIdOfSessionSlotToLookup() {
     var record = TransactionRecord.ofCancellation(new TransactionId(1, 0, 1), SNAPSHOT);
     String id = PrintableIds.formatId(record, cluster.environment.getLogId());
 
-    assertThatIllegalArgumentException().isThrownBy(() -> startCommit(DEFAULT, id));
+    var result = startCommit(DEFAULT, id);
+
+    assertThat(getFailure(result, OutcomeUnknownException.class).getTransactionId()).isEqualTo(id);
+    assertThat(cluster.hasRequests()).isFalse();
   }
 
   @ParameterizedTest
