@@ -7,8 +7,10 @@ import io.sealstore.Key;
 import io.sealstore.log.disk.DiskFile;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.log.ClusterStatus;
+import io.sealstore.protocol.message.AdminMessage.DeclareLostRequest;
 import io.sealstore.protocol.message.AdminMessage.StatusReply;
 import io.sealstore.protocol.message.AdminMessage.StatusRequest;
+import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import io.sealstore.simulator.disk.SimulatedDirectory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -18,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -128,6 +131,47 @@ class DurabilityScenarioTest {
 
       bits.getFirst().flipBit();
       cluster.startNodes();
+      new ConvergenceCheck(cluster).waitUntilConverged();
+    }
+  }
+
+  @Test
+  void takesDamagedEntryFromDeclaredReplicaThatAnswersSealLate() throws IOException {
+    try (var cluster = SimulatedCluster.startCluster(1, ClusterSpec.of(1, 1, 1, 0))) {
+      cluster.getNode("storage-0").stopGracefully();
+      cluster.runFor(Duration.ofSeconds(3));
+      var client = new ScenarioClient(cluster);
+      cluster.waitForResult(startCommit(client, "value-a"));
+      client.commitRecord(0, 10);
+      cluster.runFor(IDLE_DURATION);
+      cluster.getNodes().forEach(SimulatedNode::kill);
+      findValue(cluster.getNode("storage-1").getDirectory(), "value-a").flipBit();
+      SimulatedNode intact = cluster.getNode("storage-2");
+      cluster.getNodes().stream()
+          .filter(node -> !node.equals(intact))
+          .forEach(SimulatedNode::start);
+      cluster.runFor(Duration.ofSeconds(2));
+      for (SimulatedNode server : cluster.getNodes(Role.LAYOUT)) {
+        var _ =
+            cluster
+                .getOperator()
+                .sendRequest(
+                    server.getId(), id -> new DeclareLostRequest(id, 1, List.of(intact.getId())));
+      }
+      cluster.runFor(Duration.ofSeconds(3));
+      assertThat(fetchStatus(cluster).orElseThrow().problems().getFirst().cause())
+          .containsIgnoringCase("no replica holds");
+
+      cluster
+          .getNetwork()
+          .holdMessages(
+              sent -> sent.message() instanceof Sealed && sent.senderId().equals(intact.getId()))
+          .setDelay(Duration.ofMillis(80).toNanos());
+      intact.start();
+
+      Key key = Key.of(ScenarioClient.TABLE, "record");
+      assertThat(cluster.waitForResult(client.getApi().runReadOnly(tx -> tx.get(key))).value())
+          .contains("value-a".getBytes(StandardCharsets.ISO_8859_1));
       new ConvergenceCheck(cluster).waitUntilConverged();
     }
   }

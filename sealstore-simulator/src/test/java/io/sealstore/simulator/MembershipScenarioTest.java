@@ -1,6 +1,7 @@
 package io.sealstore.simulator;
 
 import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
+import static java.util.Comparator.comparing;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,20 +13,31 @@ import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.ClusterStatus.Problem;
 import io.sealstore.protocol.message.AdminMessage.AdvanceRequest;
 import io.sealstore.protocol.message.AdminMessage.DeclareLostRequest;
+import io.sealstore.protocol.message.LayoutMessage.Accept;
+import io.sealstore.protocol.message.LayoutMessage.CopyEntry;
+import io.sealstore.protocol.message.LayoutMessage.NewLayout;
+import io.sealstore.protocol.message.LayoutMessage.Seal;
 import io.sealstore.protocol.message.LayoutMessage.Sealed;
 import io.sealstore.protocol.message.LogMessage.Acknowledge;
+import io.sealstore.protocol.message.LogMessage.Stage;
 import io.sealstore.protocol.message.LogMessage.Write;
 import io.sealstore.protocol.message.LogMessage.WriteMarkers;
 import io.sealstore.server.NodeSettings;
 import io.sealstore.simulator.disk.SimulatedDirectory;
+import io.sealstore.simulator.runtime.MessageRule;
+import io.sealstore.simulator.runtime.Simulation;
 import io.sealstore.simulator.workload.Workload;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -188,6 +200,26 @@ class MembershipScenarioTest {
     }
   }
 
+  @Test
+  @ExpectedToFail("control-omitted-replica-stalls-planned-change")
+  void handsOverPromptlyDuringSecondHangOfDisk() {
+    cluster = SimulatedCluster.startCluster(1, ClusterSpec.of(1, 1, 1, 0));
+    var client = new SteadyClient(cluster, Duration.ofMillis(50));
+    SimulatedNode node = cluster.getNode("storage-2");
+    node.setDiskLatency(MILLISECONDS.toNanos(60_000));
+    cluster.waitUntil(() -> !cluster.getLayout().hasNode(node.getId()), RECOVERY_TIMEOUT);
+    node.setDiskLatency(cluster.getSpec().diskLatencyNanos());
+    cluster.waitUntil(cluster::isFullyReplicated, RECOVERY_TIMEOUT);
+    node.setDiskLatency(DAYS.toNanos(100));
+    cluster.runFor(Duration.ofMillis(500));
+    client.resetMeasurements();
+
+    cluster.getSequencer().stopGracefully();
+    cluster.runFor(Duration.ofSeconds(15));
+
+    assertThat(client.getMaxGap()).isLessThan(PartitionCheck.MAX_GAP);
+  }
+
   private void restartOneOfTwoSlowReplicas(long sealDelayMillis) {
     cluster = SimulatedCluster.startCluster(1, ClusterSpec.of(1, 2, 1, 0));
     SimulatedNode restarted = cluster.getReplicas(0).getLast();
@@ -235,17 +267,8 @@ class MembershipScenarioTest {
     cluster = SimulatedCluster.startCluster(seed, ClusterSpec.of(1, 2, 1, 0));
     var workload = Workload.startWorkload(cluster);
     cluster.runFor(Duration.ofSeconds(1));
-    List<String> nodeIds = cluster.getLayout().stripes().getFirst().getNodeIds().subList(0, 2);
-    Topology topology = cluster.getSpec().topology();
-    List<Topology.Node> nodes =
-        topology.nodes().stream()
-            .map(node ->
-                nodeIds.contains(node.id())
-                    ? new Topology.Node(node.id(), node.roles(), "host", 0)
-                    : node)
-            .toList();
 
-    cluster.reloadTopology(new Topology(topology.clusterId(), 1, 2, 1, nodes));
+    List<String> nodeIds = moveTwoReplicasToOneDomain();
     cluster.runFor(Duration.ofSeconds(5));
 
     assertThat(cluster.getLayout().epoch()).isEqualTo(2);
@@ -257,6 +280,77 @@ class MembershipScenarioTest {
     workload.waitUntilCommitsResume();
     workload.finishWorkload();
     new ConvergenceCheck(cluster).waitUntilConverged();
+  }
+
+  /** The first controller's messages of one phase arrive while or after another takes over. */
+  @ParameterizedTest
+  @MethodSource("listSwapSeeds")
+  void losesNothingIfAnotherControllerOvertakesSwap(long seed) {
+    cluster = SimulatedCluster.startCluster(seed, ClusterSpec.of(1, 2, 1, 0));
+    Simulation simulation = cluster.getSimulation();
+    var workload = Workload.startWorkload(cluster);
+    cluster.runFor(Duration.ofSeconds(1));
+    // The seal then finds entries that it must copy.
+    MessageRule writes =
+        cluster
+            .getNetwork()
+            .holdMessages(sent ->
+                (sent.message() instanceof Write || sent.message() instanceof Stage)
+                    && simulation.drawBoolean(0.3));
+    List<Class<?>> types = List.of(Seal.class, CopyEntry.class, Accept.class, NewLayout.class);
+    Class<?> heldType = types.get((int) (seed % types.size()));
+    List<String> heldIds =
+        cluster.getNodes().stream()
+            .map(SimulatedNode::getId)
+            .filter(_ -> simulation.drawBoolean(0.6))
+            .toList();
+    MessageRule requests =
+        cluster
+            .getNetwork()
+            .holdMessages(sent ->
+                sent.senderId().equals("layout-0")
+                    && heldType.isInstance(sent.message())
+                    && heldIds.contains(sent.receiverId()));
+
+    Topology topology = cluster.getSpec().topology();
+    var _ = moveTwoReplicasToOneDomain();
+    cluster.waitUntil(
+        () -> !requests.getHeldMessages().isEmpty() || cluster.getLayout().epoch() > 1,
+        RECOVERY_TIMEOUT);
+    cluster.runFor(Duration.ofMillis(2));
+    writes.dropMessages();
+    cluster.getNode("layout-0").pause();
+    SimulatedNode failed = simulation.drawElement(cluster.getNodes(Role.STORAGE));
+    failed.losePower();
+    cluster.runFor(Duration.ofMillis(simulation.drawLogUniform(400, 2000)));
+    requests.releaseMessages();
+    cluster.getNode("layout-0").resume();
+
+    workload.waitUntilCommitsResume();
+    failed.replaceDirectory(new SimulatedDirectory(simulation));
+    failed.start();
+    // A replica that was dropped before the swap cannot rejoin beside one of its failure domain.
+    cluster.reloadTopology(topology);
+    workload.finishWorkload();
+    new ConvergenceCheck(cluster).waitUntilConverged();
+  }
+
+  static LongStream listSwapSeeds() {
+    return LongStream.rangeClosed(1, Long.getLong("swap.seedCount", 8));
+  }
+
+  private List<String> moveTwoReplicasToOneDomain() {
+    List<String> nodeIds = cluster.getLayout().stripes().getFirst().getNodeIds().subList(0, 2);
+    Topology topology = cluster.getSpec().topology();
+    List<Topology.Node> nodes =
+        topology.nodes().stream()
+            .map(node ->
+                nodeIds.contains(node.id())
+                    ? new Topology.Node(node.id(), node.roles(), "host", 0)
+                    : node)
+            .toList();
+    cluster.reloadTopology(new Topology(topology.clusterId(), 1, 2, 1, nodes));
+    return nodeIds;
   }
 
   @Test
@@ -339,8 +433,10 @@ class MembershipScenarioTest {
         .isEmpty();
   }
 
-  @Test
-  void keepsGroupsWhenAllNodesStopOneAfterAnother() {
+  /** The first node to stop is the sequencer, and each later one may have taken over. */
+  @ParameterizedTest
+  @CsvSource({"true, 0", "true, 1", "true, 2", "false, 0", "false, 1", "false, 2"})
+  void keepsGroupsWhenAllNodesStopOneAfterAnother(boolean isSecondSequencer, int lostIndex) {
     List<Topology.Node> nodes =
         Stream.of("node-0", "node-1", "node-2")
             .map(id -> new Topology.Node(id, List.of(Role.values()), id, 0))
@@ -348,12 +444,25 @@ class MembershipScenarioTest {
     cluster =
         SimulatedCluster.startCluster(
             1, ClusterSpec.of(1, 1, 1, 0).withTopology(new Topology("simulated", 1, 1, 1, nodes)));
-
-    cluster.getNodes().forEach(this::stopNode);
+    var client = new ScenarioClient(cluster);
+    List<SimulatedNode> stoppedNodes = new ArrayList<>();
+    client.commitRecord(0, 10);
+    stoppedNodes.add(cluster.getSequencer());
+    stopNode(stoppedNodes.getFirst());
+    client.commitRecord(1, 11);
+    cluster.getNodes().stream()
+        .filter(node -> !stoppedNodes.contains(node))
+        .sorted(comparing(node -> node.equals(cluster.getSequencer()) != isSecondSequencer))
+        .toList()
+        .forEach(node -> {
+          stopNode(node);
+          stoppedNodes.add(node);
+        });
 
     assertThat(cluster.getLayout().layoutServers().members()).hasSize(3);
     assertThat(cluster.getReplicas(0)).hasSize(3);
-    List<String> startedIds = List.of("node-0", "node-2");
+    String lostId = stoppedNodes.remove(lostIndex).getId();
+    List<String> startedIds = stoppedNodes.stream().map(SimulatedNode::getId).toList();
     startedIds.forEach(nodeId -> cluster.getNode(nodeId).start());
     cluster.runFor(Duration.ofSeconds(2));
     long epoch = cluster.getLayout().epoch();
@@ -361,9 +470,16 @@ class MembershipScenarioTest {
       var _ =
           cluster
               .getOperator()
-              .sendRequest(nodeId, id -> new DeclareLostRequest(id, epoch, List.of("node-1")));
+              .sendRequest(nodeId, id -> new DeclareLostRequest(id, epoch, List.of(lostId)));
     }
-    new ScenarioClient(cluster).commitRecord(0, 10);
+    var laterClient = new ScenarioClient(cluster);
+    laterClient.commitRecord(2, 12);
+    for (int index = 0; index < 3; index++) {
+      Key key = Key.of(ScenarioClient.TABLE, "record-" + index);
+      assertThat(cluster.waitForResult(laterClient.getApi().runReadOnly(tx -> tx.get(key))).value())
+          .map(value -> value.length)
+          .contains(10 + index);
+    }
   }
 
   @Test

@@ -1,8 +1,11 @@
 package io.sealstore.simulator;
 
+import static io.sealstore.simulator.SimulatedCluster.RECOVERY_TIMEOUT;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.sealstore.Key;
+import io.sealstore.client.TransactionOptions;
 import io.sealstore.protocol.Role;
 import io.sealstore.protocol.Topology;
 import io.sealstore.protocol.log.ClusterStatus;
@@ -22,7 +25,9 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Faults come a few seconds apart, and one node is lost for good. An operator who does only what
@@ -32,6 +37,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RemedyScenarioTest {
   private static final int FAULT_COUNT = 6;
   private static final int MAX_REMEDY_COUNT = 20;
+  private static final int MEMORY_LIMIT_BYTES = 35_000;
 
   private final Map<String, Runnable> repairsByLink = new TreeMap<>();
   @AutoClose private SimulatedCluster cluster;
@@ -55,6 +61,118 @@ class RemedyScenarioTest {
     assertThat(fetchProblemsLater()).isEmpty();
     client.resetMeasurements();
     assertThat(client.getMaxGap()).isLessThan(PartitionCheck.MAX_GAP);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "storage-1, Free or add space",
+    "storage-1, start a spare storage node",
+    "storage-0 storage-1, Free or add space",
+    "storage-0 storage-1, spare storage nodes",
+    "layout-1, Free some space"
+  })
+  void recoversFromFullDisksWithPrintedRemedy(String faultyIds, String remedy) {
+    List<SimulatedNode> nodes = startCluster(faultyIds);
+    nodes.forEach(node -> node.getDirectory().limitFreeBytes(0));
+    if (nodes.getFirst().hasRole(Role.LAYOUT)) {
+      // Only an epoch change writes to this disk, and the first one frees its reserve.
+      for (int count = 0; count < 2; count++) {
+        cluster.getSequencer().stopGracefully();
+        cluster.runFor(Duration.ofSeconds(5));
+        cluster.getNodes(Role.SEQUENCER).forEach(SimulatedNode::start);
+        cluster.runFor(Duration.ofSeconds(1));
+        nodes.getFirst().getDirectory().limitFreeBytes(0);
+      }
+    }
+
+    for (SimulatedNode node : waitForRemedy(remedy, nodes)) {
+      if (remedy.contains("spare")) {
+        addNode("storage");
+      } else {
+        node.getDirectory().removeSpaceLimit();
+      }
+    }
+
+    assertRecovery();
+  }
+
+  /** A disk with the longer latency hangs. */
+  @ParameterizedTest
+  @CsvSource({
+    "3, Repair the disks",
+    "3, start a spare storage node",
+    "60, Repair the disks",
+    "60, stop and replace them"
+  })
+  void recoversFromSlowDiskWithPrintedRemedy(int latencySeconds, String remedy) {
+    List<SimulatedNode> nodes = startCluster("storage-1");
+    nodes.getFirst().setDiskLatency(Duration.ofSeconds(latencySeconds).toNanos());
+
+    SimulatedNode node = waitForRemedy(remedy, nodes).getFirst();
+    if (remedy.startsWith("Repair")) {
+      node.setDiskLatency(cluster.getSpec().diskLatencyNanos());
+    } else {
+      if (remedy.startsWith("stop")) {
+        node.kill();
+      }
+      addNode("storage");
+      cluster.waitUntil(() -> !cluster.getLayout().hasNode(node.getId()), RECOVERY_TIMEOUT);
+      node.kill();
+    }
+
+    assertRecovery();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"more memory", "delete records"})
+  void recoversFromFullMemoryWithPrintedRemedy(String remedy) {
+    ClusterSpec spec = ClusterSpec.of(1, 1, 1, 0);
+    cluster =
+        SimulatedCluster.startCluster(
+            1, spec.withSettings(spec.settings().withReaderMemoryLimit(MEMORY_LIMIT_BYTES)));
+    var client = new ScenarioClient(cluster);
+    client.commitRecord(0, MEMORY_LIMIT_BYTES);
+
+    List<SimulatedNode> readers = waitForRemedy(remedy, cluster.getNodes(Role.READER));
+    if (remedy.startsWith("delete")) {
+      cluster.waitForResult(
+          client
+              .getApi()
+              .commitConditionally(
+                  TransactionOptions.DEFAULT,
+                  Map.of(),
+                  writes -> writes.delete(Key.of(ScenarioClient.TABLE, "record-0"))));
+    } else {
+      readers.forEach(reader -> reader.restartWithMemoryLimit(10L * MEMORY_LIMIT_BYTES));
+    }
+
+    assertRecovery();
+  }
+
+  private List<SimulatedNode> startCluster(String faultyIds) {
+    cluster = SimulatedCluster.startCluster(1, ClusterSpec.of(1, 1, 1, 0));
+    var _ = new SteadyClient(cluster, Duration.ofMillis(500));
+    cluster.runFor(Duration.ofSeconds(1));
+    return Stream.of(faultyIds.split(" ")).map(cluster::getNode).toList();
+  }
+
+  /** Returns {@code faultyNodes} once a problem names exactly them, and offers {@code remedy}. */
+  private List<SimulatedNode> waitForRemedy(String remedy, List<SimulatedNode> faultyNodes) {
+    List<String> nodeIds = faultyNodes.stream().map(SimulatedNode::getId).toList();
+    cluster.pollUntil(
+        "the status offers remedy=" + remedy,
+        () ->
+            fetchProblems().stream()
+                .anyMatch(problem ->
+                    problem.remedy().contains(remedy)
+                        && findWords("nodes=\\[(.*?)]", problem.cause()).equals(nodeIds)));
+    return faultyNodes;
+  }
+
+  private void assertRecovery() {
+    var _ = cluster.tryPollUntil(() -> fetchProblemsLater().isEmpty(), RECOVERY_TIMEOUT);
+    assertThat(fetchProblems()).isEmpty();
+    new ScenarioClient(cluster).commitRecord(1, 10);
   }
 
   /** One node for each role, or three or four nodes with all roles. */

@@ -98,6 +98,20 @@ class SuccessiveFaultsScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bug-drained-node-rejoins.md",
+      withExceptions = AssertionError.class)
+  void prefersSpareToDrainedNodeThatHasRestartedWithAllLayoutServers() {
+    SimulatedNode drained = drainStorageNode();
+    cluster.waitUntil(cluster::isFullyReplicated, RECOVERY_TIMEOUT);
+    drained.kill();
+    cluster.getNodes(Role.LAYOUT).forEach(SuccessiveFaultsScenarioTest::restartNode);
+    drained.start();
+
+    assertSpareReplacesNextFailure();
+  }
+
+  @Test
   void usesDrainedNodeWithoutOtherSpareOnlyAfterItsRestart() {
     SimulatedNode drained = drainStorageNode();
     cluster.waitUntil(cluster::isFullyReplicated, RECOVERY_TIMEOUT);
