@@ -13,6 +13,9 @@ Counting only the layout nodes that run was rejected: during a restart of the re
 The first version counted any majority. An independent tester (a model) of the disks then saw a restarted real member exit beside four former hosts (disks-former-majority-stops-current-member).
 The majority must now include a named incarnation, which a log that has not run since lacks (`keepsRestartedServerBesideMajorityOfFormerDisks`).
 
+`ClusterAdmin.fetchLayout` still returned 0.1 s after any f+1 replies, so a backup or a restore took the former log if its two hosts were that much faster. It now does so only if one of them is available.
+Otherwise it waits up to 2 s for the others (`ClusterAdminTest`, with mock servers).
+
 **What remains.** If the current log has at most half of the configured layout nodes, the former ones keep running, and a restarted gateway or reader can join them. `status` then shows it as silent.
 The model has three layout nodes, so it does not reach the new condition.
 

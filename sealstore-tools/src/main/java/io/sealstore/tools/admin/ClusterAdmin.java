@@ -173,7 +173,10 @@ public final class ClusterAdmin implements AutoCloseable {
     return Objects.requireNonNull(result.get());
   }
 
-  /** Returns the newest layout, without waiting for silent layout nodes once f+1 have answered. */
+  /**
+   * Returns the newest layout. It waits for no silent layout node once f+1 have answered, unless
+   * these may all know only a former log or epoch, because none finds it available.
+   */
   public Layout fetchLayout() throws IOException {
     Topology topology = config.toTopology();
     List<StatusReply> statusReplies =
@@ -183,7 +186,9 @@ public final class ClusterAdmin implements AutoCloseable {
                 StatusRequest::new,
                 StatusReply.class,
                 REQUEST_TIMEOUT,
-                replies -> replies.size() > topology.tolerance())
+                replies ->
+                    replies.size() > topology.tolerance()
+                        && replies.stream().anyMatch(reply -> reply.status().isAvailable()))
             .join();
     return ClusterStatus.selectNewest(statusReplies.stream().map(StatusReply::status))
         .orElseThrow(() -> new IOException("no layout server answers"))

@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusterAdminTest {
   private static final String CLUSTER_ID = "test";
@@ -41,7 +40,6 @@ class ClusterAdminTest {
   }
 
   @Test
-  @ExpectedToFail(value = "former-layout-nodes-answer-first", withExceptions = AssertionError.class)
   void fetchesLayoutOfAvailableLogIfFormerServersAnswerFirst() throws IOException {
     List<NodeConfig> nodes = new ArrayList<>();
     for (int index = 0; index < 5; index++) {
