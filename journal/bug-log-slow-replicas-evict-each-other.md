@@ -10,7 +10,7 @@
 start record earlier, because that record is the seal.
 
 Two replicas that each needed more than 0.9 s still alternated. Waiting 10 s for everybody would let a disk that has just begun to hang stop commits for that long.
-So only an incarnation that a group has already lost while it was up gets 10 s more. Each slow replica is left out at most once.
+So only an incarnation that a group has already lost while it was up gets 10 s more. That [ends](bug-control-omitted-replica-stalls-planned-change.md) with the first epoch change that leaves out nobody.
 That alone converged only after over 40 s, because each probing phase timed out after 1 s and quarantined the joining replica. One that answers probes now gets 10 s for its seal, for which no commit waits.
 
 **Cost.** A planned change stops commits until the slowest member has sealed.

@@ -201,7 +201,6 @@ class MembershipScenarioTest {
   }
 
   @Test
-  @ExpectedToFail("control-omitted-replica-stalls-planned-change")
   void handsOverPromptlyDuringSecondHangOfDisk() {
     cluster = SimulatedCluster.startCluster(1, ClusterSpec.of(1, 1, 1, 0));
     var client = new SteadyClient(cluster, Duration.ofMillis(50));

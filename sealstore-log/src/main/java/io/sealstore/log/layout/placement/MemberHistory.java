@@ -4,12 +4,15 @@ import io.sealstore.log.NodeContext;
 import io.sealstore.log.layout.cluster.LayoutSettings;
 import io.sealstore.log.layout.cluster.Membership;
 import io.sealstore.log.layout.detection.NodeMonitor;
+import io.sealstore.protocol.log.Group;
 import io.sealstore.protocol.log.Layout;
 import io.sealstore.protocol.log.Member;
 import io.sealstore.protocol.runtime.Backoff;
 import io.sealstore.protocol.runtime.Environment;
 import io.sealstore.protocol.runtime.Metrics;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,7 +34,7 @@ public final class MemberHistory {
   private final Backoff quarantine;
   private final Map<String, Removals> removalsByNode = new HashMap<>();
   private final Map<String, Integer> lastStripeIndexes = new HashMap<>();
-  private final Map<String, Member> omittedMembersByNode = new HashMap<>();
+  private final Set<Member> omittedMembers = new HashSet<>();
   private final Metrics.Counter quarantineCounter;
   private @Nullable Membership membership;
 
@@ -61,9 +64,12 @@ public final class MemberHistory {
     recordRemoval(nodeId, REMOVALS_WITHOUT_QUARANTINE + 1);
   }
 
-  /** Returns whether a group has lost the incarnation {@code member} although it was up. */
+  /**
+   * Returns whether the incarnation {@code member} was left out although it was up, and each epoch
+   * change since has left out another.
+   */
   public boolean wasOmitted(Member member) {
-    return member.equals(omittedMembersByNode.get(member.nodeId()));
+    return omittedMembers.contains(member);
   }
 
   int getLastStripeIndex(String nodeId) {
@@ -77,8 +83,7 @@ public final class MemberHistory {
       membership.getMembers().stream()
           .filter(member -> !nextMembers.contains(member))
           .forEach(member -> recordRemoval(member.nodeId(), 1));
-      recordOmissions(membership.getReplicas(), next.getReplicas());
-      recordOmissions(membership.layoutServers().members(), next.layoutServers().members());
+      recordOmissions(membership, next, 2 * layout.tolerance() + 1);
     }
     membership = next;
     for (int index = 0; index < layout.stripes().size(); index++) {
@@ -88,10 +93,27 @@ public final class MemberHistory {
     }
   }
 
-  private void recordOmissions(List<Member> members, List<Member> nextMembers) {
-    members.stream()
-        .filter(member -> !nextMembers.contains(member) && monitor.isUp(member))
-        .forEach(member -> omittedMembersByNode.put(member.nodeId(), member));
+  private void recordOmissions(Membership current, Membership next, int fullSize) {
+    List<Member> members =
+        new ArrayList<>(listOmissions(current.layoutServers(), next.layoutServers(), fullSize));
+    for (int index = 0;
+        index < Math.min(current.stripes().size(), next.stripes().size());
+        index++) {
+      members.addAll(
+          listOmissions(current.stripes().get(index), next.stripes().get(index), fullSize));
+    }
+    if (members.isEmpty()) {
+      omittedMembers.clear();
+    }
+    omittedMembers.addAll(members);
+  }
+
+  private List<Member> listOmissions(Group group, Group next, int fullSize) {
+    return next.members().size() >= fullSize
+        ? List.of()
+        : group.members().stream()
+            .filter(member -> !next.isNamed(member) && monitor.isUp(member))
+            .toList();
   }
 
   private void recordRemoval(String nodeId, int minimumCount) {

@@ -280,7 +280,7 @@ final class Reconfiguration {
   }
 
   /**
-   * A member that was too late before would be so again. Outside an outage, it is therefore awaited
+   * A member that was just too late would be so again. Outside an outage, it is therefore awaited
    * for as long as a disk can take without counting as hung.
    */
   private boolean shouldWaitFor(Member member) {
