@@ -9,4 +9,5 @@ holder of the hole at 102, and waited for a copy of an entry that never existed.
 
 **Fix.** The merge of a stripe ignores the runs of other stripes, as it ignores the copies on spares.
 
-**Test.** `SealMergeTest.countsNoEntriesOfOtherStripeAsHeld`.
+**Tests.** `SealMergeTest.countsNoEntriesOfOtherStripeAsHeld`. `MembershipScenarioTest.losesNothingIfAnotherControllerOvertakesSwap` delays one controller's seals, copies or proposal while a replica fails, and lost nothing with 60 seeds.
+In three of them, a replica that shared its failure domain was dropped before the swap and could not rejoin. `status` then asks for a node in another domain.

@@ -19,6 +19,7 @@ The argument does not cover every case with separate nodes. A running sequencer 
 Such witnesses would be further voters in another recovery protocol, for failures beyond the tolerance. That was not attempted.
 
 So a restarted member counts as failed until it is repaired, and these are two failures. With `tolerance = 2` they are within the model.
+No promise is broken: the [failure model](../docs/guarantees.md#failure-model) serves with at most F failed members and counts a restarted one, and nothing has removed a working member. It is a stated limit, which follows from trusting no disk.
 `declare-lost` is the operator's statement that the remaining disks are current.
 
 **Tests.** `SuccessiveFaultsScenarioTest.commitsWhileOneReplicaIsDeadAndAnotherHasRestarted` and `commitsWhileOneLayoutServerIsDeadAndAnotherHasRestarted`,

@@ -12,6 +12,7 @@ The node's own restart remains the documented way to undo a drain, but it is the
 have changed its format, needed an epoch change to drain a spare, and needed a new command to undo one.
 
 **Limit.** If the node and all layout servers stop together, it is an ordinary spare again. `reload` still refuses to omit it while it is a member.
+The manual promises to keep a drained node out only until it restarts, and its rejoining removes no member. Remembering more needs a stored drain and a command that undoes it, which is a feature.
 
 **Tests.** In `SuccessiveFaultsScenarioTest`, `prefersSpareToDrainedNodeThatHasRestarted`, `prefersSpareToDrainedNodeAfterLayoutServersHaveRestarted`
-and `usesDrainedNodeWithoutOtherSpareOnlyAfterItsRestart`.
+and `usesDrainedNodeWithoutOtherSpareOnlyAfterItsRestart`. `prefersSpareToDrainedNodeThatHasRestartedWithAllLayoutServers` is expected to fail.

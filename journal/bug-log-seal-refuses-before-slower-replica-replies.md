@@ -11,4 +11,4 @@
 
 **Cost.** None.
 
-**Test.** `RollbackScenarioTest.refusesDeclarationOfOnlyCurrentDiskAndRecoversWhenItAnswersLate`.
+**Tests.** `RollbackScenarioTest.refusesDeclarationOfOnlyCurrentDiskAndRecoversWhenItAnswersLate`, and for the report's flipped bit `DurabilityScenarioTest.takesDamagedEntryFromDeclaredReplicaThatAnswersSealLate`.

@@ -16,4 +16,7 @@ the first host from both groups, although a stopped node is promised 15 s. Nothi
 | The next layout names the stopped member without a start record | Its intact disk counts as lost (rule 4). After two such stops, a full stop and one really lost disk, the cluster refuses for good, where today it recovers. |
 | A stopping replica writes start records in advance | It would need one for each later epoch, and each is a seal, which tells the controllers to end that epoch. |
 
+**Why it stays a limit.** The dropped incarnation has exited, so it is no working member: it can never vote or acknowledge again, and its successor needs an epoch change whether or not the layout still names it.
+The stop of the sequencer must end the epoch, and the next one either omits that incarnation or counts it as a lost disk. The manual's 15 s save a copy to a spare, and name this exception.
+
 **Test.** `MembershipScenarioTest.keepsGroupsOfFiveWhenTwoSequencersStopOneAfterAnother`, expected to fail.

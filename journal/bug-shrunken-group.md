@@ -14,5 +14,9 @@ Keeping the silent member A instead makes A and B a quorum. Then C and a restart
 every restart and power loss would need `declare-lost`. That interval is much longer than the second in which A rejoins. Both cases are two failures at F = 1,
 and a spare layout node avoids both. `status` prints the `declare-lost` that ends the wait.
 
+**Why no rule survives both.** To survive B's death, the running A and C must be a quorum, and so must A and B. To survive B's restart while A is dead, a restarted B and C must be one.
+The last two share only B. Let A and B decide a layout while C is cut off, and let B restart with an older copy of its disk while A's messages are delayed. B and C then decide another layout for the same epoch, after
+one disk fault, which the promises allow. So while no restarted disk is trusted, one of the two cases needs `declare-lost`. The cluster promises to serve with at most F failed members of a group, and a member counts until it has rejoined. This stays a stated limit.
+
 **Tests.** In `SuccessiveFaultsScenarioTest`, `commitsIfReplicaDiesWhenDroppedOneResumes` and `losesNothingIfOneReplicaSealsShrunkenStripe`; the searches `log-shrunken-*`, and the mutants
 `log-mutant-4-shrunken-majority` (the old rule) and `log-mutant-4-any-member`. `commitsIfLayoutServerDiesWhenDroppedOneResumes` is expected to fail.

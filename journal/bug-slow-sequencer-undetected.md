@@ -10,7 +10,7 @@ the latency, and a move needs two votes.
 **Attempt.** Each server also compared the sequencer with the standby on its own machine. That round trip hides the machine's own congestion, so the sequencer circled: 23 epochs in two minutes
 among three noisy machines, and 37 in an overload. It did not settle on the fast machine either.
 
-**Why it stays a limit.** Commits continue, and the promised hand-over is for a round trip of over three times a standby's, which most servers do not see here. A remedy needs
+**Why it stays a limit.** Commits continue, and the promised hand-over is for a round trip of over three times a standby's, which most servers do not see here. Two slow machines of three also exceed a tolerance of 1, and no member is removed. A remedy needs
 latency reports from gateways or replicas on other machines, which is speed work.
 
 **Test.** `SlowSequencerScenarioTest.movesToOnlyMachineWithoutCongestion`, expected to fail.
