@@ -119,9 +119,11 @@ class MembershipScenarioTest {
     assertThat(cluster.getLayout().epoch()).isOne();
   }
 
-  @Test
-  void commitsBeforeAndAfterFailoverWhileEveryWriteTakesSeconds() {
-    var _ = startLoadOnSlowDisks(/* latencyMillis= */ 6000);
+  /** A task takes up to twice the latency. With 10 s, all disks would count as hung. */
+  @ParameterizedTest
+  @ValueSource(longs = {4000, 4900})
+  void commitsBeforeAndAfterFailoverWhileEveryWriteTakesSeconds(long latencyMillis) {
+    var _ = startLoadOnSlowDisks(latencyMillis);
     commitWithLongTimeout("before");
     assertThat(cluster.getLayout().epoch()).isOne();
 
@@ -129,6 +131,8 @@ class MembershipScenarioTest {
     cluster.runFor(Duration.ofMinutes(2));
 
     commitWithLongTimeout("after");
+    // After the failover, each of the three replicas is left out at most once.
+    assertThat(cluster.getLayout().epoch()).isLessThanOrEqualTo(5);
   }
 
   @Test

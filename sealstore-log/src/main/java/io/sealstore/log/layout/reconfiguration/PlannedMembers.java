@@ -102,6 +102,11 @@ final class PlannedMembers {
         });
   }
 
+  boolean hasBusyReplica() {
+    return getStorageNodeIds().stream()
+        .anyMatch(nodeId -> monitor.isUp(nodeId) && monitor.getHealth(nodeId).isDiskBusy());
+  }
+
   List<String> getLayoutServerIds() {
     return planned.layoutServers().getNodeIds();
   }

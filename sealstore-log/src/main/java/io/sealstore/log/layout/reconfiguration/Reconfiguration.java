@@ -64,6 +64,7 @@ final class Reconfiguration {
   private final ControllerMetrics metrics;
   private final long startNanos;
   private Phase phase = Phase.PREPARING;
+  private long phaseStartNanos;
   private long progressNanos;
   private long sentNanos;
   private long graceEndNanos;
@@ -160,9 +161,22 @@ final class Reconfiguration {
         case FINISHED, ABORTED -> {}
       }
     } while (phase != previousPhase);
+    if (isPlannedChangeAwaitingDisks()) {
+      progressNanos =
+          Math.max(
+              progressNanos,
+              Math.min(environment.getNanoTime(), phaseStartNanos + Timing.SETTLING_TIME_NANOS));
+    }
     if (environment.getNanoTime() - sentNanos >= settings.heartbeatIntervalNanos()) {
       sendRequests();
     }
+  }
+
+  /** After a timeout, the change would continue as an outage, which leaves out slow members. */
+  private boolean isPlannedChangeAwaitingDisks() {
+    return plan.urgency() != Planner.Urgency.OUTAGE
+        && (phase == Phase.SEALING || phase == Phase.COPYING)
+        && plannedMembers.hasBusyReplica();
   }
 
   private void handleCopied(EntryCopier activeCopier, Copied copied) {
@@ -300,8 +314,9 @@ final class Reconfiguration {
     checkInvariant(
         nextPhase.compareTo(phase) >= 0, "nextPhase=%s precedes phase=%s", nextPhase, phase);
     phase = nextPhase;
-    progressNanos = environment.getNanoTime();
-    sentNanos = progressNanos;
+    phaseStartNanos = environment.getNanoTime();
+    progressNanos = phaseStartNanos;
+    sentNanos = phaseStartNanos;
     sendPhaseRequests();
   }
 
