@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rule 13: no old, minority or missing clock reading decides an expiry time or a log time. */
 class ClusterTimeScenarioTest {
@@ -333,6 +334,26 @@ class ClusterTimeScenarioTest {
     }
 
     assertExpiresOnTime();
+  }
+
+  @Test
+  @ExpectedToFail("clock-lost-stand-ins-stop-commits")
+  void commitsAfterRestartAtToleranceZeroWhileTwoOtherHostsAreDown() {
+    List<Role> roles = List.of(Role.READER, Role.GATEWAY);
+    startNodes(
+        /* tolerance= */ 0,
+        List.of(
+            new Topology.Node("log", LOG_ROLES, "log", 0),
+            new Topology.Node("node-1", roles, "node-1", 0),
+            new Topology.Node("node-2", roles, "node-2", 0),
+            new Topology.Node("node-3", roles, "node-3", 0)));
+    List.of("node-1", "node-2").forEach(nodeId -> cluster.getNode(nodeId).kill());
+    restartNode("node-3");
+    cluster.runFor(OUTAGE);
+
+    commitHold();
+    assertExpiresOnTime();
+    assertCurrentLogTimes();
   }
 
   private void assertLayoutServerDecidesExpiryAtToleranceZero(String gatewayDomain) {
