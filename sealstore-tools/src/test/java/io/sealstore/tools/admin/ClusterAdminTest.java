@@ -18,6 +18,7 @@ import io.sealstore.transport.ClusterAddresses;
 import io.sealstore.transport.EventLoops;
 import io.sealstore.transport.NetworkHost;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,7 +29,6 @@ import org.junit.jupiter.api.Test;
 
 class ClusterAdminTest {
   private static final String CLUSTER_ID = "test";
-  private static final String HOST = "127.0.0.1";
   private static final long FORMER_LOG_ID = 1;
   private static final long LOG_ID = 2;
 
@@ -72,7 +72,10 @@ class ClusterAdminTest {
                 host.schedule(
                     MILLISECONDS.toNanos(isFormer ? 0 : 250),
                     () -> sender.send(new StatusReply(request.requestId(), status))));
-    var address = new Address(HOST, host.listen(new InetSocketAddress(HOST, 0)).getPort());
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    var address =
+        new Address(
+            loopback.getHostAddress(), host.listen(new InetSocketAddress(loopback, 0)).getPort());
     return new NodeConfig(nodeId, address, List.of(Role.values()), nodeId, nodeId, null, null);
   }
 
