@@ -266,6 +266,9 @@ public final class ClusterClock {
       updateLogTime(round, median, median);
     } else if (sourceBounds != null) {
       updateLogTime(round, sourceBounds, sourceBounds);
+    } else if (round.hasAllMembers()) {
+      TimeBounds widestBounds = round.computeWidestBounds();
+      updateLogTime(round, widestBounds, widestBounds);
     }
     if (isConfirmed) {
       updateBounds(round, median.widenBy(requireNonNull(decidedBounds)));
